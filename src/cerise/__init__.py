@@ -1,0 +1,1 @@
+"""Cerise Grid: durable load shifts and threshold-encrypted federated training."""

@@ -1,0 +1,1 @@
+"""Cluster creation and process supervision."""

@@ -1,0 +1,1 @@
+"""Topology, routes and the alliance manifest."""

@@ -1,0 +1,1 @@
+"""History, scheduling policy and differential privacy."""

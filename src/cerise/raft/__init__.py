@@ -1,0 +1,1 @@
+"""Raft consensus: core, storage and driver."""

@@ -1,0 +1,1 @@
+"""The replicated reservation state machine and its server."""

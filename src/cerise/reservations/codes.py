@@ -1,0 +1,105 @@
+"""Enumerations and limits of the shift protocol. Values are part of the wire and disk formats."""
+
+from enum import IntEnum, IntFlag
+
+INTERVAL_SECONDS = 300
+INTERVAL_MS = INTERVAL_SECONDS * 1000
+# A shift ends at most this many intervals after the end of the current interval.
+HORIZON_INTERVAL_COUNT = 576
+MAX_POWER_KW = 2**31 - 1
+MAX_ROUTE_LENGTH = 10
+# Pads a route, and marks an answer that names no line.
+NO_DIRECTION = 255
+# A site key is `operator_index << SITE_INDEX_BITS | site_index`.
+SITE_INDEX_BITS = 24
+# A stamp is `log_time_ms << STAMP_COUNTER_BITS` plus a counter. It increases strictly in a region.
+STAMP_COUNTER_BITS = 20
+
+
+class Kind(IntEnum):
+    """What an operation record asks for."""
+
+    # From a site, through a gateway.
+    RESERVE = 1
+    CANCEL = 2
+    LOOKUP = 3
+    ACKNOWLEDGE_REVOCATION = 4
+    # From the region's own leader.
+    TIME_OUT = 16
+    CURTAIL = 17
+    # From a shift's source region to a participant.
+    PREPARE = 32
+    COMMIT = 33
+    ABORT = 34
+    RELEASE = 35
+    RESTORE = 36
+    # From a participant to the source region.
+    VOTE = 48
+    RELEASED = 49
+    REVOKE = 50
+    REPORT = 51
+
+
+class Status(IntEnum):
+    """The state of a shift, or the result of an attempt that did not find or change one."""
+
+    PENDING = 1
+    ACCEPTED = 2
+    REFUSED = 3
+    CANCELLING = 4
+    CANCELLED = 5
+    REVOKED = 6
+    REJECTED = 7
+    UNKNOWN = 8
+    FORGOTTEN = 9
+
+
+class Reason(IntEnum):
+    """Why a request was refused or rejected, or a shift was revoked."""
+
+    NONE = 0
+    # Status.REFUSED
+    CAPACITY = 1
+    CONTENDED = 2
+    QUOTA = 3
+    LINE_CLOSED = 4
+    REGION_UNREACHABLE = 5
+    TIMEOUT = 6
+    EXPIRED = 7
+    # Status.REVOKED
+    CURTAILED = 16
+    REGION_RECOVERED = 17
+    # Status.REJECTED
+    INVALID = 32
+    UNAUTHORIZED = 33
+    OVERLOADED = 34
+    NO_LEADER = 35
+    CLOCK_AHEAD = 36
+    NOT_FOUND = 37
+
+
+class Defect(IntEnum):
+    """The field that made a request `Reason.INVALID`."""
+
+    NONE = 0
+    KIND = 1
+    ID_VERSION = 2
+    ID_CONFLICT = 3
+    POWER = 4
+    UNKNOWN_REGION = 5
+    SAME_REGION = 6
+    NO_ROUTE = 7
+    EMPTY_WINDOW = 8
+    PAST_WINDOW = 9
+    DISTANT_WINDOW = 10
+
+
+class Flag(IntFlag):
+    """Bits of a shift record's `flags`."""
+
+    # Answers only: no further answer will carry this tag, so the gateway must repeat the request.
+    REPEAT = 1
+    # The shift is revoked and still holds its capacity, because the site has not acknowledged.
+    UNACKNOWLEDGED = 2
+    # The owner of this region's line has asked the source to revoke the shift.
+    CURTAILING = 4

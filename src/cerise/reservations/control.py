@@ -1,0 +1,181 @@
+"""Control-room calls, which a gateway authorizes and forwards to its region's leader.
+
+Reads are linearizable. Changes go through the log and are idempotent by `change_id`. Interval
+ranges are half-open. A region answers only for the line directions that it owns.
+"""
+
+from typing import Literal
+
+import msgspec
+
+MAX_PAGE_ROW_COUNT = 50_000
+
+
+class Call(msgspec.Struct, frozen=True, tag=True, kw_only=True):
+    """Base of all calls."""
+
+
+class Change(Call, frozen=True, kw_only=True):
+    """Base of the calls that change a line direction. Each returns ChangeResult."""
+
+    change_id: str
+    direction: int
+    actor: str
+    reason: str
+    # Compute the result without changing anything.
+    preview: bool = False
+
+
+class SetLimit(Change, frozen=True, kw_only=True):
+    """Set the limit from `start_interval` (default: now) to `end_interval` (default: for ever)."""
+
+    limit_kw: int
+    start_interval: int | None = None
+    end_interval: int | None = None
+    curtail: bool = False
+
+
+class SetClosed(Change, frozen=True, kw_only=True):
+    """Close or open the direction to new shifts. Accepted shifts stay."""
+
+    closed: bool
+    start_interval: int | None = None
+    end_interval: int | None = None
+
+
+class SetQuota(Change, frozen=True, kw_only=True):
+    """Cap one operator's new shifts on the direction in every interval. None removes the cap."""
+
+    operator_index: int
+    quota_kw: int | None
+
+
+LineChange = SetLimit | SetClosed | SetQuota
+
+
+class Excess(msgspec.Struct, frozen=True):
+    """An interval whose bookings and holds exceed a limit."""
+
+    interval: int
+    reserved_kw: int
+
+
+class ChangeResult(msgspec.Struct, frozen=True):
+    """`pending` means that shifts are being revoked; `refused` that `curtail` is needed."""
+
+    status: Literal["applied", "pending", "refused"]
+    excess: tuple[Excess, ...] = ()
+
+
+class ChangeRecord(msgspec.Struct, frozen=True):
+    """A change in the audit trail. `pending` is true until the reservations fit a new limit."""
+
+    change: LineChange
+    stamp: int
+    pending: bool = False
+
+
+class ListLines(Call, frozen=True, kw_only=True):
+    """Read the owned directions, by default from the current interval. Returns LineReport."""
+
+    start_interval: int | None = None
+    interval_count: int = 12
+
+
+class DirectionReport(msgspec.Struct, frozen=True):
+    """One direction. Each list has one value for each interval from `LineReport.start_interval`.
+
+    `limit_kw` is the latest limit set. It is pending in the intervals where `booked_kw + held_kw`
+    exceeds it, and in force in the others.
+    """
+
+    direction: int
+    limit_kw: list[int]
+    booked_kw: list[int]
+    held_kw: list[int]
+    closed: list[bool]
+    quota_kw_by_operator: dict[int, int]
+    changes: list[ChangeRecord]
+    # Sites whose shifts were selected for revocation and still hold capacity.
+    unacknowledged_site_keys: list[int]
+
+
+class LineReport(msgspec.Struct, frozen=True):
+    """Result of ListLines."""
+
+    log_time_ms: int
+    start_interval: int
+    directions: list[DirectionReport]
+
+
+class ShiftFilter(msgspec.Struct, frozen=True):
+    """Conditions on stored shifts. None matches everything."""
+
+    operator_index: int | None = None
+    site_key: int | None = None
+    # With a direction, the shifts that use it, from any source. Without, this region's own shifts.
+    direction: int | None = None
+    start_interval: int | None = None
+    end_interval: int | None = None
+    include_refused: bool = False
+
+
+class ScanShifts(Call, frozen=True, kw_only=True):
+    """Read the current state of stored shifts in ID order. Returns ShiftPage.
+
+    Start with `cursor=0` and pass each page's `next_cursor` until `has_more` is false. A page may
+    be empty.
+    """
+
+    filter: ShiftFilter = ShiftFilter()
+    cursor: int = 0
+
+
+class ReadEvents(Call, frozen=True, kw_only=True):
+    """Read transitions with a stamp above `cursor`, in stamp order. Returns ShiftPage.
+
+    Each row is one event: the shift as it was decided (`ended_stamp` is 0), or as it was cancelled
+    or revoked. The event's stamp is the larger of the row's two. `cursor=None` starts from now.
+    """
+
+    filter: ShiftFilter = ShiftFilter()
+    cursor: int | None = 0
+
+
+class ShiftPage(msgspec.Struct, frozen=True):
+    """`rows` holds about MAX_PAGE_ROW_COUNT SHIFT_DTYPE records at most."""
+
+    rows: bytes
+    next_cursor: int
+    has_more: bool
+
+
+class GetStatus(Call, frozen=True, kw_only=True):
+    """Read one replica's local state. Any replica answers. Returns ReplicaStatus."""
+
+
+class StreamStatus(msgspec.Struct, frozen=True):
+    """The stream pair with one peer region."""
+
+    peer_region: int
+    backlog_count: int
+    reachable: bool
+    halted: bool
+
+
+class ReplicaStatus(msgspec.Struct, frozen=True):
+    """Result of GetStatus. The counts are of this region's own shifts since it was created."""
+
+    is_leader: bool
+    is_recovering: bool
+    term: int
+    applied_index: int
+    log_time_ms: int
+    accepted_count: int
+    refused_count: int
+    # Shifts from any source that are undecided, being cancelled, or revoked and unacknowledged.
+    open_count: int
+    streams: list[StreamStatus]
+
+
+ControlCall = LineChange | ListLines | ScanShifts | ReadEvents | GetStatus

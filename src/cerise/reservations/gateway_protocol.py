@@ -1,0 +1,39 @@
+"""Messages between a gateway and the replicas of its region.
+
+A gateway keeps a connection to every replica and sends requests to the one that announced
+leadership in the highest term. Requests are idempotent, so it resends all unanswered ones when
+the leader changes. It authenticates and authorizes; the replica validates every field.
+"""
+
+from enum import IntEnum
+
+import msgspec
+
+MAX_REQUESTS_PER_FRAME = 16_384
+
+
+class FrameKind(IntEnum):
+    """Transport frame kinds."""
+
+    # Gateway to leader: OPERATION_DTYPE records. The replica sets `gateway_index`, `reason` and
+    # `route`. A replica that is not the leader drops the frame.
+    REQUESTS = 48
+    # Leader to gateway: ANSWER_DTYPE records, in any order and possibly stale, so the gateway
+    # compares `tag` and the ID. PENDING and CANCELLING are interim: a later answer follows, unless
+    # Flag.REPEAT is set. An overloaded leader answers REJECTED without appending.
+    ANSWERS = 49
+    # Replica to gateway: Leadership, on connection, on every change, and every 20 ms from a leader.
+    LEADERSHIP = 50
+    # Leader to every gateway: ANSWER_DTYPE records of revoked shifts. With Flag.UNACKNOWLEDGED the
+    # site must be told; without it the revocation is complete.
+    REVOCATIONS = 51
+    # Leader to gateway: forget all revocations. REVOCATIONS frames with the current set follow.
+    RESET_REVOCATIONS = 52
+
+
+class Leadership(msgspec.Struct, frozen=True, array_like=True):
+    """Whether the sender leads. `(epoch, term)` orders announcements."""
+
+    epoch: int
+    term: int
+    is_leader: bool

@@ -1,0 +1,55 @@
+"""Fixed-width records, which keep one layout from the gateway to the disk.
+
+Line directions are numbered `2 * line_index` (forward) and `2 * line_index + 1` (reverse).
+Intervals are numbered `unix_seconds // 300`.
+"""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from cerise.reservations.codes import MAX_ROUTE_LENGTH
+
+Records = NDArray[Any]
+
+_OPERATION_FIELDS: list[tuple[Any, ...]] = [
+    # The UUIDv7 as an integer is `id_high << 64 | id_low`, so `id_high >> 16` is its time in ms.
+    ("id_high", "<u8"),
+    ("id_low", "<u8"),
+    ("site_key", "<u4"),
+    ("power_kw", "<u4"),
+    ("start_interval", "<u4"),
+    ("interval_count", "<u2"),
+    ("kind", "u1"),
+    ("destination", "u1"),
+    # The gateway's correlation number and its index in the region. Answers echo both.
+    ("tag", "<u4"),
+    ("gateway_index", "u1"),
+    ("reason", "u1"),
+    # Line directions from source to destination, padded with NO_DIRECTION.
+    ("route", "u1", (MAX_ROUTE_LENGTH,)),
+]
+
+_ANSWER_FIELDS: list[tuple[Any, ...]] = [
+    *_OPERATION_FIELDS,
+    ("status", "u1"),
+    ("source", "u1"),
+    ("flags", "u1"),
+    # The line direction, interval and free capacity that a refusal or revocation names.
+    ("limiting_direction", "u1"),
+    ("limiting_interval", "<u4"),
+    ("free_kw", "<u4"),
+    # Bit `i` is set while the source awaits the region at the end of `route[i]`.
+    ("awaited_mask", "<u2"),
+    ("defect", "u1"),
+    # Counts the shift's transitions. Of two stored copies, the higher revision is current.
+    ("revision", "u1"),
+]
+
+# 48 bytes: a request, or a message between regions.
+OPERATION_DTYPE = np.dtype(_OPERATION_FIELDS)
+# 64 bytes: the state of a shift, with the `kind` and `tag` of the request that it answers.
+ANSWER_DTYPE = np.dtype(_ANSWER_FIELDS)
+# 80 bytes: a stored shift. A stamp is 0 until the shift is decided, or ended after its acceptance.
+SHIFT_DTYPE = np.dtype([*_ANSWER_FIELDS, ("decided_stamp", "<u8"), ("ended_stamp", "<u8")])

@@ -1,0 +1,1 @@
+"""Process services that every role uses."""
