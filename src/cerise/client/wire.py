@@ -1,0 +1,93 @@
+"""Version 1 of the binary protocol between a client and a gateway (docs/site-protocol.md).
+
+The stream is TLS 1.3, and the client verifies the gateway's certificate. Every frame is a
+FRAME_HEADER and a payload. All integers are little-endian. The client sends HELLO first and may
+send further frames without waiting for WELCOME. The gateway's region is the source region of
+every request on the connection.
+"""
+
+import struct
+from enum import IntEnum, StrEnum
+
+import msgspec
+
+PROTOCOL_VERSION = 1
+# The gateway answers every request within this time of reading it.
+DEADLINE_SECONDS = 0.2
+
+# payload_length, frame kind, protocol version
+FRAME_HEADER = struct.Struct("<IHH")
+# id_high, id_low, tag, power_kw, start_interval, interval_count, kind, destination.
+# `kind` is a `codes.Kind`. Only RESERVE reads the power, the window and the destination. `tag` is
+# any number that the client chooses; the answer echoes it.
+REQUEST_RECORD = struct.Struct("<QQIIIHBB")
+# id_high, id_low, site_key, power_kw, start_interval, interval_count, kind, destination, tag,
+# (reserved), reason, route, status, source, flags, limiting_direction, limiting_interval, free_kw,
+# (reserved), defect, revision. The layout is that of `records.ANSWER_DTYPE`.
+ANSWER_RECORD = struct.Struct("<QQIIIHBBIxB10sBBBBIIxxBB")
+# The call number that starts a CALL, RESULT or CALL_ERROR payload.
+CALL_HEADER = struct.Struct("<I")
+
+MAX_HELLO_BYTES = 4096
+MAX_CALL_BYTES = 16_384
+MAX_RECORDS_PER_FRAME = 4096
+# Bounds every frame that a gateway sends.
+MAX_RESPONSE_BYTES = 32 << 20
+
+
+class SiteFrame(IntEnum):
+    """Frame kinds."""
+
+    # Client: the token, in ASCII.
+    HELLO = 1
+    # Gateway: Welcome, in JSON.
+    WELCOME = 2
+    # Client: 1 to MAX_RECORDS_PER_FRAME REQUEST_RECORDs.
+    REQUESTS = 3
+    # Gateway: ANSWER_RECORDs. Each request gets exactly one, in any order and grouping. The status
+    # is never PENDING.
+    ANSWERS = 4
+    # Gateway: ANSWER_RECORDs of this site's revoked shifts. They are sent again on every new
+    # connection until the site has sent Kind.ACKNOWLEDGE_REVOCATION for them.
+    REVOCATIONS = 5
+    # Gateway: Failure, in JSON. The gateway then closes the connection.
+    ERROR = 6
+    # Client: CALL_HEADER and a `control.ControlCall` in MessagePack.
+    CALL = 7
+    # Gateway: CALL_HEADER and the call's result in MessagePack.
+    RESULT = 8
+    # Gateway: CALL_HEADER and Failure in JSON. The connection stays open.
+    CALL_ERROR = 9
+    # Client: empty. The gateway returns it.
+    PING = 10
+
+
+class FailureCode(StrEnum):
+    """Why a gateway closed a connection or failed a call."""
+
+    UNSUPPORTED_VERSION = "unsupported_version"
+    MALFORMED_FRAME = "malformed_frame"
+    OVERSIZED_FRAME = "oversized_frame"
+    TRUNCATED_FRAME = "truncated_frame"
+    UNAUTHORIZED = "unauthorized"
+    INVALID = "invalid"
+    UNAVAILABLE = "unavailable"
+
+
+class Failure(msgspec.Struct, frozen=True):
+    """The payload of ERROR and CALL_ERROR."""
+
+    code: FailureCode
+    message: str
+
+
+class Welcome(msgspec.Struct, frozen=True):
+    """The payload of WELCOME. `site_key` is None if the token is not a site's."""
+
+    region: str
+    site_key: int | None
+
+
+def encode_frame(kind: SiteFrame, payload: bytes = b"") -> bytes:
+    """Return the header and `payload` as one frame."""
+    return FRAME_HEADER.pack(len(payload), kind, PROTOCOL_VERSION) + payload
