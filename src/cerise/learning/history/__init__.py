@@ -1,0 +1,1 @@
+"""Meter and price history: the file readers and an operator's private store."""

@@ -1,0 +1,244 @@
+"""An operator's private history: one SQLite file that imports append to."""
+
+import math
+import sqlite3
+from collections.abc import Iterable, Iterator
+from contextlib import closing, contextmanager
+from dataclasses import dataclass, replace
+from pathlib import Path
+
+import numpy as np
+
+from cerise.errors import InputError, StorageError
+from cerise.learning.history.series import Series, SeriesKind, Values, format_timestamp
+
+FORMAT_VERSION = 1
+FILE_NAME = "history.sqlite3"
+# A chunk's length gives its resolution, so a series may change resolution over time.
+CHUNK_SECONDS = 28 * 86_400
+LOCK_TIMEOUT_SECONDS = 60.0
+
+_SCHEMA = (
+    """CREATE TABLE series (
+        name TEXT PRIMARY KEY, kind TEXT NOT NULL, unit TEXT NOT NULL, region TEXT NOT NULL,
+        interval_seconds INTEGER NOT NULL, first_start INTEGER NOT NULL, "end" INTEGER NOT NULL)""",
+    """CREATE TABLE chunks (
+        name TEXT NOT NULL, start INTEGER NOT NULL, "values" BLOB NOT NULL,
+        PRIMARY KEY (name, start))""",
+    f"PRAGMA user_version = {FORMAT_VERSION}",
+)
+
+
+@dataclass(frozen=True)
+class SeriesSummary:
+    """A stored series. `interval_seconds` is its finest resolution; times are Unix seconds."""
+
+    name: str
+    kind: SeriesKind
+    unit: str
+    region: str
+    interval_seconds: int
+    first_start: int
+    end: int
+
+
+@dataclass(frozen=True)
+class AppendResult:
+    """How many values of one series were new, already stored, or replaced."""
+
+    name: str
+    added_count: int
+    unchanged_count: int
+    replaced_count: int
+
+
+class HistoryStore:
+    """Loads (mean power in kW) and prices (per MWh), by name, in `directory`.
+
+    Each call uses its own connection, so threads and processes may share a store. Readers see
+    an append entirely or not at all. A store that does not exist yet reads as empty.
+    """
+
+    def __init__(self, directory: Path) -> None:
+        self.path = directory / FILE_NAME
+
+    def list_series(self, kind: SeriesKind | None = None) -> list[SeriesSummary]:
+        """Return the stored series, or those of `kind`, ordered by name."""
+        if not self.path.exists():
+            return []
+        with self._open_transaction("DEFERRED") as connection:
+            rows = connection.execute("SELECT * FROM series ORDER BY name").fetchall()
+        return [_decode_summary(row) for row in rows if kind in (None, row[1])]
+
+    def read_series(
+        self,
+        name: str,
+        *,
+        start: int | None = None,
+        end: int | None = None,
+        interval_seconds: int | None = None,
+    ) -> Series:
+        """Return the intervals of `name` that overlap [start, end), NaN where nothing is stored.
+
+        The defaults are the stored range and the finest stored resolution. `interval_seconds`
+        must divide one day. Raises KeyError if `name` is not stored.
+        """
+        if not self.path.exists():
+            raise KeyError(name)
+        with self._open_transaction("DEFERRED") as connection:
+            summary = _find_summary(connection, name)
+            if summary is None:
+                raise KeyError(name)
+            step_seconds = interval_seconds or summary.interval_seconds
+            result = Series(
+                name, summary.kind, summary.unit, 0, step_seconds, np.empty(0), summary.region
+            ).select_range(
+                summary.first_start if start is None else start,
+                summary.end if end is None else end,
+            )
+            for chunk_start, data in connection.execute(
+                'SELECT start, "values" FROM chunks WHERE name = ? AND start > ? AND start < ?',
+                (name, result.first_start - CHUNK_SECONDS, result.end),
+            ):
+                chunk = _decode_chunk(result, chunk_start, data).resample(step_seconds)
+                offset = (chunk_start - result.first_start) // step_seconds
+                target = result.values[max(offset, 0) : offset + len(chunk.values)]
+                target[:] = chunk.values[max(-offset, 0) :][: len(target)]
+        return result
+
+    def append_series(
+        self, series_list: Iterable[Series], *, replace_values: bool = False
+    ) -> list[AppendResult]:
+        """Durably merge `series_list` into the store, or change nothing if any of it fails.
+
+        Values must be rates, and each `interval_seconds` must divide one hour. Appending the
+        same values again changes nothing. A value that differs from the stored one raises
+        InputError unless `replace_values` is set. A missing value never erases a stored one.
+        """
+        self.path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+        if not self.path.exists():
+            # SQLite gives its write-ahead log the mode of the database file.
+            self.path.touch(mode=0o600)
+        with self._open_transaction("IMMEDIATE") as connection:
+            trimmed = (series.trim_missing() for series in series_list)
+            return [
+                _append_one(connection, series, replace_values)
+                for series in trimmed
+                if len(series.values)
+            ]
+
+    @contextmanager
+    def _open_transaction(self, mode: str) -> Iterator[sqlite3.Connection]:
+        try:
+            with closing(
+                sqlite3.connect(self.path, timeout=LOCK_TIMEOUT_SECONDS, isolation_level=None)
+            ) as connection:
+                self._prepare_schema(connection)
+                connection.execute(f"BEGIN {mode}")
+                yield connection
+                connection.execute("COMMIT")
+        except sqlite3.Error as error:
+            raise StorageError(f"{self.path}: {error}") from error
+
+    def _prepare_schema(self, connection: sqlite3.Connection) -> None:
+        connection.execute("PRAGMA synchronous = FULL")
+        (version,) = connection.execute("PRAGMA user_version").fetchone()
+        if version == 0:
+            connection.execute("PRAGMA page_size = 16384")
+            connection.execute("PRAGMA journal_mode = WAL")
+            connection.execute("BEGIN IMMEDIATE")
+            if connection.execute("PRAGMA user_version").fetchone() == (0,):
+                for statement in _SCHEMA:
+                    connection.execute(statement)
+            connection.execute("COMMIT")
+        elif version != FORMAT_VERSION:
+            raise StorageError(
+                f"{self.path}: format version {version} is not supported "
+                f"(this release reads version {FORMAT_VERSION}); upgrade cerise-grid"
+            )
+
+
+def _decode_summary(row: tuple[str, str, str, str, int, int, int]) -> SeriesSummary:
+    return SeriesSummary(row[0], SeriesKind(row[1]), *row[2:])
+
+
+def _find_summary(connection: sqlite3.Connection, name: str) -> SeriesSummary | None:
+    row = connection.execute("SELECT * FROM series WHERE name = ?", (name,)).fetchone()
+    return None if row is None else _decode_summary(row)
+
+
+def _decode_chunk(template: Series, start: int, data: bytes) -> Series:
+    values: Values = np.frombuffer(data, "<f8")
+    return replace(
+        template, first_start=start, interval_seconds=CHUNK_SECONDS // len(values), values=values
+    )
+
+
+def _append_one(
+    connection: sqlite3.Connection, series: Series, replace_values: bool
+) -> AppendResult:
+    # Hourly readings from a time zone with a 30-minute offset are stored as half hours.
+    series = series.resample(math.gcd(series.interval_seconds, series.first_start))
+    _merge_summary(connection, series)
+    counts = np.zeros(3, np.int64)
+    first_chunk_start = series.first_start - series.first_start % CHUNK_SECONDS
+    for chunk_start in range(first_chunk_start, series.end, CHUNK_SECONDS):
+        chunk = series.select_range(chunk_start, chunk_start + CHUNK_SECONDS)
+        counts += _merge_chunk(connection, chunk, replace_values)
+    return AppendResult(series.name, *map(int, counts))
+
+
+def _merge_summary(connection: sqlite3.Connection, series: Series) -> None:
+    stored = _find_summary(connection, series.name) or series
+    if (stored.kind, stored.unit) != (series.kind, series.unit):
+        raise InputError(
+            f"series {series.name!r} is stored as a {stored.kind} in {stored.unit}, but the new "
+            f"values are a {series.kind} in {series.unit}; import them under another name"
+        )
+    connection.execute(
+        "INSERT OR REPLACE INTO series VALUES (?, ?, ?, ?, ?, ?, ?)",
+        (
+            series.name,
+            series.kind.value,
+            series.unit,
+            series.region or stored.region,
+            math.gcd(series.interval_seconds, stored.interval_seconds),
+            min(series.first_start, stored.first_start),
+            max(series.end, stored.end),
+        ),
+    )
+
+
+def _merge_chunk(
+    connection: sqlite3.Connection, chunk: Series, replace_values: bool
+) -> tuple[int, int, int]:
+    """Store `chunk` and return its added, unchanged and replaced value counts."""
+    value_count = chunk.count_values()
+    unchanged_count = replaced_count = 0
+    row = connection.execute(
+        'SELECT "values" FROM chunks WHERE name = ? AND start = ?', (chunk.name, chunk.first_start)
+    ).fetchone()
+    merged_values = chunk.values
+    if row is not None:
+        stored = _decode_chunk(chunk, chunk.first_start, row[0])
+        step_seconds = math.gcd(stored.interval_seconds, chunk.interval_seconds)
+        old, new = stored.resample(step_seconds).values, chunk.resample(step_seconds).values
+        is_equal = np.isclose(old, new, rtol=1e-9, atol=1e-12)
+        is_different = ~(np.isnan(old) | np.isnan(new) | is_equal)
+        if is_different.any() and not replace_values:
+            conflict_start = chunk.first_start + int(is_different.argmax()) * step_seconds
+            raise InputError(
+                f"series {chunk.name!r} already has a different value at "
+                f"{format_timestamp(conflict_start)}; pass --replace if the new values are "
+                "corrections, or import them under another name"
+            )
+        shape = (len(chunk.values), -1)
+        unchanged_count = int(is_equal.reshape(shape).all(axis=1).sum())
+        replaced_count = int(is_different.reshape(shape).any(axis=1).sum())
+        merged_values = np.where(np.isnan(new), old, new)
+    if value_count > unchanged_count:
+        connection.execute(
+            "INSERT OR REPLACE INTO chunks VALUES (?, ?, ?)",
+            (chunk.name, chunk.first_start, merged_values.astype("<f8", copy=False).tobytes()),
+        )
+    return value_count - unchanged_count - replaced_count, unchanged_count, replaced_count
