@@ -1,0 +1,142 @@
+"""Operator signatures over statements, and certificates of a quorum of them.
+
+A signature covers the format version, the alliance ID and the statement's type tag, so it is
+valid for one kind of statement in one alliance.
+"""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+from typing import TypeVar
+
+import msgspec
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+
+from cerise.errors import CeriseError
+
+# Fewest operators in a sum, a decryption or a certificate.
+THRESHOLD = 10
+# Most operators that may deviate from the protocol without breaking a guarantee.
+MAX_DISHONEST_COUNT = 4
+_SIGNATURE_DOMAIN = b"cerise-rounds-statement-1\0"
+
+
+class VerificationError(CeriseError):
+    """A signature, digest, proof or certificate from another party is invalid."""
+
+    exit_code = 6
+
+
+class Statement(msgspec.Struct, frozen=True, tag=True, kw_only=True, forbid_unknown_fields=True):
+    """Base of everything that an operator signs. The class name is the type tag."""
+
+
+StatementType = TypeVar("StatementType", bound=Statement)
+
+
+class Signed(msgspec.Struct, frozen=True):
+    """A MessagePack-encoded statement with one operator's signature."""
+
+    operator_index: int
+    payload: bytes
+    signature: bytes
+
+
+class Certificate(msgspec.Struct, frozen=True):
+    """A MessagePack-encoded statement with signatures by operator index."""
+
+    payload: bytes
+    signatures: dict[int, bytes]
+
+
+def encode_statement(statement: Statement) -> bytes:
+    """Return the bytes that are signed. Equal statements give equal bytes."""
+    return msgspec.msgpack.encode(statement, order="deterministic")
+
+
+def decode_statement(payload: bytes, statement_type: type[StatementType]) -> StatementType:
+    """Decode `payload` without checking any signature. Only the canonical encoding is accepted."""
+    try:
+        statement = msgspec.msgpack.decode(payload, type=statement_type)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise VerificationError(f"malformed {statement_type.__name__}: {error}") from None
+    # msgspec accepts a missing tag, which would let one statement type pass for another.
+    if encode_statement(statement) != payload:
+        raise VerificationError(f"{statement_type.__name__} is not in its canonical encoding")
+    return statement
+
+
+def compute_endorsement_quorum(holder_count: int) -> int:
+    """Return the quorum size at which any two quorums of holders share an honest one."""
+    return max(THRESHOLD, (holder_count + MAX_DISHONEST_COUNT) // 2 + 1)
+
+
+@dataclass(frozen=True)
+class Roster:
+    """The operators' signature keys.
+
+    `public_keys` includes former members, whose signatures keep older certificates valid.
+    `active_indexes` holds the current members in increasing order.
+    """
+
+    alliance_id: str
+    public_keys: Mapping[int, Ed25519PublicKey]
+    active_indexes: tuple[int, ...]
+
+    def is_signature_valid(self, operator_index: int, payload: bytes, signature: bytes) -> bool:
+        """Return whether the operator, current or former, signed `payload`."""
+        public_key = self.public_keys.get(operator_index)
+        if public_key is None:
+            return False
+        try:
+            public_key.verify(signature, _bind_payload(self.alliance_id, payload))
+        except InvalidSignature:
+            return False
+        return True
+
+    def verify_signed(self, signed: Signed, statement_type: type[StatementType]) -> StatementType:
+        """Return the statement if a current member signed it, or raise VerificationError."""
+        if signed.operator_index not in self.active_indexes or not self.is_signature_valid(
+            signed.operator_index, signed.payload, signed.signature
+        ):
+            raise VerificationError(
+                f"{statement_type.__name__} has no valid signature "
+                f"by operator_index={signed.operator_index}"
+            )
+        return decode_statement(signed.payload, statement_type)
+
+    def verify_certificate(
+        self,
+        certificate: Certificate,
+        statement_type: type[StatementType],
+        quorum: int = THRESHOLD,
+    ) -> StatementType:
+        """Return the statement if `quorum` operators signed it, or raise VerificationError."""
+        valid_count = 0
+        for operator_index, signature in certificate.signatures.items():
+            valid_count += self.is_signature_valid(operator_index, certificate.payload, signature)
+            if valid_count >= quorum:
+                return decode_statement(certificate.payload, statement_type)
+        raise VerificationError(
+            f"the {statement_type.__name__} certificate has {valid_count} valid signatures by "
+            f"operators of alliance {self.alliance_id} and needs {quorum}"
+        )
+
+
+@dataclass(frozen=True)
+class Signer:
+    """One operator's private signature key."""
+
+    alliance_id: str
+    operator_index: int
+    private_key: Ed25519PrivateKey
+
+    def sign_statement(self, statement: Statement) -> Signed:
+        """Sign `statement`. Ed25519 is deterministic, so signing again gives the same bytes."""
+        payload = encode_statement(statement)
+        signature = self.private_key.sign(_bind_payload(self.alliance_id, payload))
+        return Signed(self.operator_index, payload, signature)
+
+
+def _bind_payload(alliance_id: str, payload: bytes) -> bytes:
+    return b"".join((_SIGNATURE_DOMAIN, alliance_id.encode(), b"\0", payload))
