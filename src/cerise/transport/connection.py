@@ -1,0 +1,252 @@
+"""An authenticated connection that carries frames and calls."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Iterable
+from dataclasses import dataclass
+
+import msgspec
+import structlog
+
+from cerise.errors import CeriseError, InputError
+from cerise.identity import PeerIdentity
+from cerise.transport.calls import Buffer, CallTable
+from cerise.transport.frames import (
+    CALL_KIND,
+    DEFAULT_MAX_PAYLOAD_BYTES,
+    ERROR_KIND,
+    KEEPALIVE_KIND,
+    RESULT_KIND,
+    FrameParser,
+    ProtocolError,
+    encode_header,
+)
+from cerise.transport.tls_stream import TlsStream
+
+FrameHandler = Callable[["Connection", int, bytes], None]
+CallHandler = Callable[["Connection", bytes], Awaitable[Buffer]]
+ConnectionHandler = Callable[["Connection"], None]
+
+KEEPALIVE_INTERVAL_SECONDS = 0.25
+
+_logger = structlog.get_logger(__name__)
+
+
+@dataclass(frozen=True, kw_only=True)
+class Limits:
+    """Bounds on what one peer can make this process hold."""
+
+    max_payload_bytes: int = DEFAULT_MAX_PAYLOAD_BYTES
+    # A send that finds more than this queued closes the connection.
+    max_buffered_bytes: int = 64 * 2**20
+    handshake_timeout_seconds: float = 5.0
+    # The connecting side closes after this long without a byte, not counting its own pauses.
+    idle_timeout_seconds: float = 2.0
+
+
+class Router:
+    """The handlers of a listener or link. Handlers may be added at any time."""
+
+    def __init__(self) -> None:
+        self.frame_handlers: dict[int, FrameHandler] = {}
+        self.call_handlers: dict[int, CallHandler] = {}
+        self.connect_handlers: list[ConnectionHandler] = []
+        self.close_handlers: list[ConnectionHandler] = []
+
+    def add_frame_handler(self, kinds: int | Iterable[int], handler: FrameHandler) -> None:
+        """Call `handler(connection, kind, payload)` for frames of `kinds`.
+
+        Any exception from the handler closes that connection only.
+        """
+        for kind in [kinds] if isinstance(kinds, int) else kinds:
+            if kind in self.frame_handlers or not 0 < kind < KEEPALIVE_KIND:
+                raise ValueError(f"frame kind={kind} is reserved or already has a handler")
+            self.frame_handlers[kind] = handler
+
+    def add_call_handler(self, method: int, handler: CallHandler) -> None:
+        """Answer calls of `method` (0 to 255) with `await handler(connection, request)`."""
+        self.call_handlers[method] = handler
+
+    def add_connect_handler(self, handler: ConnectionHandler) -> None:
+        """Call `handler` before a connection's first frame. Raising refuses the connection."""
+        self.connect_handlers.append(handler)
+
+    def add_close_handler(self, handler: ConnectionHandler) -> None:
+        """Call `handler` once for each closed connection, never from within `send` or `close`."""
+        self.close_handlers.append(handler)
+
+
+class Connection:
+    """Frames arrive in order, each at most once. Use only from the event loop's thread."""
+
+    def __init__(
+        self,
+        stream: TlsStream,
+        peer: PeerIdentity,
+        router: Router,
+        limits: Limits,
+        idle_timeout_seconds: float,
+    ) -> None:
+        self.peer = peer
+        self.is_closed = False
+        self.close_reason = ""
+        self._stream = stream
+        self._descriptor = stream.socket.fileno()
+        self._router = router
+        self._limits = limits
+        self._idle_timeout_seconds = idle_timeout_seconds
+        self._loop = asyncio.get_running_loop()
+        self._parser = FrameParser(limits.max_payload_bytes)
+        self._calls = CallTable(self.send, str(peer))
+        self._idle_seconds = 0.0
+        self._has_sent = False
+        self._is_flushing = False
+        self._flushed = asyncio.Event()
+        self._closed = asyncio.Event()
+        self._timer = self._loop.call_later(KEEPALIVE_INTERVAL_SECONDS, self._check_liveness)
+        self._loop.add_reader(self._descriptor, self._handle_readable)
+
+    def start(self) -> None:
+        """Run the connect handlers, then deliver frames that arrived with the handshake."""
+        try:
+            for handler in self._router.connect_handlers:
+                handler(self)
+        except Exception as error:
+            self._close_after_handler_error(error)
+        else:
+            self._handle_readable()
+
+    @property
+    def buffered_byte_count(self) -> int:
+        """Bytes that `send` accepted and the kernel has not."""
+        return self._stream.unsent_byte_count
+
+    def send(self, kind: int, *parts: Buffer) -> bool:
+        """Write one frame at once. Return False, and drop it, if the connection is closed.
+
+        `parts` are concatenated and copied. Pass a contiguous NumPy array as `array.data`.
+        """
+        if self.is_closed:
+            return False
+        payload = b"".join(parts)
+        if len(payload) > self._limits.max_payload_bytes:
+            raise InputError(
+                f"frame payload_size={len(payload)} exceeds "
+                f"max_payload_bytes={self._limits.max_payload_bytes}; split the message"
+            )
+        stream = self._stream
+        if stream.unsent_byte_count > self._limits.max_buffered_bytes:
+            self.close(f"send buffer exceeds max_buffered_bytes={self._limits.max_buffered_bytes}")
+            return False
+        try:
+            stream.write(encode_header(kind, len(payload)) + payload)
+        except OSError as error:
+            self.close(str(error))
+            return False
+        self._has_sent = True
+        if stream.unsent_byte_count and not self._is_flushing:
+            self._is_flushing = True
+            self._flushed.clear()
+            self._loop.add_writer(self._descriptor, self._handle_writable)
+        return True
+
+    async def drain(self) -> None:
+        """Wait until the send buffer is empty or the connection is closed."""
+        while self._is_flushing and not self.is_closed:
+            await self._flushed.wait()
+
+    async def call(self, method: int, *parts: Buffer, timeout_seconds: float) -> bytes:
+        """Return the result of the peer's handler for `method`, or raise its CeriseError.
+
+        A timeout or closed connection raises UnavailableError; the handler may still have run.
+        """
+        return await self._calls.call(method, parts, timeout_seconds)
+
+    def close(self, reason: str = "closed locally") -> None:
+        """Close at once and discard buffered bytes. Closing again has no effect."""
+        if self.is_closed:
+            return
+        self.is_closed = True
+        self.close_reason = reason
+        self._timer.cancel()
+        self._loop.remove_reader(self._descriptor)
+        self._loop.remove_writer(self._descriptor)
+        self._stream.socket.close()
+        self._flushed.set()
+        self._calls.fail_calls(reason)
+        for handler in self._router.close_handlers:
+            self._loop.call_soon(handler, self)
+        self._closed.set()
+
+    async def wait_closed(self) -> None:
+        """Wait until the connection is closed and its close handlers have run."""
+        await self._closed.wait()
+        await asyncio.sleep(0)
+
+    def _handle_readable(self) -> None:
+        if self.is_closed:
+            return
+        self._idle_seconds = 0.0
+        try:
+            self._stream.receive_ciphertext()
+            plaintext = self._stream.decrypt_received()
+        except (OSError, EOFError) as error:
+            self.close(str(error))
+            return
+        frame_handlers = self._router.frame_handlers
+        try:
+            for kind, payload in self._parser.parse_frames(plaintext):
+                handler = frame_handlers.get(kind)
+                if handler is None:
+                    self._handle_transport_frame(kind, payload)
+                else:
+                    handler(self, kind, payload)
+                if self.is_closed:
+                    return
+        except Exception as error:
+            self._close_after_handler_error(error)
+
+    def _handle_transport_frame(self, kind: int, payload: bytes) -> None:
+        if kind == CALL_KIND:
+            self._calls.handle_call(payload, self._run_call_handler)
+        elif kind in (RESULT_KIND, ERROR_KIND):
+            self._calls.handle_reply(kind, payload)
+        elif kind != KEEPALIVE_KIND:
+            raise ProtocolError(f"frame kind={kind} has no handler on this node")
+
+    async def _run_call_handler(self, method: int, request: bytes) -> Buffer:
+        handler = self._router.call_handlers.get(method)
+        if handler is None:
+            raise InputError(f"call method={method} has no handler on this node")
+        try:
+            return await handler(self, request)
+        except msgspec.DecodeError as error:
+            raise InputError(f"invalid request for method={method}: {error}") from None
+
+    def _close_after_handler_error(self, error: Exception) -> None:
+        if isinstance(error, CeriseError | msgspec.DecodeError):
+            _logger.warning("closing connection", peer=str(self.peer), reason=str(error))
+        else:
+            _logger.error("frame handler failed", peer=str(self.peer), exc_info=error)
+        self.close(str(error))
+
+    def _handle_writable(self) -> None:
+        try:
+            self._stream.flush()
+        except OSError as error:
+            self.close(str(error))
+            return
+        if not self._stream.unsent_byte_count:
+            self._is_flushing = False
+            self._loop.remove_writer(self._descriptor)
+            self._flushed.set()
+
+    def _check_liveness(self) -> None:
+        # Counting timer calls instead of reading a clock excludes this process's own pauses.
+        self._idle_seconds += KEEPALIVE_INTERVAL_SECONDS
+        if self._idle_seconds > self._idle_timeout_seconds:
+            self.close(f"no data within idle_timeout_seconds={self._idle_timeout_seconds:g}")
+            return
+        self._timer = self._loop.call_later(KEEPALIVE_INTERVAL_SECONDS, self._check_liveness)
+        if not self._has_sent and not self._is_flushing:
+            self.send(KEEPALIVE_KIND)
+        self._has_sent = False

@@ -1,0 +1,117 @@
+"""The accepting side of mutually authenticated connections."""
+
+import asyncio
+import socket
+import ssl
+from collections.abc import Callable
+
+import structlog
+
+from cerise.errors import CeriseError, UnavailableError
+from cerise.identity import read_peer_identity
+from cerise.transport.connection import Connection, Limits, Router
+from cerise.transport.tls_stream import TlsStream
+
+MAX_HANDSHAKE_COUNT = 256
+MAX_CONNECTIONS_PER_PEER = 64
+# The connecting side detects failures. This timeout only frees what it abandoned.
+_IDLE_TIMEOUT_SECONDS = 30.0
+_ACCEPT_RETRY_SECONDS = 0.1
+
+_logger = structlog.get_logger(__name__)
+
+
+class Listener:
+    """Accepts connections from its construction, which needs a running event loop, until `close`.
+
+    `get_tls_context` is called for each connection, so renewed certificates take effect.
+    """
+
+    def __init__(
+        self,
+        host: str,
+        port: int,
+        get_tls_context: Callable[[], ssl.SSLContext],
+        router: Router,
+        limits: Limits | None = None,
+    ) -> None:
+        self._get_tls_context = get_tls_context
+        self._router = router
+        self._limits = limits or Limits()
+        family = socket.AF_INET6 if ":" in host else socket.AF_INET
+        try:
+            self._socket = socket.create_server((host, port), family=family, backlog=1024)
+        except OSError as error:
+            raise UnavailableError(
+                f"cannot listen on host={host} port={port}: {error.strerror}; "
+                "stop the process that uses the port, or configure another address"
+            ) from None
+        self._socket.setblocking(False)
+        self.port: int = self._socket.getsockname()[1]
+        # Dictionaries serve as sets that keep the oldest entry first.
+        self._connections: dict[Connection, None] = {}
+        self._handshake_tasks: dict[asyncio.Task[None], None] = {}
+        self._loop = asyncio.get_running_loop()
+        self._resume_accepting()
+        router.add_close_handler(lambda connection: self._connections.pop(connection, None))
+
+    @property
+    def connections(self) -> list[Connection]:
+        """The open, authenticated connections, oldest first."""
+        return [connection for connection in self._connections if not connection.is_closed]
+
+    def close(self) -> None:
+        """Stop listening and close every connection."""
+        if self._socket.fileno() >= 0:
+            self._loop.remove_reader(self._socket.fileno())
+            self._socket.close()
+        for task in self._handshake_tasks:
+            task.cancel()
+        for connection in self.connections:
+            connection.close()
+
+    def _resume_accepting(self) -> None:
+        if self._socket.fileno() >= 0:
+            self._loop.add_reader(self._socket.fileno(), self._accept_connection)
+
+    def _accept_connection(self) -> None:
+        try:
+            tcp_socket, _ = self._socket.accept()
+        except (BlockingIOError, ConnectionAbortedError):
+            return
+        except OSError as error:
+            _logger.warning("accept failed", reason=str(error))
+            self._loop.remove_reader(self._socket.fileno())
+            self._loop.call_later(_ACCEPT_RETRY_SECONDS, self._resume_accepting)
+            return
+        if len(self._handshake_tasks) >= MAX_HANDSHAKE_COUNT:
+            # Evicting the oldest keeps silent connections from locking out real peers.
+            oldest_task = next(iter(self._handshake_tasks))
+            del self._handshake_tasks[oldest_task]
+            oldest_task.cancel()
+        task = self._loop.create_task(self._authenticate_peer(tcp_socket))
+        self._handshake_tasks[task] = None
+
+        def finish_handshake(_task: asyncio.Task[None]) -> None:
+            self._handshake_tasks.pop(task, None)
+            if task.cancelled():
+                tcp_socket.close()
+
+        task.add_done_callback(finish_handshake)
+
+    async def _authenticate_peer(self, tcp_socket: socket.socket) -> None:
+        try:
+            stream = TlsStream(tcp_socket, self._get_tls_context(), server_side=True)
+            async with asyncio.timeout(self._limits.handshake_timeout_seconds):
+                await stream.perform_handshake()
+            peer = read_peer_identity(stream.tls)
+        except (OSError, EOFError, CeriseError) as error:
+            _logger.debug("handshake failed", reason=repr(error))
+            tcp_socket.close()
+            return
+        peer_connections = [other for other in self.connections if other.peer == peer]
+        if len(peer_connections) >= MAX_CONNECTIONS_PER_PEER:
+            peer_connections[0].close(f"more than {MAX_CONNECTIONS_PER_PEER} connections")
+        connection = Connection(stream, peer, self._router, self._limits, _IDLE_TIMEOUT_SECONDS)
+        self._connections[connection] = None
+        connection.start()

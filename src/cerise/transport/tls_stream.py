@@ -1,0 +1,119 @@
+"""TLS over a non-blocking socket, with memory buffers between the two.
+
+One system call moves any number of TLS records, and a write reaches the kernel before the call
+returns, which asyncio transports under uvloop do not guarantee (journal/transport.md).
+"""
+
+import asyncio
+import socket
+import ssl
+from collections import deque
+from collections.abc import Callable
+
+RECEIVE_SIZE = 256 * 1024
+_MAX_RECORD_SIZE = 16_384
+# A peer that sends more than this without completing the handshake is disconnected.
+_MAX_HANDSHAKE_BYTES = 64 * 1024
+
+
+class TlsStream:
+    """An encrypted byte stream. I/O methods raise OSError (including ssl.SSLError) or EOFError."""
+
+    def __init__(self, tcp_socket: socket.socket, context: ssl.SSLContext, *, server_side: bool):
+        tcp_socket.setblocking(False)
+        tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self.socket = tcp_socket
+        self._incoming = ssl.MemoryBIO()
+        self._outgoing = ssl.MemoryBIO()
+        self.tls = context.wrap_bio(self._incoming, self._outgoing, server_side=server_side)
+        self._unsent_chunks: deque[memoryview] = deque()
+        self.unsent_byte_count = 0
+
+    async def perform_handshake(self) -> None:
+        """Complete the TLS handshake. The caller sets the timeout."""
+        loop = asyncio.get_running_loop()
+        received_size = 0
+        while True:
+            try:
+                self.tls.do_handshake()
+                return
+            except ssl.SSLWantReadError:
+                pass
+            finally:
+                # After a failure this sends the alert that tells the peer the cause.
+                self._send_ciphertext()
+            while self.unsent_byte_count:
+                await self._wait_until_ready(loop.add_writer, loop.remove_writer)
+                self.flush()
+            await self._wait_until_ready(loop.add_reader, loop.remove_reader)
+            received_size += self.receive_ciphertext(_MAX_RECORD_SIZE)
+            if received_size > _MAX_HANDSHAKE_BYTES:
+                raise ConnectionError(f"TLS handshake exceeds {_MAX_HANDSHAKE_BYTES} bytes")
+
+    def receive_ciphertext(self, max_size: int = RECEIVE_SIZE) -> int:
+        """Read from the socket once and return the number of bytes read."""
+        try:
+            ciphertext = self.socket.recv(max_size)
+        except BlockingIOError:
+            return 0
+        if not ciphertext:
+            raise EOFError("the peer closed the connection")
+        return self._incoming.write(ciphertext)
+
+    def decrypt_received(self) -> bytes:
+        """Return the plaintext of all complete records received so far."""
+        chunks = []
+        try:
+            while self._incoming.pending:
+                chunk = self.tls.read(_MAX_RECORD_SIZE)
+                if not chunk:
+                    break
+                chunks.append(chunk)
+        except ssl.SSLWantReadError:
+            pass
+        return b"".join(chunks)
+
+    def write(self, plaintext: bytes) -> None:
+        """Encrypt `plaintext`, send what the socket accepts and queue the rest for `flush`."""
+        written_size = self.tls.write(plaintext)
+        while written_size < len(plaintext):
+            written_size += self.tls.write(memoryview(plaintext)[written_size:])
+        self._send_ciphertext()
+
+    def flush(self) -> None:
+        """Send queued ciphertext until the socket would block."""
+        while self._unsent_chunks:
+            chunk = self._unsent_chunks[0]
+            sent_size = self._send_bytes(chunk)
+            self.unsent_byte_count -= sent_size
+            if sent_size < len(chunk):
+                self._unsent_chunks[0] = chunk[sent_size:]
+                return
+            self._unsent_chunks.popleft()
+
+    def _send_ciphertext(self) -> None:
+        ciphertext = self._outgoing.read()
+        if not ciphertext:
+            return
+        sent_size = 0 if self._unsent_chunks else self._send_bytes(ciphertext)
+        if sent_size < len(ciphertext):
+            self._unsent_chunks.append(memoryview(ciphertext)[sent_size:])
+            self.unsent_byte_count += len(ciphertext) - sent_size
+
+    def _send_bytes(self, data: bytes | memoryview) -> int:
+        try:
+            return self.socket.send(data)
+        except BlockingIOError:
+            return 0
+
+    async def _wait_until_ready(
+        self,
+        register: Callable[[int, Callable[[], None]], None],
+        unregister: Callable[[int], object],
+    ) -> None:
+        ready = asyncio.Event()
+        register(self.socket.fileno(), ready.set)
+        try:
+            await ready.wait()
+        finally:
+            unregister(self.socket.fileno())
