@@ -27,6 +27,9 @@ class Kind(IntEnum):
     # From the region's own leader.
     TIME_OUT = 16
     CURTAIL = 17
+    RESEND_AS_SOURCE = 18
+    RESEND_AS_PARTICIPANT = 19
+    FINISH_RESEND = 20
     # From a shift's source region to a participant.
     PREPARE = 32
     COMMIT = 33
@@ -38,6 +41,8 @@ class Kind(IntEnum):
     RELEASED = 49
     REVOKE = 50
     REPORT = 51
+    # In either direction, after a forced recovery: the sender has resent all of its records.
+    RESEND_FINISHED = 64
 
 
 class Status(IntEnum):
@@ -76,6 +81,8 @@ class Reason(IntEnum):
     NO_LEADER = 35
     CLOCK_AHEAD = 36
     NOT_FOUND = 37
+    # The region is rebuilding its bookings after a forced recovery.
+    REBUILDING = 38
 
 
 class Defect(IntEnum):

@@ -123,16 +123,16 @@ class ShiftFilter(msgspec.Struct, frozen=True):
 class ScanShifts(Call, frozen=True, kw_only=True):
     """Read the current state of stored shifts in ID order. Returns ShiftPage.
 
-    Start with `cursor=0` and pass each page's `next_cursor` until `has_more` is false. A page may
+    Start with an empty `cursor` and pass each page's `next_cursor` until `has_more` is false. A page may
     be empty.
     """
 
     filter: ShiftFilter = ShiftFilter()
-    cursor: int = 0
+    cursor: bytes = b""
 
 
 class ReadEvents(Call, frozen=True, kw_only=True):
-    """Read transitions with a stamp above `cursor`, in stamp order. Returns ShiftPage.
+    """Read transitions with a stamp above `cursor`, in stamp order. Returns EventPage.
 
     Each row is one event: the shift as it was decided (`ended_stamp` is 0), or as it was cancelled
     or revoked. The event's stamp is the larger of the row's two. `cursor=None` starts from now.
@@ -144,6 +144,14 @@ class ReadEvents(Call, frozen=True, kw_only=True):
 
 class ShiftPage(msgspec.Struct, frozen=True):
     """`rows` holds about MAX_PAGE_ROW_COUNT SHIFT_DTYPE records at most."""
+
+    rows: bytes
+    next_cursor: bytes
+    has_more: bool
+
+
+class EventPage(msgspec.Struct, frozen=True):
+    """`rows` holds at most MAX_PAGE_ROW_COUNT SHIFT_DTYPE records."""
 
     rows: bytes
     next_cursor: int
