@@ -1,1 +1,1 @@
-"""Topology, routes and the alliance manifest."""
+"""Topology, routes, settings and the alliance manifest. Imports nothing heavy."""

@@ -1,0 +1,141 @@
+"""The alliance manifest: everything public that a node or client needs to find and trust others."""
+
+from enum import StrEnum
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+
+from cerise.config.topology import Topology, find_name_index
+from cerise.errors import InputError, StorageError
+
+FORMAT_VERSION = 1
+MANIFEST_FILE_NAME = "alliance.json"
+MAX_MANIFEST_BYTES = 16 << 20
+LOOPBACK_HOST = "127.0.0.1"
+
+_Document = TypeVar("_Document")
+
+
+class Role(StrEnum):
+    """The kinds of server process."""
+
+    REPLICA = "replica"
+    GATEWAY = "gateway"
+    AGGREGATOR = "aggregator"
+    OPERATOR = "operator"
+
+
+class Node(msgspec.Struct, frozen=True):
+    """One server process."""
+
+    name: str
+    role: Role
+    region_index: int
+    # Replicas and gateways: the index within the role and region, which is a replica's Raft slot.
+    # Aggregators: the slot in the round log. Operators: the operator index.
+    index: int
+    host: str
+    # Mutual TLS between nodes; on a gateway, the binary site protocol.
+    port: int
+    # HTTPS for sites. Only gateways and operators listen on it.
+    http_port: int
+    # TLS, for the distribution of manifest revisions.
+    manifest_port: int
+    # Plain HTTP on loopback: /metrics, /livez, /readyz and /status.
+    admin_port: int
+    # SHA-256 of the node's TLS public key, in hexadecimal. Empty until the node has joined.
+    key_fingerprint: str = ""
+
+
+class Revocation(msgspec.Struct, frozen=True):
+    """A revoked token of one operator. The entry is dropped after `expiry_seconds`."""
+
+    operator_index: int
+    token_id: str
+    expiry_seconds: int
+
+
+class Alliance(msgspec.Struct, frozen=True):
+    """One revision of the manifest."""
+
+    cluster_id: str
+    revision: int
+    # Unix time at which round 0 starts.
+    start_time_seconds: int
+    topology: Topology
+    nodes: tuple[Node, ...]
+    ca_certificate_pem: str
+    # Raw Ed25519 keys by operator index. Empty until the operator has joined.
+    operator_public_keys: tuple[bytes, ...]
+    revoked_tokens: tuple[Revocation, ...] = ()
+
+    def list_nodes(self, role: Role, region_index: int | None = None) -> list[Node]:
+        """Return the nodes of `role` by region and index, optionally those of one region."""
+        return [
+            node
+            for node in self.nodes
+            if node.role is role and region_index in (None, node.region_index)
+        ]
+
+    def get_node(self, name: str) -> Node:
+        """Return the node called `name`, or raise InputError."""
+        return self.nodes[find_name_index("node", name, [node.name for node in self.nodes])]
+
+
+class ManifestFile(msgspec.Struct, frozen=True):
+    """The stored form. `signature` is the authority's, over the exact bytes of `alliance`."""
+
+    format_version: int
+    signature: bytes
+    alliance: msgspec.Raw
+
+
+class _VersionField(msgspec.Struct):
+    format_version: int
+
+
+def decode_versioned_json(
+    content: bytes, source: object, document_type: type[_Document], supported_version: int
+) -> _Document:
+    """Decode a JSON object with a `format_version`. StorageError messages start with `source`."""
+    try:
+        version = msgspec.json.decode(content, type=_VersionField).format_version
+        if version != supported_version:
+            raise StorageError(
+                f"{source}: format_version={version} is not supported (expected "
+                f"{supported_version}); upgrade cerise"
+            )
+        return msgspec.json.decode(content, type=document_type)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise StorageError(f"{source}: {error}; replace it with an intact copy") from None
+
+
+def decode_manifest_file(content: bytes, source: object) -> ManifestFile:
+    """Decode the envelope of a manifest without verifying its signature."""
+    return decode_versioned_json(content, source, ManifestFile, FORMAT_VERSION)
+
+
+def decode_alliance(manifest_file: ManifestFile, source: object) -> Alliance:
+    """Decode the contents of `manifest_file` without verifying its signature."""
+    try:
+        return msgspec.json.decode(manifest_file.alliance, type=Alliance)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise StorageError(f"{source}: {error}; replace it with an intact copy") from None
+
+
+def read_manifest(directory: Path) -> bytes:
+    """Return the bytes of the manifest in a cluster, node or client directory."""
+    try:
+        return (directory / MANIFEST_FILE_NAME).read_bytes()
+    except OSError as error:
+        raise InputError(
+            f"{directory}: cannot read {MANIFEST_FILE_NAME} ({error.strerror}); "
+            "pass a directory created by `cerise init`"
+        ) from None
+
+
+def load_alliance(directory: Path) -> Alliance:
+    """Return the manifest in `directory`. A local file is trusted, like the keys beside it."""
+    source = directory / MANIFEST_FILE_NAME
+    return decode_alliance(decode_manifest_file(read_manifest(directory), source), source)

@@ -1,0 +1,303 @@
+"""Parsing and validation of the topology file."""
+
+import re
+import tomllib
+from collections.abc import Sequence
+from decimal import Decimal
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+
+from cerise.config.privacy import PrivacySettings
+from cerise.config.raft import RaftSettings
+from cerise.config.reservations import ReservationSettings
+from cerise.config.topology import (
+    MAX_LINE_COUNT,
+    MAX_OPERATOR_COUNT,
+    MAX_REGION_COUNT,
+    Aggregator,
+    Line,
+    Operator,
+    Region,
+    Topology,
+    find_name_index,
+)
+from cerise.config.training import TrainingSettings
+from cerise.config.units import convert_to_kw
+from cerise.errors import InputError
+
+FORMAT_VERSION = 1
+DEFAULT_TOPOLOGY_PATH = Path(__file__).with_name("default_topology.toml")
+MAX_FILE_BYTES = 1 << 20
+MAX_GATEWAY_COUNT = 64
+# The one token issuer of a topology without operators.
+IMPLICIT_OPERATOR_NAME = "default"
+_DEFAULT_AGGREGATOR_COUNT = 5
+
+
+class _Table(msgspec.Struct, forbid_unknown_fields=True):
+    pass
+
+
+class _RegionTable(_Table):
+    name: str
+    replica_count: int | None = None
+    gateway_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_GATEWAY_COUNT)] | None = None
+    replica_hosts: Annotated[tuple[str, ...], msgspec.Meta(max_length=5)] = ()
+    gateway_hosts: Annotated[tuple[str, ...], msgspec.Meta(max_length=MAX_GATEWAY_COUNT)] = ()
+
+
+class _LineTable(_Table):
+    name: str
+    regions: tuple[str, str]
+    limit_mw: float | None = None
+    forward_limit_mw: float | None = None
+    reverse_limit_mw: float | None = None
+    owner: str | None = None
+    forward_owner: str | None = None
+    reverse_owner: str | None = None
+
+
+class _OperatorTable(_Table):
+    name: str
+    region: str | None = None
+    host: str | None = None
+
+
+class _AggregatorTable(_Table):
+    region: str
+    host: str | None = None
+
+
+class _File(_Table):
+    format_version: int = FORMAT_VERSION
+    region: tuple[_RegionTable, ...] = ()
+    line: tuple[_LineTable, ...] = ()
+    operator: tuple[_OperatorTable, ...] = ()
+    aggregator: tuple[_AggregatorTable, ...] = ()
+    reservations: ReservationSettings = msgspec.field(default_factory=ReservationSettings)
+    raft: RaftSettings = msgspec.field(default_factory=RaftSettings)
+    training: TrainingSettings = msgspec.field(default_factory=TrainingSettings)
+    privacy: PrivacySettings = msgspec.field(default_factory=PrivacySettings)
+
+
+def load_topology(path: Path | None = None) -> Topology:
+    """Read the topology file at `path`, by default the built-in six-region alliance."""
+    path = path or DEFAULT_TOPOLOGY_PATH
+    try:
+        with path.open("rb") as file:
+            content = file.read(MAX_FILE_BYTES + 1)
+        if len(content) > MAX_FILE_BYTES:
+            raise InputError(f"the file exceeds {MAX_FILE_BYTES} bytes; pass a topology file")
+        return parse_topology(content.decode("utf-8-sig"))
+    except UnicodeDecodeError:
+        raise InputError(f"{path}: the file is not UTF-8; save it as UTF-8") from None
+    except (OSError, InputError) as error:
+        raise InputError(f"{path}: {error}") from None
+
+
+def parse_topology(text: str) -> Topology:
+    """Validate the TOML document `text`. An InputError names the field and the correction."""
+    try:
+        document = tomllib.loads(text)
+    except (ValueError, RecursionError) as error:
+        raise InputError(f"invalid TOML: {error}") from None
+    if document.get("format_version", FORMAT_VERSION) != FORMAT_VERSION:
+        raise InputError(
+            f"format_version={document['format_version']!r} is not supported; "
+            f"use {FORMAT_VERSION} or upgrade cerise"
+        )
+    try:
+        file = msgspec.convert(document, _File)
+    except msgspec.ValidationError as error:
+        raise InputError(_describe_validation_error(error)) from None
+
+    region_names = _normalize_names("region", file.region, 2, MAX_REGION_COUNT)
+    line_names = _normalize_names("line", file.line, 1, MAX_LINE_COUNT)
+    operators = _build_operators(file, region_names)
+    training = file.training
+    if not file.operator:
+        training = msgspec.structs.replace(training, enabled=False)
+    if training.enabled:
+        training.check_operator_count(len(operators))
+    topology = Topology(
+        regions=tuple(map(_build_region, region_names, file.region)),
+        lines=tuple(
+            _build_line(name, table, region_names, operators)
+            for name, table in zip(line_names, file.line, strict=True)
+        ),
+        operators=operators,
+        aggregators=_build_aggregators(file, region_names) if training.enabled else (),
+        reservations=file.reservations,
+        raft=file.raft,
+        training=training,
+        privacy=file.privacy,
+    )
+    _check_every_region_has_line(topology)
+    return topology
+
+
+def split_host(address: str) -> tuple[str, int | None]:
+    """Split `host`, `host:port`, `[ipv6]` or `[ipv6]:port`, or raise InputError."""
+    match = re.fullmatch(
+        r"(?:([a-z0-9][a-z0-9._-]{0,252})|\[([0-9a-f:.]{2,45})\])(?::(\d{1,5}))?", address.lower()
+    )
+    if match is None or not 1 <= int(match[3] or 1) <= 65_500:
+        raise InputError(
+            f"host={address!r} is invalid; write HOST or HOST:PORT with a port from 1 to 65500, "
+            "and an IPv6 address in brackets"
+        )
+    return match[1] or match[2], int(match[3]) if match[3] else None
+
+
+def _describe_validation_error(error: msgspec.ValidationError) -> str:
+    message, _, location = str(error).partition(" - at `$.")
+    table_name = re.split(r"\W", location)[0]
+    correction = "correct that value"
+    if "unknown field" in message or "missing required field" in message:
+        table_type = _File
+        for field in msgspec.structs.fields(_File):
+            if field.name == table_name:
+                table_type = getattr(field.type, "__args__", [field.type])[0]
+        correction = f"the fields are {', '.join(table_type.__struct_fields__)}"
+    elif message.startswith("Expected `array`") and location == f"{table_name}`":
+        correction = f"write [[{table_name}]] with double brackets"
+    prefix = f"{location.rstrip('`')}: " if location else ""
+    return prefix + (message if ";" in message else f"{message}; {correction}")
+
+
+def _normalize_names(
+    kind: str,
+    tables: Sequence[_RegionTable | _LineTable | _OperatorTable],
+    min_count: int,
+    max_count: int,
+) -> list[str]:
+    if not min_count <= len(tables) <= max_count:
+        raise InputError(
+            f"found {len(tables)} [[{kind}]] tables; write between {min_count} and {max_count}"
+        )
+    names = [table.name.strip().lower() for table in tables]
+    for index, name in enumerate(names):
+        field = f"{kind}[{index}].name={tables[index].name[:80]!r}"
+        if re.fullmatch(r"[a-z0-9][a-z0-9_-]{0,63}", name) is None:
+            raise InputError(
+                f"{field} is invalid; use up to 64 ASCII letters, digits, hyphens and underscores, "
+                "starting with a letter or digit"
+            )
+        if name in names[:index]:
+            raise InputError(f"{field} repeats {kind}[{names.index(name)}]; rename one of them")
+    return names
+
+
+def _check_host(field: str, address: str | None) -> str | None:
+    try:
+        if address is not None:
+            split_host(address)
+    except InputError as error:
+        raise InputError(f"{field}: {error}") from None
+    return address
+
+
+def _build_region(name: str, table: _RegionTable) -> Region:
+    replica_count = table.replica_count
+    if replica_count is None:
+        replica_count = len(table.replica_hosts) or 3
+    if replica_count not in (3, 5):
+        raise InputError(f"region {name!r}: replica_count={replica_count} is invalid; use 3 or 5")
+    gateway_count = table.gateway_count or len(table.gateway_hosts) or 2
+    for role, count, hosts in (
+        ("replica", replica_count, table.replica_hosts),
+        ("gateway", gateway_count, table.gateway_hosts),
+    ):
+        field = f"region {name!r}: {role}_hosts"
+        if hosts and len(hosts) != count:
+            raise InputError(
+                f"{field} has {len(hosts)} entries but {role}_count={count}; "
+                f"list one host for each {role}"
+            )
+        for address in hosts:
+            _check_host(field, address)
+    return Region(name, replica_count, gateway_count, table.replica_hosts, table.gateway_hosts)
+
+
+def _build_operators(file: _File, region_names: list[str]) -> tuple[Operator, ...]:
+    names = _normalize_names("operator", file.operator, 0, MAX_OPERATOR_COUNT)
+    operators = []
+    for index, (name, table) in enumerate(zip(names, file.operator, strict=True)):
+        region = table.region or region_names[index % len(region_names)]
+        region_index = find_name_index(f"operator {name!r}: region", region, region_names)
+        operators.append(
+            Operator(name, region_index, _check_host(f"operator {name!r}", table.host))
+        )
+    return tuple(operators) or (Operator(IMPLICIT_OPERATOR_NAME),)
+
+
+def _build_aggregators(file: _File, region_names: list[str]) -> tuple[Aggregator, ...]:
+    if not file.aggregator:
+        return tuple(
+            Aggregator(index % len(region_names)) for index in range(_DEFAULT_AGGREGATOR_COUNT)
+        )
+    if len(file.aggregator) not in (3, 5):
+        raise InputError(f"found {len(file.aggregator)} [[aggregator]] tables; write 3, 5 or none")
+    return tuple(
+        Aggregator(
+            find_name_index(f"aggregator[{index}].region", table.region, region_names),
+            _check_host(f"aggregator[{index}]", table.host),
+        )
+        for index, table in enumerate(file.aggregator)
+    )
+
+
+def _build_line(
+    name: str, table: _LineTable, region_names: list[str], operators: Sequence[Operator]
+) -> Line:
+    prefix = f"line {name!r}:"
+    first, second = (
+        find_name_index(f"{prefix} regions", region, region_names) for region in table.regions
+    )
+    if first == second:
+        raise InputError(f"{prefix} regions names {table.regions[0]!r} twice; name two regions")
+    if None not in (table.limit_mw, table.forward_limit_mw, table.reverse_limit_mw):
+        raise InputError(
+            f"{prefix} limit_mw has no effect beside forward_limit_mw and reverse_limit_mw; "
+            "remove it"
+        )
+
+    def get_limit_kw(field: str) -> int:
+        if getattr(table, field) is None:
+            field = "limit_mw"
+        limit_mw = getattr(table, field)
+        if limit_mw is None:
+            raise InputError(
+                f"{prefix} a limit is missing; set limit_mw, or both forward_limit_mw and "
+                "reverse_limit_mw"
+            )
+        description = f"{prefix} {field}={limit_mw:.12g}"
+        return convert_to_kw(Decimal(str(limit_mw)) * 1000, description, allow_zero=True)
+
+    def get_owner_index(owner: str | None, source: int) -> int:
+        if owner is not None:
+            return find_name_index(f"{prefix} owner", owner, [each.name for each in operators])
+        home_regions = [operator.region_index for operator in operators]
+        return home_regions.index(source) if source in home_regions else 0
+
+    return Line(
+        name,
+        (first, second),
+        (get_limit_kw("forward_limit_mw"), get_limit_kw("reverse_limit_mw")),
+        (
+            get_owner_index(table.forward_owner or table.owner, first),
+            get_owner_index(table.reverse_owner or table.owner, second),
+        ),
+    )
+
+
+def _check_every_region_has_line(topology: Topology) -> None:
+    connected = {index for line in topology.lines for index in line.region_indexes}
+    for index, region in enumerate(topology.regions):
+        if index not in connected:
+            raise InputError(
+                f"region {region.name!r} has no tie-line; add a [[line]] that names it, or "
+                "remove the region"
+            )
