@@ -1,0 +1,49 @@
+"""Forecasters: the rule, a published model, and either of them tuned on one site's history."""
+
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from cerise.learning.compact import decode_compact_model
+from cerise.learning.features import compute_features
+from cerise.learning.model import FloatArray, ModelLayout, NamedArrays, Network
+from cerise.learning.trainer import compute_activations
+
+
+@dataclass(frozen=True)
+class Forecaster:
+    """Forecasts 24 hours from the 168 before them. Without `parameters` it is the rule."""
+
+    parameters: NamedArrays | None = None
+
+    def compute_forecast(self, windows: ArrayLike, start_hours: ArrayLike) -> FloatArray:
+        """Map (count, 168) `windows`, NaN where missing, to finite (count, 24) forecasts.
+
+        `start_hours` is each forecast's first hour since the Unix epoch, or one for all.
+        """
+        features = compute_features(windows, start_hours)
+        if self.parameters is None:
+            return features.baseline
+        with np.errstate(all="ignore"):
+            output = compute_activations(self.parameters, features.inputs)[-1]
+            forecast = features.baseline + features.scale * output
+        return np.where(np.isfinite(forecast), forecast, features.baseline)
+
+
+@dataclass(frozen=True)
+class Policy:
+    """The two forecasters that a planner needs. `Policy()` is the rule."""
+
+    price: Forecaster = Forecaster()
+    meter: Forecaster = Forecaster()
+
+
+def create_policy(layout: ModelLayout, parameters: FloatArray) -> Policy:
+    """Return the policy of a flat parameter vector."""
+    return Policy(*(Forecaster(layout.get_arrays(parameters, network)) for network in Network))
+
+
+def load_policy(compact_model: bytes | memoryview) -> Policy:
+    """Return the policy of a compact model. Sites in one process can share the result."""
+    return create_policy(*decode_compact_model(compact_model))

@@ -1,0 +1,150 @@
+"""The model step that every key holder computes from the decrypted sum, and the model's bytes.
+
+Only correctly rounded elementwise IEEE operations are used (add, multiply, divide, square root),
+so every machine obtains identical bytes. There is no reduction, power or fused multiply-add.
+"""
+
+import math
+import struct
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from cerise.errors import InputError, StorageError
+from cerise.learning.model import FloatArray, ModelLayout, Network, create_initial_parameters
+
+STATE_MAGIC = b"CRSMODEL"
+STATE_VERSION = 1
+_HEADER = struct.Struct("<8sII2Q")
+_VECTOR_COUNT = 4
+# Blocks of this many coordinates keep the temporaries of a step in the processor's cache.
+_BLOCK_LENGTH = 32_768
+
+FIRST_MOMENT_DECAY = 0.9
+SECOND_MOMENT_DECAY = 0.99
+ADAM_EPSILON = 1e-9
+
+
+@dataclass(frozen=True)
+class StepSettings:
+    """Optimizer settings of one network. All key holders must use the same values."""
+
+    learning_rate: float
+    weight_decay: float
+    average_decay: float
+
+
+DEFAULT_STEP_SETTINGS = {
+    Network.PRICE: StepSettings(learning_rate=3e-4, weight_decay=0.0, average_decay=0.95),
+    Network.METER: StepSettings(learning_rate=3e-4, weight_decay=0.0, average_decay=0.95),
+}
+
+
+@dataclass(frozen=True)
+class ModelState:
+    """A published model. Operators train on `parameters`; sites use `average_parameters`."""
+
+    layout: ModelLayout
+    step_counts: tuple[int, ...]
+    parameters: FloatArray
+    average_parameters: FloatArray
+    first_moment: FloatArray
+    second_moment: FloatArray
+
+
+def create_initial_state(layout: ModelLayout, seed: bytes = b"") -> ModelState:
+    """Return the parent of the first round. Equal arguments give equal bytes on every machine."""
+    parameters = create_initial_parameters(layout, seed)
+    zeros = np.zeros_like(parameters)
+    return ModelState(layout, (0,) * len(Network), parameters, parameters, zeros, zeros)
+
+
+def apply_update_sum(
+    state: ModelState,
+    update_sum: NDArray[np.floating],
+    contributor_count: int,
+    settings: dict[Network, StepSettings] = DEFAULT_STEP_SETTINGS,
+) -> ModelState:
+    """Return the state after one Adam step on the mean update and one step of the average.
+
+    A network for which no contributor had training examples stays unchanged.
+    """
+    layout = state.layout
+    if update_sum.shape != (layout.update_length,):
+        raise InputError(
+            f"update_sum has shape {update_sum.shape}; expected ({layout.update_length},)"
+        )
+    vectors = [vector.copy() for vector in _get_vectors(state)]
+    step_counts = list(state.step_counts)
+    for index, network in enumerate(Network):
+        if update_sum[layout.get_flag_index(network)] < layout.flag_value / 2:
+            continue
+        step_counts[index] += 1
+        span = layout.get_network_slice(network)
+        for start in range(span.start, span.stop, _BLOCK_LENGTH):
+            block = slice(start, min(start + _BLOCK_LENGTH, span.stop))
+            gradient = update_sum[block].astype(np.float32) / np.float32(contributor_count)
+            _step_block(
+                [vector[block] for vector in vectors],
+                gradient,
+                step_counts[index],
+                settings[network],
+            )
+    return ModelState(layout, tuple(step_counts), *vectors)
+
+
+def _step_block(
+    vectors: list[FloatArray], gradient: FloatArray, step_count: int, settings: StepSettings
+) -> None:
+    parameters, average, first_moment, second_moment = vectors
+    first_moment += np.float32(1 - FIRST_MOMENT_DECAY) * (gradient - first_moment)
+    second_moment += np.float32(1 - SECOND_MOMENT_DECAY) * (gradient * gradient - second_moment)
+    step_size = (
+        settings.learning_rate
+        * math.sqrt(1 - _raise_to_power(SECOND_MOMENT_DECAY, step_count))
+        / (1 - _raise_to_power(FIRST_MOMENT_DECAY, step_count))
+    )
+    parameters *= np.float32(1 - settings.learning_rate * settings.weight_decay)
+    denominator = np.sqrt(second_moment) + np.float32(ADAM_EPSILON)
+    parameters -= np.float32(step_size) * first_moment / denominator
+    # Early steps weigh more, so that the average does not stay at the initial parameters.
+    average_weight = max(1 - settings.average_decay, 4 / (step_count + 3))
+    average += np.float32(average_weight) * (parameters - average)
+
+
+def _raise_to_power(base: float, exponent: int) -> float:
+    """Square and multiply. The C library's `pow` may round differently on another machine."""
+    result = 1.0
+    while exponent:
+        if exponent & 1:
+            result *= base
+        base *= base
+        exponent >>= 1
+    return result
+
+
+def _get_vectors(state: ModelState) -> list[FloatArray]:
+    return [state.parameters, state.average_parameters, state.first_moment, state.second_moment]
+
+
+def encode_state(state: ModelState) -> bytes:
+    """Return the canonical bytes of `state`: a 32-byte header and four float32 vectors."""
+    header = _HEADER.pack(STATE_MAGIC, STATE_VERSION, state.layout.hidden_width, *state.step_counts)
+    vectors = [np.ascontiguousarray(vector, "<f4").data for vector in _get_vectors(state)]
+    return b"".join([header, *vectors])
+
+
+def decode_state(data: bytes | memoryview) -> ModelState:
+    """Return a state whose arrays are views of `data`."""
+    if len(data) < _HEADER.size or data[: len(STATE_MAGIC)] != STATE_MAGIC:
+        raise StorageError("the data is not a Cerise model state")
+    _, version, hidden_width, *step_counts = _HEADER.unpack_from(data)
+    if version != STATE_VERSION:
+        raise StorageError(f"model state version={version} is not supported; upgrade Cerise")
+    layout = ModelLayout(hidden_width)
+    expected_size = _HEADER.size + 4 * _VECTOR_COUNT * layout.parameter_count
+    if len(data) != expected_size:
+        raise StorageError(f"model state has {len(data)} bytes; expected {expected_size}")
+    vectors = np.frombuffer(data, "<f4", offset=_HEADER.size).reshape(_VECTOR_COUNT, -1)
+    return ModelState(layout, tuple(step_counts), *vectors)
