@@ -18,12 +18,14 @@ _Document = TypeVar("_Document")
 
 
 class Role(StrEnum):
-    """The kinds of server process."""
+    """The kinds of certificate holder. All but ADMIN are server processes."""
 
     REPLICA = "replica"
     GATEWAY = "gateway"
     AGGREGATOR = "aggregator"
     OPERATOR = "operator"
+    # The command line of whoever holds the authority's directory.
+    ADMIN = "admin"
 
 
 class Node(msgspec.Struct, frozen=True):

@@ -56,9 +56,8 @@ class NodeDirectory:
         return self.path / "data"
 
     @property
-    def creation_marker_path(self) -> Path:
-        """Present in the data directory of a new Raft group's member until its first start."""
-        return self.data_directory / "new-group"
+    def raft_directory(self) -> Path:
+        return self.data_directory / "raft"
 
     @property
     def lock_path(self) -> Path:
@@ -98,6 +97,11 @@ class ClusterDirectory:
     @property
     def authority_key_path(self) -> Path:
         return self.path / "authority.key"
+
+    @property
+    def admin_credential_path(self) -> Path:
+        """The key and certificate with which commands call aggregators."""
+        return self.path / "admin.pem"
 
     @property
     def topology_path(self) -> Path:

@@ -10,7 +10,6 @@ from typing import NamedTuple
 import msgspec
 
 from cerise.config.privacy import PrivacySettings
-from cerise.config.raft import RaftSettings
 from cerise.config.reservations import ReservationSettings
 from cerise.config.training import TrainingSettings
 from cerise.errors import InputError
@@ -45,6 +44,8 @@ class Operator(msgspec.Struct, frozen=True):
     name: str
     region_index: int = 0
     host: str | None = None
+    # False once the operator has left. It keeps its index, and has no node and no valid token.
+    active: bool = True
 
 
 class Aggregator(msgspec.Struct, frozen=True):
@@ -74,7 +75,6 @@ class Topology(msgspec.Struct, frozen=True):
     # Empty unless `training.enabled`.
     aggregators: tuple[Aggregator, ...] = ()
     reservations: ReservationSettings = msgspec.field(default_factory=ReservationSettings)
-    raft: RaftSettings = msgspec.field(default_factory=RaftSettings)
     training: TrainingSettings = msgspec.field(default_factory=TrainingSettings)
     privacy: PrivacySettings = msgspec.field(default_factory=PrivacySettings)
 

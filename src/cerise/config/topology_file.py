@@ -10,7 +10,6 @@ from typing import Annotated
 import msgspec
 
 from cerise.config.privacy import PrivacySettings
-from cerise.config.raft import RaftSettings
 from cerise.config.reservations import ReservationSettings
 from cerise.config.topology import (
     MAX_LINE_COUNT,
@@ -63,6 +62,7 @@ class _OperatorTable(_Table):
     name: str
     region: str | None = None
     host: str | None = None
+    active: bool = True
 
 
 class _AggregatorTable(_Table):
@@ -77,7 +77,6 @@ class _File(_Table):
     operator: tuple[_OperatorTable, ...] = ()
     aggregator: tuple[_AggregatorTable, ...] = ()
     reservations: ReservationSettings = msgspec.field(default_factory=ReservationSettings)
-    raft: RaftSettings = msgspec.field(default_factory=RaftSettings)
     training: TrainingSettings = msgspec.field(default_factory=TrainingSettings)
     privacy: PrivacySettings = msgspec.field(default_factory=PrivacySettings)
 
@@ -120,7 +119,7 @@ def parse_topology(text: str) -> Topology:
     if not file.operator:
         training = msgspec.structs.replace(training, enabled=False)
     if training.enabled:
-        training.check_operator_count(len(operators))
+        training.check_operator_count(sum(operator.active for operator in operators))
     topology = Topology(
         regions=tuple(map(_build_region, region_names, file.region)),
         lines=tuple(
@@ -130,7 +129,6 @@ def parse_topology(text: str) -> Topology:
         operators=operators,
         aggregators=_build_aggregators(file, region_names) if training.enabled else (),
         reservations=file.reservations,
-        raft=file.raft,
         training=training,
         privacy=file.privacy,
     )
@@ -227,9 +225,8 @@ def _build_operators(file: _File, region_names: list[str]) -> tuple[Operator, ..
     for index, (name, table) in enumerate(zip(names, file.operator, strict=True)):
         region = table.region or region_names[index % len(region_names)]
         region_index = find_name_index(f"operator {name!r}: region", region, region_names)
-        operators.append(
-            Operator(name, region_index, _check_host(f"operator {name!r}", table.host))
-        )
+        host = _check_host(f"operator {name!r}", table.host)
+        operators.append(Operator(name, region_index, host, table.active))
     return tuple(operators) or (Operator(IMPLICIT_OPERATOR_NAME),)
 
 

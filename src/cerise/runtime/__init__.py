@@ -1,1 +1,1 @@
-"""Process services that every role uses."""
+"""What every server process needs: its directory, manifest, TLS, logs, metrics and health."""

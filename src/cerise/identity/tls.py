@@ -1,0 +1,134 @@
+"""TLS 1.3 contexts, and the identity that a peer's certificate proves."""
+
+import re
+import ssl
+from pathlib import Path
+from typing import NamedTuple
+
+from cerise.config.alliance import Alliance, Node, Role
+from cerise.config.layout import ClusterDirectory, NodeDirectory
+from cerise.errors import AuthorizationError, InputError
+
+_IDENTITY_URI = re.compile(
+    rf"cerise://([0-9a-f]{{32}})/({'|'.join(Role)})/(\d{{1,3}})/(\d{{1,3}})/([0-9a-f]{{64}})"
+)
+
+
+class PeerIdentity(NamedTuple):
+    """What the authority certified. `index` has the meaning of `Node.index`."""
+
+    cluster_id: str
+    role: Role
+    region_index: int
+    index: int
+
+
+class _AllianceContext(ssl.SSLContext):
+    # The manifest's current key of every node, or None to accept any certified key.
+    key_fingerprints: dict[PeerIdentity, str] | None = None
+
+
+def get_node_identity(alliance: Alliance, node: Node) -> PeerIdentity:
+    """Return the identity in the certificate of `node`."""
+    return PeerIdentity(alliance.cluster_id, node.role, node.region_index, node.index)
+
+
+def get_server_name(node: Node | PeerIdentity) -> str:
+    """Return the `server_hostname` that only the certificate of `node` matches."""
+    return f"{node.role}-{node.region_index}-{node.index}.cerise.internal"
+
+
+def format_identity_uri(identity: PeerIdentity, key_fingerprint: str) -> str:
+    """Return the subject alternative name that carries `identity`."""
+    return "cerise://" + "/".join(map(str, (*identity, key_fingerprint)))
+
+
+def get_peer_identity(ssl_object: ssl.SSLObject | ssl.SSLSocket) -> PeerIdentity:
+    """Return the identity of the peer after a completed handshake.
+
+    Raises AuthorizationError if it has none, or if the manifest has replaced the peer's key.
+    """
+    names = (ssl_object.getpeercert() or {}).get("subjectAltName", ())
+    for name in names:
+        if name[0] == "URI" and (match := _IDENTITY_URI.fullmatch(str(name[1]))):
+            break
+    else:
+        raise AuthorizationError("the peer presented no alliance certificate")
+    identity = PeerIdentity(match[1], Role(match[2]), int(match[3]), int(match[4]))
+    fingerprints = getattr(ssl_object.context, "key_fingerprints", None)
+    if identity.role is not Role.ADMIN and fingerprints and fingerprints.get(identity) != match[5]:
+        raise AuthorizationError(
+            f"the key of {identity.role} {identity.index} in region {identity.region_index} is "
+            "not in the manifest; the node was replaced, or this node's manifest is out of date"
+        )
+    return identity
+
+
+def _create_context(alliance: Alliance, *, is_server: bool) -> _AllianceContext:
+    context = _AllianceContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.load_verify_locations(cadata=alliance.ca_certificate_pem)
+    if is_server:
+        # No client resumes sessions, so tickets would only cost time in every handshake.
+        context.num_tickets = 0
+    return context
+
+
+def _load_credential(context: ssl.SSLContext, certificate_path: Path, key_path: Path) -> None:
+    try:
+        context.load_cert_chain(certificate_path, key_path)
+    except OSError as error:
+        raise InputError(
+            f"{certificate_path}: cannot load the certificate with {key_path.name} "
+            f"({error.strerror}); install a certificate with `cerise member install`"
+        ) from None
+
+
+def create_site_context(alliance: Alliance) -> ssl.SSLContext:
+    """Return a client context without a certificate, which trusts only the alliance's authority."""
+    return _create_context(alliance, is_server=False)
+
+
+def create_admin_context(alliance: Alliance, directory: Path) -> ssl.SSLContext:
+    """Return a client context with the certificate in a cluster directory or a node directory."""
+    context = _create_context(alliance, is_server=False)
+    admin_path = ClusterDirectory(directory).admin_credential_path
+    node_directory = NodeDirectory(directory)
+    if admin_path.exists():
+        _load_credential(context, admin_path, admin_path)
+    elif node_directory.certificate_path.exists():
+        _load_credential(context, node_directory.certificate_path, node_directory.key_path)
+    else:
+        raise AuthorizationError(
+            f"{directory} holds no certificate; pass the directory that `cerise init` created, "
+            "or an operator's node directory"
+        )
+    return context
+
+
+class NodeTls:
+    """A node's contexts. The objects never change, and renewals apply to new connections."""
+
+    def __init__(self, alliance: Alliance, directory: NodeDirectory) -> None:
+        self._directory = directory
+        # Mutual TLS between nodes.
+        self.peer_server = _create_context(alliance, is_server=True)
+        self.peer_server.verify_mode = ssl.CERT_REQUIRED
+        self.peer_client = _create_context(alliance, is_server=False)
+        # For sites, which authenticate with a token.
+        self.public_server = _create_context(alliance, is_server=True)
+        self.reload_certificate()
+        self.update_trusted_keys(alliance)
+
+    def reload_certificate(self) -> None:
+        """Load the node's certificate again. On InputError the previous one stays in use."""
+        # A failed load can leave a context without a key, so a scratch context goes first.
+        scratch_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        for context in (scratch_context, self.peer_server, self.peer_client, self.public_server):
+            _load_credential(context, self._directory.certificate_path, self._directory.key_path)
+
+    def update_trusted_keys(self, alliance: Alliance) -> None:
+        """Make `get_peer_identity` accept exactly the node keys that `alliance` lists."""
+        self.peer_server.key_fingerprints = self.peer_client.key_fingerprints = {
+            get_node_identity(alliance, node): node.key_fingerprint for node in alliance.nodes
+        }

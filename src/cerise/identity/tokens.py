@@ -1,0 +1,146 @@
+"""Access tokens: JSON Web Tokens that an operator signs with its Ed25519 key."""
+
+import secrets
+import time
+
+import jwt
+import msgspec
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+
+from cerise.config.alliance import Alliance
+from cerise.config.units import format_time
+from cerise.errors import AuthorizationError, InputError
+from cerise.identity.principal import (
+    MAX_SITE_INDEX,
+    MAX_TOKEN_LENGTH,
+    Principal,
+    TokenRole,
+    read_unverified_principal,
+)
+
+__all__ = ["DEFAULT_LIFETIME_SECONDS", "Principal", "TokenRole", "TokenVerifier", "issue_token"]
+
+DEFAULT_LIFETIME_SECONDS = 90 * 86_400
+_ALGORITHM = "EdDSA"
+_MAX_CACHED_TOKEN_COUNT = 32_768
+
+
+def issue_token(
+    alliance: Alliance,
+    signing_key: Ed25519PrivateKey,
+    *,
+    operator_index: int,
+    role: TokenRole,
+    site_index: int = 0,
+    region_index: int | None = None,
+    subject: str | None = None,
+    lifetime_seconds: float = DEFAULT_LIFETIME_SECONDS,
+) -> str:
+    """Return a token of operator `operator_index`. The region defaults to the operator's own."""
+    if not 0 <= site_index <= MAX_SITE_INDEX:
+        raise InputError(f"site_index={site_index} is out of range; use 0 to {MAX_SITE_INDEX}")
+    operator = alliance.topology.operators[operator_index]
+    default_subject = f"site-{site_index}" if role is TokenRole.SITE else str(role)
+    principal = Principal(
+        role=role,
+        operator_index=operator_index,
+        site_index=site_index,
+        region_index=operator.region_index if region_index is None else region_index,
+        subject=subject or default_subject,
+        cluster_id=alliance.cluster_id,
+        expiry_seconds=int(time.time() + lifetime_seconds),
+        token_id=secrets.token_hex(8),
+        key_id=_get_key_id(signing_key.public_key().public_bytes_raw()),
+    )
+    token = jwt.encode(msgspec.to_builtins(principal), signing_key, _ALGORITHM)
+    if len(principal.subject) > 128 or len(token) > MAX_TOKEN_LENGTH:
+        raise InputError("subject is too long; use at most 128 ASCII characters")
+    return token
+
+
+class TokenVerifier:
+    """Checks tokens against the manifest. Pass `update_alliance` to `on_alliance_change`."""
+
+    def __init__(self, alliance: Alliance) -> None:
+        self._principal_by_token: dict[str, Principal] = {}
+        self._public_keys: list[bytes] = []
+        self.update_alliance(alliance)
+
+    def update_alliance(self, alliance: Alliance) -> None:
+        """Adopt the keys and revocations of `alliance`."""
+        self._alliance = alliance
+        self._revoked = {(each.operator_index, each.token_id) for each in alliance.revoked_tokens}
+        public_keys = [
+            key if operator.active else b""
+            for operator, key in zip(
+                alliance.topology.operators, alliance.operator_public_keys, strict=True
+            )
+        ]
+        if public_keys != self._public_keys:
+            self._principal_by_token.clear()
+        self._public_keys = public_keys
+
+    def verify(self, token: str) -> Principal:
+        """Return the principal of `token`, or raise AuthorizationError with the cause.
+
+        The signature of a recently seen token is not checked again.
+        """
+        principal = self._principal_by_token.get(token)
+        if principal is None:
+            principal = self._verify_signature(token)
+            if len(self._principal_by_token) >= _MAX_CACHED_TOKEN_COUNT:
+                self._principal_by_token.clear()
+            self._principal_by_token[token] = principal
+        self.check_principal(principal)
+        return principal
+
+    def check_principal(self, principal: Principal) -> None:
+        """Raise AuthorizationError if a principal that `verify` returned is no longer valid."""
+        if time.time() >= principal.expiry_seconds:
+            raise AuthorizationError(
+                f"the token expired at {format_time(principal.expiry_seconds)}; "
+                "get a new one with `cerise token issue`"
+            )
+        if (principal.operator_index, principal.token_id) in self._revoked:
+            raise AuthorizationError(
+                "the token is revoked; get a new one with `cerise token issue`"
+            )
+        self._check_issuer(principal)
+
+    def _check_issuer(self, principal: Principal) -> None:
+        index = principal.operator_index
+        if (
+            index >= len(self._public_keys)
+            or not self._public_keys[index]
+            or principal.key_id != _get_key_id(self._public_keys[index])
+        ):
+            raise AuthorizationError(
+                f"the token's signing key is not the current key of operator {index}; "
+                "get a new token with `cerise token issue`"
+            )
+
+    def _verify_signature(self, token: str) -> Principal:
+        principal = read_unverified_principal(token)
+        if principal.cluster_id != self._alliance.cluster_id:
+            raise AuthorizationError(
+                f"the token is for another cluster, not {self._alliance.cluster_id}; "
+                "use a token of this alliance"
+            )
+        self._check_issuer(principal)
+        public_key = Ed25519PublicKey.from_public_bytes(self._public_keys[principal.operator_index])
+        try:
+            jwt.api_jws.decode(token, public_key, algorithms=[_ALGORITHM])
+        except (jwt.PyJWTError, UnicodeError):
+            raise AuthorizationError(
+                "the token's signature is invalid; use the whole output of `cerise token issue`"
+            ) from None
+        if principal.region_index >= len(self._alliance.topology.regions):
+            raise AuthorizationError(
+                f"the token's region_index={principal.region_index} is unknown; "
+                "issue it for a region of this alliance"
+            )
+        return principal
+
+
+def _get_key_id(public_key: bytes) -> str:
+    return public_key[:6].hex()

@@ -1,0 +1,93 @@
+"""The services that a role receives from its process."""
+
+import asyncio
+from collections.abc import Callable, Mapping
+
+import structlog
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from prometheus_client import CollectorRegistry
+
+from cerise.config.alliance import LOOPBACK_HOST, Alliance, Node, load_alliance
+from cerise.config.layout import NodeDirectory
+from cerise.errors import InputError
+from cerise.identity.keys import load_signing_key
+from cerise.identity.tls import NodeTls, get_node_identity
+
+
+class NodeContext:
+    """One node's configuration and process-wide services. Use it from the event loop's thread.
+
+    A role is `async def run_x(context) -> None`. It serves until `stop_event` is set, shuts down
+    and returns. An exception terminates the process.
+    """
+
+    def __init__(self, directory: NodeDirectory) -> None:
+        self.directory = directory
+        self.settings = directory.load_settings()
+        # Replaced by each new revision, so read it again instead of keeping it.
+        self.alliance = load_alliance(directory.path)
+        if self.alliance.cluster_id != self.settings.cluster_id:
+            raise InputError(
+                f"{directory.path}: the manifest has cluster_id={self.alliance.cluster_id}, but "
+                f"the node joined {self.settings.cluster_id}; install that alliance's manifest"
+            )
+        self.node = self.alliance.get_node(self.settings.name)
+        self.identity = get_node_identity(self.alliance, self.node)
+        self.data_directory = directory.data_directory
+        self.tls = NodeTls(self.alliance, directory)
+        self.stop_event = asyncio.Event()
+        self.logger: structlog.typing.FilteringBoundLogger = structlog.get_logger()
+        self.registry = CollectorRegistry()
+        # False while the data directory's file system is nearly full. Refreshed twice a second.
+        self.has_free_disk = True
+        self._alliance_callbacks: list[Callable[[Alliance], None]] = []
+        self._is_ready: Callable[[], bool] = lambda: False
+        self._get_role_status: Callable[[], Mapping[str, object]] = dict
+
+    @property
+    def listen_host(self) -> str:
+        """The address to bind for `node.port` and `node.http_port`."""
+        if self.settings.listen_host is not None:
+            return self.settings.listen_host
+        if self.node.host in (LOOPBACK_HOST, "localhost"):
+            return LOOPBACK_HOST
+        if self.node.host.startswith("127.") or self.node.host == "::1":
+            return self.node.host
+        return "::" if ":" in self.node.host else "0.0.0.0"
+
+    def get_address(self, node: Node) -> tuple[str, int]:
+        """Return what this node dials to reach `node.port`.
+
+        Call it for each connection attempt, because a replaced node can have a new address.
+        """
+        current = self.alliance.get_node(node.name)
+        return self.settings.address_overrides.get(node.name, (current.host, current.port))
+
+    def load_signing_key(self) -> Ed25519PrivateKey:
+        """Return the Ed25519 key of an operator node."""
+        return load_signing_key(self.directory.signing_key_path)
+
+    def on_alliance_change(self, callback: Callable[[Alliance], None]) -> None:
+        """Call `callback` with each higher revision, after `alliance` has been replaced."""
+        self._alliance_callbacks.append(callback)
+
+    def adopt_alliance(self, alliance: Alliance) -> None:
+        """Switch to the verified revision `alliance`."""
+        self.alliance = alliance
+        self.tls.update_trusted_keys(alliance)
+        for callback in self._alliance_callbacks:
+            callback(alliance)
+
+    def set_readiness(self, is_ready: Callable[[], bool]) -> None:
+        """Have /readyz call `is_ready`. Until this is called the node is not ready."""
+        self._is_ready = is_ready
+
+    def set_status(self, get_status: Callable[[], Mapping[str, object]]) -> None:
+        """Add the fields of `get_status()` to /status. Raft members include `leader: bool`."""
+        self._get_role_status = get_status
+
+    def is_ready(self) -> bool:
+        return not self.stop_event.is_set() and self._is_ready()
+
+    def get_role_status(self) -> Mapping[str, object]:
+        return self._get_role_status()
