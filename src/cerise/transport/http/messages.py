@@ -1,0 +1,133 @@
+"""Requests, responses and errors of the HTTP server."""
+
+import functools
+from collections.abc import AsyncIterator, Callable, Coroutine
+from dataclasses import dataclass
+from http import HTTPStatus
+from typing import Any, Generic, TypeVar
+from urllib.parse import parse_qsl
+
+import msgspec
+
+from cerise.errors import AuthorizationError, CeriseError, InputError, UnavailableError
+
+PROBLEM_CONTENT_TYPE = "application/problem+json"
+_MAX_QUERY_FIELD_COUNT = 32
+
+PrincipalT = TypeVar("PrincipalT")
+QueryT = TypeVar("QueryT")
+Headers = tuple[tuple[str, str], ...]
+
+
+class Problem(msgspec.Struct, frozen=True):
+    """An error as in RFC 9457. `detail` names the cause and the correction."""
+
+    status: int
+    title: str
+    detail: str
+
+
+class HttpError(CeriseError):
+    """An error with a specific status code."""
+
+    def __init__(self, status: int, detail: str, headers: Headers = ()) -> None:
+        super().__init__(detail)
+        self.status = status
+        self.headers = headers
+
+
+class Response(msgspec.Struct, frozen=True, gc=False):
+    """A complete response. Header values must not contain a client's text."""
+
+    body: bytes
+    status: int = 200
+    content_type: str = "application/json"
+    headers: Headers = ()
+
+
+class StreamingResponse(msgspec.Struct, frozen=True):
+    """A response whose next chunk is requested once the client has taken the previous one.
+
+    Without `content_length` it is sent chunked. An exception from `chunks` closes the connection,
+    so that the client sees an incomplete body.
+    """
+
+    chunks: AsyncIterator[bytes | memoryview]
+    content_type: str
+    content_length: int | None = None
+    status: int = 200
+    headers: Headers = ()
+
+
+class Request(msgspec.Struct, Generic[PrincipalT]):
+    """A request that matched a route. Header names are in lower case."""
+
+    headers: dict[bytes, bytes]
+    # The values of the route's `{name}` segments.
+    path_parameters: dict[str, str]
+    query_string: bytes
+    # None on a public route.
+    principal: PrincipalT
+    # Sends the response of a handler that returned None. Call it exactly once.
+    respond: Callable[[Response], None]
+    body: bytes = b""
+
+    def parse_query(self, query_type: type[QueryT]) -> QueryT:
+        """Convert the query string to the Struct `query_type`, or raise InputError."""
+        try:
+            fields = parse_qsl(
+                self.query_string.decode(),
+                keep_blank_values=True,
+                max_num_fields=_MAX_QUERY_FIELD_COUNT,
+            )
+            if len(dict(fields)) < len(fields):
+                raise ValueError("a parameter is repeated")
+            return msgspec.convert(dict(fields), query_type, strict=False)
+        except ValueError as error:
+            raise InputError(f"invalid query string: {error}") from error
+
+
+PendingResponse = Coroutine[Any, Any, Response | StreamingResponse]
+
+
+@dataclass(frozen=True)
+class Route(Generic[PrincipalT]):
+    """An endpoint. `path` may contain whole `{name}` segments.
+
+    `handle` is a coroutine function, or returns a Response, or returns None and later calls
+    `request.respond`, which saves a task. A CeriseError that it raises becomes a problem document.
+    """
+
+    method: str
+    path: str
+    handle: Callable[[Request[PrincipalT]], Response | PendingResponse | None]
+    max_body_bytes: int = 0
+    is_public: bool = False
+
+
+def create_problem_response(error: CeriseError) -> Response:
+    """Return the problem document for `error`."""
+    headers: Headers = ()
+    if isinstance(error, HttpError):
+        status, headers = error.status, error.headers
+    elif isinstance(error, InputError):
+        status = 400
+    elif isinstance(error, AuthorizationError):
+        status = 403
+    elif isinstance(error, UnavailableError):
+        status, headers = 503, (("retry-after", "1"),)
+    else:
+        status = 500
+    problem = Problem(status, HTTPStatus(status).phrase, str(error))
+    return Response(msgspec.json.encode(problem), status, PROBLEM_CONTENT_TYPE, headers)
+
+
+@functools.lru_cache(maxsize=256)
+def encode_head(status: int, content_type: str, headers: Headers) -> bytes:
+    """Return the status line and the header lines, without the framing header."""
+    lines = [
+        f"HTTP/1.1 {status} {HTTPStatus(status).phrase}",
+        f"content-type: {content_type}",
+        *(f"{name}: {value}" for name, value in headers),
+    ]
+    return "".join(f"{line}\r\n" for line in lines).encode("ascii")

@@ -1,0 +1,364 @@
+"""A TLS listener for many small connections whose clients authenticate with a token.
+
+It polls its sockets itself, inside the asyncio loop. That costs less per message than an asyncio
+transport, and lets it ration the time spent on clients that have not authenticated, so that a
+reconnect storm does not delay the others (journal/gateway-event-loop.md).
+"""
+
+import asyncio
+import contextlib
+import os
+import select
+import socket
+import ssl
+import time
+from collections.abc import Callable
+from typing import Protocol
+
+from cerise.errors import UnavailableError
+
+MAX_CONNECTION_COUNT = 50_000
+MAX_UNAUTHENTICATED_COUNT = 1024
+AUTHENTICATION_TIMEOUT_SECONDS = 10.0
+# Replaces the timeout above while MAX_UNAUTHENTICATED_COUNT connections block new ones.
+CONGESTED_AUTHENTICATION_TIMEOUT_SECONDS = 2.0
+# A client that reads none of its buffered output for this long is dropped.
+WRITE_TIMEOUT_SECONDS = 20.0
+# A write to a client with more than this buffered drops the client.
+MAX_OUTPUT_BYTES = 8 << 20
+
+_READ_BYTES = 65_536
+_TLS_RECORD_BYTES = 16_384
+_MAX_EVENTS_PER_POLL = 128
+_ACCEPTS_PER_EVENT = 8
+_SWEEP_SECONDS = 0.25
+# Unauthenticated clients get this share of a busy loop, in slices no longer than the maximum.
+_SETUP_TIME_SHARE = 0.25
+_MAX_SETUP_SLICE_SECONDS = 0.002
+_LISTEN_BACKLOG = 65_535
+_KEEPALIVE_IDLE_SECONDS = 60
+
+
+class StreamHandler(Protocol):
+    """The application side of one TlsStream."""
+
+    def handle_data(self, data: bytes) -> None:
+        """Consume received plaintext."""
+
+    def handle_close(self) -> None:
+        """Release the connection's state. Called once; a last `write` is still attempted."""
+
+
+class TlsStream:
+    """One accepted connection. Writing to a closed stream does nothing."""
+
+    __slots__ = (
+        "_descriptor",
+        "_drained",
+        "_handler",
+        "_incoming",
+        "_is_closing",
+        "_is_established",
+        "_is_paused",
+        "_outgoing",
+        "_output",
+        "_poller",
+        "_server",
+        "_tls",
+        "is_closed",
+    )
+
+    def __init__(self, server: "TlsServer", descriptor: int) -> None:
+        self._server = server
+        self._descriptor = descriptor
+        self._poller = server.setup_poller
+        self._incoming = ssl.MemoryBIO()
+        self._outgoing = ssl.MemoryBIO()
+        self._tls = server.tls_context.wrap_bio(self._incoming, self._outgoing, server_side=True)
+        self._output = bytearray()
+        self._drained: asyncio.Event | None = None
+        self._is_established = False
+        self._is_paused = False
+        self._is_closing = False
+        self.is_closed = False
+        self._poller.register(descriptor, select.EPOLLIN)
+        self._handler: StreamHandler | None = server.create_handler(self)
+
+    def mark_authenticated(self) -> None:
+        """Lift the time and rate limits that apply before authentication."""
+        if self._server.accept_times.pop(self, None) is not None:
+            self._poller.unregister(self._descriptor)
+            self._poller = self._server.poller
+            self._poller.register(self._descriptor, self._get_event_mask())
+
+    def set_reading_paused(self, is_paused: bool) -> None:
+        """Stop or resume reading from the socket."""
+        self._is_paused = is_paused
+        self._update_event_mask()
+
+    def write(self, data: bytes | memoryview) -> None:
+        """Send `data` now, and buffer what the socket does not take."""
+        try:
+            self._tls.write(data)
+        except ssl.SSLError:
+            self.abort()
+        else:
+            self._send_ciphertext()
+
+    async def drain(self) -> None:
+        """Wait until the buffered output is sent or the stream is closed."""
+        if self._output:
+            self._drained = self._drained or asyncio.Event()
+            await self._drained.wait()
+
+    def close(self) -> None:
+        """Close after sending the buffered output.
+
+        Input is discarded until the client closes too, since closing a socket with unread input
+        resets the connection and can destroy the last message.
+        """
+        if self.is_closed or self._is_closing:
+            return
+        self._is_closing = True
+        self._release_handler()
+        with contextlib.suppress(ssl.SSLError):
+            self._tls.unwrap()
+        self._send_ciphertext()
+        self.set_reading_paused(False)
+        if not self.is_closed:
+            self._server.write_times[self] = time.monotonic()
+
+    def abort(self) -> None:
+        """Close at once, and discard the buffered output."""
+        self._release_handler()
+        if self.is_closed:
+            return
+        self.is_closed = True
+        self._poller.unregister(self._descriptor)
+        os.close(self._descriptor)
+        del self._server.streams[self._descriptor]
+        self._server.accept_times.pop(self, None)
+        self._server.write_times.pop(self, None)
+        self._output.clear()
+        self._signal_drained()
+
+    def handle_event(self, event_mask: int) -> None:
+        """Serve the socket after the poller reported `event_mask`."""
+        if event_mask & select.EPOLLOUT:
+            self._flush_output()
+            if self.is_closed or event_mask == select.EPOLLOUT:
+                return
+        try:
+            ciphertext = os.read(self._descriptor, _READ_BYTES)
+        except BlockingIOError:
+            return
+        except OSError:
+            ciphertext = b""
+        if not ciphertext:
+            self.abort()
+            return
+        handler = self._handler
+        if handler is None:
+            return
+        incoming = self._incoming
+        incoming.write(ciphertext)
+        data = b""
+        is_open = True
+        try:
+            if not self._is_established:
+                self._tls.do_handshake()
+                self._is_established = True
+            while is_open and incoming.pending:
+                record = self._tls.read(_TLS_RECORD_BYTES)
+                data += record
+                is_open = bool(record)
+        except ssl.SSLWantReadError:
+            self._send_ciphertext()
+        except ssl.SSLError:
+            is_open = False
+        if data:
+            handler.handle_data(data)
+        if not is_open:
+            self._release_handler()
+            self._send_ciphertext()
+            self.abort()
+
+    def _release_handler(self) -> None:
+        handler, self._handler = self._handler, None
+        if handler is not None:
+            handler.handle_close()
+
+    def _send_ciphertext(self) -> None:
+        ciphertext = self._outgoing.read()
+        if self.is_closed or not ciphertext:
+            return
+        if len(self._output) > MAX_OUTPUT_BYTES:
+            self._server.slow_reader_count += 1
+            self.abort()
+        elif self._output:
+            self._output += ciphertext
+        elif (sent_count := self._send(ciphertext)) < len(ciphertext) and not self.is_closed:
+            self._output += memoryview(ciphertext)[sent_count:]
+            self._server.write_times[self] = time.monotonic()
+            self._update_event_mask()
+
+    def _send(self, ciphertext: bytes | bytearray) -> int:
+        try:
+            return os.write(self._descriptor, ciphertext)
+        except BlockingIOError:
+            return 0
+        except OSError:
+            self.abort()
+            return 0
+
+    def _flush_output(self) -> None:
+        del self._output[: self._send(self._output)]
+        if self.is_closed:
+            return
+        self._server.write_times[self] = time.monotonic()
+        if not self._output:
+            if not self._is_closing:
+                del self._server.write_times[self]
+            self._update_event_mask()
+            self._signal_drained()
+
+    def _signal_drained(self) -> None:
+        if self._drained is not None:
+            self._drained.set()
+            self._drained = None
+
+    def _get_event_mask(self) -> int:
+        return (0 if self._is_paused else select.EPOLLIN) | (select.EPOLLOUT if self._output else 0)
+
+    def _update_event_mask(self) -> None:
+        if not self.is_closed:
+            self._poller.modify(self._descriptor, self._get_event_mask())
+
+
+class TlsServer:
+    """Listens from its construction until `close`.
+
+    `finish_poll` is called after each group of reads, so that the application can forward what
+    they produced as one batch.
+    """
+
+    def __init__(
+        self,
+        host: str,
+        port: int,
+        tls_context: ssl.SSLContext,
+        create_handler: Callable[[TlsStream], StreamHandler],
+        finish_poll: Callable[[], None] = lambda: None,
+    ) -> None:
+        try:
+            family = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0][0]
+            self._listener = socket.create_server(
+                (host, port), family=family, backlog=_LISTEN_BACKLOG
+            )
+        except OSError as error:
+            raise UnavailableError(f"cannot listen on {host}:{port}: {error.strerror}") from error
+        self._listener.setblocking(False)
+        # Accepted sockets inherit these options.
+        self._listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self._listener.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        self._listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, _KEEPALIVE_IDLE_SECONDS)
+        self.port: int = self._listener.getsockname()[1]
+        self.tls_context = tls_context
+        self.create_handler = create_handler
+        self.streams: dict[int, TlsStream] = {}
+        # Unauthenticated streams, oldest first.
+        self.accept_times: dict[TlsStream, float] = {}
+        # The last progress of each stream that has buffered output or is closing.
+        self.write_times: dict[TlsStream, float] = {}
+        self.slow_reader_count = 0
+        self.poller = select.epoll()
+        # Holds the listener and the unauthenticated streams.
+        self.setup_poller = select.epoll()
+        self.setup_poller.register(self._listener, select.EPOLLIN)
+        self._finish_poll = finish_poll
+        self._setup_end_time = time.monotonic()
+        self._loop = asyncio.get_running_loop()
+        self._loop.add_reader(self.poller.fileno(), self._serve_authenticated)
+        self._loop.add_reader(self.setup_poller.fileno(), self._serve_unauthenticated)
+        self._sweep_timer = self._loop.call_later(_SWEEP_SECONDS, self._sweep_streams)
+
+    def close(self) -> None:
+        """Stop listening and abort every connection."""
+        self._sweep_timer.cancel()
+        for stream in list(self.streams.values()):
+            stream.abort()
+        for poller in (self.poller, self.setup_poller):
+            self._loop.remove_reader(poller.fileno())
+            poller.close()
+        self._listener.close()
+
+    def _serve_authenticated(self) -> None:
+        self._dispatch_events(self.poller.poll(0, _MAX_EVENTS_PER_POLL))
+        self._finish_poll()
+
+    def _serve_unauthenticated(self) -> None:
+        now = time.monotonic()
+        share_seconds = (now - self._setup_end_time) * _SETUP_TIME_SHARE
+        end_time = now + min(share_seconds, _MAX_SETUP_SLICE_SECONDS)
+        while events := self.setup_poller.poll(0, 1):
+            if events[0][0] == self._listener.fileno():
+                self._accept_connections()
+            else:
+                self._dispatch_events(events)
+            if time.monotonic() >= end_time:
+                break
+        self._finish_poll()
+        self._setup_end_time = time.monotonic()
+
+    def _dispatch_events(self, events: list[tuple[int, int]]) -> None:
+        get_stream = self.streams.get
+        for descriptor, event_mask in events:
+            stream = get_stream(descriptor)
+            if stream is not None:
+                try:
+                    stream.handle_event(event_mask)
+                except Exception as error:
+                    # A defect that one client triggers must not affect the others.
+                    stream.abort()
+                    self._loop.call_exception_handler(
+                        {"message": "stream handler failed", "exception": error}
+                    )
+
+    def _accept_connections(self) -> None:
+        for _ in range(_ACCEPTS_PER_EVENT):
+            if (
+                len(self.accept_times) >= MAX_UNAUTHENTICATED_COUNT
+                or len(self.streams) >= MAX_CONNECTION_COUNT
+            ):
+                break
+            try:
+                connection, _address = self._listener.accept()
+            except (BlockingIOError, ConnectionAbortedError):
+                return
+            except OSError:
+                break
+            connection.setblocking(False)
+            descriptor = connection.detach()
+            stream = self.streams[descriptor] = TlsStream(self, descriptor)
+            self.accept_times[stream] = time.monotonic()
+        else:
+            return
+        # At a connection or descriptor limit. The next sweep resumes accepting.
+        self.setup_poller.modify(self._listener, 0)
+
+    def _sweep_streams(self) -> None:
+        self._sweep_timer = self._loop.call_later(_SWEEP_SECONDS, self._sweep_streams)
+        is_congested = len(self.accept_times) >= MAX_UNAUTHENTICATED_COUNT
+        authentication_timeout = (
+            CONGESTED_AUTHENTICATION_TIMEOUT_SECONDS
+            if is_congested
+            else AUTHENTICATION_TIMEOUT_SECONDS
+        )
+        now = time.monotonic()
+        for times, timeout_seconds in (
+            (self.accept_times, authentication_timeout),
+            (self.write_times, WRITE_TIMEOUT_SECONDS),
+        ):
+            for stream in [key for key, start in times.items() if now - start > timeout_seconds]:
+                stream.abort()
+        self.setup_poller.modify(self._listener, select.EPOLLIN)
