@@ -1,6 +1,17 @@
 """The `[training]` table of the topology file."""
 
+from typing import Annotated, Literal
+
 import msgspec
+
+from cerise.errors import InputError
+
+# Fewest operators in a sum, a decryption or a certificate.
+THRESHOLD = 10
+# The cost of the key sharing grows with the number of subsets of the key holders.
+MAX_HOLDER_COUNT = 20
+
+_Seconds = Annotated[float, msgspec.Meta(ge=0.01, le=7 * 86_400)]
 
 
 class TrainingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
@@ -8,6 +19,33 @@ class TrainingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, 
 
     # False runs no aggregator or operator process. A topology without operators implies it.
     enabled: bool = True
+    # Round r is the r-th period since the alliance's start time.
+    period_seconds: _Seconds = 300.0
+    # From the opening of a round until it is sealed or aborted at the latest.
+    collection_timeout_seconds: _Seconds = 120.0
+    # How long the seal waits for the remaining operators after the tenth contribution.
+    grace_seconds: _Seconds = 10.0
+    # From the seal until an unpublished round aborts.
+    completion_timeout_seconds: _Seconds = 120.0
+    # How long key generation waits for the remaining operators once 10 are present.
+    key_grace_seconds: _Seconds = 30.0
+    key_rotation_round_count: Annotated[int, msgspec.Meta(ge=2, le=1 << 19)] = 2016
+    # "direct" puts every coordinate under the threshold layer and so avoids the Hint-RLWE
+    # assumption of "hybrid". It is off because its upload and computation are many times larger;
+    # select it where that assumption is not acceptable. See journal/round-layouts.md.
+    layout: Literal["hybrid", "direct"] = "hybrid"
+    # "insecure-test" gives no privacy. It makes tests cheap.
+    parameter_set: Literal["secure", "insecure-test"] = "secure"
+    # Width of the policy's hidden layers. The default gives 3.0 million parameters.
+    hidden_width: Annotated[int, msgspec.Meta(ge=1, le=8192)] = 1120
+    # "regression" fits public synthetic data, so that benchmarks can recompute every sum.
+    trainer: Literal["policy", "regression"] = "policy"
 
     def check_operator_count(self, operator_count: int) -> None:
         """Raise InputError if enabled training cannot run with `operator_count` operators."""
+        if not THRESHOLD <= operator_count <= MAX_HOLDER_COUNT:
+            raise InputError(
+                f"training needs {THRESHOLD} to {MAX_HOLDER_COUNT} operators, but "
+                f"operator_count={operator_count}; change the operators, or set enabled = false "
+                "in [training]"
+            )

@@ -12,10 +12,9 @@ import msgspec
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
+from cerise.config.training import THRESHOLD as THRESHOLD
 from cerise.errors import CeriseError
 
-# Fewest operators in a sum, a decryption or a certificate.
-THRESHOLD = 10
 # Most operators that may deviate from the protocol without breaking a guarantee.
 MAX_DISHONEST_COUNT = 4
 _SIGNATURE_DOMAIN = b"cerise-rounds-statement-1\0"

@@ -1,0 +1,28 @@
+"""The roster and the signer, from the alliance manifest and a node's key."""
+
+from typing import TYPE_CHECKING
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+
+from cerise.config.alliance import Alliance
+from cerise.rounds.signing import Roster, Signer
+
+if TYPE_CHECKING:
+    from cerise.runtime.context import NodeContext
+
+
+def create_roster(alliance: Alliance) -> Roster:
+    """Return the signature keys of the operators that have joined."""
+    public_keys = {
+        operator_index: Ed25519PublicKey.from_public_bytes(public_key)
+        for operator_index, public_key in enumerate(alliance.operator_public_keys)
+        if public_key
+    }
+    operators = alliance.topology.operators
+    active_indexes = tuple(index for index in public_keys if operators[index].active)
+    return Roster(alliance.cluster_id, public_keys, active_indexes)
+
+
+def create_signer(context: "NodeContext") -> Signer:
+    """Return the signer of an operator node."""
+    return Signer(context.alliance.cluster_id, context.node.index, context.load_signing_key())
