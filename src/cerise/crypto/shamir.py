@@ -1,0 +1,65 @@
+"""Shamir interpolation. The holder at position `i` has the evaluation point `i + 1`."""
+
+import math
+import random
+from collections.abc import Iterator, Mapping, Sequence
+from itertools import combinations
+
+from cerise.crypto.ring import Residues, Ring
+
+SECRET_POSITION = -1
+
+
+def compute_lagrange_factors(positions: Sequence[int], target: int, modulus: int) -> list[int]:
+    """Return the factors that map the shares at `positions` to the share at `target`."""
+    factors = []
+    for position in positions:
+        others = [other for other in positions if other != position]
+        numerator = math.prod(target - other for other in others)
+        denominator = math.prod(position - other for other in others)
+        factors.append(numerator * pow(denominator, -1, modulus) % modulus)
+    return factors
+
+
+def interpolate_shares(
+    ring: Ring, shares: Mapping[int, Residues], target: int = SECRET_POSITION
+) -> Residues:
+    """Evaluate the polynomial through `shares` (by position) at `target`."""
+    factors = compute_lagrange_factors(list(shares), target, ring.modulus)
+    return ring.combine_linearly(factors, list(shares.values()))
+
+
+def find_consistent_groups(
+    shares: Mapping[int, int], threshold: int, modulus: int
+) -> Iterator[tuple[int, ...]]:
+    """Yield each maximal set of positions whose scalar `shares` lie on one polynomial.
+
+    Sets with spare shares come first, in random order, because a spare share confirms them.
+    """
+    positions = sorted(shares)
+
+    def extend_quorum(quorum: Sequence[int]) -> tuple[int, ...]:
+        def predict_share(target: int) -> int:
+            factors = compute_lagrange_factors(quorum, target, modulus)
+            return sum(f * shares[i] for f, i in zip(factors, quorum, strict=True)) % modulus
+
+        return tuple(i for i in positions if i in quorum or predict_share(i) == shares[i])
+
+    if len(extend_quorum(positions[:threshold])) == len(positions):
+        yield tuple(positions)
+        return
+    quorums = list(combinations(positions, threshold))
+    # In lexicographic order, one wrong share at position 0 would spoil most of the first quorums.
+    random.shuffle(quorums)
+    confirmed_groups: list[set[int]] = []
+    unconfirmed_groups = []
+    for quorum in quorums:
+        if any(group.issuperset(quorum) for group in confirmed_groups):
+            continue
+        group = extend_quorum(quorum)
+        if len(group) == threshold:
+            unconfirmed_groups.append(group)
+        else:
+            confirmed_groups.append(set(group))
+            yield group
+    yield from unconfirmed_groups
