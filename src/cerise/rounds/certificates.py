@@ -31,7 +31,7 @@ def split_chunks(data: bytes | memoryview) -> Iterator[memoryview]:
 
 
 class FileReference(msgspec.Struct, frozen=True):
-    """A safetensors file: its BLAKE3 digest, and the digest of each chunk."""
+    """A model file: its BLAKE3 digest, and the digest of each chunk."""
 
     digest: Digest
     size: Count

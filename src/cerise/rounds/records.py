@@ -13,8 +13,7 @@ class RoundSummary(msgspec.Struct, frozen=True, kw_only=True):
     round_number: int
     phase: Phase
     epoch: int
-    layout: str | None = None
-    parameter_count: int | None = None
+    layout: str
     contributor_indexes: tuple[int, ...] = ()
     # Why the log refused an operator's contribution, by operator index.
     refusals: dict[int, str] = {}

@@ -1,0 +1,165 @@
+"""Replicated storage of chunks on the aggregators.
+
+A chunk's `rotation` is the first slot that should store it. Its copies go to the next connected
+slots in cyclic order. Body chunk `i` has the same rotation for every operator, so that one
+aggregator can add it without a transfer.
+"""
+
+import asyncio
+from collections.abc import Mapping, Sequence
+
+from cerise.errors import CeriseError, UnavailableError
+from cerise.rounds import protocol
+from cerise.rounds.certificates import compute_digest
+from cerise.rounds.concurrency import map_concurrently, run_all
+from cerise.rounds.links import AggregatorLinks
+from cerise.rounds.protocol import Bucket
+
+# Chunks that one transfer keeps in flight.
+WINDOW_CHUNK_COUNT = 4
+
+Chunk = bytes | memoryview
+
+
+def get_rotation(bucket: Bucket, chunk_index: int) -> int:
+    """Return the first slot for the chunk at that position of a contribution or file."""
+    return bucket.round_number + chunk_index
+
+
+async def fetch_chunk(
+    links: AggregatorLinks, bucket: Bucket, chunk_index: int, digest: bytes, reader_index: int = 0
+) -> memoryview:
+    """Return the chunk from any aggregator that has it intact, or raise UnavailableError.
+
+    Readers with different values of `reader_index` start with different copies.
+    """
+    slots = links.list_connected_slots(get_rotation(bucket, chunk_index))
+    if len(slots) >= bucket.copy_count:
+        slots.insert(0, slots.pop(reader_index % bucket.copy_count))
+    for slot in slots:
+        try:
+            data: memoryview = await links.call_slot(
+                slot, protocol.GetChunk(bucket, digest), memoryview
+            )
+        except CeriseError:
+            continue
+        if compute_digest(data) == digest:
+            return data
+    raise UnavailableError(
+        f"no connected aggregator has {bucket.kind} chunk {digest.hex()} "
+        f"of round {bucket.round_number}"
+    )
+
+
+async def upload_chunks(links: AggregatorLinks, bucket: Bucket, chunks: Sequence[Chunk]) -> None:
+    """Store the chunks with enough copies, skipping existing ones, or raise UnavailableError."""
+    digests = tuple(await asyncio.to_thread(lambda: [compute_digest(chunk) for chunk in chunks]))
+    sizes_by_slot = await _collect_sizes(links, bucket, digests)
+
+    async def upload_chunk(chunk_index: int) -> None:
+        stored = [slot for slot, sizes in sizes_by_slot.items() if sizes[chunk_index] is not None]
+        slots = links.list_connected_slots(get_rotation(bucket, chunk_index))
+        candidates = (slot for slot in slots if slot not in stored)
+        call = protocol.PutChunk(bucket, digests[chunk_index], memoryview(chunks[chunk_index]))
+
+        async def store_copy() -> None:
+            reason = "too few are connected"
+            for slot in candidates:
+                try:
+                    await links.call_slot(slot, call, None)
+                except CeriseError as error:
+                    reason = str(error)
+                else:
+                    return
+            raise UnavailableError(
+                f"cannot store a chunk on {bucket.copy_count} aggregators: {reason}"
+            )
+
+        await run_all(*(store_copy() for _ in range(bucket.copy_count - len(stored))))
+
+    await map_concurrently(upload_chunk, range(len(chunks)), WINDOW_CHUNK_COUNT)
+
+
+async def upload_shared_chunks(
+    links: AggregatorLinks, bucket: Bucket, chunks: Mapping[bytes, tuple[int, Chunk]]
+) -> None:
+    """Upload those chunks, by digest and with their index, that no other operator is uploading.
+
+    Every holder has the same model, so they share the work. Call it until the model is published:
+    the claims of a holder that has failed expire.
+    """
+    failed_slots: set[int] = set()
+
+    async def fill_slot(slot: int, digests: tuple[bytes, ...]) -> None:
+        try:
+            while claimed := await links.call_slot(
+                slot, protocol.ClaimChunks(bucket, digests), list[bytes]
+            ):
+                calls = [
+                    protocol.PutChunk(bucket, digest, memoryview(chunks[digest][1]))
+                    for digest in claimed
+                    if digest in chunks
+                ]
+                await run_all(*(links.call_slot(slot, call, None) for call in calls))
+        except CeriseError:
+            failed_slots.add(slot)
+
+    # Each pass moves the chunks of the slots that failed, as with a full disk, to the next ones.
+    while True:
+        digests_by_slot: dict[int, list[bytes]] = {}
+        for digest, (chunk_index, _) in chunks.items():
+            slots = links.list_connected_slots(get_rotation(bucket, chunk_index))
+            for slot in [slot for slot in slots if slot not in failed_slots][: bucket.copy_count]:
+                digests_by_slot.setdefault(slot, []).append(digest)
+        failed_count = len(failed_slots)
+        await run_all(*(fill_slot(slot, tuple(items)) for slot, items in digests_by_slot.items()))
+        if len(failed_slots) == failed_count:
+            return
+
+
+async def find_replicated_sizes(
+    links: AggregatorLinks, bucket: Bucket, digests: tuple[bytes, ...]
+) -> list[int] | None:
+    """Return the size of each chunk if all have enough copies, and otherwise None."""
+    sizes_by_slot = await _collect_sizes(links, bucket, digests)
+    copies = _list_copies(sizes_by_slot, len(digests))
+    if any(len(sizes) < bucket.copy_count for sizes in copies):
+        return None
+    return [sizes[0] for sizes in copies]
+
+
+def _list_copies(
+    sizes_by_slot: Mapping[int, list[int | None]], chunk_count: int
+) -> list[list[int]]:
+    return [
+        [size for sizes in sizes_by_slot.values() if (size := sizes[chunk_index]) is not None]
+        for chunk_index in range(chunk_count)
+    ]
+
+
+async def _collect_sizes(
+    links: AggregatorLinks, bucket: Bucket, digests: tuple[bytes, ...]
+) -> dict[int, list[int | None]]:
+    """Ask every connected slot, and stop early once all chunks have enough copies."""
+    sizes_by_slot: dict[int, list[int | None]] = {}
+
+    async def query_slot(slot: int) -> None:
+        call = protocol.GetChunkSizes(bucket, digests)
+        try:
+            sizes = await links.call_slot(slot, call, list[int | None])
+        except CeriseError:
+            return
+        if len(sizes) == len(digests):
+            sizes_by_slot[slot] = sizes
+
+    tasks = [asyncio.create_task(query_slot(slot)) for slot in links.list_connected_slots()]
+    try:
+        for finished in asyncio.as_completed(tasks):
+            await finished
+            copies = _list_copies(sizes_by_slot, len(digests))
+            if all(len(sizes) >= bucket.copy_count for sizes in copies):
+                break
+    finally:
+        for task in tasks:
+            task.cancel()
+    return sizes_by_slot

@@ -1,0 +1,111 @@
+"""Connections to the aggregators, and finding their leader."""
+
+import asyncio
+import ssl
+from collections.abc import Callable
+from typing import Any
+
+import msgspec
+
+from cerise.config.alliance import Alliance, Node, Role
+from cerise.errors import InputError, UnavailableError
+from cerise.identity.tls import get_node_identity
+from cerise.rounds import protocol
+from cerise.rounds.log.commands import ClientCommand
+from cerise.rounds.refusals import RefusedError
+from cerise.transport import Link
+
+# The transport closes a silent connection much sooner. This bounds a peer that never answers.
+_CALL_TIMEOUT_SECONDS = 120.0
+_MIN_RETRY_SECONDS = 0.01
+_MAX_RETRY_SECONDS = 0.25
+
+AddressResolver = Callable[[Node], tuple[str, int]]
+
+
+class AggregatorLinks:
+    """One reconnecting link to each aggregator slot. Create it in a running event loop."""
+
+    def __init__(
+        self, alliance: Alliance, tls_context: ssl.SSLContext, get_address: AddressResolver
+    ) -> None:
+        if not alliance.list_nodes(Role.AGGREGATOR):
+            raise InputError(
+                "this alliance runs no training rounds; add at least 10 operators to the topology "
+                "and leave enabled = true in [training]"
+            )
+        self._tls_context = tls_context
+        self._get_address = get_address
+        self._links: dict[int, Link] = {}
+        self._leader_slot = 0
+        self.update_alliance(alliance)
+
+    @property
+    def slot_count(self) -> int:
+        return len(self._links)
+
+    def update_alliance(self, alliance: Alliance) -> None:
+        """Reconnect to the aggregators whose address or identity has changed."""
+        for node in alliance.list_nodes(Role.AGGREGATOR):
+            target = (*self._get_address(node), get_node_identity(alliance, node))
+            link = self._links.get(node.index)
+            if link is None or (link.host, link.port, link.peer) != target:
+                if link is not None:
+                    link.close()
+                self._links[node.index] = Link(*target, lambda: self._tls_context)
+
+    def list_connected_slots(self, rotation: int = 0) -> list[int]:
+        """Return the slots that are connected, in cyclic order from slot `rotation`."""
+        slots = ((rotation + offset) % self.slot_count for offset in range(self.slot_count))
+        return [slot for slot in slots if self._links[slot].is_connected]
+
+    async def call_slot(self, slot: int, call: protocol.Call, result_type: Any) -> Any:
+        """Return one aggregator's result, or raise its error or UnavailableError."""
+        link = self._links[slot]
+        if link.connection is None:
+            raise UnavailableError(f"no connection to aggregator {slot}: {link.last_error}")
+        reply = await link.connection.call(
+            protocol.METHOD, msgspec.msgpack.encode(call), timeout_seconds=_CALL_TIMEOUT_SECONDS
+        )
+        try:
+            return msgspec.msgpack.decode(reply, type=result_type)
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+            raise UnavailableError(f"malformed result from aggregator {slot}: {error}") from None
+
+    async def call_leader(
+        self, call: protocol.Call, result_type: Any, timeout_seconds: float | None = None
+    ) -> Any:
+        """Return the leader's result, retrying across leader changes until the timeout."""
+        retry_seconds = _MIN_RETRY_SECONDS
+        reason = ""
+        try:
+            async with asyncio.timeout(timeout_seconds):
+                while True:
+                    for slot in self.list_connected_slots(self._leader_slot):
+                        try:
+                            result = await self.call_slot(slot, call, result_type)
+                        except UnavailableError as error:
+                            reason = str(error)
+                        else:
+                            self._leader_slot = slot
+                            return result
+                    await asyncio.sleep(retry_seconds)
+                    retry_seconds = min(2 * retry_seconds, _MAX_RETRY_SECONDS)
+        except TimeoutError:
+            raise UnavailableError(
+                f"the round log did not answer within timeout_seconds={timeout_seconds:g} "
+                f"({reason or self._links[0].last_error}); check `cerise cluster status`"
+            ) from None
+
+    async def submit_command(
+        self, command: ClientCommand, timeout_seconds: float | None = None
+    ) -> None:
+        """Commit `command` in the round log, or raise RefusedError."""
+        refusal = await self.call_leader(protocol.Submit(command), str | None, timeout_seconds)
+        if refusal is not None:
+            raise RefusedError(refusal)
+
+    def close(self) -> None:
+        """Close every link."""
+        for link in self._links.values():
+            link.close()

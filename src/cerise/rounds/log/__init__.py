@@ -1,0 +1,1 @@
+"""The replicated round log: commands, state, transitions and deadlines, without I/O."""

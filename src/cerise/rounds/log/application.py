@@ -1,0 +1,122 @@
+"""The round log as a Raft application."""
+
+from collections.abc import Callable, Sequence
+from enum import Enum
+
+import msgspec
+
+from cerise.errors import StorageError
+from cerise.raft.interface import Entry, RaftHandle, Snapshot
+from cerise.rounds.log.commands import Command
+from cerise.rounds.log.state import LogState
+from cerise.rounds.log.transitions import apply_command
+from cerise.rounds.refusals import RefusedError
+
+FORMAT_VERSION = 1
+_MAX_BATCH_SIZE = 4 << 20
+_SNAPSHOT_ENTRY_COUNT = 512
+_SNAPSHOT_BYTE_COUNT = 32 << 20
+
+
+class Outcome(Enum):
+    """The result of a submission that was not refused."""
+
+    APPLIED = "applied"
+    # Leadership changed first. The command may still commit, and is safe to submit again.
+    UNKNOWN = "unknown"
+
+
+ResultCallback = Callable[[Outcome | RefusedError], None]
+
+# (Ticket, command). A ticket is unique within the leader's term.
+_batch_decoder = msgspec.msgpack.Decoder(list[tuple[int, Command]])
+_state_decoder = msgspec.msgpack.Decoder(LogState)
+
+
+class RoundLog:
+    """One aggregator's replica. `on_change` is called after the state or the leader changes."""
+
+    def __init__(
+        self,
+        raft: RaftHandle,
+        on_change: Callable[[], None],
+        snapshot_entry_count: int = _SNAPSHOT_ENTRY_COUNT,
+    ) -> None:
+        self.state = LogState()
+        self.applied_index = 0
+        self._raft = raft
+        self._on_change = on_change
+        self._snapshot_entry_count = snapshot_entry_count
+        self._snapshot_index = 0
+        self._byte_count_since_snapshot = 0
+        self._next_ticket = 0
+        self._queue: list[tuple[int, msgspec.Raw]] = []
+        self._callbacks: dict[tuple[int, int], ResultCallback] = {}
+
+    def submit_command(self, command: Command, callback: ResultCallback) -> None:
+        """Propose `command`. `callback` is called exactly once."""
+        if not self._raft.is_leader:
+            callback(Outcome.UNKNOWN)
+            return
+        self._next_ticket += 1
+        self._callbacks[self._raft.term, self._next_ticket] = callback
+        self._queue.append((self._next_ticket, msgspec.Raw(msgspec.msgpack.encode(command))))
+        self._raft.request_proposal()
+
+    def take_proposal(self) -> bytes | None:
+        command_count = batch_size = 0
+        while command_count < len(self._queue) and batch_size < _MAX_BATCH_SIZE:
+            batch_size += len(self._queue[command_count][1])
+            command_count += 1
+        batch, self._queue = self._queue[:command_count], self._queue[command_count:]
+        if self._queue:
+            self._raft.request_proposal()
+        return _encode_versioned(batch) if batch else None
+
+    def apply_entries(self, entries: Sequence[Entry]) -> None:
+        for entry in entries:
+            self.applied_index = entry.log_index
+            self._byte_count_since_snapshot += len(entry.payload)
+            if entry.payload:
+                self._apply_batch(entry)
+        if (
+            self.applied_index - self._snapshot_index >= self._snapshot_entry_count
+            or self._byte_count_since_snapshot >= _SNAPSHOT_BYTE_COUNT
+        ):
+            self._snapshot_index, self._byte_count_since_snapshot = self.applied_index, 0
+            self._raft.save_snapshot(Snapshot(self.applied_index, _encode_versioned(self.state)))
+        self._on_change()
+
+    def restore_snapshot(self, snapshot: Snapshot) -> None:
+        self.state = _state_decoder.decode(_strip_version(snapshot.data))
+        self.applied_index = self._snapshot_index = snapshot.log_index
+        self._on_change()
+
+    def handle_leadership_change(self) -> None:
+        callbacks, self._callbacks, self._queue = self._callbacks, {}, []
+        for callback in callbacks.values():
+            callback(Outcome.UNKNOWN)
+        self._on_change()
+
+    def _apply_batch(self, entry: Entry) -> None:
+        for ticket, command in _batch_decoder.decode(_strip_version(entry.payload)):
+            result: Outcome | RefusedError = Outcome.APPLIED
+            try:
+                apply_command(self.state, command, entry.time_ms)
+            except RefusedError as refusal:
+                result = refusal
+            if (callback := self._callbacks.pop((entry.term, ticket), None)) is not None:
+                callback(result)
+
+
+def _encode_versioned(value: object) -> bytes:
+    return bytes([FORMAT_VERSION]) + msgspec.msgpack.encode(value)
+
+
+def _strip_version(data: bytes) -> memoryview:
+    if data[0] != FORMAT_VERSION:
+        raise StorageError(
+            f"the round log has format version {data[0]} and this release reads "
+            f"{FORMAT_VERSION}; upgrade cerise-grid"
+        )
+    return memoryview(data)[1:]

@@ -1,0 +1,123 @@
+"""The entries of the round log. The leader checks signatures and proofs before it proposes one."""
+
+from typing import Annotated
+
+import msgspec
+
+from cerise.rounds.certificates import Count
+from cerise.rounds.records import KeySummary
+from cerise.rounds.signing import Signed
+from cerise.rounds.statements import Nonce
+
+
+class _Command(msgspec.Struct, frozen=True, tag=True):
+    """Base of all commands. Applying a command twice has the effect of applying it once."""
+
+
+class ActivateEpoch(_Command, frozen=True):
+    """Use a generated key from its first round. `certificate` is an encoded EpochCertificate."""
+
+    summary: KeySummary
+    certificate: bytes
+
+
+class AddChallenge(_Command, frozen=True):
+    """Publish the nonce that an operator drew when it started."""
+
+    operator_index: Count
+    nonce: Nonce
+
+
+class AddAttestation(_Command, frozen=True):
+    """Replace the signer's Attestation."""
+
+    signed: Signed
+
+
+class JoinRound(_Command, frozen=True):
+    """Record that an operator has started to train for the round."""
+
+    round_number: Count
+    operator_index: Count
+
+
+class AddContribution(_Command, frozen=True):
+    """Record a signed Header whose chunks are replicated and whose proofs are valid."""
+
+    signed: Signed
+
+
+class AddEndorsement(_Command, frozen=True):
+    """Record a signed Endorsement."""
+
+    signed: Signed
+
+
+class AddPartialDecryption(_Command, frozen=True):
+    """Record a signed PartialDecryption."""
+
+    signed: Signed
+
+
+class AddCertification(_Command, frozen=True):
+    """Record a signed ModelStatement with the holder's measurements of the sum."""
+
+    signed: Signed
+    precision_margin_bits: Annotated[float, msgspec.Meta(ge=-1024, le=1024)]
+    saturated_count: Count
+
+
+class RetryRound(_Command, frozen=True):
+    """Restart the deadline of a sealed, unfinished round. Its manifest stays."""
+
+    round_number: Count
+
+
+class OpenRound(_Command, frozen=True):
+    """Start collecting contributions."""
+
+    round_number: int
+    layout: str
+
+
+class RecordAdmission(_Command, frozen=True):
+    """Record the size of an operator's upload, or why the leader refused it."""
+
+    round_number: int
+    operator_index: int
+    upload_bytes: int = 0
+    refusal: str | None = None
+
+
+class SealRound(_Command, frozen=True):
+    """End the collection: fix the manifest, or abort with fewer than 10 contributions."""
+
+    round_number: int
+
+
+class PublishModel(_Command, frozen=True):
+    """Publish the certified model, whose chunks are replicated."""
+
+    round_number: int
+
+
+class ExpireRound(_Command, frozen=True):
+    """Abort a sealed round at its deadline."""
+
+    round_number: int
+
+
+SignedCommand = (
+    AddAttestation | AddContribution | AddEndorsement | AddPartialDecryption | AddCertification
+)
+# What a client may submit. The other commands originate in the leader.
+ClientCommand = SignedCommand | AddChallenge | JoinRound | RetryRound
+Command = (
+    ClientCommand
+    | ActivateEpoch
+    | OpenRound
+    | RecordAdmission
+    | SealRound
+    | PublishModel
+    | ExpireRound
+)

@@ -1,0 +1,115 @@
+"""The state of the round log. A snapshot is this state in MessagePack."""
+
+from collections import Counter
+
+import msgspec
+
+from cerise.rounds.records import KeySummary, RoundReport, RoundSummary
+from cerise.rounds.signing import THRESHOLD, Certificate, Signed
+
+# Published models that stay downloadable.
+RETAINED_MODEL_COUNT = 12
+# One week at the default period.
+RETAINED_SUMMARY_COUNT = 2016
+
+
+class ActiveRound(msgspec.Struct):
+    """The one unfinished round. Each dictionary is keyed by operator index.
+
+    Once `manifest_digest` is set, `headers` is the manifest and does not change.
+    """
+
+    summary: RoundSummary
+    joined_indexes: list[int] = []
+    headers: dict[int, Signed] = {}
+    # When the tenth contribution arrived.
+    quorum_ms: int | None = None
+    manifest_digest: bytes | None = None
+    # When the round was sealed or last retried.
+    resumed_ms: int | None = None
+    endorsements: dict[int, Signed] = {}
+    partial_decryptions: dict[int, Signed] = {}
+    certifications: dict[int, Signed] = {}
+
+    def find_certificate(self) -> Certificate | None:
+        """Return the certificate of the model that at least 10 holders signed, if there is one."""
+        counts = Counter(signed.payload for signed in self.certifications.values())
+        for payload, count in counts.items():
+            if count >= THRESHOLD:
+                return Certificate(
+                    payload,
+                    {
+                        operator_index: signed.signature
+                        for operator_index, signed in sorted(self.certifications.items())
+                        if signed.payload == payload
+                    },
+                )
+        return None
+
+
+class StoredEpoch(msgspec.Struct, frozen=True):
+    """An activated epoch with its encoded EpochCertificate."""
+
+    summary: KeySummary
+    certificate: bytes
+
+
+class PublishedModel(msgspec.Struct, frozen=True):
+    """A committed model. `digest` is that of its training file."""
+
+    round_number: int
+    digest: bytes
+    certificate: Certificate
+
+
+class LogState(msgspec.Struct):
+    """Everything that the round log replicates. Lists are in log order."""
+
+    epochs: list[StoredEpoch] = []
+    challenges: dict[int, bytes] = {}
+    attestations: dict[int, Signed] = {}
+    last_opened_round: int = -1
+    active: ActiveRound | None = None
+    finished: list[RoundSummary] = []
+    models: list[PublishedModel] = []
+
+    def find_epoch(self, round_number: int) -> StoredEpoch | None:
+        """Return the highest epoch whose first round is at most `round_number`."""
+        return next(
+            (item for item in reversed(self.epochs) if item.summary.first_round <= round_number),
+            None,
+        )
+
+    def get_active_epoch(self) -> StoredEpoch:
+        """Return the epoch of the active round. Opening a round deletes all earlier epochs."""
+        return self.epochs[0]
+
+    def find_active(self, round_number: int) -> ActiveRound | None:
+        """Return the round if it is open and unfinished."""
+        if self.active is not None and self.active.summary.round_number == round_number:
+            return self.active
+        return None
+
+    def find_summary(self, round_number: int) -> RoundSummary | None:
+        """Return the summary of an active or retained round."""
+        if (active := self.find_active(round_number)) is not None:
+            return active.summary
+        return next(
+            (item for item in reversed(self.finished) if item.round_number == round_number), None
+        )
+
+    def find_model(self, round_number: int | None = None) -> PublishedModel | None:
+        """Return the retained model of that round, by default the latest."""
+        return next(
+            (item for item in reversed(self.models) if round_number in (None, item.round_number)),
+            None,
+        )
+
+    def create_report(self, limit: int) -> RoundReport:
+        """Return the `limit` newest rounds."""
+        summaries = self.finished + ([self.active.summary] if self.active else [])
+        return RoundReport(
+            rounds=summaries[::-1][:limit],
+            latest_model_round=self.models[-1].round_number if self.models else None,
+            epochs=[item.summary for item in self.epochs],
+        )
