@@ -28,6 +28,9 @@ class Examples:
     inputs: FloatArray
     targets: FloatArray
 
+    def select_rows(self, start: int, stop: int) -> "Examples":
+        return Examples(self.inputs[start:stop], self.targets[start:stop])
+
 
 def fill_missing_hours(windows: FloatArray) -> FloatArray:
     """Replace each non-finite hour by the mean of its hour of day, else of its window, else 0."""

@@ -1,6 +1,7 @@
-"""Forecasters: the rule, a published model, and either of them tuned on one site's history."""
+"""Forecasters: the rule and a published model."""
 
 from dataclasses import dataclass
+from typing import Protocol
 
 import numpy as np
 from numpy.typing import ArrayLike
@@ -11,17 +12,23 @@ from cerise.learning.model import FloatArray, ModelLayout, NamedArrays, Network
 from cerise.learning.trainer import compute_activations
 
 
-@dataclass(frozen=True)
-class Forecaster:
-    """Forecasts 24 hours from the 168 before them. Without `parameters` it is the rule."""
-
-    parameters: NamedArrays | None = None
+class Forecaster(Protocol):
+    """Forecasts 24 hours from the 168 before them."""
 
     def compute_forecast(self, windows: ArrayLike, start_hours: ArrayLike) -> FloatArray:
         """Map (count, 168) `windows`, NaN where missing, to finite (count, 24) forecasts.
 
         `start_hours` is each forecast's first hour since the Unix epoch, or one for all.
         """
+
+
+@dataclass(frozen=True)
+class NetworkForecaster:
+    """The rule plus a network's correction. Without `parameters` it is the rule."""
+
+    parameters: NamedArrays | None = None
+
+    def compute_forecast(self, windows: ArrayLike, start_hours: ArrayLike) -> FloatArray:
         features = compute_features(windows, start_hours)
         if self.parameters is None:
             return features.baseline
@@ -35,13 +42,15 @@ class Forecaster:
 class Policy:
     """The two forecasters that a planner needs. `Policy()` is the rule."""
 
-    price: Forecaster = Forecaster()
-    meter: Forecaster = Forecaster()
+    price: Forecaster = NetworkForecaster()
+    meter: Forecaster = NetworkForecaster()
 
 
 def create_policy(layout: ModelLayout, parameters: FloatArray) -> Policy:
     """Return the policy of a flat parameter vector."""
-    return Policy(*(Forecaster(layout.get_arrays(parameters, network)) for network in Network))
+    return Policy(
+        *(NetworkForecaster(layout.get_arrays(parameters, network)) for network in Network)
+    )
 
 
 def load_policy(compact_model: bytes | memoryview) -> Policy:

@@ -38,8 +38,8 @@ class Network(StrEnum):
 class ModelLayout:
     """Positions of the named arrays in the flat parameter vector.
 
-    An update is one gradient per network, then one activity flag per network. The flags tell
-    the optimizer, in sum only, whether any contributor had training examples.
+    An update is one gradient per network, then one step weight per network. The weights tell
+    the optimizer, in sum only, how much training data the contributors had.
     """
 
     hidden_width: int = DEFAULT_HIDDEN_WIDTH
@@ -80,20 +80,28 @@ class ModelLayout:
         return self.parameter_count + len(Network)
 
     @property
-    def flag_value(self) -> float:
-        """The value of a set activity flag."""
+    def full_step_weight(self) -> float:
+        """The step weight of a contributor with a full batch."""
         return UPDATE_NORM_BOUND / math.sqrt(self.update_length)
 
     @property
     def coordinate_bound(self) -> float:
         """The largest magnitude of one coordinate of one operator's update."""
-        return COORDINATE_BOUND_RATIO * self.flag_value
+        return COORDINATE_BOUND_RATIO * self.full_step_weight
+
+    def list_tensors(self) -> list[tuple[str, tuple[int, ...]]]:
+        """Return the full name and shape of every array, in the order of the flat vector."""
+        return [
+            (f"{network}.{name}", shape)
+            for network in Network
+            for name, shape in self.array_shapes.items()
+        ]
 
     def get_network_slice(self, network: Network) -> slice:
         start = list(Network).index(network) * self.network_parameter_count
         return slice(start, start + self.network_parameter_count)
 
-    def get_flag_index(self, network: Network) -> int:
+    def get_weight_index(self, network: Network) -> int:
         return self.parameter_count + list(Network).index(network)
 
     def get_arrays(self, vector: FloatArray, network: Network) -> NamedArrays:

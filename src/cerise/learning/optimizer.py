@@ -5,19 +5,17 @@ so every machine obtains identical bytes. There is no reduction, power or fused 
 """
 
 import math
-import struct
-from dataclasses import dataclass
+from collections.abc import Iterator
+from dataclasses import dataclass, replace
 
 import numpy as np
 from numpy.typing import NDArray
 
-from cerise.errors import InputError, StorageError
+from cerise.errors import InputError
 from cerise.learning.model import FloatArray, ModelLayout, Network, create_initial_parameters
+from cerise.learning.tensor_file import TensorFormat
 
-STATE_MAGIC = b"CRSMODEL"
-STATE_VERSION = 1
-_HEADER = struct.Struct("<8sII2Q")
-_VECTOR_COUNT = 4
+_VECTOR_NAMES = ("weights", "average", "first_moment", "second_moment")
 # Blocks of this many coordinates keep the temporaries of a step in the processor's cache.
 _BLOCK_LENGTH = 32_768
 
@@ -68,7 +66,8 @@ def apply_update_sum(
 ) -> ModelState:
     """Return the state after one Adam step on the mean update and one step of the average.
 
-    A network for which no contributor had training examples stays unchanged.
+    The contributors' mean step weight scales the learning rate. A network for which nobody had
+    training examples stays unchanged.
     """
     layout = state.layout
     if update_sum.shape != (layout.update_length,):
@@ -78,8 +77,11 @@ def apply_update_sum(
     vectors = [vector.copy() for vector in _get_vectors(state)]
     step_counts = list(state.step_counts)
     for index, network in enumerate(Network):
-        if update_sum[layout.get_flag_index(network)] < layout.flag_value / 2:
+        weight_sum = float(update_sum[layout.get_weight_index(network)])
+        if weight_sum <= 0:
             continue
+        step_fraction = min(1.0, weight_sum / contributor_count / layout.full_step_weight)
+        learning_rate = step_fraction * settings[network].learning_rate
         step_counts[index] += 1
         span = layout.get_network_slice(network)
         for start in range(span.start, span.stop, _BLOCK_LENGTH):
@@ -89,7 +91,7 @@ def apply_update_sum(
                 [vector[block] for vector in vectors],
                 gradient,
                 step_counts[index],
-                settings[network],
+                replace(settings[network], learning_rate=learning_rate),
             )
     return ModelState(layout, tuple(step_counts), *vectors)
 
@@ -128,23 +130,26 @@ def _get_vectors(state: ModelState) -> list[FloatArray]:
     return [state.parameters, state.average_parameters, state.first_moment, state.second_moment]
 
 
+def _list_tensors(layout: ModelLayout) -> Iterator[tuple[str, str, tuple[int, ...]]]:
+    yield "step_counts", "I64", (len(Network),)
+    for vector_name in _VECTOR_NAMES:
+        for name, shape in layout.list_tensors():
+            yield f"{vector_name}/{name}", "F32", shape
+
+
+_FORMAT = TensorFormat("cerise-training", _list_tensors)
+
+
 def encode_state(state: ModelState) -> bytes:
-    """Return the canonical bytes of `state`: a 32-byte header and four float32 vectors."""
-    header = _HEADER.pack(STATE_MAGIC, STATE_VERSION, state.layout.hidden_width, *state.step_counts)
+    """Return `state` as safetensors, bit-identical on every machine."""
     vectors = [np.ascontiguousarray(vector, "<f4").data for vector in _get_vectors(state)]
-    return b"".join([header, *vectors])
+    header, _ = _FORMAT.encode_header(state.layout)
+    return b"".join([header, np.array(state.step_counts, "<i8").data, *vectors])
 
 
 def decode_state(data: bytes | memoryview) -> ModelState:
     """Return a state whose arrays are views of `data`."""
-    if len(data) < _HEADER.size or data[: len(STATE_MAGIC)] != STATE_MAGIC:
-        raise StorageError("the data is not a Cerise model state")
-    _, version, hidden_width, *step_counts = _HEADER.unpack_from(data)
-    if version != STATE_VERSION:
-        raise StorageError(f"model state version={version} is not supported; upgrade Cerise")
-    layout = ModelLayout(hidden_width)
-    expected_size = _HEADER.size + 4 * _VECTOR_COUNT * layout.parameter_count
-    if len(data) != expected_size:
-        raise StorageError(f"model state has {len(data)} bytes; expected {expected_size}")
-    vectors = np.frombuffer(data, "<f4", offset=_HEADER.size).reshape(_VECTOR_COUNT, -1)
-    return ModelState(layout, tuple(step_counts), *vectors)
+    layout, offset = _FORMAT.decode_header(data)
+    step_counts = np.frombuffer(data, "<i8", len(Network), offset)
+    vectors = np.frombuffer(data, "<f4", offset=offset + step_counts.nbytes)
+    return ModelState(layout, tuple(step_counts.tolist()), *vectors.reshape(len(_VECTOR_NAMES), -1))

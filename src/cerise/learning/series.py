@@ -4,8 +4,13 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
+from numpy.typing import NDArray
 
+from cerise.learning.history.series import Series
 from cerise.learning.model import FloatArray
+
+# Keeps sums and squares of values finite in float32.
+_MAX_MAGNITUDE = 1e12
 
 
 @dataclass(frozen=True)
@@ -24,14 +29,17 @@ class HourlySeries:
     def end_hour(self) -> int:
         return self.start_hour + len(self.values)
 
+    def get_values(self, hours: NDArray[np.int64]) -> FloatArray:
+        """Return the values at `hours`, an array of any shape, with NaN outside the series."""
+        indexes = hours - self.start_hour
+        is_inside = (indexes >= 0) & (indexes < len(self.values))
+        values = np.full(hours.shape, np.nan, np.float32)
+        values[is_inside] = self.values[indexes[is_inside]]
+        return values
+
     def get_window(self, start_hour: int, end_hour: int) -> FloatArray:
         """Return the values of the hours in [start_hour, end_hour), NaN outside the series."""
-        window = np.full(end_hour - start_hour, np.nan, np.float32)
-        first, last = max(start_hour, self.start_hour), min(end_hour, self.end_hour)
-        if first < last:
-            source = self.values[first - self.start_hour : last - self.start_hour]
-            window[first - start_hour : last - start_hour] = source
-        return window
+        return self.get_values(np.arange(start_hour, end_hour))
 
 
 @dataclass(frozen=True)
@@ -40,3 +48,10 @@ class TrainingHistory:
 
     meters: Sequence[HourlySeries] = ()
     prices: Sequence[HourlySeries] = ()
+
+
+def convert_to_hourly(series: Series) -> HourlySeries:
+    """Return the hourly means of `series`. Implausibly large values count as missing."""
+    hourly = series.resample(3600)
+    values = np.where(np.abs(hourly.values) < _MAX_MAGNITUDE, hourly.values, np.nan)
+    return HourlySeries(series.name, hourly.first_start // 3600, values.astype(np.float32))

@@ -1,0 +1,45 @@
+"""Privacy accounting for the Poisson-sampled Gaussian mechanism, by `dp-accounting`."""
+
+import functools
+import math
+
+from cerise.config.privacy import PrivacySettings
+
+# The accountant rounds pessimistically, so a coarser grid can only overstate epsilon.
+_LOSS_GRID_STEP = 1e-3
+_SMALLEST_RATE = 1e-7
+_RATE_TOLERANCE = 1.01
+
+
+def compute_epsilon(settings: PrivacySettings, sampling_rate: float, round_count: int) -> float:
+    """Return the epsilon, at `settings.delta`, of a unit eligible in `round_count` rounds."""
+    if round_count == 0 or sampling_rate == 0:
+        return 0.0
+    # The import takes about a second, and an operator with no eligible block never needs it.
+    from dp_accounting import GaussianDpEvent, PoissonSampledDpEvent, pld
+
+    accountant = pld.PLDAccountant(value_discretization_interval=_LOSS_GRID_STEP)
+    event = PoissonSampledDpEvent(sampling_rate, GaussianDpEvent(settings.noise_multiplier))
+    return float(accountant.compose(event, round_count).get_epsilon(settings.delta))
+
+
+@functools.cache
+def calibrate_sampling_rate(settings: PrivacySettings, round_count: int) -> float:
+    """Return, within 1%, the largest rate at which `round_count` rounds stay within the budget."""
+
+    def is_within_budget(rate: float) -> bool:
+        return compute_epsilon(settings, rate, round_count) <= settings.epsilon
+
+    # The accountant's time grows with epsilon, so the search starts near the expected result.
+    low = min(1.0, settings.epsilon * settings.noise_multiplier / (6 * math.sqrt(round_count)))
+    while not is_within_budget(low):
+        low /= 2
+        if low < _SMALLEST_RATE:
+            return 0.0
+    while low < 1 and is_within_budget(min(1.0, 1.25 * low)):
+        low = min(1.0, 1.25 * low)
+    high = min(1.0, 1.25 * low)
+    while high / low > _RATE_TOLERANCE:
+        middle = math.sqrt(low * high)
+        low, high = (middle, high) if is_within_budget(middle) else (low, middle)
+    return low

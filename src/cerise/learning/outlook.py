@@ -1,0 +1,96 @@
+"""Hourly forecasts turned into the per-interval outlook that the planner reads."""
+
+from collections.abc import Mapping
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from cerise.errors import InputError
+from cerise.learning.forecast import Forecaster, Policy
+from cerise.learning.history.series import Series, Values
+from cerise.learning.model import HISTORY_HOURS, HORIZON_HOURS
+from cerise.learning.series import convert_to_hourly
+from cerise.learning.sites import Outlook
+
+# The time over which a deviation of the latest price from its forecast decays by a factor of e.
+DEVIATION_DECAY_SECONDS = 3600
+
+
+def compute_outlook(
+    policy: Policy,
+    meter: Series,
+    prices: Series,
+    start_seconds: int,
+    interval_seconds: int,
+    remote_prices: Mapping[str, Series] | None = None,
+) -> Outlook:
+    """Return the outlook for the 24 hours from `start_seconds`, a multiple of `interval_seconds`.
+
+    Prices that a series holds for that time are published, and replace their forecasts.
+    """
+    if interval_seconds <= 0 or 3600 % interval_seconds or start_seconds % interval_seconds:
+        raise InputError(
+            f"interval_seconds={interval_seconds} must divide both one hour and "
+            f"start_seconds={start_seconds}"
+        )
+    return Outlook(
+        interval_seconds,
+        forecast_prices(policy.price, prices, start_seconds, interval_seconds),
+        _forecast_intervals(policy.meter, meter, start_seconds, interval_seconds),
+        {
+            region: forecast_prices(policy.price, series, start_seconds, interval_seconds)
+            for region, series in (remote_prices or {}).items()
+        },
+    )
+
+
+def forecast_prices(
+    forecaster: Forecaster, prices: Series, start_seconds: int, interval_seconds: int
+) -> Values:
+    """Return one zone's prices for 24 hours. Sites with the same forecaster can share them."""
+    end_seconds = start_seconds + 3600 * HORIZON_HOURS
+    published = prices.select_range(start_seconds, end_seconds).resample(interval_seconds)
+    return merge_published_prices(
+        _forecast_intervals(forecaster, prices, start_seconds, interval_seconds),
+        published.select_range(start_seconds, end_seconds).values,
+        interval_seconds,
+    )
+
+
+def interpolate_hours(hourly: ArrayLike, offset_seconds: int, interval_seconds: int) -> Values:
+    """Map (..., 24) hourly means to 24 hours of intervals that begin `offset_seconds` later."""
+    values = np.asarray(hourly, np.float64)
+    starts = offset_seconds + np.arange(0, 3600 * HORIZON_HOURS, interval_seconds)
+    positions = np.clip((starts + interval_seconds / 2) / 3600 - 0.5, 0, HORIZON_HOURS - 1)
+    lower = np.minimum(positions.astype(np.int64), HORIZON_HOURS - 2)
+    weights = positions - lower
+    result: Values = (1 - weights) * values[..., lower] + weights * values[..., lower + 1]
+    return result
+
+
+def merge_published_prices(forecast: Values, published: Values, interval_seconds: int) -> Values:
+    """Replace `forecast` where `published` is finite. Both are (..., interval).
+
+    The last published price's deviation from its forecast carries over to the intervals after
+    it, which is what lets a 5-minute decision react to a real-time price.
+    """
+    indexes = np.arange(forecast.shape[-1])
+    is_published = np.isfinite(published)
+    latest = np.maximum.accumulate(np.where(is_published, indexes, 0), axis=-1)
+    deviations = np.take_along_axis(np.where(is_published, published - forecast, 0), latest, -1)
+    decay = np.exp((latest - indexes) * interval_seconds / DEVIATION_DECAY_SECONDS)
+    return np.where(is_published, published, forecast + deviations * decay)
+
+
+def _forecast_intervals(
+    forecaster: Forecaster, series: Series, start_seconds: int, interval_seconds: int
+) -> Values:
+    start_hour, offset_seconds = divmod(start_seconds, 3600)
+    first_hour = start_hour - HISTORY_HOURS
+    recent = convert_to_hourly(series.select_range(3600 * first_hour, 3600 * start_hour))
+    hourly = forecaster.compute_forecast([recent.get_window(first_hour, start_hour)], start_hour)
+    # An hourly series, such as a day-ahead price, is constant within each hour.
+    if series.interval_seconds < 3600:
+        return interpolate_hours(hourly[0], offset_seconds, interval_seconds)
+    starts = offset_seconds + np.arange(0, 3600 * HORIZON_HOURS, interval_seconds)
+    return np.asarray(hourly[0, np.minimum(starts // 3600, HORIZON_HOURS - 1)], np.float64)

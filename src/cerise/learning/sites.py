@@ -1,0 +1,156 @@
+"""What the planner is told: a site's constraints and tariff, and the forecast for its horizon.
+
+Power is in kW, energy in kWh and prices per MWh. Indexes count the outlook's intervals from 0.
+"""
+
+import math
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from cerise.errors import InputError
+from cerise.learning.history.series import Values
+
+
+def _check_range(owner: object, names: str, low: float = 0, high: float = 1e12) -> None:
+    for name in names.split():
+        value = getattr(owner, name)
+        if not low <= value <= high:
+            raise InputError(
+                f"{type(owner).__name__}: {name}={value} must be between {low:g} and {high:g}"
+            )
+
+
+@dataclass(frozen=True)
+class Outlook:
+    """Expected prices and inflexible load. A NaN in `remote_prices` rules that shift out."""
+
+    interval_seconds: int
+    prices: Values
+    base_load_kw: Values
+    remote_prices: Mapping[str, Values] = field(default_factory=dict)
+
+    @property
+    def interval_hours(self) -> float:
+        return self.interval_seconds / 3600
+
+
+@dataclass(frozen=True)
+class Tariff:
+    """Energy that the whole site draws above `subscribed_kw` costs `overrun_price` extra."""
+
+    subscribed_kw: float = math.inf
+    overrun_price: float = 0.0
+
+    def __post_init__(self) -> None:
+        _check_range(self, "subscribed_kw", high=math.inf)
+        _check_range(self, "overrun_price", high=1e6)
+
+    def compute_cost_rate(self, prices: Values, base_load_kw: Values, power_kw: Values) -> Values:
+        """Return the cost per hour that drawing `power_kw` adds to that of the base load."""
+        excess_kw = base_load_kw - self.subscribed_kw
+        overrun_kw: Values = np.maximum(excess_kw + power_kw, 0) - np.maximum(excess_kw, 0)
+        return (prices * power_kw + self.overrun_price * overrun_kw) / 1000
+
+
+@dataclass(frozen=True)
+class Job:
+    """A computation or a vehicle that needs `energy_kwh` in [release_index, deadline_index)."""
+
+    energy_kwh: float
+    max_power_kw: float
+    release_index: int
+    deadline_index: int
+
+    def __post_init__(self) -> None:
+        _check_range(self, "energy_kwh max_power_kw release_index")
+        _check_range(self, "deadline_index", low=self.release_index)
+
+    def check_window(self, interval_count: int, interval_hours: float, cap_kw: float) -> None:
+        """Raise InputError unless the job fits into the horizon when it runs alone."""
+        if self.deadline_index > interval_count:
+            raise InputError(
+                f"deadline_index={self.deadline_index} is beyond the outlook's "
+                f"{interval_count} intervals; split the job"
+            )
+        hours = (self.deadline_index - self.release_index) * interval_hours
+        power_kw = min(self.max_power_kw, cap_kw)
+        if self.energy_kwh > hours * power_kw * (1 + 1e-9) + 1e-9:
+            raise InputError(
+                f"energy_kwh={self.energy_kwh:g} does not fit into {hours:g} h at "
+                f"{power_kw:g} kW; extend the deadline or raise the power limit"
+            )
+
+
+@dataclass(frozen=True)
+class DataCenterPark:
+    """Jobs that share `power_cap_kw`. Up to `movable_kw` may run in another region instead.
+
+    `power_cap_kw` limits the flexible load: the connection's rating less the peak base load.
+    `shift_price` is the extra cost of energy used in another region.
+    """
+
+    jobs: Sequence[Job]
+    power_cap_kw: float
+    tariff: Tariff = Tariff()
+    movable_kw: float = 0.0
+    shift_price: float = 0.0
+
+    def __post_init__(self) -> None:
+        _check_range(self, "power_cap_kw movable_kw")
+        _check_range(self, "shift_price", high=1e6)
+
+
+@dataclass(frozen=True)
+class ChargingDepot:
+    """Vehicles that share `power_cap_kw`. Their `energy_kwh` is what must reach the battery."""
+
+    vehicles: Sequence[Job]
+    power_cap_kw: float
+    tariff: Tariff = Tariff()
+    charging_efficiency: float = 0.92
+
+    def __post_init__(self) -> None:
+        _check_range(self, "power_cap_kw")
+        _check_range(self, "charging_efficiency", low=0.01, high=1)
+
+
+@dataclass(frozen=True)
+class BatteryBank:
+    """Holds `stored_kwh` now and at least `final_kwh` at the end. `efficiency` is one way."""
+
+    capacity_kwh: float
+    power_cap_kw: float
+    stored_kwh: float
+    final_kwh: float
+    tariff: Tariff = Tariff()
+    efficiency: float = 0.95
+
+    def __post_init__(self) -> None:
+        _check_range(self, "capacity_kwh power_cap_kw")
+        _check_range(self, "stored_kwh final_kwh", high=self.capacity_kwh)
+        _check_range(self, "efficiency", low=0.01, high=1)
+
+    def compute_stored_change(self, power_kw: float, hours: float) -> float:
+        """Return the change in stored energy when the bank draws `power_kw` from the grid."""
+        return hours * power_kw * (self.efficiency if power_kw > 0 else 1 / self.efficiency)
+
+
+Site = DataCenterPark | ChargingDepot | BatteryBank
+
+
+@dataclass(frozen=True)
+class Shift:
+    """`power_kw` of planned load that runs in `region`, and the saving expected from it."""
+
+    region: str
+    start_index: int
+    interval_count: int
+    power_kw: int
+    saving: float = 0.0
+
+    @property
+    def intervals(self) -> slice:
+        """The intervals that have not passed. `start_index` is negative once it has begun."""
+        return slice(max(self.start_index, 0), max(self.start_index + self.interval_count, 0))
