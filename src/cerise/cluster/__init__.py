@@ -1,1 +1,1 @@
-"""Cluster creation and process supervision."""
+"""Creating an alliance, changing its members, and running its nodes on one machine."""

@@ -56,6 +56,16 @@ class NodeDirectory:
         return self.path / "data"
 
     @property
+    def data_owner_path(self) -> Path:
+        """Names the cluster and node that the data directory belongs to."""
+        return self.data_directory / "owner"
+
+    @property
+    def creation_marker_path(self) -> Path:
+        """Present from the creation of a Raft group until this member's first start."""
+        return self.data_directory / "new-group"
+
+    @property
     def raft_directory(self) -> Path:
         return self.data_directory / "raft"
 

@@ -3,7 +3,8 @@
 import re
 import ssl
 from pathlib import Path
-from typing import NamedTuple
+
+import msgspec
 
 from cerise.config.alliance import Alliance, Node, Role
 from cerise.config.layout import ClusterDirectory, NodeDirectory
@@ -14,7 +15,7 @@ _IDENTITY_URI = re.compile(
 )
 
 
-class PeerIdentity(NamedTuple):
+class PeerIdentity(msgspec.Struct, frozen=True):
     """What the authority certified. `index` has the meaning of `Node.index`."""
 
     cluster_id: str
@@ -40,7 +41,7 @@ def get_server_name(node: Node | PeerIdentity) -> str:
 
 def format_identity_uri(identity: PeerIdentity, key_fingerprint: str) -> str:
     """Return the subject alternative name that carries `identity`."""
-    return "cerise://" + "/".join(map(str, (*identity, key_fingerprint)))
+    return "cerise://" + "/".join(map(str, (*msgspec.structs.astuple(identity), key_fingerprint)))
 
 
 def get_peer_identity(ssl_object: ssl.SSLObject | ssl.SSLSocket) -> PeerIdentity:

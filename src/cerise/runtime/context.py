@@ -10,6 +10,7 @@ from prometheus_client import CollectorRegistry
 from cerise.config.alliance import LOOPBACK_HOST, Alliance, Node, load_alliance
 from cerise.config.layout import NodeDirectory
 from cerise.errors import InputError
+from cerise.files import sync_directory
 from cerise.identity.keys import load_signing_key
 from cerise.identity.tls import NodeTls, get_node_identity
 
@@ -55,6 +56,16 @@ class NodeContext:
             return self.node.host
         return "::" if ":" in self.node.host else "0.0.0.0"
 
+    @property
+    def is_new_group(self) -> bool:
+        """Whether this member founds its Raft group. False on a wiped or replacement disk."""
+        return self.directory.creation_marker_path.exists()
+
+    def clear_new_group(self) -> None:
+        """Record that the initial Raft storage is durable. Call it before sending any message."""
+        self.directory.creation_marker_path.unlink(missing_ok=True)
+        sync_directory(self.data_directory)
+
     def get_address(self, node: Node) -> tuple[str, int]:
         """Return what this node dials to reach `node.port`.
 
@@ -75,6 +86,7 @@ class NodeContext:
         """Switch to the verified revision `alliance`."""
         self.alliance = alliance
         self.tls.update_trusted_keys(alliance)
+        self.logger.info("manifest_adopted", revision=alliance.revision)
         for callback in self._alliance_callbacks:
             callback(alliance)
 

@@ -1,0 +1,91 @@
+"""`cerise cluster`."""
+
+import signal
+from pathlib import Path
+
+import click
+
+from cerise.cli.common import format_option, format_table, print_result
+from cerise.cluster.local import START_TIMEOUT_SECONDS, LocalCluster
+from cerise.config.alliance import Role
+
+directory_argument = click.argument(
+    "directory", type=click.Path(exists=True, file_okay=False, path_type=Path)
+)
+role_option = click.option(
+    "--role",
+    "roles",
+    multiple=True,
+    type=click.Choice([str(role) for role in Role if role is not Role.ADMIN]),
+    callback=lambda _context, _parameter, names: [Role(name) for name in names] or None,
+    help="Only the nodes of this role. Can be repeated.",
+)
+
+
+def print_status(cluster: LocalCluster) -> None:
+    """Print every node of `cluster`."""
+    processes = cluster.get_status()
+    rows = [
+        (
+            process.name,
+            process.role,
+            process.region,
+            process.pid,
+            "stopped" if process.pid is None else "ready" if process.ready else "not ready",
+            "leader" if process.leader else "",
+        )
+        for process in processes
+    ]
+    print_result(
+        {
+            "cluster_id": cluster.alliance.cluster_id,
+            "ready": bool(processes) and all(process.ready for process in processes),
+            "processes": processes,
+        },
+        lambda: format_table(("NAME", "ROLE", "REGION", "PID", "STATE", ""), rows),
+    )
+
+
+@click.group("cluster")
+def command() -> None:
+    """Start, inspect and stop the nodes in a cluster directory."""
+
+
+@command.command("start")
+@directory_argument
+@role_option
+@click.option(
+    "--timeout",
+    "timeout_seconds",
+    type=click.FloatRange(min=0, min_open=True),
+    default=START_TIMEOUT_SECONDS,
+    show_default=True,
+    help="Seconds to wait until every node is ready.",
+)
+@format_option
+def start_cluster(directory: Path, roles: list[Role] | None, timeout_seconds: float) -> None:
+    """Start the stopped nodes in the background, and return when all are ready."""
+    # Like Ctrl-C, these stop the nodes started so far.
+    for signal_number in (signal.SIGTERM, signal.SIGHUP):
+        signal.signal(signal_number, signal.default_int_handler)
+    cluster = LocalCluster(directory, detached=True)
+    cluster.start(roles, timeout_seconds)
+    print_status(cluster)
+
+
+@command.command("status")
+@directory_argument
+@format_option
+def show_status(directory: Path) -> None:
+    """Show each node's process, readiness and leadership."""
+    print_status(LocalCluster(directory))
+
+
+@command.command("stop")
+@directory_argument
+@format_option
+def stop_cluster(directory: Path) -> None:
+    """Stop every node, and return when all have exited. The data is kept."""
+    cluster = LocalCluster(directory)
+    cluster.stop()
+    print_status(cluster)

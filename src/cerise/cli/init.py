@@ -1,0 +1,56 @@
+"""`cerise init`."""
+
+from pathlib import Path
+
+import click
+
+from cerise.cli.common import format_option, print_result
+from cerise.cluster.provisioning import initialize_cluster
+from cerise.config.layout import ClusterDirectory
+from cerise.config.topology_file import DEFAULT_TOPOLOGY_PATH, load_topology
+from cerise.files import write_file_atomically
+
+
+@click.command("init")
+@click.argument("directory", type=click.Path(file_okay=False, path_type=Path))
+@click.option(
+    "--topology",
+    "topology_path",
+    type=click.Path(exists=True, dir_okay=False, path_type=Path),
+    help="Topology file. Default: 6 regions, 8 lines and 14 operators on this machine.",
+)
+@click.option(
+    "--generate-remote-keys",
+    is_flag=True,
+    help="Also create the directories of nodes on other machines, to be copied there. Only for "
+    "a test bed that one company runs: this machine then holds every private key.",
+)
+@format_option
+def command(directory: Path, topology_path: Path | None, generate_remote_keys: bool) -> None:
+    """Create the cluster directory DIRECTORY with its authority, certificates and tokens."""
+    topology = load_topology(topology_path)
+    alliance = initialize_cluster(directory, topology, generate_remote_keys=generate_remote_keys)
+    if (topology_path or DEFAULT_TOPOLOGY_PATH).is_file():
+        content = (topology_path or DEFAULT_TOPOLOGY_PATH).read_bytes()
+        write_file_atomically(ClusterDirectory(directory).topology_path, content, mode=0o644)
+    pending_names = [node.name for node in alliance.nodes if not node.key_fingerprint]
+    next_step = (
+        "Each node now joins from its own machine with `cerise member request`."
+        if pending_names
+        else f"Start it with: cerise cluster start {directory}"
+    )
+    print_result(
+        {
+            "directory": str(directory.resolve()),
+            "cluster_id": alliance.cluster_id,
+            "regions": [region.name for region in topology.regions],
+            "lines": [line.name for line in topology.lines],
+            "operators": [operator.name for operator in topology.operators],
+            "nodes": [node.name for node in alliance.nodes],
+            "pending_nodes": pending_names,
+        },
+        lambda: (
+            f"Created cluster {alliance.cluster_id} with {len(alliance.nodes)} nodes in regions "
+            f"{', '.join(region.name for region in topology.regions)}.\n{next_step}"
+        ),
+    )

@@ -1,0 +1,343 @@
+"""The processes of a cluster directory on this machine.
+
+There is no daemon. Each node's lock names its process, so any later command can find it.
+"""
+
+import contextlib
+import http.client
+import os
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Collection, Iterable, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any, Self
+
+import msgspec
+
+from cerise.cluster.placement import list_ports
+from cerise.cluster.ports import get_bind_error
+from cerise.cluster.roles import PRECOMPILE_MODULE_BY_ROLE, RAFT_ROLES
+from cerise.config.alliance import LOOPBACK_HOST, Alliance, Node, Role, load_alliance
+from cerise.config.layout import ClusterDirectory, NodeDirectory
+from cerise.errors import CeriseError, InputError, UnavailableError
+from cerise.runtime.lock import get_lock_holder
+
+START_TIMEOUT_SECONDS = 300.0
+# Above the time after which a stopping node terminates itself.
+_STOP_TIMEOUT_SECONDS = 12.0
+_STATUS_TIMEOUT_SECONDS = 1.0
+_POLL_SECONDS = 0.05
+_LOG_TAIL_BYTES = 3000
+
+_precompiled_modules: set[str] = set()
+
+
+class ProcessStatus(msgspec.Struct, frozen=True):
+    """One node. `pid` is None if it is not running; `details` is its /status, if it answered."""
+
+    name: str
+    role: Role
+    region: str
+    pid: int | None
+    ready: bool
+    leader: bool
+    data_directory: str
+    details: dict[str, Any]
+
+
+class LocalCluster:
+    """Starts, signals and inspects nodes. All methods block. Nodes are addressed by name.
+
+    Unless `detached`, the nodes that this object starts stop when this process ends, however it
+    ends. Leaving a `with` block stops every node.
+    """
+
+    def __init__(self, path: Path, *, detached: bool = False) -> None:
+        self.path = path.resolve()
+        self._detached = detached
+        self._children: dict[str, subprocess.Popen[bytes]] = {}
+        self._node_by_name: dict[str, Node] = {}
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_exception: object) -> None:
+        self.stop()
+
+    @property
+    def alliance(self) -> Alliance:
+        """The current manifest, read from disk."""
+        return load_alliance(self.path)
+
+    def get_node_directory(self, name: str) -> NodeDirectory:
+        return ClusterDirectory(self.path).get_node_directory(name)
+
+    def list_nodes(self, roles: Collection[Role] | None = None) -> list[Node]:
+        """Return the nodes that have a directory here, optionally only those of `roles`."""
+        return [
+            node
+            for node in self.alliance.nodes
+            if (roles is None or node.role in roles)
+            and self.get_node_directory(node.name).settings_path.exists()
+        ]
+
+    def set_address_overrides(self, name: str, overrides: Mapping[str, tuple[str, int]]) -> None:
+        """From its next start, make node `name` dial `overrides[peer_name]` to reach each peer."""
+        directory = self.get_node_directory(name)
+        settings = directory.load_settings()
+        directory.save_settings(
+            msgspec.structs.replace(settings, address_overrides=dict(overrides))
+        )
+
+    def start(
+        self, roles: Collection[Role] | None = None, timeout_seconds: float = START_TIMEOUT_SECONDS
+    ) -> None:
+        """Start the stopped nodes of `roles` (default: all) and return once they are ready.
+
+        On failure or interruption, the nodes that this call started are stopped again.
+        """
+        nodes = self.list_nodes(roles)
+        if not nodes:
+            raise InputError(
+                f"{self.path} holds no such node directory; start each node on its own machine "
+                "with `cerise node run`"
+            )
+        stopped_nodes = [node for node in nodes if self.get_pid(node.name) is None]
+        _check_ports(stopped_nodes)
+        _precompile_kernels({node.role for node in stopped_nodes})
+        try:
+            for node in stopped_nodes:
+                self._spawn_node(node.name)
+            self.wait_until_ready([node.name for node in nodes], timeout_seconds)
+            for role, region_index in {
+                _get_group(node) for node in nodes if node.role in RAFT_ROLES
+            }:
+                self.wait_for_leader(region_index, role, timeout_seconds)
+        except BaseException:
+            self._signal_and_wait([node.name for node in stopped_nodes], signal.SIGKILL)
+            raise
+
+    def start_node(self, name: str, *, wait: bool = True) -> None:
+        """Start node `name` unless it is running. With `wait`, return once it is ready."""
+        _precompile_kernels([self.alliance.get_node(name).role])
+        if self.get_pid(name) is None:
+            self._spawn_node(name)
+        if wait:
+            self.wait_until_ready([name])
+
+    def stop(self) -> None:
+        """Stop every node and return once all have exited."""
+        names = {path.parent.name for path in self.path.glob("nodes/*/node.lock")}
+        self._signal_and_wait(names | self._children.keys(), signal.SIGTERM)
+
+    def stop_node(self, name: str) -> None:
+        """Stop node `name` gracefully, which hands over leadership, and wait for its exit."""
+        self._signal_and_wait([name], signal.SIGTERM)
+
+    def kill_node(self, *names: str) -> None:
+        """Send SIGKILL to the nodes, and wait for their exit."""
+        self._signal_and_wait(names, signal.SIGKILL)
+
+    def pause_node(self, name: str) -> None:
+        os.kill(self._require_pid(name), signal.SIGSTOP)
+
+    def resume_node(self, name: str) -> None:
+        os.kill(self._require_pid(name), signal.SIGCONT)
+
+    def restart_node(self, name: str) -> None:
+        """Stop node `name` gracefully, start it and wait until it is ready."""
+        self.stop_node(name)
+        self.start_node(name)
+
+    def get_pid(self, name: str) -> int | None:
+        """Return the process ID of node `name`, or None if it is not running."""
+        child = self._children.get(name)
+        if child is not None and child.poll() is None:
+            return child.pid
+        return get_lock_holder(self.get_node_directory(name))
+
+    def fetch_admin_page(self, name: str, path: str) -> bytes | None:
+        """Return the body of `path` on the node's admin port, or None without a 200 response."""
+        if name not in self._node_by_name:
+            self._node_by_name[name] = self.alliance.get_node(name)
+        host = self.get_node_directory(name).load_settings().admin_host
+        connection = http.client.HTTPConnection(
+            LOOPBACK_HOST if host == "0.0.0.0" else host,
+            self._node_by_name[name].admin_port,
+            timeout=_STATUS_TIMEOUT_SECONDS,
+        )
+        try:
+            connection.request("GET", path)
+            response = connection.getresponse()
+            return response.read() if response.status == 200 else None
+        except (OSError, http.client.HTTPException):
+            return None
+        finally:
+            connection.close()
+
+    def get_node_status(self, name: str) -> dict[str, Any]:
+        """Return the node's /status, which is empty if it is stopped, paused or still loading."""
+        pid = self.get_pid(name)
+        body = None if pid is None else self.fetch_admin_page(name, "/status")
+        with contextlib.suppress(msgspec.DecodeError):
+            status = msgspec.json.decode(body or b"{}", type=dict[str, Any])
+            # Another cluster's node may have taken the port.
+            if status.get("pid") == pid:
+                return status
+        return {}
+
+    def get_status(self, roles: Collection[Role] | None = None) -> list[ProcessStatus]:
+        """Return the status of the nodes of `roles`, by default all."""
+        regions = self.alliance.topology.regions
+        nodes = self.list_nodes(roles)
+        return [
+            ProcessStatus(
+                name=node.name,
+                role=node.role,
+                region=regions[node.region_index].name,
+                pid=self.get_pid(node.name),
+                ready=bool(details.get("ready")),
+                leader=bool(details.get("leader")),
+                data_directory=str(self.get_node_directory(node.name).data_directory),
+                details=details,
+            )
+            for node, details in zip(nodes, self._get_statuses(nodes), strict=True)
+        ]
+
+    def wait_for_leader(
+        self, region_index: int | None, role: Role = Role.REPLICA, timeout_seconds: float = 60.0
+    ) -> str:
+        """Return the name of the leader of a region, or of the aggregators with region None."""
+        nodes = self.alliance.list_nodes(role, region_index)
+        deadline = time.monotonic() + timeout_seconds
+        while True:
+            statuses = self._get_statuses(nodes)
+            leaders = [
+                node for node, each in zip(nodes, statuses, strict=True) if each.get("leader")
+            ]
+            if len(leaders) == 1:
+                return leaders[0].name
+            if time.monotonic() > deadline:
+                raise UnavailableError(
+                    f"{', '.join(node.name for node in nodes)} have no leader after "
+                    f"{timeout_seconds:g} s; start all of them, and see their node.log"
+                )
+            time.sleep(_POLL_SECONDS)
+
+    def wait_until_ready(
+        self, names: Iterable[str], timeout_seconds: float = START_TIMEOUT_SECONDS
+    ) -> None:
+        """Return once each node has been ready. Raise with its log if one exits or times out."""
+        deadline = time.monotonic() + timeout_seconds
+        all_names = list(names)
+        for name in all_names:
+            while not self.get_node_status(name).get("ready"):
+                for other_name in all_names:
+                    if self.get_pid(other_name) is None:
+                        raise CeriseError(
+                            f"node {other_name} exited{self._read_log_tail(other_name)}"
+                        )
+                if time.monotonic() > deadline:
+                    raise UnavailableError(
+                        f"node {name} is not ready after {timeout_seconds:g} s"
+                        + self._read_log_tail(name)
+                    )
+                time.sleep(_POLL_SECONDS)
+
+    def _get_statuses(self, nodes: list[Node]) -> list[dict[str, Any]]:
+        # In parallel, so that paused nodes cost one timeout in total.
+        with ThreadPoolExecutor(max(1, len(nodes))) as executor:
+            return list(executor.map(self.get_node_status, [node.name for node in nodes]))
+
+    def _require_pid(self, name: str) -> int:
+        pid = self.get_pid(name)
+        if pid is None:
+            raise InputError(f"node {name} is not running; start it first")
+        return pid
+
+    def _read_log_tail(self, name: str) -> str:
+        path = self.get_node_directory(name).log_path
+        if not path.exists():
+            return ""
+        with path.open("rb") as file:
+            file.seek(max(0, path.stat().st_size - _LOG_TAIL_BYTES))
+            return f"; {path} ends with:\n{file.read().decode(errors='replace')}"
+
+    def _spawn_node(self, name: str) -> None:
+        directory = self.get_node_directory(name)
+        self._node_by_name.pop(name, None)
+        arguments = [sys.executable, "-P", "-m", "cerise", "node", "run", str(directory.path)]
+        log_descriptor = os.open(directory.log_path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
+        try:
+            # Its own process group keeps Ctrl-C from a node. It stays in this session, so the
+            # kernel resumes a paused node when this process dies, and the node then sees EOF.
+            self._children[name] = subprocess.Popen(
+                arguments if self._detached else [*arguments, "--stop-on-eof"],
+                stdin=subprocess.DEVNULL if self._detached else subprocess.PIPE,
+                stdout=log_descriptor,
+                stderr=log_descriptor,
+                process_group=0,
+            )
+        finally:
+            os.close(log_descriptor)
+
+    def _signal_and_wait(self, names: Collection[str], signal_number: int) -> None:
+        pids = {pid for name in names if (pid := self.get_pid(name)) is not None}
+        for pid in pids:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal_number)
+                os.kill(pid, signal.SIGCONT)
+        deadline = time.monotonic() + _STOP_TIMEOUT_SECONDS
+        while pids := {pid for pid in pids if _is_process_alive(pid)}:
+            if time.monotonic() > deadline:
+                for pid in pids:
+                    with contextlib.suppress(ProcessLookupError):
+                        os.kill(pid, signal.SIGKILL)
+            time.sleep(0.002)
+        for name in names:
+            if (child := self._children.pop(name, None)) is not None:
+                child.wait()
+                if child.stdin is not None:
+                    child.stdin.close()
+
+
+def _is_process_alive(pid: int) -> bool:
+    """Return whether `pid` still has a thread. An exited process that nobody reaped has none."""
+    try:
+        state = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0]
+        return state not in "ZX" or len(list(Path(f"/proc/{pid}/task").iterdir())) > 1
+    except OSError:
+        return False
+
+
+def _get_group(node: Node) -> tuple[Role, int | None]:
+    return node.role, node.region_index if node.role is Role.REPLICA else None
+
+
+def _check_ports(nodes: Iterable[Node]) -> None:
+    for node in nodes:
+        for port in list_ports(node):
+            if (cause := get_bind_error(node.host, port)) is not None:
+                raise UnavailableError(
+                    f"node {node.name} cannot listen on {node.host}:{port} ({cause}); stop the "
+                    "process that uses the port, or start the node on the machine of that address"
+                )
+
+
+def _precompile_kernels(roles: Iterable[Role]) -> None:
+    """Fill the Numba cache once, instead of in every node at the same time."""
+    modules = {PRECOMPILE_MODULE_BY_ROLE[role] for role in roles if role is not Role.GATEWAY}
+
+    def run_module(module: str) -> None:
+        result = subprocess.run(
+            [sys.executable, "-P", "-m", module], capture_output=True, text=True
+        )
+        if result.returncode != 0:
+            raise CeriseError(f"`python -m {module}` failed:\n{result.stderr[-_LOG_TAIL_BYTES:]}")
+        _precompiled_modules.add(module)
+
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(run_module, modules - _precompiled_modules))

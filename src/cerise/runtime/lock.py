@@ -1,0 +1,70 @@
+"""The lock that gives one process a node directory. The kernel releases it when the holder dies."""
+
+import fcntl
+import os
+import struct
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from cerise.config.layout import NodeDirectory
+from cerise.errors import InputError, StorageError
+from cerise.files import write_file_atomically
+
+# `struct flock` on Linux: type, whence, start, length, pid.
+_FLOCK = struct.Struct("hhqqi4x")
+
+
+def get_lock_holder(directory: NodeDirectory) -> int | None:
+    """Return the ID of the process that holds `directory`, or None.
+
+    The holder must not call this: closing any descriptor of the file releases a POSIX lock.
+    """
+    try:
+        with directory.lock_path.open("rb") as file:
+            query = _FLOCK.pack(fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0)
+            lock_type, *_, pid = _FLOCK.unpack(fcntl.fcntl(file, fcntl.F_GETLK, query))
+    except FileNotFoundError:
+        return None
+    return None if lock_type == fcntl.F_UNLCK else int(pid)
+
+
+@contextmanager
+def lock_node_directory(directory: NodeDirectory) -> Iterator[None]:
+    """Hold `directory` exclusively, or raise InputError if another process does."""
+    with directory.lock_path.open("ab") as file:
+        try:
+            fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except (BlockingIOError, PermissionError):
+            raise InputError(
+                f"{directory.path} is in use by process {get_lock_holder(directory)}; "
+                "stop that node first"
+            ) from None
+        yield
+
+
+def check_data_owner(directory: NodeDirectory) -> bool:
+    """Return whether the data directory has an owner. Raise StorageError if it is another node."""
+    settings = directory.load_settings()
+    try:
+        owner = directory.data_owner_path.read_text(errors="replace").strip()
+    except FileNotFoundError:
+        return False
+    if owner != _format_owner(directory):
+        raise StorageError(
+            f"{directory.data_directory} belongs to {owner[:200]!r}, not to node {settings.name} "
+            f"of cluster {settings.cluster_id}; restore this node's own data, or move the "
+            "directory away to start with an empty disk"
+        )
+    return True
+
+
+def claim_data_directory(directory: NodeDirectory) -> None:
+    """Create the data directory for this node, unless it belongs to another node or cluster."""
+    if not check_data_owner(directory):
+        directory.data_directory.mkdir(mode=0o700, exist_ok=True)
+        write_file_atomically(directory.data_owner_path, f"{_format_owner(directory)}\n".encode())
+
+
+def _format_owner(directory: NodeDirectory) -> str:
+    settings = directory.load_settings()
+    return f"cerise-data 1 {settings.cluster_id} {settings.name}"

@@ -1,0 +1,101 @@
+"""Periodic checks of a node's own files: the manifest, the certificate and free disk space."""
+
+import asyncio
+import contextlib
+import shutil
+from pathlib import Path
+
+from cryptography import x509
+from prometheus_client import Gauge, ProcessCollector
+
+from cerise.config.alliance import MANIFEST_FILE_NAME, read_manifest
+from cerise.errors import CeriseError
+from cerise.identity.authority import verify_manifest
+from cerise.runtime.context import NodeContext
+
+_CHECK_INTERVAL_SECONDS = 0.5
+
+
+def _get_file_version(path: Path) -> tuple[int, int, int]:
+    status = path.stat()
+    return status.st_ino, status.st_mtime_ns, status.st_size
+
+
+class NodeMonitor:
+    """Applies changed files to the running node, and exports the metrics of every role."""
+
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        self._versions: dict[Path, tuple[int, int, int]] = {}
+
+        def create_gauge(name: str, description: str) -> Gauge:
+            return Gauge(f"cerise_{name}", description, registry=context.registry)
+
+        ProcessCollector(registry=context.registry)
+        self._free_disk_bytes = create_gauge("disk_free_bytes", "Free space for the node's data.")
+        self._certificate_expiry = create_gauge(
+            "certificate_expiry_timestamp_seconds", "When the certificate in use expires."
+        )
+        create_gauge("ready", "1 if /readyz succeeds.").set_function(context.is_ready)
+        create_gauge("disk_nearly_full", "1 if the node sheds work to save disk.").set_function(
+            lambda: not context.has_free_disk
+        )
+        create_gauge("manifest_revision", "The manifest revision in use.").set_function(
+            lambda: context.alliance.revision
+        )
+        node = context.node
+        region_name = context.alliance.topology.regions[node.region_index].name
+        Gauge(
+            "cerise_node_info",
+            "Always 1. The labels identify the node.",
+            ["node", "role", "region"],
+            registry=context.registry,
+        ).labels(node.name, node.role, region_name).set(1)
+
+    async def run(self) -> None:
+        """Check until cancelled."""
+        while True:
+            await asyncio.sleep(_CHECK_INTERVAL_SECONDS)
+            self.check_files()
+
+    def check_files(self) -> None:
+        """Check once. An unusable file is logged once, and the previous one stays in use."""
+        directory = self._context.directory
+        for path, reload_file in (
+            (directory.path / MANIFEST_FILE_NAME, self._reload_manifest),
+            (directory.certificate_path, self._reload_certificate),
+        ):
+            version = (0, 0, 0)
+            with contextlib.suppress(OSError):
+                version = _get_file_version(path)
+            if version != self._versions.get(path):
+                self._versions[path] = version
+                try:
+                    reload_file()
+                except (CeriseError, OSError) as error:
+                    self._context.logger.error("reload_failed", path=str(path), error=str(error))
+        self._check_disk()
+
+    def _reload_manifest(self) -> None:
+        context = self._context
+        path = context.directory.path
+        alliance = verify_manifest(read_manifest(path), path, context.alliance.ca_certificate_pem)
+        if alliance.revision > context.alliance.revision:
+            context.adopt_alliance(alliance)
+
+    def _reload_certificate(self) -> None:
+        self._context.tls.reload_certificate()
+        content = self._context.directory.certificate_path.read_bytes()
+        expiry = x509.load_pem_x509_certificate(content).not_valid_after_utc
+        self._certificate_expiry.set(expiry.timestamp())
+        self._context.logger.info("certificate_loaded", expiry=expiry.isoformat())
+
+    def _check_disk(self) -> None:
+        context = self._context
+        free_bytes = shutil.disk_usage(context.data_directory).free
+        self._free_disk_bytes.set(free_bytes)
+        has_free_disk = free_bytes >= context.settings.min_free_disk_mib << 20
+        if has_free_disk != context.has_free_disk:
+            context.has_free_disk = has_free_disk
+            event = "disk_space_recovered" if has_free_disk else "disk_nearly_full"
+            context.logger.warning(event, free_mib=free_bytes >> 20)

@@ -1,0 +1,105 @@
+"""The life cycle of a server process."""
+
+import asyncio
+import gc
+import os
+import resource
+import signal
+from collections.abc import Awaitable, Callable
+
+import uvloop
+
+from cerise.config.layout import NodeDirectory
+from cerise.errors import CeriseError
+from cerise.runtime.admin import start_admin_server
+from cerise.runtime.context import NodeContext
+from cerise.runtime.lock import claim_data_directory, lock_node_directory
+from cerise.runtime.logs import configure_logging
+from cerise.runtime.monitor import NodeMonitor
+
+RoleFunction = Callable[[NodeContext], Awaitable[None]]
+
+# A role that has not returned this long after the stop request is terminated by SIGALRM.
+STOP_TIMEOUT_SECONDS = 10
+_MAX_FILE_LIMIT = 1 << 20
+
+
+def raise_file_limit() -> int:
+    """Raise the soft limit on open files to the hard limit, and return it."""
+    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    limit = _MAX_FILE_LIMIT if hard_limit == resource.RLIM_INFINITY else hard_limit
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft_limit, limit), hard_limit))
+    return max(soft_limit, limit)
+
+
+def run_node(
+    directory: NodeDirectory,
+    load_role: Callable[[NodeContext], RoleFunction],
+    parent_descriptor: int | None = None,
+) -> None:
+    """Serve until SIGTERM, SIGINT or the end of file on `parent_descriptor`.
+
+    `load_role` is called once the directory is locked and checked. A CeriseError propagates. Any
+    other exception is a violated invariant, which is logged and exits with code 1.
+    """
+    os.umask(0o077)
+    signal.signal(signal.SIGHUP, signal.SIG_IGN)
+    raise_file_limit()
+    configure_logging(directory.load_settings().name)
+    with lock_node_directory(directory):
+        context = NodeContext(directory)
+        claim_data_directory(directory)
+        try:
+            uvloop.run(_serve(context, load_role(context), parent_descriptor))
+        except CeriseError:
+            raise
+        except Exception:
+            context.logger.exception("node_failed")
+            raise SystemExit(1) from None
+        context.logger.info("node_stopped")
+
+
+async def _serve(
+    context: NodeContext, run_role: RoleFunction, parent_descriptor: int | None
+) -> None:
+    loop = asyncio.get_running_loop()
+
+    def request_stop() -> None:
+        if parent_descriptor is not None:
+            loop.remove_reader(parent_descriptor)
+        if not context.stop_event.is_set():
+            signal.alarm(STOP_TIMEOUT_SECONDS)
+            context.stop_event.set()
+
+    for signal_number in (signal.SIGTERM, signal.SIGINT):
+        loop.add_signal_handler(signal_number, request_stop)
+    if parent_descriptor is not None:
+        loop.add_reader(parent_descriptor, request_stop)
+    monitor = NodeMonitor(context)
+    monitor.check_files()
+    admin_server = await start_admin_server(context)
+    # Without this, each full collection traverses every imported module and pauses the loop.
+    gc.collect()
+    gc.freeze()
+    context.logger.info("node_started", role=context.node.role, pid=os.getpid())
+    role_task = asyncio.ensure_future(run_role(context))
+    tasks = [role_task, asyncio.create_task(monitor.run())]
+    freeze_task = asyncio.create_task(_freeze_when_ready(context))
+    try:
+        finished_tasks, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        for task in finished_tasks:
+            task.result()
+    finally:
+        # The alarm also bounds the wait for a failed role's tasks and threads.
+        request_stop()
+        admin_server.close()
+        for task in (*tasks, freeze_task):
+            task.cancel()
+
+
+async def _freeze_when_ready(context: NodeContext) -> None:
+    """Also exclude what the role loaded while it started, such as compiled kernels."""
+    while not context.is_ready():
+        await asyncio.sleep(0.05)
+    gc.freeze()
+    context.logger.info("node_ready")
