@@ -7,6 +7,10 @@ class CiphertextError(CeriseError):
     """A key, ciphertext or partial decryption is malformed or belongs to another context."""
 
 
+class FormatVersionError(CiphertextError):
+    """The data has a format version that this release does not read."""
+
+
 class ProofError(CiphertextError):
     """The proof of knowledge on a threshold ciphertext is invalid."""
 

@@ -22,7 +22,13 @@ from cerise.crypto.parameters import (
 from cerise.crypto.prss import SeedShare, list_seed_sets
 from cerise.crypto.ring import Residues, Ring, get_ring
 from cerise.crypto.sampling import SEED_BYTES, TERNARY_TABLE, build_gaussian_table, derive_seed
-from cerise.crypto.serialization import decode_record, decode_residues, encode_record
+from cerise.crypto.serialization import (
+    add_checksum,
+    decode_record,
+    decode_residues,
+    encode_record,
+    remove_checksum,
+)
 from cerise.crypto.shamir import interpolate_shares
 from cerise.errors import InputError
 
@@ -140,18 +146,15 @@ class KeyShare:
 
     def to_bytes(self) -> bytes:
         fields = (self.public_key.to_bytes(), self.operator_index, self.seeds, self.tag_seed)
-        record = encode_record(fields)
         # A damaged seed would otherwise give wrong partial decryptions without an error.
-        return record + blake3(record).digest()
+        return add_checksum(encode_record(fields))
 
     @classmethod
     def from_bytes(cls, data: bytes) -> "KeyShare":
-        record, checksum = data[:-SEED_BYTES], data[-SEED_BYTES:]
+        record = remove_checksum(data, "key share")
         encoded_key, operator_index, seeds, tag_seed = decode_record(
             record, tuple[bytes, int, bytes, Seed], "key share"
         )
-        if blake3(record).digest() != checksum:
-            raise CiphertextError("key share does not match its checksum")
         public_key = PublicKey.from_bytes(encoded_key)
         seed_count = math.comb(len(public_key.holders) - 1, public_key.threshold - 1)
         if operator_index not in public_key.holders or len(seeds) != seed_count * SEED_BYTES:

@@ -19,7 +19,7 @@ STATISTICAL_SECURITY_BITS = 40
 SOUNDNESS_BITS = 128
 MAX_ROUNDS_PER_EPOCH = 2**20
 MAX_HOLDER_COUNT = 32
-MAX_SEED_SET_COUNT = 200_000
+MAX_SEED_SET_COUNT = 50_000
 BODY_MODULUS_BITS = 32
 # A coefficient exceeds this many standard deviations with probability below 2**-128.
 TAIL_FACTOR = math.sqrt(2 * 129 * math.log(2))

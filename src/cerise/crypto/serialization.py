@@ -5,8 +5,9 @@ from typing import TypeVar
 
 import msgspec
 import numpy as np
+from blake3 import blake3
 
-from cerise.crypto.errors import CiphertextError
+from cerise.crypto.errors import CiphertextError, FormatVersionError
 from cerise.crypto.ring import Residues, Ring
 
 FORMAT_VERSION = 1
@@ -17,7 +18,7 @@ Record = TypeVar("Record")
 
 def check_version(version: int, description: str) -> None:
     if version != FORMAT_VERSION:
-        raise CiphertextError(
+        raise FormatVersionError(
             f"{description} has format version {version}; this release reads version "
             f"{FORMAT_VERSION}, so upgrade cerise"
         )
@@ -37,6 +38,20 @@ def decode_record(data: bytes, record_type: type[Record], description: str) -> R
         return msgspec.msgpack.decode(memoryview(data)[1:], type=record_type)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise CiphertextError(f"{description} is malformed: {error}") from None
+
+
+def add_checksum(record: bytes) -> bytes:
+    """Return `record` followed by its BLAKE3 digest, for storage."""
+    return record + blake3(record).digest()
+
+
+def remove_checksum(data: bytes, description: str) -> bytes:
+    """Return the record in the output of `add_checksum`, after checking digest and version."""
+    record = data[: -blake3.digest_size]
+    if not record or add_checksum(record) != data:
+        raise CiphertextError(f"{description} does not match its checksum")
+    check_version(record[0], description)
+    return record
 
 
 def decode_residues(

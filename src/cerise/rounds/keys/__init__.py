@@ -1,0 +1,8 @@
+"""Key generation without a dealer, and key epochs. See docs/key-generation.md."""
+
+from cerise.rounds.keys.certificate import EpochCertificate
+from cerise.rounds.keys.manager import KeyManager
+from cerise.rounds.keys.messages import KeyGenerationError
+from cerise.rounds.keys.relay import KeyRelay
+
+__all__ = ["EpochCertificate", "KeyGenerationError", "KeyManager", "KeyRelay"]

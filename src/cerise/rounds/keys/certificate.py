@@ -1,0 +1,43 @@
+"""The certificate that fixes an epoch's public key and first round."""
+
+from dataclasses import dataclass, field
+
+from cerise.crypto import CiphertextError, PublicKey
+from cerise.rounds.keys.messages import EpochStatement, KeyGenerationError, decode_message
+from cerise.rounds.signing import (
+    THRESHOLD,
+    Certificate,
+    Roster,
+    VerificationError,
+    decode_statement,
+)
+
+
+@dataclass(frozen=True)
+class EpochCertificate:
+    """An `EpochStatement` that at least `THRESHOLD` of its holders signed."""
+
+    first_round: int
+    roster_digest: bytes
+    public_key: PublicKey
+    encoded: bytes = field(repr=False)
+
+    @property
+    def epoch(self) -> int:
+        return self.public_key.epoch
+
+    @classmethod
+    def decode(cls, data: bytes, roster: Roster) -> "EpochCertificate":
+        """Parse and verify `data`, or raise `KeyGenerationError`."""
+        certificate = decode_message(data, Certificate)
+        try:
+            statement = decode_statement(certificate.payload, EpochStatement)
+            public_key = PublicKey.from_bytes(statement.public_key)
+            if public_key.threshold != THRESHOLD:
+                raise VerificationError(f"threshold={public_key.threshold} is not {THRESHOLD}")
+            if not set(certificate.signatures) <= set(public_key.holders):
+                raise VerificationError("a signer is not a holder")
+            roster.verify_certificate(certificate, EpochStatement)
+        except (VerificationError, CiphertextError) as error:
+            raise KeyGenerationError(f"invalid epoch certificate: {error}") from None
+        return cls(statement.first_round, statement.roster_digest, public_key, data)

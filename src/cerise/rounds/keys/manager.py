@@ -1,0 +1,158 @@
+"""An operator's key epochs: it polls the relay, joins attempts and stores the results."""
+
+from pathlib import Path
+
+import msgspec
+import structlog
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
+
+from cerise.crypto import KeyShare
+from cerise.crypto.serialization import encode_record
+from cerise.rounds.keys.certificate import EpochCertificate
+from cerise.rounds.keys.messages import (
+    Delivery,
+    ExchangeKeyStatement,
+    KeyGenerationError,
+    KeyReply,
+    KeyRequest,
+    Phase,
+    Progress,
+    Proposal,
+    compute_attempt_digest,
+    compute_roster_digest,
+    decode_message,
+)
+from cerise.rounds.keys.participant import Participant
+from cerise.rounds.keys.store import KeyStore
+from cerise.rounds.signing import Roster, Signer
+
+IDLE_POLL_INTERVAL_SECONDS = 0.5
+ACTIVE_POLL_INTERVAL_SECONDS = 0.05
+
+logger = structlog.get_logger()
+
+
+class KeyManager:
+    """One task alternates `create_request` and `handle_reply`. The rest is thread-safe.
+
+    A lost request or reply needs no handling: the next request repeats what is unacknowledged.
+    """
+
+    def __init__(
+        self, directory: Path, roster: Roster, signer: Signer, parameter_set_name: str
+    ) -> None:
+        self._roster = roster
+        self._signer = signer
+        self._parameter_set_name = parameter_set_name
+        self._store = KeyStore(directory, roster)
+        self._participant: Participant | None = None
+        self._progress: Progress | None = None
+        self.poll_interval_seconds = ACTIVE_POLL_INTERVAL_SECONDS
+        self._renew_exchange_key()
+
+    def get_key_share(self, round_number: int) -> KeyShare | None:
+        """Return the share for `round_number`, or None if this operator cannot take part in it.
+
+        A share exists only if this operator checked the share list, the shares and `b` itself.
+        """
+        return self._store.get_key_share(round_number)
+
+    def erase_finished_epochs(self, oldest_unfinished_round: int) -> None:
+        """Erase the seeds of epochs that no round from `oldest_unfinished_round` on uses."""
+        self._store.erase_finished_epochs(oldest_unfinished_round)
+
+    def create_request(self) -> bytes:
+        latest = self._store.get_latest_certificate()
+        has_share = latest is not None and self._store.has_share(latest)
+        return encode_record(
+            KeyRequest(self._get_known_epoch(), has_share, self._signed_key, self._progress)
+        )
+
+    def handle_reply(self, data: bytes, current_round: int) -> None:
+        """Process the reply to the last request. Blocks on computation and fsync.
+
+        Raises `KeyGenerationError` if the reply or its certificate is malformed.
+        """
+        reply = decode_message(data, KeyReply)
+        self.poll_interval_seconds = (
+            ACTIVE_POLL_INTERVAL_SECONDS if reply.is_generating else IDLE_POLL_INTERVAL_SECONDS
+        )
+        if self._progress is not None and reply.is_acknowledged:
+            self._progress = msgspec.structs.replace(self._progress, statements=())
+        if reply.certificate is not None:
+            self._accept_certificate(EpochCertificate.decode(reply.certificate, self._roster))
+        elif reply.proposal is not None:
+            self._join_attempt(reply.proposal)
+        elif reply.delivery is not None:
+            self._advance_attempt(reply.delivery, current_round)
+        elif not reply.is_generating:
+            self._participant = self._progress = None
+
+    def _get_known_epoch(self) -> int:
+        latest = self._store.get_latest_certificate()
+        return latest.epoch if latest else 0
+
+    def _renew_exchange_key(self) -> None:
+        self._exchange_key = X25519PrivateKey.generate()
+        self._signed_key = self._signer.sign_statement(
+            ExchangeKeyStatement(
+                roster_digest=compute_roster_digest(self._roster),
+                exchange_key=self._exchange_key.public_key().public_bytes_raw(),
+            )
+        )
+
+    def _accept_certificate(self, certificate: EpochCertificate) -> None:
+        if certificate.epoch <= self._get_known_epoch():
+            return
+        self._store.save_certificate(certificate)
+        if self._participant is None or self._participant.context.epoch <= certificate.epoch:
+            self._participant = self._progress = None
+        logger.info(
+            "key_epoch_started",
+            epoch=certificate.epoch,
+            first_round=certificate.first_round,
+            holder_count=len(certificate.public_key.holders),
+            has_share=self._store.has_share(certificate),
+        )
+
+    def _join_attempt(self, proposal: Proposal) -> None:
+        if self._signed_key not in proposal.exchange_keys:
+            return
+        exchange_key = self._exchange_key
+        self._renew_exchange_key()
+        try:
+            if proposal.epoch <= self._get_known_epoch():
+                raise KeyGenerationError(f"epoch={proposal.epoch} already has a certificate")
+            participant = Participant(
+                self._roster, self._signer, self._parameter_set_name, proposal, exchange_key
+            )
+        except KeyGenerationError as error:
+            self._abandon_attempt(compute_attempt_digest(proposal), Phase.SEEDS, error)
+        else:
+            self._post_outbox(participant)
+
+    def _advance_attempt(self, delivery: Delivery, current_round: int) -> None:
+        if (participant := self._participant) is None:
+            return
+        try:
+            participant.handle_delivery(delivery, current_round)
+        except KeyGenerationError as error:
+            self._abandon_attempt(participant.attempt_digest, Phase(participant.phase + 1), error)
+        else:
+            self._post_outbox(participant)
+
+    def _post_outbox(self, participant: Participant) -> None:
+        self._participant = participant
+        if participant.key_share is not None:
+            # If the write fails, the signature that the certificate needs must not be sent.
+            self._participant = None
+            self._store.save_share(participant.key_share)
+        self._progress = Progress(participant.attempt_digest, participant.phase, participant.outbox)
+        self.poll_interval_seconds = 0.0
+
+    def _abandon_attempt(
+        self, attempt_digest: bytes, phase: Phase, error: KeyGenerationError
+    ) -> None:
+        logger.warning("key_generation_abandoned", error=str(error), suspects=error.suspects)
+        self._participant = None
+        self._progress = Progress(attempt_digest, phase, (), error.suspects)

@@ -1,0 +1,199 @@
+"""The aggregator's part in key generation, without I/O.
+
+The relay decides when an epoch is due, picks the holders and forwards their statements. Holders
+check everything that it forwards, so a dishonest relay can delay a key but cannot weaken one.
+Its state is in memory: after a leader change, a new relay starts a new attempt.
+"""
+
+from collections import Counter
+
+import structlog
+
+from cerise.crypto.serialization import encode_record
+from cerise.rounds.keys.attempt import Attempt
+from cerise.rounds.keys.certificate import EpochCertificate
+from cerise.rounds.keys.messages import (
+    ExchangeKeyStatement,
+    KeyGenerationError,
+    KeyReply,
+    KeyRequest,
+    Proposal,
+    compute_roster_digest,
+    decode_message,
+)
+from cerise.rounds.signing import MAX_DISHONEST_COUNT, THRESHOLD, Roster, VerificationError
+
+_MAX_EXCLUSION_SECONDS = 3600.0
+
+logger = structlog.get_logger()
+
+
+class KeyRelay:
+    """Drives key generation from the operators' polls.
+
+    Once `THRESHOLD` operators are present, an attempt waits up to `grace_seconds` for the rest.
+    An attempt fails if a phase takes longer than `phase_timeout_seconds`.
+    """
+
+    def __init__(
+        self,
+        roster: Roster,
+        *,
+        grace_seconds: float,
+        rotation_round_count: int,
+        phase_timeout_seconds: float = 30.0,
+    ) -> None:
+        self._roster = roster
+        self._roster_digest = compute_roster_digest(roster)
+        self._grace_seconds = grace_seconds
+        self._rotation_round_count = rotation_round_count
+        self._phase_timeout_seconds = phase_timeout_seconds
+        # The latest request of each operator that has polled since an epoch became due.
+        self._candidates: dict[int, KeyRequest] = {}
+        self._quorum_seconds: float | None = None
+        self._attempt: Attempt | None = None
+        self._certificate: bytes | None = None
+        # Set while the certificate of a finished attempt waits for its commit.
+        self._commit_deadline: float | None = None
+        self._latest_epoch = 0
+        self._is_rotation_requested = False
+        self._failure_counts: Counter[int] = Counter()
+        self._exclusion_end_seconds: dict[int, float] = {}
+
+    def request_rotation(self) -> None:
+        """Make a new epoch due. The next epoch that commits satisfies the request."""
+        self._is_rotation_requested = True
+
+    def take_certificate(self) -> bytes | None:
+        """Return a finished attempt's certificate, once. The caller commits it in the round log."""
+        certificate, self._certificate = self._certificate, None
+        return certificate
+
+    def handle_request(
+        self,
+        operator_index: int,
+        data: bytes,
+        latest: EpochCertificate | None,
+        current_round: int,
+        now_seconds: float,
+    ) -> bytes:
+        """Answer the poll of an authenticated operator. `latest` is the last committed epoch.
+
+        Raises `KeyGenerationError` if the request is malformed or is not from a current member.
+        """
+        if operator_index not in self._roster.active_indexes:
+            raise KeyGenerationError(f"operator_index={operator_index} is not a current member")
+        request = decode_message(data, KeyRequest)
+        self._observe_log(latest, now_seconds)
+        if latest is not None and request.known_epoch < latest.epoch:
+            return encode_record(KeyReply(is_generating=True, certificate=latest.encoded))
+        if self._attempt is None and self._commit_deadline is None:
+            if not self._is_epoch_due(operator_index, request, latest, current_round, now_seconds):
+                self._candidates.clear()
+                self._quorum_seconds = None
+                return encode_record(KeyReply())
+            self._add_candidate(operator_index, request)
+            self._start_attempt_if_ready(now_seconds)
+        reply = KeyReply(is_generating=True)
+        if (attempt := self._attempt) is not None:
+            if operator_index in attempt.holders:
+                # The first epoch replaces nothing, so it applies at once.
+                first_round = max(0, current_round if latest is None else current_round + 1)
+                reply = attempt.handle_request(operator_index, request, first_round, now_seconds)
+            deadline = attempt.phase_start_seconds + self._phase_timeout_seconds
+            if attempt.is_settled() or now_seconds > deadline:
+                self._finish_attempt(attempt, now_seconds)
+        return encode_record(reply)
+
+    def _observe_log(self, latest: EpochCertificate | None, now_seconds: float) -> None:
+        if latest is not None and latest.epoch > self._latest_epoch:
+            # The first certificate that a new relay sees is older than any rotation request.
+            if self._latest_epoch or self._commit_deadline is not None:
+                self._is_rotation_requested = False
+            self._latest_epoch = latest.epoch
+            self._attempt = self._commit_deadline = self._quorum_seconds = None
+            self._candidates.clear()
+        elif self._commit_deadline is not None and now_seconds > self._commit_deadline:
+            self._commit_deadline = None
+
+    def _is_epoch_due(
+        self,
+        operator_index: int,
+        request: KeyRequest,
+        latest: EpochCertificate | None,
+        current_round: int,
+        now_seconds: float,
+    ) -> bool:
+        if latest is None:
+            return True
+        # At most one epoch waits for its first round.
+        if current_round < latest.first_round:
+            return False
+        requests = {**self._candidates, operator_index: request}
+        return (
+            self._is_rotation_requested
+            or latest.roster_digest != self._roster_digest
+            or current_round + 1 >= latest.first_round + self._rotation_round_count
+            or any(
+                not (candidate.has_share and candidate.known_epoch == latest.epoch)
+                and not self._is_excluded(index, now_seconds)
+                for index, candidate in requests.items()
+            )
+        )
+
+    def _is_excluded(self, operator_index: int, now_seconds: float) -> bool:
+        return now_seconds < self._exclusion_end_seconds.get(operator_index, now_seconds)
+
+    def _add_candidate(self, operator_index: int, request: KeyRequest) -> None:
+        previous = self._candidates.get(operator_index)
+        if previous is None or previous.exchange_key != request.exchange_key:
+            try:
+                statement = self._roster.verify_signed(request.exchange_key, ExchangeKeyStatement)
+            except VerificationError as error:
+                raise KeyGenerationError(str(error)) from None
+            if request.exchange_key.operator_index != operator_index:
+                raise KeyGenerationError(f"the exchange key is not operator {operator_index}'s")
+            if statement.roster_digest != self._roster_digest:
+                raise KeyGenerationError(
+                    f"operator {operator_index} and the aggregator have different rosters; "
+                    "give both the current alliance file"
+                )
+        self._candidates[operator_index] = request
+
+    def _start_attempt_if_ready(self, now_seconds: float) -> None:
+        if len(self._candidates) < THRESHOLD:
+            return
+        if self._quorum_seconds is None:
+            self._quorum_seconds = now_seconds
+        eligible = [i for i in self._roster.active_indexes if not self._is_excluded(i, now_seconds)]
+        holders = [index for index in eligible if index in self._candidates]
+        is_complete = holders == eligible and len(holders) >= THRESHOLD
+        if not is_complete and now_seconds < self._quorum_seconds + self._grace_seconds:
+            return
+        if len(holders) < THRESHOLD:
+            holders = sorted(self._candidates)
+        # Operators are ahead of a round log that lost its disks. Dishonest ones cannot raise this.
+        known_epochs = sorted(self._candidates[holder].known_epoch for holder in holders)
+        epoch = max(self._latest_epoch, known_epochs[-1 - MAX_DISHONEST_COUNT]) + 1
+        exchange_keys = tuple(self._candidates[holder].exchange_key for holder in holders)
+        self._attempt = Attempt(self._roster, Proposal(epoch, exchange_keys), now_seconds)
+        self._candidates.clear()
+        self._quorum_seconds = None
+        logger.info("key_generation_started", epoch=epoch, holders=holders)
+
+    def _finish_attempt(self, attempt: Attempt, now_seconds: float) -> None:
+        self._attempt = None
+        self._certificate = attempt.create_certificate()
+        if self._certificate is not None:
+            self._commit_deadline = now_seconds + self._phase_timeout_seconds
+            for holder in attempt.holders:
+                self._failure_counts.pop(holder, None)
+            return
+        culprits = attempt.find_culprits()
+        for culprit in culprits:
+            # A first failure, such as a restart, costs nothing. Each further one doubles the wait.
+            factor = 2 ** min(self._failure_counts[culprit], 16) - 1
+            duration = min(factor * self._phase_timeout_seconds, _MAX_EXCLUSION_SECONDS)
+            self._exclusion_end_seconds[culprit] = now_seconds + duration
+            self._failure_counts[culprit] += 1
+        logger.warning("key_generation_failed", phase=attempt.phase.name, culprits=sorted(culprits))
