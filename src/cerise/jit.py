@@ -1,14 +1,88 @@
 """Typed Numba decorators. Importing this module imports Numba, which takes about 0.5 s."""
 
+import functools
+import hashlib
+import warnings
 from collections.abc import Callable
+from pathlib import Path
 from typing import ParamSpec, TypeVar, cast
 
 import numba
+from numba.core import caching, errors
 
 Parameters = ParamSpec("Parameters")
 Result = TypeVar("Result")
 
+# Numba warns whenever it ranks overloads for records whose fields are a prefix of another's. It
+# always compiles and selects the exact overload, so the conversion is never used.
+warnings.filterwarnings(
+    "ignore", ".* has been considered a subtype of Record", errors.NumbaExperimentalFeatureWarning
+)
+
+
+@functools.cache
+def _hash_kernel_sources(directory: Path) -> bytes:
+    sources = (path.read_bytes() for path in sorted(directory.glob("*.py")))
+    return hashlib.sha256(b"".join(source for source in sources if b"jit" in source)).digest()
+
+
+class _DirectoryStamp:
+    """Invalidates a cached kernel when any kernel in its directory changes.
+
+    Numba checks only the file that defines a kernel, so an upgrade that changes a callee in
+    another file would keep running the old machine code.
+    """
+
+    _py_file: str
+
+    def get_source_stamp(self) -> bytes:
+        return _hash_kernel_sources(Path(self._py_file).parent)
+
+
+class ConfiguredCacheLocator(_DirectoryStamp, caching.UserProvidedCacheLocator):  # type: ignore[misc]
+    """Caches under NUMBA_CACHE_DIR, if it is set."""
+
+
+class PackageCacheLocator(_DirectoryStamp, caching.InTreeCacheLocator):  # type: ignore[misc]
+    """Caches beside the source, if that directory is writable."""
+
+
+class UserCacheLocator(_DirectoryStamp, caching.UserWideCacheLocator):  # type: ignore[misc]
+    """Caches in the user's cache directory."""
+
+
+_LOCATOR_NAMES = ",".join(
+    f"{__name__}.{locator.__name__}"
+    for locator in (ConfiguredCacheLocator, PackageCacheLocator, UserCacheLocator)
+)
+
+
+def _create_cached_dispatcher(
+    function: Callable[Parameters, Result], **options: bool
+) -> Callable[Parameters, Result]:
+    previous_names = numba.config.CACHE_LOCATOR_CLASSES
+    numba.config.CACHE_LOCATOR_CLASSES = _LOCATOR_NAMES
+    try:
+        return cast(Callable[Parameters, Result], numba.njit(cache=True, **options)(function))
+    finally:
+        numba.config.CACHE_LOCATOR_CLASSES = previous_names
+
 
 def compile_kernel(function: Callable[Parameters, Result]) -> Callable[Parameters, Result]:
     """Compile `function` on first use. The result is cached on disk and releases the GIL."""
-    return cast(Callable[Parameters, Result], numba.njit(cache=True, nogil=True)(function))
+    return _create_cached_dispatcher(function, nogil=True)
+
+
+def compile_loop_kernel(function: Callable[Parameters, Result]) -> Callable[Parameters, Result]:
+    """Compile a short kernel that an event loop calls, and that allocates no array.
+
+    It keeps the GIL, which a background thread would be slow to give back, and does no reference
+    counting.
+    """
+    return _create_cached_dispatcher(function, _nrt=False)
+
+
+def compile_subroutine(function: Callable[Parameters, Result]) -> Callable[Parameters, Result]:
+    """Compile a function that only kernels call, and that allocates no array."""
+    options = {"_nrt": False, "no_cpython_wrapper": True, "no_cfunc_wrapper": True}
+    return cast(Callable[Parameters, Result], numba.njit(**options)(function))

@@ -4,6 +4,7 @@ Line directions are numbered `2 * line_index` (forward) and `2 * line_index + 1`
 Intervals are numbered `unix_seconds // 300`.
 """
 
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
@@ -53,3 +54,26 @@ OPERATION_DTYPE = np.dtype(_OPERATION_FIELDS)
 ANSWER_DTYPE = np.dtype(_ANSWER_FIELDS)
 # 80 bytes: a stored shift. A stamp is 0 until the shift is decided, or ended after its acceptance.
 SHIFT_DTYPE = np.dtype([*_ANSWER_FIELDS, ("decided_stamp", "<u8"), ("ended_stamp", "<u8")])
+
+
+def view_operations(data: bytes | memoryview) -> Records:
+    """Return `data` as read-only OPERATION_DTYPE records, the one type that kernels compile for."""
+    return np.frombuffer(memoryview(data).toreadonly(), OPERATION_DTYPE)
+
+
+def view_bytes(records: Records) -> memoryview:
+    """Return the bytes of contiguous records without copying them."""
+    return records.view(np.uint8).data
+
+
+def join_records(parts: Sequence[Records], dtype: np.dtype[Any] = SHIFT_DTYPE) -> Records:
+    """Concatenate contiguous records as bytes, which is ten times faster than field by field."""
+    return np.concatenate([np.empty(0, np.uint8), *(part.view(np.uint8) for part in parts)]).view(
+        dtype
+    )
+
+
+def copy_prefixes(records: Records, dtype: np.dtype[Any]) -> Records:
+    """Return the leading fields of contiguous `records` as the shorter record type `dtype`."""
+    table = records.view(np.uint8).reshape(-1, records.itemsize)
+    return table[:, : dtype.itemsize].flatten().view(dtype)

@@ -1,0 +1,78 @@
+"""Applies what the region's own leader has decided to put in the log, from its timers and scans.
+
+The leader only nominates shifts. Whether a directive changes anything depends on replicated state.
+"""
+
+from cerise.jit import compile_loop_kernel, compile_subroutine
+from cerise.reservations.codes import Kind, Reason, Status
+from cerise.reservations.kernels.effects import send_message
+from cerise.reservations.kernels.layout import State
+from cerise.reservations.kernels.ledger import (
+    find_excess_interval,
+    find_owned_direction,
+    set_status,
+)
+from cerise.reservations.kernels.memory import Record
+from cerise.reservations.kernels.messages import send_line_message
+from cerise.reservations.kernels.outcomes import complete_revocation, curtail_shift, refuse_shift
+from cerise.reservations.kernels.rebuilding import resend_as_participant, resend_as_source
+from cerise.reservations.kernels.shifts import (
+    CURTAILING_FLAG,
+    get_end_interval,
+    is_holding,
+    is_unacknowledged,
+)
+from cerise.reservations.kernels.table import find_live_row, load_row
+from cerise.reservations.records import Records
+
+
+@compile_loop_kernel
+def apply_directives(state: State, kind: int, region: int, keys: Records) -> None:
+    """Apply the directive `kind` to each key. `region` is the shifts' source, or a resend's peer."""
+    for key in keys:
+        if kind == Kind.TIME_OUT:
+            _time_out(state, key)
+        elif kind == Kind.CURTAIL:
+            _curtail(state, region, key)
+        elif kind == Kind.RESEND_AS_SOURCE:
+            resend_as_source(state, region, key)
+        elif kind == Kind.RESEND_AS_PARTICIPANT:
+            resend_as_participant(state, region, key)
+        elif kind == Kind.FINISH_RESEND:
+            send_message(state, region, key, Kind.RESEND_FINISHED.value, Reason.NONE.value)
+            state.registers[0].resending_mask &= ~(1 << region)
+
+
+@compile_subroutine
+def _time_out(state: State, key: Record) -> None:
+    registers = state.registers[0]
+    row_index = find_live_row(state.table, key, registers.region)
+    if row_index < 0:
+        return
+    shift = state.table.rows[row_index]
+    if shift.status == Status.PENDING:
+        refuse_shift(state, shift, Reason.TIMEOUT.value)
+    elif is_unacknowledged(shift) and get_end_interval(shift) <= registers.current_interval:
+        complete_revocation(state, shift)
+
+
+@compile_subroutine
+def _curtail(state: State, source: int, key: Record) -> None:
+    """Have the source revoke the shift if it still uses an over-booked interval."""
+    row_index = load_row(state, key, source)
+    if row_index < 0:
+        return
+    shift = state.table.rows[row_index]
+    direction = find_owned_direction(state.ledger, shift)
+    if direction < 0 or not is_holding(shift) or shift.flags & CURTAILING_FLAG:
+        return
+    interval = find_excess_interval(state, direction, shift)
+    if interval < 0:
+        return
+    if source == state.registers[0].region:
+        curtail_shift(state, shift, direction, interval)
+    else:
+        set_status(state, shift, shift.status, CURTAILING_FLAG)
+        send_line_message(
+            state, source, shift, Kind.REVOKE.value, (Reason.CURTAILED.value, interval, 0)
+        )

@@ -1,0 +1,144 @@
+"""The arrays that the jit kernels work on. The classes one level up own and resize them."""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from cerise.reservations.records import Records
+
+# Each line direction has a ring of cells: PAST_INTERVAL_COUNT past intervals, then future ones.
+# The margins on both sides of the booking horizon absorb clock differences between regions.
+RING_LENGTH = 1024
+RING_MASK = RING_LENGTH - 1
+PAST_INTERVAL_COUNT = 256
+NO_QUOTA_KW = 2**62
+
+REGISTERS_DTYPE = np.dtype(
+    [
+        (name, "<i8")
+        for name in (
+            "region",
+            "log_time_ms",
+            "current_interval",
+            "stamp",
+            # An unseen ID is executed only if its time is within these two.
+            "admission_floor_ms",
+            "admission_ceiling_ms",
+            # A shift is forgotten once its ID is below the first floor and, if it was accepted, its
+            # end is below the second. Floors never decrease, whatever happens to the settings.
+            "refusal_floor_ms",
+            "retention_floor_interval",
+            "accepted_count",
+            "refused_count",
+            "open_count",
+            # One bit for each peer region.
+            "unreachable_mask",
+            "rebuilding_mask",
+            "resending_mask",
+        )
+    ]
+)
+
+CELL_DTYPE = np.dtype(
+    [
+        ("limit_kw", "<i8"),
+        ("booked_kw", "<i8"),
+        ("held_kw", "<i8"),
+        # The part of `booked_kw + held_kw` that is being revoked.
+        ("curtailing_kw", "<i8"),
+        ("closed", "<i8"),
+    ]
+)
+
+STREAM_DTYPE = np.dtype(
+    [
+        # The outbox holds the messages from `acknowledged_sequence` up to `next_sequence`.
+        ("acknowledged_sequence", "<i8"),
+        ("next_sequence", "<i8"),
+        ("received_sequence", "<i8"),
+        ("sent_hash", "<u8"),
+        ("received_hash", "<u8"),
+    ]
+)
+
+TABLE_HEADER_DTYPE = np.dtype(
+    [
+        ("row_count", "<i8"),
+        ("hash_seed", "<u8"),
+        # The segment in which a lookup met a wrong checksum, or -1.
+        ("damaged_segment", "<i8"),
+    ]
+)
+
+# An immutable group of rows: a frozen table if `slots_address` is not 0, and a sealed file if it is.
+SEGMENT_DTYPE = np.dtype(
+    [
+        ("min_id_high", "<u8"),
+        ("max_id_high", "<u8"),
+        ("rows_address", "<i8"),
+        ("row_count", "<i8"),
+        ("slots_address", "<i8"),
+        ("slot_count", "<i8"),
+        # The hash seed of a table, or the checksum seed of a file.
+        ("seed", "<u8"),
+    ]
+)
+
+# A hash slot. `row_number` is the row's index plus 1, or 0 in an empty slot.
+SLOT_DTYPE = np.dtype([("row_number", "<u4"), ("fingerprint", "<u4")])
+
+
+class Table(NamedTuple):
+    """The live rows with their hash index, and the segments by descending `max_id_high`."""
+
+    header: Records
+    rows: Records
+    slots: Records
+    segments: Records
+
+
+class Ledger(NamedTuple):
+    """Capacity and use of the line directions that the region owns."""
+
+    # direction -> index into the three arrays below, or -1 if another region owns it.
+    owned_indexes: NDArray[np.int64]
+    cells: Records  # [owned index, ring position]
+    operator_kw: NDArray[np.int64]  # [owned index, operator, ring position]
+    quota_kw: NDArray[np.int64]  # [owned index, operator]
+
+
+class Routing(NamedTuple):
+    """The region's view of the topology."""
+
+    importers: NDArray[np.uint8]  # direction -> the region at its end
+    routes: NDArray[np.uint8]  # [destination, route index, hop], padded with NO_DIRECTION
+
+
+class Outboxes(NamedTuple):
+    """For each peer region, a ring of unacknowledged messages with the hash after each."""
+
+    streams: Records
+    messages: Records  # [peer, sequence modulo capacity]
+    hashes: NDArray[np.uint64]
+
+
+class Outputs(NamedTuple):
+    """Results for the leader. With no gateway rows, as on a follower, nothing is recorded."""
+
+    answers: Records  # [gateway index, position]
+    revocations: Records
+    new_holds: Records
+    # The answer count of each gateway, then the counts of `revocations` and `new_holds`.
+    counts: NDArray[np.int64]
+
+
+class State(NamedTuple):
+    """Everything that a transition reads or writes."""
+
+    registers: Records
+    table: Table
+    ledger: Ledger
+    routing: Routing
+    outboxes: Outboxes
+    outputs: Outputs

@@ -1,0 +1,57 @@
+"""Raw access to records, which Numba does not offer. None of it is bounds-checked."""
+
+from typing import Any
+
+import numpy as np
+from llvmlite import ir
+from numba import types
+from numba.core import cgutils
+from numba.extending import intrinsic as untyped_intrinsic
+
+from cerise.jit import compile_subroutine
+
+intrinsic: Any = untyped_intrinsic
+
+# One element of a structured array, which Numba passes by reference.
+Record = Any
+
+
+def _type_copy_prefix(_typing_context: Any, target: Any, source: Any) -> Any:
+    size = ir.Constant(ir.IntType(64), min(target.size, source.size))
+
+    def generate(context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
+        cgutils.raw_memcpy(builder, arguments[0], arguments[1], size, 1)
+        return context.get_dummy_value()
+
+    return types.none(target, source), generate
+
+
+def _type_load_word(_typing_context: Any, record: Any, word_index: Any) -> Any:
+    def generate(_context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
+        words = builder.bitcast(arguments[0], ir.IntType(64).as_pointer())
+        return builder.load(builder.gep(words, [arguments[1]]), align=1)
+
+    return types.uint64(record, types.int64), generate
+
+
+def _type_get_record_at(_typing_context: Any, like: Any, address: Any, index: Any) -> Any:
+    def generate(context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
+        records = builder.inttoptr(arguments[1], context.get_value_type(like.dtype))
+        return builder.gep(records, [arguments[2]])
+
+    return like.dtype(like, types.int64, types.int64), generate
+
+
+# copy_prefix(target, source): copy the leading fields that two record types have in common.
+copy_prefix = intrinsic(_type_copy_prefix)
+# load_word(record, word_index): read 8 bytes of a record.
+load_word = intrinsic(_type_load_word)
+# get_record_at(like, address, index): index the array at `address`, whose dtype is `like.dtype`.
+get_record_at = intrinsic(_type_get_record_at)
+
+
+@compile_subroutine
+def mix_word(digest: Any, word: Any) -> Any:
+    """Fold `word` into `digest`. A bijection in each argument, so no single change is missed."""
+    product = (np.uint64(digest) ^ np.uint64(word)) * np.uint64(0x9E3779B97F4A7C15)
+    return product ^ (product >> np.uint64(32))

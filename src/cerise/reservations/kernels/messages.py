@@ -1,0 +1,142 @@
+"""Applies the messages of another region: two-phase commit, cancellation and revocation.
+
+A message about a line (a refusing VOTE, or REVOKE) carries the interval in `start_interval` and the
+free capacity in `power_kw`. The line is the one by which the route leaves the sender.
+"""
+
+from typing import Any
+
+from cerise.jit import compile_loop_kernel, compile_subroutine
+from cerise.reservations.codes import MAX_ROUTE_LENGTH, NO_DIRECTION, Kind, Reason, Status
+from cerise.reservations.kernels.effects import (
+    answer_waiter,
+    finish_message,
+    hash_message,
+    send_message,
+    start_message,
+)
+from cerise.reservations.kernels.layout import State
+from cerise.reservations.kernels.ledger import check_room, find_owned_direction, set_status
+from cerise.reservations.kernels.memory import Record
+from cerise.reservations.kernels.outcomes import (
+    accept_shift,
+    curtail_shift,
+    refuse_shift,
+    set_limiting_line,
+)
+from cerise.reservations.kernels.rebuilding import apply_report, apply_restore
+from cerise.reservations.kernels.shifts import CURTAILING_FLAG, find_hop, is_holding
+from cerise.reservations.kernels.table import find_live_row, insert_row, load_row
+from cerise.reservations.records import Records
+
+
+@compile_loop_kernel
+def apply_messages(state: State, peer: int, messages: Records, expected_hash: Any) -> bool:
+    """Apply the next messages of `peer`. Apply none and return False if the running hash differs."""
+    stream = state.outboxes.streams[peer]
+    running_hash = stream.received_hash
+    for message in messages:
+        running_hash = hash_message(running_hash, message)
+    if running_hash != expected_hash:
+        return False
+    stream.received_hash = running_hash
+    stream.received_sequence += len(messages)
+    for message in messages:
+        if message.kind == Kind.PREPARE:
+            _apply_prepare(state, peer, message)
+        elif Kind.COMMIT <= message.kind <= Kind.RELEASE:
+            _apply_outcome(state, peer, message)
+        elif Kind.VOTE <= message.kind <= Kind.REVOKE:
+            _apply_reply(state, peer, message)
+        elif message.kind == Kind.RESTORE:
+            apply_restore(state, peer, message)
+        elif message.kind == Kind.REPORT:
+            apply_report(state, peer, message)
+        elif message.kind == Kind.RESEND_FINISHED:
+            state.registers[0].rebuilding_mask &= ~(1 << peer)
+    return True
+
+
+@compile_subroutine
+def send_line_message(
+    state: State, source: int, shift: Record, kind: int, verdict: tuple[int, int, int]
+) -> None:
+    """Send `source` a message with the (reason, interval, free_kw) of this region's line."""
+    message = start_message(state, source, shift, kind, verdict[0])
+    message.start_interval = verdict[1]
+    message.power_kw = verdict[2]
+    finish_message(state, source, message)
+
+
+@compile_subroutine
+def _apply_prepare(state: State, source: int, prepare: Record) -> None:
+    """Record the shift, holding this region's line if it is in transit, and vote."""
+    registers = state.registers[0]
+    verdict = (Reason.NONE.value, 0, 0)
+    row_index = load_row(state, prepare, source)
+    direction = find_owned_direction(state.ledger, prepare)
+    if row_index >= 0:
+        # A prepare is repeated only after a forced recovery.
+        if not is_holding(state.table.rows[row_index]):
+            verdict = (Reason.EXPIRED.value, 0, 0)
+    elif prepare.destination != registers.region:
+        if direction < 0 or registers.rebuilding_mask != 0:
+            # The line is missing from this region's topology, or its bookings are incomplete.
+            verdict = (Reason.LINE_CLOSED.value, prepare.start_interval + 0, 0)
+        else:
+            verdict = check_room(state, direction, prepare)
+    if row_index < 0 and verdict[0] == Reason.NONE:
+        set_status(state, insert_row(state.table, prepare, source), Status.PENDING.value, 0)
+    send_line_message(state, source, prepare, Kind.VOTE.value, verdict)
+
+
+@compile_subroutine
+def _apply_outcome(state: State, source: int, outcome: Record) -> None:
+    """Keep or release a hold, as the source has decided."""
+    row_index = load_row(state, outcome, source)
+    if row_index >= 0 and is_holding(state.table.rows[row_index]):
+        shift = state.table.rows[row_index]
+        if outcome.kind != Kind.COMMIT:
+            shift.reason = outcome.reason
+            if outcome.kind == Kind.ABORT:
+                status = Status.REFUSED.value
+            elif outcome.reason == Reason.NONE:
+                status = Status.CANCELLED.value
+            else:
+                status = Status.REVOKED.value
+            set_status(state, shift, status, 0)
+        elif shift.status == Status.PENDING:
+            set_status(state, shift, Status.ACCEPTED.value, shift.flags & CURTAILING_FLAG)
+    if outcome.kind == Kind.RELEASE:
+        send_message(state, source, outcome, Kind.RELEASED.value, Reason.NONE.value)
+
+
+@compile_subroutine
+def _apply_reply(state: State, participant: int, reply: Record) -> None:
+    """Apply a participant's vote, release confirmation or revocation request."""
+    region = state.registers[0].region
+    if reply.kind == Kind.REVOKE:
+        row_index = load_row(state, reply, region)
+    else:
+        row_index = find_live_row(state.table, reply, region)
+    if row_index < 0:
+        return
+    shift = state.table.rows[row_index]
+    hop = find_hop(state.routing.importers, shift.route, participant)
+    if hop < 0:
+        return
+    direction = shift.route[hop + 1] if hop + 1 < MAX_ROUTE_LENGTH else NO_DIRECTION
+    if reply.kind == Kind.REVOKE:
+        curtail_shift(state, shift, direction, reply.start_interval)
+    elif reply.kind == Kind.VOTE and shift.status == Status.PENDING:
+        shift.awaited_mask &= ~(1 << hop)
+        if reply.reason != Reason.NONE:
+            set_limiting_line(shift, direction, reply.start_interval, reply.power_kw)
+            refuse_shift(state, shift, reply.reason)
+        elif shift.awaited_mask == 0:
+            accept_shift(state, shift)
+    elif reply.kind == Kind.RELEASED and shift.status == Status.CANCELLING:
+        shift.awaited_mask &= ~(1 << hop)
+        if shift.awaited_mask == 0:
+            set_status(state, shift, Status.CANCELLED.value, 0)
+            answer_waiter(state, shift)

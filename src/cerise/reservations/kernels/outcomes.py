@@ -1,0 +1,82 @@
+"""The source region's decisions. Each takes a shift that is in the status its docstring names."""
+
+from cerise.jit import compile_subroutine
+from cerise.reservations.codes import Kind, Reason, Status
+from cerise.reservations.kernels.effects import (
+    announce_revocation,
+    answer_waiter,
+    send_to_participants,
+)
+from cerise.reservations.kernels.layout import State
+from cerise.reservations.kernels.ledger import set_status
+from cerise.reservations.kernels.memory import Record
+from cerise.reservations.kernels.shifts import CURTAILING_FLAG, UNACKNOWLEDGED_FLAG, count_hops
+
+
+@compile_subroutine
+def await_participants(shift: Record) -> None:
+    shift.awaited_mask = (1 << count_hops(shift.route)) - 1
+
+
+@compile_subroutine
+def set_limiting_line(shift: Record, direction: int, interval: int, free_kw: int) -> None:
+    shift.limiting_direction = direction
+    shift.limiting_interval = interval
+    shift.free_kw = free_kw
+
+
+@compile_subroutine
+def accept_shift(state: State, shift: Record) -> None:
+    """Accept a PENDING shift, for which every participant has voted."""
+    set_status(state, shift, Status.ACCEPTED.value, 0)
+    state.registers[0].accepted_count += 1
+    send_to_participants(state, shift, Kind.COMMIT.value)
+    answer_waiter(state, shift)
+
+
+@compile_subroutine
+def refuse_shift(state: State, shift: Record, reason: int) -> None:
+    """Refuse a new or PENDING shift."""
+    shift.reason = reason
+    shift.awaited_mask = 0
+    if shift.status == Status.PENDING:
+        send_to_participants(state, shift, Kind.ABORT.value)
+    set_status(state, shift, Status.REFUSED.value, 0)
+    state.registers[0].refused_count += 1
+    answer_waiter(state, shift)
+
+
+@compile_subroutine
+def start_cancellation(state: State, shift: Record) -> None:
+    """Cancel a PENDING or ACCEPTED shift. It is CANCELLED once every participant has released it."""
+    set_status(state, shift, Status.CANCELLING.value, 0)
+    await_participants(shift)
+    send_to_participants(state, shift, Kind.RELEASE.value)
+
+
+@compile_subroutine
+def revoke_shift(state: State, shift: Record, reason: int) -> None:
+    """Revoke a holding shift. Its site may still run the load, so every line stays booked."""
+    shift.reason = reason
+    shift.awaited_mask = 0
+    set_status(state, shift, Status.REVOKED.value, UNACKNOWLEDGED_FLAG | CURTAILING_FLAG)
+    announce_revocation(state, shift)
+
+
+@compile_subroutine
+def complete_revocation(state: State, shift: Record) -> None:
+    """Release an unacknowledged REVOKED shift, which its site has stopped or which has ended."""
+    set_status(state, shift, Status.REVOKED.value, 0)
+    send_to_participants(state, shift, Kind.RELEASE.value)
+    announce_revocation(state, shift)
+
+
+@compile_subroutine
+def curtail_shift(state: State, shift: Record, direction: int, interval: int) -> None:
+    """End a shift, in any status, that an over-booked line's owner has selected."""
+    if shift.status == Status.PENDING:
+        set_limiting_line(shift, direction, interval, 0)
+        refuse_shift(state, shift, Reason.CAPACITY.value)
+    elif shift.status == Status.ACCEPTED:
+        set_limiting_line(shift, direction, interval, 0)
+        revoke_shift(state, shift, Reason.CURTAILED.value)

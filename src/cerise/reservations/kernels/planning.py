@@ -1,0 +1,67 @@
+"""What the leader computes before it proposes. None of it changes replicated state."""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from cerise.jit import compile_kernel, compile_loop_kernel, compile_subroutine
+from cerise.reservations.codes import HORIZON_INTERVAL_COUNT, NO_DIRECTION, Kind, Status
+from cerise.reservations.kernels.layout import RING_MASK, Table
+from cerise.reservations.kernels.memory import Record
+from cerise.reservations.kernels.shifts import count_hops, get_end_interval
+from cerise.reservations.kernels.table import find_live_row
+from cerise.reservations.records import Records
+
+
+@compile_subroutine
+def _appears_to_fit(route: Any, remote_free_kw: NDArray[np.int32], request: Record) -> bool:
+    start = np.int64(request.start_interval)
+    end = min(get_end_interval(request), start + HORIZON_INTERVAL_COUNT + 1)
+    for hop in range(1, count_hops(route)):
+        for interval in range(start, end):
+            if request.power_kw > remote_free_kw[route[hop], interval & RING_MASK]:
+                return False
+    return True
+
+
+@compile_loop_kernel
+def add_route_hints(
+    routes: NDArray[np.uint8], remote_free_kw: NDArray[np.int32], requests: Records
+) -> None:
+    """Set a bit in each request's `reason` for each route whose remote lines appear to have room."""
+    for request in requests:
+        request.reason = 0
+        if request.kind == Kind.RESERVE and request.destination < len(routes):
+            for route_index in range(routes.shape[1]):
+                route = routes[request.destination, route_index]
+                if route[0] != NO_DIRECTION and _appears_to_fit(route, remote_free_kw, request):
+                    request.reason |= 1 << route_index
+
+
+@compile_loop_kernel
+def retain_pending(table: Table, region: int, keys: Records) -> int:
+    """Move the keys of the shifts that are still PENDING to the front, and return their count."""
+    count = 0
+    for key_index in range(len(keys)):
+        row_index = find_live_row(table, keys[key_index], region)
+        if row_index >= 0 and table.rows[row_index].status == Status.PENDING:
+            keys[count] = keys[key_index]
+            count += 1
+    return count
+
+
+@compile_kernel
+def select_victims(
+    candidates: Records, first_interval: int, excess_kw: NDArray[np.int64]
+) -> NDArray[np.bool_]:
+    """Mark, in order, each candidate that reduces `excess_kw`, and subtract its power from it."""
+    is_selected = np.zeros(len(candidates), np.bool_)
+    for index in range(len(candidates)):
+        shift = candidates[index]
+        start = max(np.int64(shift.start_interval) - first_interval, 0)
+        end = max(get_end_interval(shift) - first_interval, 0)
+        if np.any(excess_kw[start:end] > 0):
+            excess_kw[start:end] -= shift.power_kw
+            is_selected[index] = True
+    return is_selected

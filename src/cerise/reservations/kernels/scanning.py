@@ -1,0 +1,125 @@
+"""Bulk work on arrays of rows, for sealing, merging and queries."""
+
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from cerise.jit import compile_kernel, compile_subroutine
+from cerise.reservations.codes import SITE_INDEX_BITS, Status
+from cerise.reservations.kernels.memory import Record
+from cerise.reservations.kernels.shifts import (
+    count_hops,
+    get_end_interval,
+    get_id_time_ms,
+    is_forgotten,
+    is_open,
+    was_accepted,
+)
+from cerise.reservations.kernels.table import compare_key, compute_checksum
+from cerise.reservations.records import Records
+
+ANY = -1
+MAX_INTEGER = 2**63 - 1
+REFUSED_MASK = 1 << Status.REFUSED
+
+
+class Selection(NamedTuple):
+    """Conditions that a row must all meet. ID times and intervals are half-open ranges."""
+
+    min_id_time_ms: int = 0
+    max_id_time_ms: int = MAX_INTEGER
+    # At least one of the row's stamps is above this.
+    after_stamp: int = ANY
+    source: int = ANY
+    direction: int = ANY
+    operator_index: int = ANY
+    site_key: int = ANY
+    start_interval: int = ANY
+    end_interval: int = MAX_INTEGER
+    # One bit for each Status.
+    status_mask: int = ANY
+    include_open: bool = True
+    include_settled: bool = True
+    refusal_floor_ms: int = 0
+    retention_floor_interval: int = 0
+
+
+@compile_subroutine
+def _uses_direction(row: Record, direction: int) -> bool:
+    for hop in range(count_hops(row.route)):  # noqa: SIM110
+        if row.route[hop] == direction:
+            return True
+    return False
+
+
+@compile_subroutine
+def _is_selected(row: Record, selection: Selection) -> Any:
+    return (
+        (selection.include_open if is_open(row) else selection.include_settled)
+        and np.int64(max(row.decided_stamp, row.ended_stamp)) > selection.after_stamp
+        and selection.min_id_time_ms <= get_id_time_ms(row) < selection.max_id_time_ms
+        and selection.status_mask >> np.int64(row.status) & 1 == 1
+        and (selection.source == ANY or row.source == selection.source)
+        and (selection.site_key == ANY or row.site_key == selection.site_key)
+        and (
+            selection.operator_index == ANY
+            or row.site_key >> SITE_INDEX_BITS == selection.operator_index
+        )
+        and get_end_interval(row) > selection.start_interval
+        and row.start_interval < selection.end_interval
+        and (selection.direction == ANY or _uses_direction(row, selection.direction))
+        and not is_forgotten(row, selection.refusal_floor_ms, selection.retention_floor_interval)
+    )
+
+
+@compile_kernel
+def copy_selected_rows(rows: Records, selection: Selection, output: Records) -> int:
+    """Copy the selected rows to the front of `output`, which may be `rows`. Return their count."""
+    count = 0
+    for row in rows:
+        if _is_selected(row, selection):
+            output[count] = row
+            count += 1
+    return count
+
+
+@compile_kernel
+def gather_current_rows(rows: Records, order: NDArray[np.int64], output: Records) -> int:
+    """Copy `rows[order]`, keeping the highest revision of each key. Return the count."""
+    count = 0
+    for row_index in order:
+        row = rows[row_index]
+        if count == 0 or compare_key(output[count - 1], row, row.source) != 0:
+            output[count] = row
+            count += 1
+        elif row.revision > output[count - 1].revision:
+            output[count - 1] = row
+    return count
+
+
+@compile_kernel
+def summarize_rows(rows: Records) -> tuple[int, int, int]:
+    """Return the lowest and highest stamp of settled `rows`, and the last end of an accepted one."""
+    min_stamp, max_stamp, max_accepted_end = MAX_INTEGER, 0, -1
+    for row in rows:
+        decided_stamp, ended_stamp = np.int64(row.decided_stamp), np.int64(row.ended_stamp)
+        min_stamp = min(min_stamp, decided_stamp or ended_stamp)  # type: ignore[assignment]
+        max_stamp = max(max_stamp, ended_stamp or decided_stamp)  # type: ignore[assignment]
+        if was_accepted(row):
+            max_accepted_end = max(max_accepted_end, get_end_interval(row))
+    return min_stamp, max_stamp, max_accepted_end
+
+
+@compile_kernel
+def write_checksums(rows: Records, seed: Any, first_row_index: int) -> None:
+    for index in range(len(rows)):
+        rows[index].tag = compute_checksum(rows[index], seed, first_row_index + index)
+
+
+@compile_kernel
+def verify_checksums(rows: Records, seed: Any, first_row_index: int) -> bool:
+    for index in range(len(rows)):
+        if rows[index].tag != compute_checksum(rows[index], seed, first_row_index + index):
+            return False
+    return True

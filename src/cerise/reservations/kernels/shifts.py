@@ -1,0 +1,75 @@
+"""Predicates on one shift record."""
+
+from typing import Any
+
+import numpy as np
+
+from cerise.jit import compile_subroutine
+from cerise.reservations.codes import MAX_ROUTE_LENGTH, NO_DIRECTION, Flag, Status
+from cerise.reservations.kernels.memory import Record
+
+# Numba cannot combine IntFlag members with integers.
+REPEAT_FLAG = int(Flag.REPEAT)
+UNACKNOWLEDGED_FLAG = int(Flag.UNACKNOWLEDGED)
+CURTAILING_FLAG = int(Flag.CURTAILING)
+
+
+@compile_subroutine
+def get_id_time_ms(shift: Record) -> Any:
+    return np.int64(shift.id_high >> np.uint64(16))
+
+
+@compile_subroutine
+def get_end_interval(shift: Record) -> Any:
+    return np.int64(shift.start_interval) + np.int64(shift.interval_count)
+
+
+@compile_subroutine
+def count_hops(route: Any) -> int:
+    hop_count = 0
+    while hop_count < MAX_ROUTE_LENGTH and route[hop_count] != NO_DIRECTION:
+        hop_count += 1
+    return hop_count
+
+
+@compile_subroutine
+def find_hop(importers: Any, route: Any, region: int) -> int:
+    """Return the index of the line on `route` that ends in `region`, or -1."""
+    for hop in range(count_hops(route)):
+        if importers[route[hop]] == region:
+            return hop
+    return -1
+
+
+@compile_subroutine
+def is_unacknowledged(shift: Record) -> Any:
+    return shift.flags & UNACKNOWLEDGED_FLAG != 0
+
+
+@compile_subroutine
+def is_holding(shift: Record) -> Any:
+    """Return whether the shift takes capacity in this region."""
+    return (
+        shift.status == Status.PENDING
+        or shift.status == Status.ACCEPTED
+        or is_unacknowledged(shift)
+    )
+
+
+@compile_subroutine
+def is_open(shift: Record) -> Any:
+    """Return whether the shift awaits a message or a timer. Open shifts are never sealed."""
+    return shift.status == Status.PENDING or shift.status == Status.CANCELLING or shift.flags != 0
+
+
+@compile_subroutine
+def was_accepted(shift: Record) -> Any:
+    return shift.decided_stamp != 0 and shift.status != Status.REFUSED
+
+
+@compile_subroutine
+def is_forgotten(shift: Record, refusal_floor_ms: int, retention_floor_interval: int) -> Any:
+    """Return whether the shift is past retention, whether or not its row has been deleted yet."""
+    if is_open(shift) or get_id_time_ms(shift) >= refusal_floor_ms:
+        return False
+    return not was_accepted(shift) or get_end_interval(shift) < retention_floor_interval

@@ -1,0 +1,197 @@
+"""Finds and inserts shift rows. A row's key is its ID, its site and its source region."""
+
+from typing import Any
+
+import numpy as np
+
+from cerise.jit import compile_loop_kernel, compile_subroutine
+from cerise.reservations.codes import NO_DIRECTION
+from cerise.reservations.kernels.layout import State, Table
+from cerise.reservations.kernels.memory import (
+    Record,
+    copy_prefix,
+    get_record_at,
+    load_word,
+    mix_word,
+)
+from cerise.reservations.kernels.shifts import is_forgotten, is_open
+from cerise.reservations.records import SHIFT_DTYPE, Records
+
+_WORD_COUNT = SHIFT_DTYPE.itemsize // 8
+_TAG_WORD_INDEX = 4
+
+
+@compile_subroutine
+def compute_checksum(row: Record, seed: Any, row_index: int) -> Any:
+    """Return the checksum that a sealed row stores in `tag`. It covers the row's position too."""
+    digest = mix_word(seed, row_index)
+    for word_index in range(_WORD_COUNT):
+        word = load_word(row, word_index)
+        digest = mix_word(digest, word >> np.uint64(32) if word_index == _TAG_WORD_INDEX else word)
+    return np.uint32(digest & np.uint64(0xFFFFFFFF))
+
+
+@compile_subroutine
+def compare_key(row: Record, key: Record, source: int) -> Any:
+    """Return a negative number, 0 or a positive number as `row` sorts before, at or after `key`."""
+    if row.id_high != key.id_high:
+        return -1 if row.id_high < key.id_high else 1
+    if row.id_low != key.id_low:
+        return -1 if row.id_low < key.id_low else 1
+    if row.site_key != key.site_key:
+        return -1 if row.site_key < key.site_key else 1
+    return np.int64(row.source) - np.int64(source)
+
+
+@compile_subroutine
+def _probe(
+    table: Table,
+    rows_address: int,
+    slots_address: int,
+    slot_count: int,
+    seed: Any,
+    key: Record,
+    source: int,
+) -> Record:
+    """Return the slot that holds `key`, or the empty slot for it with its fingerprint set."""
+    digest = mix_word(mix_word(mix_word(seed, key.id_high), key.id_low), key.site_key)
+    digest = mix_word(digest, source)
+    fingerprint = np.uint32(digest >> np.uint64(32))
+    slot_index = np.int64(digest) & (slot_count - 1)
+    while True:
+        slot = get_record_at(table.slots, slots_address, slot_index)
+        if slot.row_number == 0:
+            slot.fingerprint = fingerprint
+            return slot
+        if slot.fingerprint == fingerprint:
+            row = get_record_at(table.rows, rows_address, np.int64(slot.row_number) - 1)
+            if compare_key(row, key, source) == 0:
+                return slot
+        slot_index = (slot_index + 1) & (slot_count - 1)
+
+
+@compile_subroutine
+def _probe_live(table: Table, key: Record, source: int) -> Record:
+    rows_address = np.int64(table.rows.ctypes.data)
+    slots_address = np.int64(table.slots.ctypes.data)
+    seed = table.header[0].hash_seed
+    return _probe(table, rows_address, slots_address, len(table.slots), seed, key, source)
+
+
+@compile_subroutine
+def find_live_row(table: Table, key: Record, source: int) -> Any:
+    """Return the index of the live row with this key, or -1. Every open shift has a live row."""
+    return np.int64(_probe_live(table, key, source).row_number) - 1
+
+
+@compile_subroutine
+def _allocate_row(table: Table, key: Record, source: int) -> Any:
+    """Return the index of the live row for `key`, appending an uninitialized one if necessary."""
+    slot = _probe_live(table, key, source)
+    if slot.row_number == 0:
+        header = table.header[0]
+        if header.row_count == len(table.rows):
+            raise OverflowError("the shift table is full")
+        header.row_count += 1
+        slot.row_number = header.row_count
+    return np.int64(slot.row_number) - 1
+
+
+@compile_subroutine
+def _search_segment(table: Table, segment_index: int, key: Record, source: int) -> Any:
+    segment = table.segments[segment_index]
+    address = segment.rows_address
+    if segment.slots_address != 0:
+        slot = _probe(
+            table, address, segment.slots_address, segment.slot_count, segment.seed, key, source
+        )
+        return np.int64(slot.row_number) - 1
+    low, high = 0, segment.row_count
+    while low < high:
+        middle = (low + high) >> 1
+        if compare_key(get_record_at(table.rows, address, middle), key, source) < 0:
+            low = middle + 1
+        else:
+            high = middle
+    # The search compared `key` with both neighbours of `low`. If those two rows are intact, its
+    # result is right whatever else in the file is damaged.
+    for row_index in range(max(low - 1, 0), min(low + 1, segment.row_count)):
+        row = get_record_at(table.rows, address, row_index)
+        if row.tag != compute_checksum(row, segment.seed, row_index):
+            table.header[0].damaged_segment = segment_index
+            raise OSError("a sealed row has a wrong checksum")
+        if compare_key(row, key, source) == 0:
+            return row_index
+    return -1
+
+
+@compile_subroutine
+def load_row(state: State, key: Record, source: int) -> Any:
+    """Return the index of the shift's live row, or -1 if it is unseen or forgotten.
+
+    A shift that is found in a segment is copied into the live table, where it can change.
+    """
+    table = state.table
+    row_index = find_live_row(table, key, source)
+    if row_index < 0:
+        for segment_index in range(len(table.segments)):
+            segment = table.segments[segment_index]
+            if key.id_high > segment.max_id_high:
+                break
+            if key.id_high < segment.min_id_high:
+                continue
+            found_index = _search_segment(table, segment_index, key, source)
+            if found_index < 0:
+                continue
+            found = get_record_at(table.rows, segment.rows_address, found_index)
+            # The open rows of a frozen table were carried into its successor.
+            if is_open(found):
+                continue
+            if row_index < 0 or found.revision > table.rows[row_index].revision:
+                row_index = _allocate_row(table, key, source)
+                table.rows[row_index] = found
+    registers = state.registers[0]
+    if row_index >= 0 and is_forgotten(
+        table.rows[row_index], registers.refusal_floor_ms, registers.retention_floor_interval
+    ):
+        return -1
+    return row_index
+
+
+@compile_subroutine
+def clear_outcome(shift: Record, source: int) -> None:
+    """Initialize the fields that an answer has beyond those of an operation."""
+    shift.status = 0
+    shift.reason = 0
+    shift.source = source
+    shift.flags = 0
+    shift.limiting_direction = NO_DIRECTION
+    shift.limiting_interval = 0
+    shift.free_kw = 0
+    shift.awaited_mask = 0
+    shift.defect = 0
+    shift.revision = 0
+
+
+@compile_subroutine
+def insert_row(table: Table, operation: Record, source: int) -> Record:
+    """Return a new row with the fields of `operation` and no status."""
+    row = table.rows[_allocate_row(table, operation, source)]
+    copy_prefix(row, operation)
+    clear_outcome(row, source)
+    row.decided_stamp = 0
+    row.ended_stamp = 0
+    return row
+
+
+@compile_loop_kernel
+def carry_open_rows(rows: Records, table: Table) -> tuple[int, int]:
+    """Copy the open shifts among `rows` into `table`. Return the range of all their `id_high`."""
+    min_id_high = np.uint64(2**64 - 1)
+    max_id_high = np.uint64(0)
+    for row in rows:
+        min_id_high = min(min_id_high, row.id_high)
+        max_id_high = max(max_id_high, row.id_high)
+        if is_open(row):
+            table.rows[_allocate_row(table, row, row.source)] = row
+    return min_id_high, max_id_high  # type: ignore[return-value]

@@ -1,0 +1,1 @@
+"""What only the leader does. This state is volatile, and lives for one term."""

@@ -1,0 +1,76 @@
+"""Collects the gateways' requests into the open batch, and sheds what it cannot answer in time."""
+
+from collections import deque
+
+import numpy as np
+
+from cerise.reservations.codes import NO_DIRECTION, Reason, Status
+from cerise.reservations.gateway_protocol import MAX_REQUESTS_PER_FRAME
+from cerise.reservations.records import ANSWER_DTYPE, OPERATION_DTYPE, Records, view_operations
+
+_RECORD_SIZE = OPERATION_DTYPE.itemsize
+_GATEWAY_INDEX_OFFSET = OPERATION_DTYPE.fields["gateway_index"][1]  # type: ignore[index]
+_MAX_BATCH_BYTE_COUNT = MAX_REQUESTS_PER_FRAME * _RECORD_SIZE
+_MAX_UNAPPLIED_BYTE_COUNT = 2**17 * _RECORD_SIZE
+
+
+def create_rejections(payload: bytes, region: int) -> Records:
+    """Return an `overloaded` answer to each request of `payload`."""
+    requests = view_operations(payload)
+    answers = np.zeros(len(requests), ANSWER_DTYPE)
+    answer_bytes = answers.view(np.uint8).reshape(len(requests), -1)
+    answer_bytes[:, :_RECORD_SIZE] = requests.view(np.uint8).reshape(len(requests), -1)
+    answers["status"], answers["reason"], answers["source"] = (
+        Status.REJECTED,
+        Reason.OVERLOADED,
+        region,
+    )
+    answers["route"] = answers["limiting_direction"] = NO_DIRECTION
+    return answers
+
+
+class Intake:
+    """Tracks requests from their arrival until their entry is applied."""
+
+    def __init__(self, max_delay_seconds: float) -> None:
+        self._max_delay_seconds = max_delay_seconds
+        # (arrival time of the oldest request, requests). Each becomes one entry.
+        self._open: deque[tuple[float, bytearray]] = deque()
+        self._proposed: deque[float] = deque()
+        self._byte_count = 0
+
+    def has_requests(self) -> bool:
+        return bool(self._open)
+
+    def is_overloaded(self, now: float) -> bool:
+        if self._byte_count == 0:
+            return False
+        oldest_seconds = self._proposed[0] if self._proposed else self._open[0][0]
+        return (
+            self._byte_count > _MAX_UNAPPLIED_BYTE_COUNT
+            or now - oldest_seconds > self._max_delay_seconds
+        )
+
+    def add_requests(self, gateway_index: int, payload: bytes, now: float) -> None:
+        if not self._open or len(self._open[-1][1]) + len(payload) > _MAX_BATCH_BYTE_COUNT:
+            self._open.append((now, bytearray()))
+        requests = self._open[-1][1]
+        first_offset = len(requests) + _GATEWAY_INDEX_OFFSET
+        requests += payload
+        requests[first_offset::_RECORD_SIZE] = bytes([gateway_index]) * (
+            len(payload) // _RECORD_SIZE
+        )
+        self._byte_count += len(payload)
+
+    def take_requests(self) -> bytearray:
+        """Close the oldest open batch and return its requests, or none."""
+        if not self._open:
+            return bytearray()
+        arrival_seconds, requests = self._open.popleft()
+        self._proposed.append(arrival_seconds)
+        return requests
+
+    def finish_requests(self, byte_count: int) -> float:
+        """Note that the oldest closed batch has been applied, and return its arrival time."""
+        self._byte_count -= byte_count
+        return self._proposed.popleft()

@@ -1,0 +1,259 @@
+"""Turns requests, stream messages and timers into log entries, and delivers their results."""
+
+from collections import deque
+from collections.abc import Callable, Mapping
+
+import numpy as np
+
+from cerise.config.alliance import Alliance, Role
+from cerise.raft.interface import RaftHandle
+from cerise.reservations.batch import (
+    FORMAT_VERSION,
+    Batch,
+    Directive,
+    StreamFrame,
+    create_configuration,
+    encode_message,
+)
+from cerise.reservations.codes import MAX_POWER_KW, NO_DIRECTION, Kind, Status
+from cerise.reservations.control import ChangeResult, LineChange
+from cerise.reservations.gateway_protocol import MAX_REQUESTS_PER_FRAME, FrameKind
+from cerise.reservations.host import Host
+from cerise.reservations.inbox import Inbox
+from cerise.reservations.kernels.layout import RING_LENGTH
+from cerise.reservations.kernels.planning import add_route_hints
+from cerise.reservations.leader.bulk_work import BulkWork, create_directives
+from cerise.reservations.leader.intake import Intake, create_rejections
+from cerise.reservations.leader.peer_channel import PeerChannel
+from cerise.reservations.leader.timeouts import Timeouts, select_open_shifts
+from cerise.reservations.records import (
+    ANSWER_DTYPE,
+    OPERATION_DTYPE,
+    Records,
+    copy_prefixes,
+    view_bytes,
+)
+from cerise.reservations.state_machine import StateMachine
+
+TICK_SECONDS = 0.01
+_HINT_SECONDS = 0.1
+# Even an idle region commits this often, to advance log time and record acknowledgements.
+_HOUSEKEEPING_SECONDS = 0.5
+# While this many frozen tables wait for the disk, new requests would only add to memory.
+_MAX_FROZEN_TABLE_COUNT = 4
+
+# Called with the result, or with None if leadership ends before the change is known to commit.
+ChangeCallback = Callable[[ChangeResult | None], None]
+
+
+class Leader:
+    """Exists while the replica leads. Every entry that is applied meanwhile is its own."""
+
+    def __init__(
+        self,
+        machine: StateMachine,
+        raft: RaftHandle,
+        host: Host,
+        alliance: Alliance,
+        inboxes: Mapping[int, Inbox],
+    ) -> None:
+        self.term = raft.term
+        self._machine = machine
+        self._raft = raft
+        self._host = host
+        self._inboxes = inboxes
+        settings = alliance.topology.reservations
+        self._timeout_seconds = settings.prepare_timeout_ms / 1000
+        self._intake = Intake(settings.deadline_ms / 2000)
+        self._timeouts = Timeouts(machine, self._timeout_seconds, host.get_monotonic_seconds())
+        self._bulk_work = BulkWork(machine, host)
+        self._directives: list[Directive] = []
+        self._changes: list[LineChange] = []
+        self._change_callbacks: deque[ChangeCallback] = deque()
+        self._remote_free_kw = np.full((NO_DIRECTION, RING_LENGTH), MAX_POWER_KW, np.int32)
+        self.channels: dict[int, PeerChannel] = {}
+        self._next_sequences: list[int] = []
+        self._unreachable_mask = 0
+        self._next_hint_seconds = self._next_housekeeping_seconds = 0.0
+        self._is_housekeeping_due = True
+        self.update_alliance(alliance)
+
+    def update_alliance(self, alliance: Alliance) -> None:
+        self._alliance = alliance
+        self._configuration = create_configuration(alliance, self._machine.region)
+        gateways = alliance.list_nodes(Role.GATEWAY, self._machine.region)
+        self._machine.set_gateway_count(len(gateways))
+        self._update_channels()
+        self._is_housekeeping_due = True
+        self._raft.request_proposal()
+
+    def close(self) -> None:
+        self._machine.set_gateway_count(0)
+        for callback in self._change_callbacks:
+            callback(None)
+
+    def submit_requests(self, gateway_index: int, payload: bytes) -> None:
+        now = self._host.get_monotonic_seconds()
+        if (
+            self._intake.is_overloaded(now)
+            or self._machine.store.frozen_table_count > _MAX_FROZEN_TABLE_COUNT
+            or not self._host.has_free_disk
+        ):
+            rejections = create_rejections(payload, self._machine.region)
+            self._send_records(gateway_index, FrameKind.ANSWERS, rejections)
+        else:
+            self._intake.add_requests(gateway_index, payload, now)
+            self._raft.request_proposal()
+
+    def submit_change(self, change: LineChange, callback: ChangeCallback) -> None:
+        self._changes.append(change)
+        self._change_callbacks.append(callback)
+        self._raft.request_proposal()
+
+    def handle_stream_frame(self, frame: StreamFrame, now: float) -> None:
+        channel = self.channels.get(frame.chunk.sender)
+        if channel is None:
+            return
+        channel.handle_frame(frame.chunk, now)
+        if self._unreachable_mask:
+            self._update_reachability(now)
+        for direction, free_kw in (frame.free_kw or {}).items():
+            self._remote_free_kw[direction] = np.frombuffer(free_kw, "<i4")
+        if frame.chunk.messages:
+            self._raft.request_proposal()
+
+    def take_proposal(self) -> bytes | None:
+        """Close the open batch."""
+        include_empty, self._is_housekeeping_due = self._is_housekeeping_due, False
+        chunks = [
+            chunk
+            for channel in self.channels.values()
+            if (chunk := channel.take_chunk(include_empty))
+        ]
+        requests = self._intake.take_requests()
+        if not (requests or chunks or self._directives or self._changes or include_empty):
+            return None
+        machine = self._machine
+        if requests:
+            add_route_hints(
+                machine.routing.routes,
+                self._remote_free_kw,
+                np.frombuffer(requests, OPERATION_DTYPE),
+            )
+        is_outdated = machine.configuration.revision < self._configuration.revision
+        batch = Batch(
+            FORMAT_VERSION,
+            self._raft.epoch,
+            self._configuration if is_outdated else None,
+            self._unreachable_mask,
+            chunks,
+            self._directives,
+            self._changes,
+            memoryview(requests),
+        )
+        self._directives, self._changes = [], []
+        if self._intake.has_requests() or any(
+            self.channels[chunk.sender].has_messages() for chunk in chunks
+        ):
+            self._raft.request_proposal()
+        return encode_message(batch)
+
+    def deliver_results(self, batch: Batch, change_results: list[ChangeResult]) -> None:
+        """Answer the gateways and start the timeouts of a batch that has just been applied."""
+        outputs = self._machine.outputs
+        *answer_counts, revocation_count, hold_count = outputs.counts.tolist()
+        outputs.counts.fill(0)
+        for gateway_index, count in enumerate(answer_counts):
+            if count > 0:
+                self._send_records(
+                    gateway_index, FrameKind.ANSWERS, outputs.answers[gateway_index, :count]
+                )
+            if revocation_count > 0:
+                self._send_records(
+                    gateway_index, FrameKind.REVOCATIONS, outputs.revocations[:revocation_count]
+                )
+        if batch.requests:
+            arrival_seconds = self._intake.finish_requests(len(batch.requests))
+            if hold_count > 0:
+                self._timeouts.add_holds(outputs.new_holds[:hold_count], arrival_seconds)
+        for result in change_results:
+            self._change_callbacks.popleft()(result)
+
+    def send_stream_messages(self) -> None:
+        """Send what the entries that were just applied have put in the outboxes."""
+        streams = self._machine.streams
+        if streams.epochs != self._epochs:
+            self._update_channels()
+        now = self._host.get_monotonic_seconds()
+        previous = self._next_sequences
+        self._next_sequences = streams.outboxes.streams["next_sequence"].tolist()
+        for peer, channel in self.channels.items():
+            if self._next_sequences[peer] != previous[peer]:
+                channel.send_new_messages(now)
+
+    def send_revocations(self, gateway_index: int) -> None:
+        """Replace the gateway's set of unacknowledged revocations."""
+        self._host.send_to_gateway(gateway_index, FrameKind.RESET_REVOCATIONS, b"")
+        revoked = copy_prefixes(select_open_shifts(self._machine, Status.REVOKED), ANSWER_DTYPE)
+        self._send_records(gateway_index, FrameKind.REVOCATIONS, revoked)
+
+    def handle_tick(self) -> None:
+        """Run the timers. Call it every TICK_SECONDS."""
+        now = self._host.get_monotonic_seconds()
+        for channel in self.channels.values():
+            channel.handle_tick(now)
+        self._update_reachability(now)
+        for keys in (
+            self._timeouts.take_expired_keys(now),
+            self._timeouts.take_ended_revocations(),
+        ):
+            if len(keys) > 0:
+                self._directives += create_directives(Kind.TIME_OUT, self._machine.region, keys)
+        if not self._directives and (directive := self._bulk_work.take_directive(now)):
+            self._directives.append(directive)
+        if now >= self._next_hint_seconds:
+            self._next_hint_seconds = now + _HINT_SECONDS
+            self._send_hints()
+        if now >= self._next_housekeeping_seconds:
+            self._next_housekeeping_seconds = now + _HOUSEKEEPING_SECONDS
+            self._is_housekeeping_due = True
+        if self._directives or self._is_housekeeping_due:
+            self._raft.request_proposal()
+
+    def _update_reachability(self, now: float) -> None:
+        mask = -1 << len(self._alliance.topology.regions)
+        for peer, channel in self.channels.items():
+            mask |= (not channel.is_reachable(now)) << peer
+        self._unreachable_mask = mask & ((1 << len(self._epochs)) - 1)
+
+    def _send_hints(self) -> None:
+        lines = self._machine.lines
+        tables = (free_kw.astype("<i4").tobytes() for free_kw in lines.compute_free_kw())
+        hint = dict(zip(lines.initial_limits_kw, tables, strict=True))
+        for channel in self.channels.values():
+            channel.send_hint(hint)
+
+    def _update_channels(self) -> None:
+        """Have a channel to each region that both the log and the manifest know, for its epochs."""
+        machine = self._machine
+        self._epochs = list(machine.streams.epochs)
+        self._next_sequences = [-1] * len(self._epochs)
+        for peer, region in enumerate(self._alliance.topology.regions[: len(self._epochs)]):
+            channel = self.channels.get(peer)
+            if peer != machine.region and (
+                channel is None or channel.epochs != machine.streams.get_epochs(peer)
+            ):
+                self.channels[peer] = PeerChannel(
+                    machine,
+                    self._host,
+                    self._inboxes[peer],
+                    peer=peer,
+                    replica_count=region.replica_count,
+                    term=self.term,
+                    timeout_seconds=self._timeout_seconds,
+                )
+
+    def _send_records(self, gateway_index: int, kind: FrameKind, records: Records) -> None:
+        for start in range(0, len(records), MAX_REQUESTS_PER_FRAME):
+            payload = view_bytes(records[start : start + MAX_REQUESTS_PER_FRAME])
+            self._host.send_to_gateway(gateway_index, kind, payload)

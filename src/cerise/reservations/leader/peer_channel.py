@@ -1,0 +1,171 @@
+"""The leader's side of the stream pair with one peer region."""
+
+from collections import defaultdict
+
+from msgspec.structs import replace
+
+from cerise.reservations.batch import Chunk, StreamFrame, encode_message
+from cerise.reservations.host import Host
+from cerise.reservations.inbox import Inbox
+from cerise.reservations.records import OPERATION_DTYPE
+from cerise.reservations.state_machine import StateMachine
+
+_HEARTBEAT_SECONDS = 0.02
+# After this silence the peer may have a new leader, so frames go to all of its replicas.
+_LEADER_SILENCE_SECONDS = 0.05
+_MAX_CHUNK_MESSAGE_COUNT = 8192
+# Followers get copies once a tick. They get none while a tick has more messages than this.
+_MAX_COPY_MESSAGE_COUNT = 1024
+_MAX_IN_FLIGHT_MESSAGE_COUNT = 2**18
+# New shifts avoid a peer that has this many unacknowledged messages, which bounds the outbox.
+_MAX_BACKLOG_MESSAGE_COUNT = 2**19
+_NO_MESSAGES = memoryview(b"")
+
+
+class PeerChannel:
+    """Sends the outbox with go-back-N retransmission, and cuts the inbox into log chunks."""
+
+    def __init__(
+        self,
+        machine: StateMachine,
+        host: Host,
+        inbox: Inbox,
+        *,
+        peer: int,
+        replica_count: int,
+        term: int,
+        timeout_seconds: float,
+    ) -> None:
+        self._streams = machine.streams
+        self._region = machine.region
+        self._host = host
+        self._inbox = inbox
+        self._peer = peer
+        self._slots = range(replica_count)
+        self._term = term
+        self._timeout_seconds = timeout_seconds
+        self.epochs = self._streams.get_epochs(peer)
+        self._acknowledged_sequence, _, self._proposed_sequence = self._streams.get_positions(peer)
+        self._sent_sequences: dict[int, int] = defaultdict(int)
+        self._known_leadership = inbox.leadership
+        now = host.get_monotonic_seconds()
+        self._start_seconds = self._progress_seconds = self._rewind_seconds = now
+        self._send_seconds = float("-inf")
+
+    @property
+    def backlog_count(self) -> int:
+        return self._streams.get_positions(self._peer)[1] - self._acknowledged_sequence
+
+    def is_reachable(self, now: float) -> bool:
+        """Return whether a prepare sent now can be expected to get its vote in time."""
+        return (
+            now - max(self._inbox.last_contact_seconds, self._start_seconds) < self._timeout_seconds
+            and now - self._progress_seconds < 3 * self._timeout_seconds
+            and self._peer not in self._streams.halted_regions
+            and self.backlog_count < _MAX_BACKLOG_MESSAGE_COUNT
+        )
+
+    def handle_frame(self, chunk: Chunk, now: float) -> None:
+        """Note the acknowledgement of a frame that the inbox has taken."""
+        if chunk.epochs == self.epochs and chunk.received_sequence > self._acknowledged_sequence:
+            next_sequence = self._streams.get_positions(self._peer)[1]
+            self._acknowledged_sequence = min(chunk.received_sequence, next_sequence)
+            self._progress_seconds = now
+        if self._inbox.leadership != self._known_leadership:
+            self._known_leadership = self._inbox.leadership
+            self.rewind(self._inbox.leader_slot)
+            self._send_outbox(self._inbox.leader_slot, now, is_heartbeat_due=True)
+
+    def rewind(self, slot: int) -> None:
+        """Send the unacknowledged messages to `slot` again."""
+        self._sent_sequences[slot] = 0
+
+    def send_new_messages(self, now: float, is_heartbeat_due: bool = False) -> None:
+        """Send to the peer's leader or, if it is silent, to every replica."""
+        if now - self._inbox.last_contact_seconds < _LEADER_SILENCE_SECONDS:
+            self._send_outbox(self._inbox.leader_slot, now, is_heartbeat_due)
+        else:
+            for slot in self._slots:
+                self._send_outbox(slot, now, is_heartbeat_due)
+
+    def send_hint(self, free_kw: dict[int, bytes]) -> None:
+        if self._inbox.leader_slot >= 0:
+            self._send_chunk(self._inbox.leader_slot, 0, _NO_MESSAGES, 0, free_kw)
+
+    def handle_tick(self, now: float) -> None:
+        next_sequence = self._streams.get_positions(self._peer)[1]
+        if next_sequence == self._acknowledged_sequence:
+            self._progress_seconds = now
+        elif (
+            now - max(self._progress_seconds, self._rewind_seconds) > self._timeout_seconds
+            and self._inbox.last_contact_seconds > self._rewind_seconds
+        ):
+            self._rewind_seconds = now
+            self.rewind(self._inbox.leader_slot)
+        self.send_new_messages(now, now - self._send_seconds >= _HEARTBEAT_SECONDS)
+        for slot in self._slots:
+            unsent_count = next_sequence - max(
+                self._sent_sequences[slot], self._acknowledged_sequence
+            )
+            if slot != self._inbox.leader_slot and 0 < unsent_count <= _MAX_COPY_MESSAGE_COUNT:
+                self._send_outbox(slot, now, is_heartbeat_due=False)
+
+    def has_messages(self) -> bool:
+        """Return whether the inbox holds the next message for the log."""
+        return self._inbox.get_chunk_at(self.epochs, self._proposed_sequence) is not None
+
+    def take_chunk(self, include_empty: bool) -> Chunk | None:
+        """Return the next messages for the log as one chunk, with the peer's latest positions."""
+        first_sequence = sequence = self._proposed_sequence
+        parts, last_chunk = [], None
+        while sequence - first_sequence < _MAX_CHUNK_MESSAGE_COUNT and (
+            chunk := self._inbox.get_chunk_at(self.epochs, sequence)
+        ):
+            parts.append(chunk.get_messages_from(sequence))
+            sequence, last_chunk = chunk.end_sequence, chunk
+        self._proposed_sequence = sequence
+        if last_chunk is not None:
+            messages = parts[0] if len(parts) == 1 else memoryview(b"".join(parts))
+            return replace(last_chunk, first_sequence=first_sequence, messages=messages)
+        if include_empty and self._inbox.latest_chunk is not None:
+            return replace(self._inbox.latest_chunk, messages=_NO_MESSAGES)
+        return None
+
+    def _send_outbox(self, slot: int, now: float, is_heartbeat_due: bool) -> None:
+        start = max(self._sent_sequences[slot], self._acknowledged_sequence)
+        end = self._streams.get_positions(self._peer)[1]
+        end = min(end, self._acknowledged_sequence + _MAX_IN_FLIGHT_MESSAGE_COUNT)
+        if start >= end and is_heartbeat_due:
+            self._send_chunk(slot, start, _NO_MESSAGES, 0)
+            self._send_seconds = now
+        while start < end:
+            limit = min(end, start + _MAX_CHUNK_MESSAGE_COUNT)
+            messages, running_hash = self._streams.read_messages(self._peer, start, limit)
+            if not self._send_chunk(slot, start, messages, running_hash):
+                return
+            start += len(messages) // OPERATION_DTYPE.itemsize
+            self._sent_sequences[slot] = start
+            if slot == self._inbox.leader_slot:
+                self._send_seconds = now
+
+    def _send_chunk(
+        self,
+        slot: int,
+        first_sequence: int,
+        messages: memoryview,
+        running_hash: int,
+        free_kw: dict[int, bytes] | None = None,
+    ) -> bool:
+        trimmed_sequence, _, received_sequence = self._streams.get_positions(self._peer)
+        chunk = Chunk(
+            self._region,
+            self.epochs[::-1],
+            received_sequence,
+            trimmed_sequence,
+            first_sequence,
+            running_hash,
+            messages,
+        )
+        return self._host.send_to_peer(
+            self._peer, slot, encode_message(StreamFrame(self._term, chunk, free_kw))
+        )

@@ -1,0 +1,56 @@
+"""Times out holds, and revocations whose intervals have passed, on the monotonic clock."""
+
+from collections import deque
+
+import numpy as np
+
+from cerise.reservations.codes import Status
+from cerise.reservations.kernels.planning import retain_pending
+from cerise.reservations.records import OPERATION_DTYPE, Records, copy_prefixes, view_bytes
+from cerise.reservations.state_machine import StateMachine
+from cerise.reservations.store.view import select_rows
+
+
+def select_open_shifts(machine: StateMachine, status: Status) -> Records:
+    """Return a copy of the region's own open shifts that have `status`."""
+    selection = machine.select_retained()._replace(
+        source=machine.region, status_mask=1 << status, include_settled=False
+    )
+    return select_rows(machine.store.live_rows, selection)
+
+
+class Timeouts:
+    """A queue of shift keys by deadline. A key stays queued after its shift is decided."""
+
+    def __init__(self, machine: StateMachine, timeout_seconds: float, now: float) -> None:
+        self._machine = machine
+        self._timeout_seconds = timeout_seconds
+        self._holds: deque[tuple[float, bytes]] = deque()
+        self._checked_interval = -1
+        # Inherited prepares are sent again, so their time starts again.
+        inherited = select_open_shifts(machine, Status.PENDING)
+        self.add_holds(copy_prefixes(inherited, OPERATION_DTYPE), now)
+
+    def add_holds(self, keys: Records, arrival_seconds: float) -> None:
+        self._holds.append((arrival_seconds + self._timeout_seconds, bytes(view_bytes(keys))))
+
+    def take_expired_keys(self, now: float) -> Records:
+        """Return the keys for a Kind.TIME_OUT directive."""
+        machine = self._machine
+        expired = bytearray()
+        while self._holds and self._holds[0][0] <= now:
+            expired += self._holds.popleft()[1]
+        if expired:
+            keys = np.frombuffer(expired, OPERATION_DTYPE)
+            return keys[: retain_pending(machine.store.table, machine.region, keys)]
+        return np.empty(0, OPERATION_DTYPE)
+
+    def take_ended_revocations(self) -> Records:
+        """Return, once in each interval, the unacknowledged revoked shifts that have ended."""
+        current_interval = self._machine.lines.current_interval
+        if current_interval == self._checked_interval:
+            return np.empty(0, OPERATION_DTYPE)
+        self._checked_interval = current_interval
+        revoked = select_open_shifts(self._machine, Status.REVOKED)
+        has_ended = revoked["start_interval"] + revoked["interval_count"] <= current_interval
+        return copy_prefixes(revoked[has_ended], OPERATION_DTYPE)

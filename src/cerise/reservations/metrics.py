@@ -1,0 +1,53 @@
+"""A replica's /status fields and Prometheus metrics. They are read on demand, off the fast path."""
+
+from collections.abc import Iterator
+
+import msgspec
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.registry import Collector
+
+from cerise.reservations.control_service import get_status
+from cerise.reservations.replica import Replica
+
+
+def describe_replica(replica: Replica) -> dict[str, object]:
+    status = get_status(replica)
+    return {"leader": status.is_leader, **msgspec.to_builtins(status)}
+
+
+class ReplicaCollector(Collector):
+    """Stream metrics exist on the leader only."""
+
+    def __init__(self, replica: Replica) -> None:
+        self._replica = replica
+
+    def collect(self) -> Iterator[Metric]:
+        status, machine = get_status(self._replica), self._replica.machine
+        decisions = CounterMetricFamily(
+            "cerise_shift_decisions", "Shifts decided in this region", labels=["status"]
+        )
+        decisions.add_metric(["accepted"], status.accepted_count)
+        decisions.add_metric(["refused"], status.refused_count)
+        yield decisions
+        gauges = {
+            "open_shifts": ("Shifts that await a vote, a release or a site", status.open_count),
+            "log_time_seconds": ("Log time of the last applied batch", status.log_time_ms / 1000),
+            "sealed_files": ("Sealed shift files", len(machine.store.files)),
+            "region_rebuilding": (
+                "1 while bookings are rebuilt after a forced recovery",
+                machine.get_register("rebuilding_mask") != 0,
+            ),
+        }
+        for name, (description, value) in gauges.items():
+            yield GaugeMetricFamily(f"cerise_{name}", description, value=float(value))
+
+        regions = self._replica.alliance.topology.regions
+        for name, description in (
+            ("backlog_count", "Messages that the peer region has not acknowledged"),
+            ("reachable", "1 while new shifts are sent to the peer region"),
+            ("halted", "1 if the stream has lost or altered messages and needs a forced recovery"),
+        ):
+            family = GaugeMetricFamily(f"cerise_stream_{name}", description, labels=["peer"])
+            for stream in status.streams:
+                family.add_metric([regions[stream.peer_region].name], float(getattr(stream, name)))
+            yield family

@@ -1,0 +1,41 @@
+"""`python -m cerise.reservations.precompile` fills Numba's cache.
+
+A replica also loads every kernel before it joins its group, so that no request waits for one.
+"""
+
+import numpy as np
+
+from cerise.reservations.codes import Kind
+from cerise.reservations.kernels import planning, scanning
+from cerise.reservations.kernels.clock import advance_log_time
+from cerise.reservations.kernels.directives import apply_directives
+from cerise.reservations.kernels.messages import apply_messages
+from cerise.reservations.kernels.rebuilding import revoke_undecided_shifts
+from cerise.reservations.kernels.requests import apply_requests
+from cerise.reservations.records import OPERATION_DTYPE, view_operations
+from cerise.reservations.state_machine import StateMachine
+from cerise.reservations.store.view import select_rows, sort_current_rows
+
+
+def load_kernels() -> None:
+    """Call every kernel once, on empty arrays of the types that a replica uses."""
+    machine = StateMachine(region=0)
+    machine.streams.add_regions(1)
+    machine.refresh_arrays()
+    operations, keys = view_operations(b""), np.empty(0, OPERATION_DTYPE)
+    advance_log_time(machine.register_array, 0, 0, 0, 0)
+    apply_requests(machine.arrays, operations)
+    apply_messages(machine.arrays, 0, operations, np.uint64(0))
+    apply_directives(machine.arrays, int(Kind.TIME_OUT), 0, operations)
+    revoke_undecided_shifts(machine.arrays)
+    rows = sort_current_rows(select_rows(machine.store.live_rows, scanning.Selection()))
+    scanning.summarize_rows(rows)
+    scanning.write_checksums(rows, np.uint64(0), 0)
+    scanning.verify_checksums(rows, np.uint64(0), 0)
+    planning.add_route_hints(machine.routing.routes, np.empty((0, 0), np.int32), keys)
+    planning.retain_pending(machine.store.table, 0, keys)
+    planning.select_victims(rows, 0, np.empty(0, np.int64))
+
+
+if __name__ == "__main__":
+    load_kernels()

@@ -1,0 +1,205 @@
+"""The replica process: connects a Replica to sockets, threads and a disk."""
+
+import asyncio
+import gc
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from typing import get_args
+
+import msgspec
+
+from cerise.config.alliance import Alliance, Role
+from cerise.errors import AuthorizationError, CeriseError, InputError, UnavailableError
+from cerise.identity.tls import get_node_identity
+from cerise.raft.node import create_driver
+from cerise.reservations.batch import STREAM_FRAME_KIND, encode_message
+from cerise.reservations.control import ControlCall
+from cerise.reservations.control_service import handle_call
+from cerise.reservations.gateway_protocol import CONTROL_METHOD, FrameKind
+from cerise.reservations.host import JobQueue, Payload, Result
+from cerise.reservations.leader.leader import TICK_SECONDS
+from cerise.reservations.metrics import ReplicaCollector, describe_replica
+from cerise.reservations.precompile import load_kernels
+from cerise.reservations.replica import Replica
+from cerise.reservations.store.directory import DirectoryStorage
+from cerise.runtime.context import NodeContext
+from cerise.transport import Connection, Link, Listener, Router
+
+_MAX_PEER_BUFFER_BYTE_COUNT = 4 << 20
+_MAX_CALL_BYTE_COUNT = 64 << 10
+_MAX_CONCURRENT_CALL_COUNT = 64
+
+
+async def run_replica(context: NodeContext) -> None:
+    """Serve one slot of a region's reservation log until the node is stopped."""
+    load_kernels()
+    # A full collection of Numba's object graph would pause the loop for tens of milliseconds.
+    gc.freeze()
+    await ReplicaServer(context).serve()
+
+
+class ReplicaServer:
+    """The Host of a real replica."""
+
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        self._region = context.node.region_index
+        self._loop = asyncio.get_running_loop()
+        self._router = Router()
+        self._driver = create_driver(context, self._router)
+        self._executors = {name: ThreadPoolExecutor(1, name) for name in get_args(JobQueue)}
+        self._gateways: dict[int, Connection] = {}
+        self._peer_links: dict[tuple[int, int], Link] = {}
+        self._call_count = 0
+        self._tick_timer: asyncio.TimerHandle | None = None
+        self._failure: Exception | None = None
+        self.files = DirectoryStorage(self._driver.files_directory)
+        self._replica = Replica(context.alliance, self._region, self._driver.member, self)
+
+    async def serve(self) -> None:
+        context, router = self._context, self._router
+        router.add_connect_handler(self._handle_connect)
+        router.add_frame_handler(FrameKind.REQUESTS, self._handle_requests)
+        router.add_frame_handler(STREAM_FRAME_KIND, self._handle_stream_frame)
+        router.add_call_handler(CONTROL_METHOD, self._handle_call)
+        self._driver.start(self._replica)
+        listener = Listener(
+            context.listen_host, context.node.port, lambda: context.tls.peer_server, router
+        )
+        self._connect_peers(context.alliance)
+        context.on_alliance_change(self._connect_peers)
+        context.on_alliance_change(self._replica.update_alliance)
+        context.set_readiness(self._is_ready)
+        context.set_status(lambda: describe_replica(self._replica))
+        context.registry.register(ReplicaCollector(self._replica))
+        try:
+            await self._driver.run_until(context.stop_event)
+        finally:
+            listener.close()
+            for link in self._peer_links.values():
+                link.close()
+            for executor in self._executors.values():
+                executor.shutdown(wait=False, cancel_futures=True)
+        if self._failure is not None:
+            raise self._failure
+
+    @property
+    def has_free_disk(self) -> bool:
+        return self._context.has_free_disk
+
+    def get_monotonic_seconds(self) -> float:
+        return time.monotonic()
+
+    def schedule_tick(self) -> None:
+        if self._tick_timer is not None:
+            self._tick_timer.cancel()
+        self._tick_timer = self._loop.call_later(
+            TICK_SECONDS, self._run_or_stop, self._replica.handle_tick
+        )
+
+    def send_to_gateway(self, gateway_index: int, kind: int, payload: Payload) -> None:
+        connection = self._gateways.get(gateway_index)
+        if connection is not None:
+            connection.send(kind, payload)
+
+    def send_to_peer(self, region: int, slot: int, payload: bytes) -> bool:
+        link = self._peer_links[region, slot]
+        return link.buffered_byte_count < _MAX_PEER_BUFFER_BYTE_COUNT and link.send(
+            STREAM_FRAME_KIND, payload
+        )
+
+    def run_job(
+        self, queue: JobQueue, job: Callable[[], Result], handle_result: Callable[[Result], None]
+    ) -> None:
+        if not self._context.stop_event.is_set():
+            future = self._loop.run_in_executor(self._executors[queue], job)
+            future.add_done_callback(
+                lambda done: (
+                    done.cancelled() or self._run_or_stop(lambda: handle_result(done.result()))
+                )
+            )
+
+    def _run_or_stop(self, callback: Callable[[], None]) -> None:
+        try:
+            callback()
+        except Exception as error:
+            self._failure = self._failure or error
+            self._context.stop_event.set()
+
+    def _is_ready(self) -> bool:
+        """Return whether the replica has joined its group and knows the leader."""
+        raft = self._replica.raft
+        is_configured = self._replica.machine.configuration.revision >= 0
+        return is_configured and raft.leader_slot is not None and not raft.is_recovering
+
+    def _connect_peers(self, alliance: Alliance) -> None:
+        """Keep a link to every replica of every other region, any of which may come to lead."""
+        context = self._context
+        router = Router()
+        router.add_connect_handler(
+            lambda connection: self._replica.handle_peer_connected(
+                connection.peer.region_index, connection.peer.index
+            )
+        )
+        for node in alliance.list_nodes(Role.REPLICA):
+            if node.region_index == self._region:
+                continue
+            host, port = context.get_address(node)
+            link = self._peer_links.get((node.region_index, node.index))
+            if link is None:
+                identity = get_node_identity(alliance, node)
+                link = Link(host, port, identity, lambda: context.tls.peer_client, router)
+                self._peer_links[node.region_index, node.index] = link
+            link.host, link.port = host, port
+
+    def _is_own_gateway(self, connection: Connection) -> bool:
+        return connection.peer.role is Role.GATEWAY and connection.peer.region_index == self._region
+
+    def _handle_connect(self, connection: Connection) -> None:
+        if self._is_own_gateway(connection):
+            previous = self._gateways.get(connection.peer.index)
+            if previous is not None:
+                previous.close("replaced by a new connection")
+            self._gateways[connection.peer.index] = connection
+            self._replica.greet_gateway(connection.peer.index)
+
+    def _check_gateway(self, connection: Connection) -> None:
+        if not self._is_own_gateway(connection):
+            raise AuthorizationError(f"{connection.peer} is not a gateway of this region")
+
+    def _handle_requests(self, connection: Connection, _kind: int, payload: bytes) -> None:
+        self._check_gateway(connection)
+        self._replica.handle_requests(connection.peer.index, payload)
+
+    def _handle_stream_frame(self, connection: Connection, _kind: int, payload: bytes) -> None:
+        peer = connection.peer
+        if peer.role is not Role.REPLICA:
+            raise AuthorizationError(f"{peer} sent a stream frame but is not a replica")
+        self._replica.handle_stream_frame(peer.region_index, peer.index, payload)
+
+    async def _handle_call(self, connection: Connection, request: bytes) -> bytes:
+        self._check_gateway(connection)
+        if len(request) > _MAX_CALL_BYTE_COUNT:
+            raise InputError(
+                f"a control call of {len(request)} bytes exceeds {_MAX_CALL_BYTE_COUNT}"
+            )
+        if self._call_count >= _MAX_CONCURRENT_CALL_COUNT:
+            raise UnavailableError("the replica has too many control calls; repeat the call")
+        try:
+            call = msgspec.msgpack.decode(request, type=ControlCall)
+        except msgspec.DecodeError as error:
+            raise InputError(f"invalid control call: {error}") from None
+        future: asyncio.Future[msgspec.Struct | CeriseError] = self._loop.create_future()
+        self._call_count += 1
+
+        def finish_call(result: msgspec.Struct | CeriseError) -> None:
+            self._call_count -= 1
+            if not future.done():
+                future.set_result(result)
+
+        handle_call(self._replica, call, finish_call)
+        result = await future
+        if isinstance(result, CeriseError):
+            raise result
+        return encode_message(result)

@@ -1,0 +1,160 @@
+"""Takes and restores snapshots.
+
+A snapshot is the small state plus the names of the sealed files. Taking one freezes the live table
+and copies the small state; sorting, writing and compressing happen in the background.
+"""
+
+import zlib
+from collections import deque
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from cerise.raft.interface import RaftHandle, Snapshot
+from cerise.reservations.batch import (
+    FORMAT_VERSION,
+    Configuration,
+    check_format_version,
+)
+from cerise.reservations.control import ChangeRecord
+from cerise.reservations.host import FileStorage, Host
+from cerise.reservations.kernels.scanning import Selection
+from cerise.reservations.records import SHIFT_DTYPE, Records, view_bytes
+from cerise.reservations.state_machine import StateMachine
+from cerise.reservations.store.sealed_file import FileInfo, SealedFile
+from cerise.reservations.store.sealing import compact_files, seal_rows
+from cerise.reservations.store.shift_store import ShiftStore
+from cerise.reservations.streams import StreamImage
+
+# A restore verifies the newest files, up to this many rows, so that restart time stays bounded.
+# Every other row is verified when it is read.
+_VERIFIED_ROW_COUNT = 4_000_000
+
+
+class Image(msgspec.Struct, frozen=True, array_like=True):
+    """The content of a snapshot, which is stored as zlib-compressed MessagePack."""
+
+    format_version: int
+    configuration: Configuration
+    registers: tuple[int, ...]
+    initial_limits_kw: list[tuple[int, int]]
+    change_records: list[ChangeRecord]
+    cells: bytes
+    operator_kw: bytes
+    streams: list[StreamImage]
+    open_rows: bytes
+    files: list[FileInfo]
+
+
+def create_image(machine: StateMachine, open_rows: Records) -> Image:
+    """Copy all state but the settled shifts."""
+    lines = machine.lines
+    return Image(
+        FORMAT_VERSION,
+        machine.configuration,
+        machine.registers.item(),
+        list(lines.initial_limits_kw.items()),
+        list(lines.records.values()),
+        bytes(view_bytes(lines.ledger.cells.reshape(-1))),
+        lines.ledger.operator_kw.tobytes(),
+        machine.streams.create_images(),
+        bytes(view_bytes(open_rows)),
+        [],
+    )
+
+
+def restore_machine(region: int, snapshot: Snapshot, storage: FileStorage) -> StateMachine:
+    """Return the state in `snapshot`, or raise StorageError if one of its files is damaged."""
+    data = zlib.decompress(snapshot.data)
+    check_format_version(data, "the snapshot")
+    image = msgspec.msgpack.decode(data, type=Image)
+    machine = StateMachine(region)
+    machine.register_array[0] = image.registers
+    lines = machine.lines
+    lines.current_interval = machine.get_register("current_interval")
+    lines.initial_limits_kw = dict(image.initial_limits_kw)
+    lines.records = {record.change.change_id: record for record in image.change_records}
+    machine.apply_configuration(image.configuration)
+    lines.ledger.cells.reshape(-1).view(np.uint8).data[:] = image.cells  # type: ignore[index]
+    lines.ledger.operator_kw.reshape(-1).view(np.uint8).data[:] = image.operator_kw  # type: ignore[index]
+    machine.streams.load_images(image.streams)
+    files = [SealedFile(storage, info) for info in image.files]
+    _verify_newest_files(files)
+    machine.store = ShiftStore(np.frombuffer(bytearray(image.open_rows), SHIFT_DTYPE), files)
+    machine.refresh_arrays()
+    return machine
+
+
+def _verify_newest_files(files: Sequence[SealedFile]) -> None:
+    row_count = 0
+    for file in sorted(files, key=lambda file: file.info.max_stamp, reverse=True):
+        if row_count < _VERIFIED_ROW_COUNT:
+            row_count += sum(map(len, file.iterate_blocks()))
+
+
+class _FrozenState(NamedTuple):
+    log_index: int
+    image: Image
+    rows: Records
+    retained: Selection
+    admission_floor_ms: int
+
+
+def _seal_state(
+    storage: FileStorage, state: _FrozenState, previous_files: Sequence[SealedFile]
+) -> tuple[Snapshot, list[SealedFile]]:
+    files = compact_files(storage, previous_files, state.retained)
+    files += seal_rows(storage, state.rows, state.retained, state.admission_floor_ms)
+    image = msgspec.structs.replace(state.image, files=[file.info for file in files])
+    data = zlib.compress(msgspec.msgpack.encode(image), level=1)
+    return Snapshot(state.log_index, data, tuple(file.info.name for file in files)), files
+
+
+class Snapshotter:
+    """Seals the frozen tables of one StateMachine, one at a time and in order."""
+
+    def __init__(self, machine: StateMachine, raft: RaftHandle, host: Host) -> None:
+        self._machine = machine
+        self._raft = raft
+        self._host = host
+        self._queue: deque[_FrozenState] = deque()
+        self._is_closed = False
+        self.last_start_seconds = host.get_monotonic_seconds()
+
+    def start_snapshot(self, log_index: int, next_operation_count: int) -> None:
+        """Snapshot the state after `log_index`, and leave room for the next entry's operations."""
+        machine = self._machine
+        self.last_start_seconds = self._host.get_monotonic_seconds()
+        rows = machine.freeze_table(next_operation_count)
+        image = create_image(machine, machine.store.live_rows)
+        floor_ms = machine.get_register("admission_floor_ms")
+        self._queue.append(
+            _FrozenState(log_index, image, rows, machine.select_retained(), floor_ms)
+        )
+        if len(self._queue) == 1:
+            self._seal_oldest()
+
+    def close(self) -> None:
+        """Discard the work in progress, because the state has been replaced."""
+        self._is_closed = True
+
+    def _seal_oldest(self) -> None:
+        state, files = self._queue[0], self._machine.store.files
+        self._host.run_job(
+            "sealing", lambda: _seal_state(self._host.files, state, files), self._finish_seal
+        )
+
+    def _finish_seal(self, result: tuple[Snapshot, list[SealedFile]]) -> None:
+        snapshot, files = result
+        if self._is_closed:
+            for file in set(files) - set(self._machine.store.files):
+                self._host.files.delete_file(file.info.name)
+            return
+        self._machine.store.replace_oldest_frozen_table(files)
+        self._machine.refresh_arrays()
+        self._raft.save_snapshot(snapshot)
+        self._queue.popleft()
+        if self._queue:
+            self._seal_oldest()

@@ -1,0 +1,199 @@
+"""A region's replicated state, and how a committed batch changes it.
+
+Applying reads nothing but the batch and its log time, so every replica reaches the same state.
+"""
+
+import numpy as np
+
+from cerise.reservations.batch import Batch, Chunk, Configuration
+from cerise.reservations.codes import (
+    INTERVAL_MS,
+    MAX_ROUTE_LENGTH,
+    NO_DIRECTION,
+    STAMP_COUNTER_BITS,
+)
+from cerise.reservations.control import ChangeResult
+from cerise.reservations.kernels.clock import advance_log_time
+from cerise.reservations.kernels.directives import apply_directives
+from cerise.reservations.kernels.layout import REGISTERS_DTYPE, Outputs, Routing, State
+from cerise.reservations.kernels.messages import apply_messages
+from cerise.reservations.kernels.rebuilding import revoke_undecided_shifts
+from cerise.reservations.kernels.requests import apply_requests
+from cerise.reservations.kernels.scanning import Selection
+from cerise.reservations.lines import LineBook
+from cerise.reservations.records import (
+    ANSWER_DTYPE,
+    OPERATION_DTYPE,
+    SHIFT_DTYPE,
+    Records,
+    view_operations,
+)
+from cerise.reservations.store.shift_store import ShiftStore
+from cerise.reservations.streams import Streams
+
+
+def _create_outputs(gateway_count: int, capacity: int) -> Outputs:
+    return Outputs(
+        # A request can displace a waiter, so it can cause two answers.
+        np.empty((gateway_count, 2 * capacity), ANSWER_DTYPE),
+        np.empty(capacity, ANSWER_DTYPE),
+        np.empty(capacity, OPERATION_DTYPE),
+        np.zeros(gateway_count + 2, np.int64),
+    )
+
+
+def _create_routing(configuration: Configuration) -> Routing:
+    importers = np.zeros(NO_DIRECTION + 1, np.uint8)
+    importers[: len(configuration.directions)] = [item[1] for item in configuration.directions]
+    route_count = max([1, *map(len, configuration.routes)])
+    routes = np.full(
+        (len(configuration.routes), route_count, MAX_ROUTE_LENGTH), NO_DIRECTION, np.uint8
+    )
+    for destination, candidates in enumerate(configuration.routes):
+        for route_index, route in enumerate(candidates):
+            routes[destination, route_index, : len(route)] = route
+    return Routing(importers, routes)
+
+
+class StateMachine:
+    """`arrays` is what the kernels see. Call `refresh_arrays` after a part has replaced its own."""
+
+    def __init__(self, region: int) -> None:
+        self.region = region
+        self.configuration = Configuration()
+        self.register_array = np.zeros(1, REGISTERS_DTYPE)
+        # A view, so writes reach the array.
+        self.registers = self.register_array[0]
+        self.registers["region"] = region
+        self.lines = LineBook(region)
+        self.streams = Streams(region)
+        self.store = ShiftStore(np.empty(0, SHIFT_DTYPE), ())
+        self.routing = _create_routing(self.configuration)
+        self.outputs = _create_outputs(0, 0)
+        self.refresh_arrays()
+
+    def refresh_arrays(self) -> None:
+        self.arrays = State(
+            self.register_array,
+            self.store.table,
+            self.lines.ledger,
+            self.routing,
+            self.streams.outboxes,
+            self.outputs,
+        )
+
+    def set_gateway_count(self, gateway_count: int) -> None:
+        """Record answers for this many gateways in `outputs`, which the caller must empty."""
+        self.outputs = _create_outputs(gateway_count, 0)
+        self.refresh_arrays()
+
+    def get_register(self, name: str) -> int:
+        return int(self.registers[name])
+
+    def select_retained(self) -> Selection:
+        """Return the selection of all shifts that are not forgotten."""
+        return Selection(
+            refusal_floor_ms=self.get_register("refusal_floor_ms"),
+            retention_floor_interval=self.get_register("retention_floor_interval"),
+        )
+
+    def freeze_table(self, operation_count: int) -> Records:
+        """Freeze the live table, leaving room for `operation_count` new rows. Return its rows."""
+        rows = self.store.freeze_table(self.get_register("open_count") + operation_count)
+        self.refresh_arrays()
+        return rows
+
+    def apply_configuration(self, configuration: Configuration) -> None:
+        if configuration.revision > self.configuration.revision:
+            self.configuration = configuration
+            self.routing = _create_routing(configuration)
+            self.lines.add_directions(configuration)
+            self.streams.add_regions(len(configuration.routes))
+            self.refresh_arrays()
+
+    def apply_batch(self, batch: Batch, time_ms: int) -> list[ChangeResult]:
+        """Apply `batch`, for whose operations the live table has room. Return its changes' results."""
+        if batch.configuration is not None:
+            self.apply_configuration(batch.configuration)
+        self._advance_time(time_ms)
+        operation_count = batch.count_operations()
+        if batch.epoch > self.streams.epochs[self.region]:
+            self._reserve_room(operation_count + self.get_register("open_count"))
+            self._start_rebuilding(batch.epoch)
+        elif operation_count > 0:
+            self._reserve_room(operation_count)
+        self.registers["unreachable_mask"] = batch.unreachable_mask
+        try:
+            for chunk in batch.chunks:
+                self._apply_chunk(chunk)
+            for directive in batch.directives:
+                if directive.epochs in (None, self.streams.get_epochs(directive.region)):
+                    apply_directives(
+                        self.arrays,
+                        directive.kind,
+                        directive.region,
+                        view_operations(directive.keys),
+                    )
+            results = [
+                self.lines.apply_change(change, time_ms << STAMP_COUNTER_BITS)
+                for change in batch.changes
+            ]
+            if batch.requests:
+                apply_requests(self.arrays, view_operations(batch.requests))
+        except OSError:
+            self.store.discard_damaged_file()
+            raise
+        return results
+
+    def _advance_time(self, time_ms: int) -> None:
+        settings = self.configuration
+        advance_log_time(
+            self.register_array,
+            time_ms,
+            settings.admission_window_seconds,
+            settings.refusal_retention_seconds,
+            settings.retention_seconds,
+        )
+        if time_ms // INTERVAL_MS > self.lines.current_interval:
+            self.lines.advance_interval(
+                time_ms // INTERVAL_MS, self.get_register("retention_floor_interval")
+            )
+
+    def _reserve_room(self, operation_count: int) -> None:
+        if self.streams.reserve_room(operation_count):
+            self.refresh_arrays()
+        if operation_count > len(self.outputs.new_holds):
+            self.outputs = _create_outputs(len(self.outputs.answers), 2 * operation_count)
+            self.refresh_arrays()
+
+    def _start_rebuilding(self, epoch: int) -> None:
+        """Begin the first batch after a forced recovery, which may have lost committed entries."""
+        self.streams.epochs[self.region] = epoch
+        for peer in range(len(self.streams.epochs)):
+            if peer != self.region:
+                self._restart_stream(peer)
+                self.registers["rebuilding_mask"] |= 1 << peer
+        revoke_undecided_shifts(self.arrays)
+
+    def _restart_stream(self, peer: int) -> None:
+        self.streams.reset_stream(peer)
+        self.registers["resending_mask"] |= 1 << peer
+
+    def _apply_chunk(self, chunk: Chunk) -> None:
+        streams, peer = self.streams, chunk.sender
+        if chunk.epochs[0] > streams.epochs[peer]:
+            streams.epochs[peer] = chunk.epochs[0]
+            self._restart_stream(peer)
+        if chunk.epochs != streams.get_epochs(peer) or peer in streams.halted_regions:
+            return
+        acknowledged_sequence, next_sequence, received_sequence = streams.get_positions(peer)
+        # The peer has seen more than this log holds, so one of the two has lost committed entries.
+        if chunk.received_sequence > next_sequence or chunk.trimmed_sequence > received_sequence:
+            streams.halted_regions.add(peer)
+            return
+        if chunk.received_sequence > acknowledged_sequence:
+            streams.trim_outbox(peer, chunk.received_sequence)
+        if chunk.first_sequence <= received_sequence < chunk.end_sequence:
+            messages = view_operations(chunk.get_messages_from(received_sequence))
+            if not apply_messages(self.arrays, peer, messages, np.uint64(chunk.running_hash)):
+                streams.halted_regions.add(peer)

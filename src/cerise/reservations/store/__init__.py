@@ -1,0 +1,1 @@
+"""Shift storage: a live hash table, frozen tables that are being sealed, and sorted files."""

@@ -1,0 +1,130 @@
+"""An immutable file of settled shifts in key order: a header, then SHIFT_DTYPE rows.
+
+Each row's `tag` holds its checksum, so a lookup verifies only the rows that it depends on.
+"""
+
+import bisect
+import os
+import struct
+from collections.abc import Iterable, Iterator
+from typing import Literal, NoReturn
+
+import msgspec
+import numpy as np
+
+from cerise.errors import StorageError
+from cerise.reservations.host import FileStorage, Payload
+from cerise.reservations.kernels import scanning
+from cerise.reservations.records import SHIFT_DTYPE, Records, view_bytes
+
+FORMAT_VERSION = 1
+_MAGIC = b"CRSSHIFT"
+_HEADER = struct.Struct("<8sI4x")
+_BLOCK_ROW_COUNT = 32_768
+
+# (id_high, id_low, site_key, source)
+Key = tuple[int, int, int, int]
+MIN_KEY: Key = (0, 0, 0, 0)
+# `refused` files expire first. `overlay` files hold later transitions of old shifts, whose IDs
+# would otherwise stretch the key range of every `accepted` file over the whole booking horizon.
+Category = Literal["accepted", "refused", "overlay"]
+
+
+def get_key(row: Records) -> Key:
+    return int(row["id_high"]), int(row["id_low"]), int(row["site_key"]), int(row["source"])
+
+
+class FileInfo(msgspec.Struct, array_like=True):
+    """What a snapshot records about a file."""
+
+    category: Category
+    checksum_seed: int
+    row_count: int = 0
+    min_key: Key = MIN_KEY
+    max_key: Key = MIN_KEY
+    min_stamp: int = scanning.MAX_INTEGER
+    max_stamp: int = 0
+    max_accepted_end: int = -1
+
+    @property
+    def name(self) -> str:
+        return f"{self.category}-{self.checksum_seed:016x}.shifts"
+
+    def add_block(self, rows: Records) -> None:
+        """Write the checksums of the file's next rows, and extend the ranges over them."""
+        scanning.write_checksums(rows, np.uint64(self.checksum_seed), self.row_count)
+        if self.row_count == 0:
+            self.min_key = get_key(rows[0])
+        self.max_key = get_key(rows[-1])
+        self.row_count += len(rows)
+        min_stamp, max_stamp, max_accepted_end = scanning.summarize_rows(rows)
+        self.min_stamp = min(self.min_stamp, min_stamp)
+        self.max_stamp = max(self.max_stamp, max_stamp)
+        self.max_accepted_end = max(self.max_accepted_end, max_accepted_end)
+
+
+class SealedFile:
+    """An open sealed file. Any thread may read it."""
+
+    def __init__(self, storage: FileStorage, info: FileInfo) -> None:
+        self.info = info
+        self._storage = storage
+        self._file = storage.open_file(info.name)
+        mapping = self._file.mapping
+        if len(mapping) != _HEADER.size + info.row_count * SHIFT_DTYPE.itemsize:
+            self.discard_damaged()
+        if _HEADER.unpack_from(mapping) != (_MAGIC, FORMAT_VERSION):
+            # The snapshot that names the file has a supported version, so the file must too.
+            self.discard_damaged()
+        self.rows_address: int = np.frombuffer(mapping, np.uint8).ctypes.data + _HEADER.size
+
+    def discard_damaged(self) -> NoReturn:
+        """Delete the file and raise, so that the next start takes a snapshot from a peer."""
+        self._storage.delete_file(self.info.name)
+        raise StorageError(
+            f"sealed file {self.info.name} is damaged; the replica restores it from a peer on start"
+        )
+
+    def read_rows(self, start: int, end: int) -> Records:
+        """Return a verified copy of the rows from index `start` to `end`."""
+        rows = np.empty(end - start, SHIFT_DTYPE)
+        self._file.read_into(rows, _HEADER.size + start * SHIFT_DTYPE.itemsize)
+        if not scanning.verify_checksums(rows, np.uint64(self.info.checksum_seed), start):
+            self.discard_damaged()
+        return rows
+
+    def iterate_blocks(self) -> Iterator[Records]:
+        """Yield verified copies of all rows."""
+        for start in range(0, self.info.row_count, _BLOCK_ROW_COUNT):
+            yield self.read_rows(start, min(start + _BLOCK_ROW_COUNT, self.info.row_count))
+
+    def read_key(self, row_index: int) -> Key:
+        return get_key(self.read_rows(row_index, row_index + 1)[0])
+
+    def find_row_index(self, key: Key) -> int:
+        """Return the number of rows that sort before `key`."""
+        if key <= self.info.min_key:
+            return 0
+        if key > self.info.max_key:
+            return self.info.row_count
+        return bisect.bisect_left(range(self.info.row_count), key, key=self.read_key)
+
+
+def write_sealed_file(
+    storage: FileStorage, category: Category, blocks: Iterable[Records]
+) -> list[SealedFile]:
+    """Write sorted `blocks`, overwriting their `tag`. Return the file, or none if they are empty."""
+    info = FileInfo(category, checksum_seed=int.from_bytes(os.urandom(8)))
+
+    def iterate_parts() -> Iterator[Payload]:
+        yield _HEADER.pack(_MAGIC, FORMAT_VERSION)
+        for rows in blocks:
+            if len(rows) > 0:
+                info.add_block(rows)
+                yield view_bytes(rows)
+
+    storage.write_file(info.name, iterate_parts())
+    if info.row_count == 0:
+        storage.delete_file(info.name)
+        return []
+    return [SealedFile(storage, info)]
