@@ -3,7 +3,6 @@
 import enum
 import math
 from dataclasses import dataclass, replace
-from datetime import UTC, datetime
 
 import numpy as np
 from numpy.typing import NDArray
@@ -26,7 +25,8 @@ class Series:
     """`values[i]` covers `interval_seconds` from Unix time `first_start + i * interval_seconds`.
 
     NaN marks a missing value. `unit` is empty if the source states none. `region` names the
-    alliance region of a site or a price, and is empty if none was assigned.
+    alliance region of a site or a price, and is empty if none was assigned. `channel` is set,
+    and ends the name after a space, if the series is one of several channels of a site.
     """
 
     name: str
@@ -36,6 +36,7 @@ class Series:
     interval_seconds: int
     values: Values
     region: str = ""
+    channel: str = ""
 
     @property
     def end(self) -> int:
@@ -84,8 +85,3 @@ class Series:
         )
         means = padded.values.reshape(-1, interval_seconds // step_seconds).mean(axis=1)
         return replace(padded, interval_seconds=interval_seconds, values=means)
-
-
-def format_timestamp(unix_seconds: int) -> str:
-    """Return `unix_seconds` in RFC 3339, in UTC."""
-    return datetime.fromtimestamp(int(unix_seconds), UTC).strftime("%Y-%m-%dT%H:%M:%SZ")

@@ -9,10 +9,13 @@ from pathlib import Path
 
 import numpy as np
 
+from cerise.config.units import format_time
 from cerise.errors import InputError, StorageError
-from cerise.learning.history.series import Series, SeriesKind, Values, format_timestamp
+from cerise.learning.history.series import Series, SeriesKind, Values
 
 FORMAT_VERSION = 1
+# Below the data directory of an operator or a site.
+DIRECTORY_NAME = "history"
 FILE_NAME = "history.sqlite3"
 # A chunk's length gives its resolution, so a series may change resolution over time.
 CHUNK_SECONDS = 28 * 86_400
@@ -229,7 +232,7 @@ def _merge_chunk(
             conflict_start = chunk.first_start + int(is_different.argmax()) * step_seconds
             raise InputError(
                 f"series {chunk.name!r} already has a different value at "
-                f"{format_timestamp(conflict_start)}; pass --replace if the new values are "
+                f"{format_time(conflict_start)}; pass --replace if the new values are "
                 "corrections, or import them under another name"
             )
         shape = (len(chunk.values), -1)

@@ -1,0 +1,152 @@
+"""Reads CSV tables: finds the separator and the header, then streams the rows through Arrow."""
+
+import csv
+import itertools
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, replace
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.csv
+
+from cerise.errors import InputError
+from cerise.learning.history.formats.layout import infer_layout, is_timestamp
+from cerise.learning.history.formats.numbers import NUMBER_PATTERN
+from cerise.learning.history.formats.publishers import apply_publisher_conventions
+from cerise.learning.history.formats.source import Source
+from cerise.learning.history.formats.table import (
+    BATCH_CELL_COUNT,
+    Batch,
+    clean_text,
+    get_used_indices,
+    read_table,
+)
+from cerise.learning.history.options import MAX_COLUMN_COUNT, MAX_LINE_BYTES, ReadOptions
+from cerise.learning.history.series import Series
+
+SEPARATORS = ",;\t|"
+MAX_HEADER_LINE_NUMBER = 50
+SAMPLE_ROW_COUNT = 30
+
+
+@dataclass(frozen=True)
+class _Header:
+    separator: str
+    line_number: int
+    cells: list[str]
+    sample_rows: list[list[str]]
+
+
+def read_csv(source: Source, first_lines: Sequence[str], options: ReadOptions) -> Iterator[Series]:
+    """Yield the series of the CSV table in `source`, which begins with `first_lines`."""
+    candidates = filter(None, (_find_header(first_lines, separator) for separator in SEPARATORS))
+    header = max(candidates, key=lambda candidate: len(candidate.cells), default=None)
+    if header is None:
+        raise InputError(
+            f"found no header followed by rows with a date in the first {MAX_HEADER_LINE_NUMBER} "
+            "lines; a table needs a header row and a column of timestamps such as start_utc"
+        )
+    if len(header.cells) > MAX_COLUMN_COUNT:
+        raise InputError(f"the file has more than {MAX_COLUMN_COUNT} columns; split it")
+    column_count = len(header.sample_rows[0])
+    layout = apply_publisher_conventions(infer_layout(header.cells, header.sample_rows, options))
+    if header.separator == ",":
+        layout = replace(layout, default_decimal=layout.default_decimal or "point")
+    indices = get_used_indices(layout)
+    # Some exports end only the header, or only the rows, with a separator or an unused column.
+    if indices[-1] >= column_count or any(header.sample_rows[0][len(header.cells) :]):
+        raise InputError(
+            f"the header on line {header.line_number} has {len(header.cells)} cells, but the next "
+            f"row has {column_count}; quote cells that contain {header.separator!r}"
+        )
+    return read_table(layout, _read_batches(source, header, column_count, indices), options)
+
+
+def _find_header(lines: Sequence[str], separator: str) -> _Header | None:
+    """Return the first row of names that is followed by rows with a date in the same column."""
+    rows = [
+        (line_number, [clean_text(cell) for cell in next(csv.reader([line], delimiter=separator))])
+        for line_number, line in enumerate(lines, 1)
+        if line.strip(separator + '" \t\n')
+    ]
+    for position, (line_number, cells) in enumerate(rows[:MAX_HEADER_LINE_NUMBER]):
+        sample_rows = [row for _, row in rows[position + 1 :][:SAMPLE_ROW_COUNT]]
+        if sum(map(bool, cells)) < 1 or len(cells) < 2 or not sample_rows:
+            continue
+        if any(is_timestamp("", cell) for cell in cells) or NUMBER_PATTERN.fullmatch(cells[0]):
+            continue
+        for index, name in enumerate(cells):
+            if all(index < len(row) and is_timestamp(name, row[index]) for row in sample_rows[:2]):
+                return _Header(separator, line_number, cells, sample_rows)
+    return None
+
+
+def _read_batches(
+    source: Source, header: _Header, column_count: int, indices: list[int]
+) -> Iterator[Batch]:
+    invalid_rows: list[pa.csv.InvalidRow] = []
+    skipped_line_numbers: list[int] = []
+
+    def handle_invalid_row(row: pa.csv.InvalidRow) -> str:
+        if row.text.strip(header.separator + " \t\x1a"):
+            invalid_rows.append(row)
+            return "error"
+        skipped_line_numbers.append(row.number)
+        return "skip"
+
+    names = [str(index) for index in indices]
+    next_line_number = header.line_number + 1
+    try:
+        with source.open_stream() as stream:
+            reader = pa.csv.open_csv(
+                stream,
+                pa.csv.ReadOptions(
+                    # Arrow reports row numbers only when it parses on one thread.
+                    use_threads=False,
+                    block_size=2 * MAX_LINE_BYTES,
+                    skip_rows=header.line_number,
+                    column_names=[str(index) for index in range(column_count)],
+                ),
+                pa.csv.ParseOptions(
+                    delimiter=header.separator,
+                    newlines_in_values=True,
+                    ignore_empty_lines=False,
+                    invalid_row_handler=handle_invalid_row,
+                ),
+                pa.csv.ConvertOptions(
+                    column_types=dict.fromkeys(names, pa.string()),
+                    include_columns=names,
+                    null_values=["", "-"],
+                    strings_can_be_null=True,
+                ),
+            )
+            for batch in _merge_batches(reader):
+                end = next_line_number + batch.num_rows + len(skipped_line_numbers)
+                line_numbers = np.arange(next_line_number, end)
+                if skipped_line_numbers:
+                    line_numbers = np.setdiff1d(line_numbers, skipped_line_numbers)
+                line_numbers = line_numbers[: batch.num_rows]
+                next_line_number = int(line_numbers[-1]) + 1
+                yield Batch(dict(zip(indices, batch.columns, strict=True)), line_numbers)
+    except pa.ArrowInvalid as error:
+        # Arrow's message can quote a row, and with it readings.
+        if invalid_rows:
+            row = invalid_rows[0]
+            reason = f"line {row.number} has {row.actual_columns} cells, expected {column_count}"
+        elif "UTF8" in str(error):
+            reason = "the file is not UTF-8 text; save it as CSV UTF-8"
+        else:
+            reason = f"a quote is not closed, or a line is longer than {MAX_LINE_BYTES} bytes"
+        raise InputError(reason) from None
+
+
+def _merge_batches(batches: Iterator[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
+    pending: list[pa.RecordBatch] = []
+    cell_count = 0
+    for batch in itertools.chain(batches, [None]):
+        if batch is not None:
+            pending.append(batch)
+            cell_count += batch.num_rows * batch.num_columns
+        if cell_count >= (1 if batch is None else BATCH_CELL_COUNT):
+            merged, pending, cell_count = pa.concat_batches(pending), [], 0
+            yield merged

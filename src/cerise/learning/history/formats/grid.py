@@ -1,0 +1,167 @@
+"""Places timestamped readings on a regular grid."""
+
+from collections.abc import Iterable, Iterator
+
+import numpy as np
+
+from cerise.config.units import format_time
+from cerise.errors import InputError
+from cerise.learning.history import options
+from cerise.learning.history.formats.buffer import ReadingBuffer, SeriesKey
+from cerise.learning.history.series import Series, SeriesKind, Timestamps, Values
+
+# This many equal steps in a row are a resolution, not a pattern of gaps.
+MIN_RUN_LENGTH = 12
+# Gaps cost time and memory but no input, so their total is limited by the readings present.
+MAX_GAPS_PER_READING = 100
+_MIN_TIMESTAMP, _MAX_TIMESTAMP = (
+    int(np.datetime64(str(year), "s").astype(np.int64))
+    for year in (options.MIN_YEAR, options.MAX_YEAR + 1)
+)
+
+
+def build_series(key: SeriesKey, starts: Timestamps, values: Values) -> Iterator[Series]:
+    """Yield the series whose intervals of `key.interval_seconds` begin at `starts`, if any.
+
+    A reading that is repeated with the same value counts once.
+    """
+    starts, values = _sort_readings(key.name, starts, values)
+    step_seconds = key.interval_seconds
+    is_too_coarse = step_seconds > options.MAX_INTERVAL_SECONDS
+    if len(starts) == 0 or (is_too_coarse and key.kind is SeriesKind.OTHER):
+        return
+    if is_too_coarse:
+        raise InputError(
+            f"series {key.name!r} is too coarse: it has one value per {step_seconds / 3600:g} "
+            "hours; export it at a resolution of one hour or finer"
+        )
+    if step_seconds < options.MIN_INTERVAL_SECONDS or 3600 % step_seconds or step_seconds % 60:
+        raise InputError(
+            f"series {key.name!r} has an interval of {step_seconds} s; it must be a whole "
+            "number of minutes that divides one hour"
+        )
+    indices, remainders = np.divmod(starts - starts[0], step_seconds)
+    if remainders.any() or starts[0] % 60:
+        raise InputError(
+            f"series {key.name!r} is irregular: {format_time(starts[remainders.argmax()])} "
+            f"is not on its {step_seconds // 60}-minute grid; export interval readings"
+        )
+    if indices[-1] >= options.MAX_SERIES_LENGTH:
+        raise InputError(
+            f"series {key.name!r} spans more than {options.MAX_SERIES_LENGTH} intervals; split it"
+        )
+    grid = np.full(indices[-1] + 1, np.nan)
+    grid[indices] = values
+    yield Series(
+        key.name, key.kind, key.unit, int(starts[0]), step_seconds, grid, key.region, key.channel
+    )
+
+
+def build_buffered_series(buffer: ReadingBuffer) -> Iterator[Series]:
+    """Yield, ordered by name, the series of a buffer that holds interval starts."""
+    for key in sorted(buffer.get_keys()):
+        yield from build_series(key, *buffer.read_readings(key))
+
+
+def infer_series(
+    key: SeriesKey, timestamps: Timestamps, values: Values, *, is_interval_end: bool
+) -> Iterator[Series]:
+    """Yield one series for each resolution that the spacing of `timestamps` shows."""
+    present_timestamps, present_values = _sort_readings(key.name, timestamps, values)
+    if len(present_timestamps) == 0:
+        return
+    if key.interval_seconds:
+        durations = np.full(len(present_timestamps), key.interval_seconds)
+    else:
+        durations = _infer_durations(present_timestamps, is_interval_end)
+    if len(durations) == 0:
+        durations = np.full(len(present_timestamps), _find_usual_step(key.name, timestamps))
+    starts = present_timestamps - durations if is_interval_end else present_timestamps
+    for duration in dict.fromkeys(durations[_find_run_starts(durations)].tolist()):
+        is_selected = durations == duration
+        yield from build_series(
+            key._replace(interval_seconds=duration),
+            starts[is_selected],
+            present_values[is_selected],
+        )
+
+
+def limit_gaps(series_list: Iterable[Series]) -> Iterator[Series]:
+    """Yield `series_list`, raising InputError once it consists almost entirely of gaps."""
+    remaining_count = 10 * options.MAX_SERIES_LENGTH
+    for series in series_list:
+        remaining_count += MAX_GAPS_PER_READING * series.count_values() - len(series.values)
+        if remaining_count < 0:
+            raise InputError(
+                f"the file has more than {MAX_GAPS_PER_READING} missing intervals per reading; "
+                "check its dates, or split it by period"
+            )
+        yield series
+
+
+def _sort_readings(name: str, timestamps: Timestamps, values: Values) -> tuple[Timestamps, Values]:
+    """Return the readings that have a value, in time order, without repeats."""
+    is_present = ~np.isnan(values)
+    if not is_present.all():
+        timestamps, values = timestamps[is_present], values[is_present]
+    if len(values) == 0:
+        return timestamps, values
+    if timestamps.min() < _MIN_TIMESTAMP or timestamps.max() >= _MAX_TIMESTAMP:
+        raise InputError(
+            f"series {name!r} has a date outside the years {options.MIN_YEAR} to {options.MAX_YEAR}"
+        )
+    if np.isinf(values).any():
+        raise InputError(
+            f"series {name!r} has an infinite value at "
+            f"{format_time(timestamps[np.isinf(values).argmax()])}; leave the cell empty"
+        )
+    if (timestamps[1:] > timestamps[:-1]).all():
+        return timestamps, values
+    order = np.argsort(timestamps, kind="stable")
+    timestamps, values = timestamps[order], values[order]
+    is_repeat = timestamps[1:] == timestamps[:-1]
+    is_conflict = is_repeat & (values[1:] != values[:-1])
+    if is_conflict.any():
+        raise InputError(
+            f"series {name!r} has two different values at "
+            f"{format_time(timestamps[is_conflict.argmax()])}; remove one, check the time "
+            "zone, or pass --name-column if a column distinguishes the rows"
+        )
+    is_kept = np.append(True, ~is_repeat)
+    return timestamps[is_kept], values[is_kept]
+
+
+def _find_run_starts(values: Timestamps) -> Timestamps:
+    return np.flatnonzero(np.append(True, values[1:] != values[:-1]))
+
+
+def _infer_durations(timestamps: Timestamps, is_interval_end: bool) -> Timestamps:
+    """Give each reading the step of the latest long run. The result is empty without one."""
+    steps = np.diff(timestamps)
+    if len(steps) == 0:
+        return steps
+    run_starts = _find_run_starts(steps)
+    run_lengths = np.diff(run_starts, append=len(steps))
+    run_starts = run_starts[
+        (run_lengths >= MIN_RUN_LENGTH) & (steps[run_starts] <= options.MAX_INTERVAL_SECONDS)
+    ]
+    if len(run_starts) == 0:
+        return run_starts
+    # steps[i] is the duration of reading i, or of reading i + 1 if timestamps mark the end.
+    boundaries = np.concatenate(([0], run_starts[1:] + is_interval_end, [len(timestamps)]))
+    durations = np.repeat(steps[run_starts], np.diff(boundaries))
+    # A short stretch at a finer resolution must not overlap its neighbours.
+    constrained = durations[1:] if is_interval_end else durations[:-1]
+    if (steps < constrained).any():
+        return durations[:0]
+    return durations
+
+
+def _find_usual_step(name: str, timestamps: Timestamps) -> int:
+    steps, counts = np.unique(np.diff(np.unique(timestamps)), return_counts=True)
+    if len(steps) == 0:
+        raise InputError(
+            f"series {name!r} has a single timestamp, so its interval is unknown; "
+            "pass --interval-minutes"
+        )
+    return int(steps[counts.argmax()])

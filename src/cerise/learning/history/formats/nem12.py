@@ -1,0 +1,106 @@
+"""Reads NEM12, the interval meter data format of Australia's National Electricity Market.
+
+nemreader parses the records. Only the values of a 300 record bypass it, because it builds an
+object for each (see journal/history-import.md).
+"""
+
+import csv
+import functools
+from collections.abc import Iterable, Iterator
+from datetime import timedelta, timezone
+
+import numpy as np
+from nemreader import nem_reader
+
+from cerise.errors import InputError
+from cerise.learning.history.formats.buffer import ReadingBuffer, SeriesKey
+from cerise.learning.history.formats.grid import build_buffered_series
+from cerise.learning.history.formats.publishers import NEM_OFFSET_HOURS
+from cerise.learning.history.options import ReadOptions
+from cerise.learning.history.series import Series, SeriesKind, Timestamps, Values
+from cerise.learning.history.units import classify_unit, parse_unit
+
+_MARKET_TIMEZONE = timezone(timedelta(hours=NEM_OFFSET_HOURS))
+_NULL_QUALITY = "N"  # The values are placeholders for data that does not exist.
+_QUALITY_FLAGS = ("A", "E", "F", "N", "S", "V")
+
+
+def read_nem12(lines: Iterable[str], separator: str, options: ReadOptions) -> Iterator[Series]:
+    """Yield one series per meter point (NMI) and channel. `E` channels are loads."""
+    with ReadingBuffer(options.series_names) as buffer:
+        for key, starts, values in _read_days(lines, separator):
+            buffer.add_readings(key, starts, values)
+        yield from build_buffered_series(buffer)
+
+
+def _read_days(
+    lines: Iterable[str], separator: str
+) -> Iterator[tuple[SeriesKey, Timestamps, Values]]:
+    key = None
+    day: tuple[SeriesKey, Timestamps, Values] | None = None
+    record_type = ""
+    reader = csv.reader(lines, delimiter=separator, skipinitialspace=True)
+    for row in reader:
+        if not any(row):
+            continue
+        record_type = row[0].strip()
+        # A day is complete only after the 400 records that qualify it.
+        if day is not None and record_type != "400":
+            yield day
+            day = None
+        try:
+            if record_type == "200":
+                key = _parse_channel(row)
+            elif record_type == "300" and key is not None:
+                day = (key, *_parse_day(row, key.interval_seconds))
+            elif record_type == "400" and day is not None:
+                event = nem_reader.parse_400_row([*row, "", ""], day[0].interval_seconds // 60)
+                if event.quality_method.upper().startswith(_NULL_QUALITY):
+                    day[2][event.start_interval - 1 : event.end_interval] = np.nan
+            elif record_type in ("250", "550"):
+                raise InputError(
+                    "the file is too coarse: it is NEM13, which holds accumulated readings; "
+                    "request interval data (NEM12)"
+                )
+            elif record_type not in ("100", "500", "900"):
+                raise ValueError
+        except InputError as error:
+            raise InputError(f"line {reader.line_num}: {error}") from None
+        except (ValueError, IndexError):
+            raise InputError(
+                f"line {reader.line_num} is not a valid NEM12 record, or is out of order"
+            ) from None
+    if record_type != "900":
+        raise InputError("the file does not end with a 900 record, so it may be truncated")
+
+
+def _parse_channel(row: list[str]) -> SeriesKey:
+    details = nem_reader.parse_200_row([cell.strip() for cell in row])
+    if details.interval_length <= 0 or 1440 % details.interval_length:
+        raise InputError(f"interval length {details.interval_length} does not divide a day")
+    channel, unit = details.nmi_suffix.upper(), parse_unit(details.uom) or details.uom
+    kind = classify_unit(unit) if channel.startswith("E") else SeriesKind.OTHER
+    name = f"{details.nmi} {channel}"
+    return SeriesKey(name, kind, unit, 60 * details.interval_length, channel=channel)
+
+
+def _parse_day(row: list[str], interval_seconds: int) -> tuple[Timestamps, Values]:
+    value_count = 86_400 // interval_seconds
+    quality = "".join(row[value_count + 2 : value_count + 3]).upper()
+    if not quality.startswith(_QUALITY_FLAGS):
+        raise InputError(
+            f"expected {value_count} values of {interval_seconds // 60} minutes and a quality flag"
+        )
+    values = np.array([cell or "nan" for cell in row[2 : value_count + 2]], np.float64)
+    if quality.startswith(_NULL_QUALITY):
+        values[:] = np.nan
+    return _list_interval_starts(row[1], interval_seconds), values
+
+
+@functools.lru_cache(maxsize=4096)
+def _list_interval_starts(date_text: str, interval_seconds: int) -> Timestamps:
+    midnight = nem_reader.parse_datetime(date_text)
+    if midnight is None:
+        raise InputError(f"date {date_text[:20]!r} is not in the form YYYYMMDD")
+    first_start = int(midnight.replace(tzinfo=_MARKET_TIMEZONE).timestamp())
+    return np.arange(first_start, first_start + 86_400, interval_seconds)

@@ -1,0 +1,86 @@
+"""The conventions of CSV exports from AEMO, SMARD and the ENTSO-E Transparency Platform."""
+
+import re
+from dataclasses import replace
+
+from cerise.learning.history.formats.layout import Layout, ValueColumn, split_words
+
+# The National Electricity Market keeps UTC+10 all year.
+NEM_OFFSET_HOURS = 10
+
+_SMARD_HEADER = re.compile(
+    r".*\] *(originalauflösung|berechnete auflösung|(original|calculated) resolution).*"
+    r"|(deutschland|germany|de/at/lu|d[äe]n[e]?mark [12]|∅|belgi|frankreich|france|niederlande"
+    r"|netherlands|österreich|austria|pol(en|and)|schwe[di]|sweden|switzerland|norw|tschechien"
+    r"|czech|itali|northern italy|slo[vw]enia?|ungarn|hungary|gesamt|total).*\[((€|euro)/)?mwh\]",
+    re.IGNORECASE,
+)
+_SMARD_FIRST_HEADERS = {
+    "datum": "comma",
+    "datum von": "comma",
+    "date": "point",
+    "start date": "point",
+}
+_ENTSOE_TIMEZONES = {"utc": "UTC", "cet": "CET", "eet": "EET", "wet": "WET"}
+
+
+def apply_publisher_conventions(layout: Layout) -> Layout:
+    """Return `layout` with the time zone, units and names of the publisher that wrote the file."""
+    names = [" ".join(split_words(header)) for header in layout.headers]
+    time_name = names[layout.time_indices[0]]
+    if time_name.replace(" ", "") == "settlementdate" and "rrp" in names:
+        return _apply_aemo(layout, names)
+    if time_name in _SMARD_FIRST_HEADERS and any(map(_SMARD_HEADER.fullmatch, layout.headers)):
+        return _apply_smard(layout, _SMARD_FIRST_HEADERS[time_name])
+    if (match := re.match(r"mtu (\w+)", time_name)) and match[1] in _ENTSOE_TIMEZONES:
+        return _apply_entsoe(layout, names, _ENTSOE_TIMEZONES[match[1]])
+    return layout
+
+
+def _apply_aemo(layout: Layout, names: list[str]) -> Layout:
+    columns = [ValueColumn(names.index("rrp"), "RRP", "AUD/MWh")]
+    columns += [
+        ValueColumn(index, "TOTALDEMAND", "MW", is_excluded=True)
+        for index, name in enumerate(names)
+        if name.replace(" ", "") == "totaldemand"
+    ]
+    return replace(
+        layout,
+        value_columns=tuple(columns),
+        is_label_in_name=True,
+        is_interval_end=True,
+        timezone=f"+{NEM_OFFSET_HOURS}:00",
+    )
+
+
+def _apply_smard(layout: Layout, default_decimal: str) -> Layout:
+    # "∅" marks an average over zones. Columns in MWh are national totals, not sites.
+    columns = tuple(
+        replace(column, is_excluded=column.label.startswith("∅") or "/" not in column.unit)
+        for column in layout.value_columns
+    )
+    return replace(
+        layout, value_columns=columns, timezone="Europe/Berlin", default_decimal=default_decimal
+    )
+
+
+def _apply_entsoe(layout: Layout, names: list[str], timezone: str) -> Layout:
+    # The older export names the bidding zone in a header, and the newer one in every row.
+    zone_headers = [header for header in layout.headers if header.upper().startswith("BZN|")]
+    columns = tuple(
+        replace(
+            column,
+            label=zone_headers[0] if zone_headers else column.label,
+            is_excluded="/" not in column.unit,
+        )
+        for column in layout.value_columns
+        if column.unit and "intraday" not in names[column.index]
+    )
+    return replace(
+        layout,
+        value_columns=columns,
+        name_indices=tuple(names.index(name) for name in ("area", "sequence") if name in names),
+        is_label_in_name="area" not in names or len(columns) > 1,
+        timezone=timezone,
+        date_order="dmy",
+    )

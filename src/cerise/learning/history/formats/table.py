@@ -1,0 +1,191 @@
+"""Turns the batches of a CSV or Parquet table into series."""
+
+from collections import Counter
+from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from cerise.errors import InputError
+from cerise.learning.history.formats.buffer import ReadingBuffer, SeriesKey
+from cerise.learning.history.formats.grid import infer_series
+from cerise.learning.history.formats.layout import Layout, ValueColumn
+from cerise.learning.history.formats.numbers import NumberParser
+from cerise.learning.history.formats.timestamps import parse_timestamps
+from cerise.learning.history.options import MAX_TIMESTAMP_COUNT, ReadOptions
+from cerise.learning.history.series import Series, SeriesKind, Timestamps
+from cerise.learning.history.units import classify_unit, parse_unit
+
+# Cells that are converted and grouped at once. It bounds memory and the number of extents.
+BATCH_CELL_COUNT = 3_000_000
+_NO_TIMESTAMP, _REPEATED_HEADER = -1, -2
+
+
+@dataclass(frozen=True)
+class Batch:
+    """Consecutive rows: the columns that the layout uses, by index, and each row's line number."""
+
+    columns: dict[int, pa.Array]
+    line_numbers: Timestamps
+
+
+def get_used_indices(layout: Layout) -> list[int]:
+    """Return the columns that a batch must contain."""
+    value_indices = [column.index for column in layout.value_columns]
+    return sorted({*layout.time_indices, *layout.get_key_indices(), *value_indices})
+
+
+def clean_text(text: str | None) -> str:
+    """Return a header or cell with single spaces between words and none around them."""
+    return " ".join((text or "").split())
+
+
+def read_table(layout: Layout, batches: Iterable[Batch], options: ReadOptions) -> Iterator[Series]:
+    """Yield the series of a table. Each distinct timestamp is parsed once, after the last row."""
+    labels = Counter((column.label, column.unit) for column in layout.value_columns)
+    for (label, _), count in labels.items():
+        if count > 1:
+            raise InputError(f"{count} columns are named {label!r}; give each its own name")
+    timestamp_table = _TimestampTable(layout)
+    number_parser = NumberParser(options.decimal, layout.default_decimal)
+    with ReadingBuffer(options.series_names) as buffer:
+        for batch in batches:
+            _add_batch(buffer, layout, batch, timestamp_table, number_parser, options)
+        parsed = parse_timestamps(
+            timestamp_table.line_numbers,
+            timezone=layout.timezone or options.timezone,
+            date_order=options.date_order or layout.date_order,
+        )
+        is_interval_end = (
+            options.timestamps == "end" if options.timestamps else layout.is_interval_end
+        )
+        for key in buffer.get_keys():
+            indices, values = buffer.read_readings(key)
+            timestamps = parsed.resolve_rows(key.name, indices, values)
+            yield from infer_series(key, timestamps, values, is_interval_end=is_interval_end)
+
+
+class _TimestampTable:
+    """Numbers the distinct timestamp texts of a table in order of appearance."""
+
+    def __init__(self, layout: Layout) -> None:
+        self.line_numbers: dict[str, int] = {}
+        header = " ".join(layout.headers[index] for index in layout.time_indices)
+        self._indices = {"": _NO_TIMESTAMP, header: _REPEATED_HEADER}
+        self._time_indices = layout.time_indices
+
+    def index_rows(self, batch: Batch) -> Timestamps:
+        codes, first_rows, cells = _encode_rows(batch, self._time_indices)
+        texts = (
+            cells[0] if len(cells) == 1 else [" ".join(pair) for pair in zip(*cells, strict=True)]
+        )
+        indices = np.empty(len(texts), np.int64)
+        for code, raw_text in enumerate(texts):
+            index = self._indices.get(raw_text)
+            if index is None:
+                text = clean_text(raw_text)
+                index = self._indices.setdefault(text, len(self.line_numbers))
+                if index == len(self.line_numbers):
+                    self.line_numbers[text] = int(batch.line_numbers[first_rows[code]])
+            indices[code] = index
+        if len(self.line_numbers) > MAX_TIMESTAMP_COUNT:
+            raise InputError(f"the file has more than {MAX_TIMESTAMP_COUNT} timestamps; split it")
+        return indices[codes]
+
+
+def _encode_rows(
+    batch: Batch, column_indices: Sequence[int]
+) -> tuple[Timestamps, Timestamps, list[list[str]]]:
+    """Return a code per row, then each code's first row and its text in each of the columns."""
+    encoded = None
+    for index in column_indices:
+        column = pc.dictionary_encode(batch.columns[index], null_encoding="encode")
+        if encoded is not None:
+            scaled = pc.multiply(encoded.indices.cast(pa.int64()), len(column.dictionary))
+            column = pc.dictionary_encode(pc.add(scaled, column.indices))
+        encoded = column
+    if encoded is None:
+        return np.zeros(len(batch.line_numbers), np.int64), np.zeros(1, np.int64), []
+    codes = np.asarray(encoded.indices)
+    # Codes are assigned in order of appearance, so each new maximum is a first occurrence.
+    first_rows = np.flatnonzero(np.diff(np.maximum.accumulate(codes), prepend=-1))
+    cells = [
+        batch.columns[index].take(first_rows).cast(pa.string()).fill_null("").to_pylist()
+        for index in column_indices
+    ]
+    return codes, first_rows, cells
+
+
+def _add_batch(
+    buffer: ReadingBuffer,
+    layout: Layout,
+    batch: Batch,
+    timestamp_table: _TimestampTable,
+    number_parser: NumberParser,
+    options: ReadOptions,
+) -> None:
+    timestamp_indices = timestamp_table.index_rows(batch)
+    if (timestamp_indices < 0).any():
+        _require_empty_rows(layout, batch, timestamp_indices == _NO_TIMESTAMP)
+        rows = np.flatnonzero(timestamp_indices >= 0)
+        if len(rows) == 0:
+            return
+        columns = {index: column.take(rows) for index, column in batch.columns.items()}
+        batch, timestamp_indices = Batch(columns, batch.line_numbers[rows]), timestamp_indices[rows]
+    number_parser.infer_decimal(batch.columns[column.index] for column in layout.value_columns)
+    key_indices = layout.get_key_indices()
+    codes, first_rows, cells = _encode_rows(batch, key_indices)
+    # NumPy sorts 16-bit keys by radix, several times faster than wider ones.
+    order = np.argsort(codes.astype(np.min_scalar_type(len(first_rows))), kind="stable")
+    boundaries = np.cumsum(np.bincount(codes))[:-1]
+    timestamp_groups = np.split(timestamp_indices[order], boundaries)
+    key_cells = [
+        {index: clean_text(texts[code]) for index, texts in zip(key_indices, cells, strict=True)}
+        for code in range(len(first_rows))
+    ]
+    for row, row_cells in zip(first_rows, key_cells, strict=True):
+        if layout.name_indices and not row_cells[layout.name_indices[0]]:
+            header = layout.headers[layout.name_indices[0]]
+            raise InputError(f"line {batch.line_numbers[row]}: column {header!r} is empty")
+    for column in layout.value_columns:
+        values = number_parser.parse_column(
+            layout.headers[column.index], batch.columns[column.index], batch.line_numbers
+        )
+        value_groups = np.split(values[order], boundaries) if len(boundaries) else [values]
+        for row_cells, timestamps, group in zip(
+            key_cells, timestamp_groups, value_groups, strict=True
+        ):
+            buffer.add_readings(_build_key(layout, column, row_cells, options), timestamps, group)
+
+
+def _require_empty_rows(layout: Layout, batch: Batch, is_selected: pa.Array) -> None:
+    rows = np.flatnonzero(is_selected)
+    for column in layout.value_columns:
+        texts = pc.utf8_trim_whitespace(batch.columns[column.index].take(rows).cast(pa.string()))
+        index = pc.index(pc.not_equal(texts, ""), True).as_py()
+        if index >= 0:
+            raise InputError(
+                f"line {batch.line_numbers[rows[index]]} has a value but no time; "
+                "add the time or remove the line"
+            )
+
+
+def _build_key(
+    layout: Layout, column: ValueColumn, cells: dict[int, str], options: ReadOptions
+) -> SeriesKey:
+    parts = [cells[index] for index in layout.name_indices]
+    if layout.is_label_in_name:
+        parts.append(column.label)
+    unit = column.unit
+    if not unit and layout.unit_index is not None:
+        unit = parse_unit(cells[layout.unit_index]) or cells[layout.unit_index]
+    unit = unit or options.unit or ""
+    return SeriesKey(
+        " ".join(filter(None, parts)),
+        SeriesKind.OTHER if column.is_excluded else classify_unit(unit),
+        unit,
+        60 * (options.interval_minutes or 0),
+        "" if layout.region_index is None else cells[layout.region_index],
+    )

@@ -1,0 +1,212 @@
+"""Timestamps in tables: their spellings, the order of day and month, and clock changes."""
+
+import functools
+import re
+from collections.abc import Sequence
+from dataclasses import dataclass
+from datetime import date
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from cerise.errors import InputError
+from cerise.learning.history.series import Timestamps, Values
+
+_MONTH_NUMBERS = {
+    name: number
+    for names in (
+        "jan feb mar apr may jun jul aug sep oct nov dec",
+        "jän feb mär apr mai jun jul aug sep okt nov dez",
+    )
+    for number, name in enumerate(names.split(), 1)
+}
+_ZONE_OFFSETS = {
+    name: hours * 3600
+    for hours, names in (
+        (0, "Z UTC GMT WET"),
+        (1, "CET MEZ WEST BST"),
+        (2, "CEST MESZ EET"),
+        (3, "EEST"),
+        (10, "AEST"),
+        (11, "AEDT"),
+    )
+    for name in names.split()
+}
+_MONTH = r"[^\W\d_]{3,9}\.?"
+_DATE = (
+    r"\d{4}[-/.]\d\d?[-/.]\d\d?|\d\d?[-/.]\d\d?[-/.]\d\d(?:\d\d)?|(?:19|20)\d{6}"
+    rf"|{_MONTH} \d\d?,? \d{{4}}|\d\d?\.?[- ]{_MONTH}[- ]\d\d(?:\d\d)?"
+)
+_TIME = r"\d\d?:\d\d(?::\d\d(?:[.,]0+)?)?(?: ?[AP]M)?|(?<=T)\d{4}(?:\d\d)?"
+_ZONE = rf"(?:UTC|GMT)?[-+]\d\d?(?::?\d\d)?|{'|'.join(_ZONE_OFFSETS)}"
+# ENTSO-E writes an interval as "start - end".
+_SUFFIX = rf" ?\(?({_ZONE})?\)?(?: - .*)?"
+TIMESTAMP_PATTERN = re.compile(rf"({_DATE})(?:(?:T|,? )({_TIME}))?{_SUFFIX}", re.IGNORECASE)
+TIME_OF_DAY_PATTERN = re.compile(rf"(?:{_TIME}){_SUFFIX}", re.IGNORECASE)
+UNIX_TIME_PATTERN = re.compile(r"\d{9,10}|\d{10}000")
+_UNIX_EPOCH_ORDINAL = date(1970, 1, 1).toordinal()
+
+
+@dataclass(frozen=True)
+class ParsedTimestamps:
+    """The distinct timestamps of a table, as the earliest and latest Unix time each can mean.
+
+    `earliest < latest` for a local time that a clock change repeats, and `earliest > latest`
+    for one that it skips.
+    """
+
+    texts: Sequence[str]
+    earliest: Timestamps
+    latest: Timestamps
+    timezone: str | None
+
+    def resolve_rows(self, name: str, indices: Timestamps, values: Values) -> Timestamps:
+        """Return the Unix times of one series' rows, given their `indices` in file order."""
+        result = self.earliest[indices]
+        rows_by_time: dict[int, list[int]] = {}
+        for row in np.flatnonzero(result != self.latest[indices]).tolist():
+            rows_by_time.setdefault(int(result[row]), []).append(row)
+        is_descending = 2 * np.count_nonzero(result[1:] < result[:-1]) > len(result)
+        for earliest, rows in rows_by_time.items():
+            index = indices[rows[0]]
+            if np.isnan(values[rows]).all():
+                continue
+            if earliest > self.latest[index]:
+                raise InputError(
+                    f"time {self.texts[index]!r} does not exist in {self.timezone}, because the "
+                    "clocks went forward; if the file ignores daylight saving time, pass a fixed "
+                    "offset such as --timezone +01:00"
+                )
+            if len(rows) != 2:
+                raise InputError(
+                    f"time {self.texts[index]!r} is ambiguous: it occurs twice in {self.timezone}, "
+                    f"but series {name!r} has {len(rows)} row(s) for it; add the UTC offset to "
+                    "those rows, or remove them"
+                )
+            result[rows[0 if is_descending else 1]] = self.latest[index]
+        return result
+
+
+def parse_timestamps(
+    line_numbers: dict[str, int], *, timezone: str | None, date_order: str | None
+) -> ParsedTimestamps:
+    """Parse the keys of `line_numbers`. `timezone` applies to those without a UTC offset."""
+    texts = list(line_numbers)
+    parts = [_split_timestamp(text, line_numbers[text]) for text in texts]
+    dates = {date_text for date_text, _, _ in parts}
+    date_order = date_order or _infer_date_order(dates)
+    midnights = {date_text: _parse_date(date_text, date_order) for date_text in dates}
+    seconds = np.empty(len(texts), np.int64)
+    for index, (date_text, day_seconds, _) in enumerate(parts):
+        midnight = midnights[date_text]
+        if midnight is None or day_seconds is None:
+            raise _describe_invalid(texts[index], line_numbers[texts[index]])
+        seconds[index] = midnight + day_seconds
+    earliest, latest = seconds, seconds.copy()
+    local_indices = np.flatnonzero([is_local for _, _, is_local in parts])
+    if len(local_indices):
+        if timezone is None:
+            _require_time_of_day(seconds)
+            raise InputError(
+                f"time {texts[local_indices[0]]!r} has no UTC offset, so its time zone is "
+                "ambiguous; pass --timezone (for example Europe/Berlin, UTC or +10:00)"
+            )
+        local_seconds = seconds[local_indices]
+        earliest[local_indices] = _convert_to_utc(local_seconds, timezone, "earliest", "latest")
+        latest[local_indices] = _convert_to_utc(local_seconds, timezone, "latest", "earliest")
+    return ParsedTimestamps(texts, earliest, latest, timezone)
+
+
+def _require_time_of_day(seconds: Timestamps) -> None:
+    if len(seconds) > 1 and not (seconds % 86_400).any():
+        raise InputError(
+            "the file is too coarse: it has at most one row per day; export it at a resolution "
+            "of one hour or finer"
+        )
+
+
+def _convert_to_utc(seconds: Timestamps, timezone: str, repeated: str, skipped: str) -> Timestamps:
+    try:
+        converted = pc.assume_timezone(
+            pa.array(seconds, pa.timestamp("s")),
+            timezone,
+            ambiguous=repeated,
+            nonexistent=skipped,
+        )
+    except pa.ArrowInvalid:
+        raise InputError(
+            f"timezone={timezone!r} is unknown; use a name such as Europe/Berlin, or an offset "
+            "such as +10:00"
+        ) from None
+    return np.asarray(converted.cast(pa.int64()), np.int64)
+
+
+def _describe_invalid(text: str, line_number: int) -> InputError:
+    return InputError(
+        f"line {line_number}: {text[:60]!r} is not a valid time; "
+        "write it as 2025-01-31T14:00:00Z or 2025-01-31 14:00"
+    )
+
+
+def _split_timestamp(text: str, line_number: int) -> tuple[str, int | None, bool]:
+    """Return the date, the seconds from its midnight less the offset, and whether it is local."""
+    match = TIMESTAMP_PATTERN.fullmatch(text)
+    if match is not None:
+        return match[1], _parse_time_of_day(match[2], match[3]), match[3] is None
+    if UNIX_TIME_PATTERN.fullmatch(text):
+        return "1970-01-01", int(text[:10]), False
+    raise _describe_invalid(text, line_number)
+
+
+@functools.lru_cache(maxsize=8192)
+def _parse_time_of_day(time_text: str | None, zone_text: str | None) -> int | None:
+    time_text, zone_text = (time_text or "0:00").upper(), (zone_text or "Z").upper()
+    hour, minute, second = map(int, [*re.findall(r"\d\d?", time_text), "0"][:3])
+    if time_text.endswith("M"):
+        if not 1 <= hour <= 12:
+            return None
+        hour = hour % 12 + 12 * time_text.endswith("PM")
+    if minute > 59 or second > 59 or (hour, minute, second) > (24, 0, 0):
+        return None
+    offset_seconds = _ZONE_OFFSETS.get(zone_text)
+    if offset_seconds is None:
+        offset_hours, offset_minutes = map(int, [*re.findall(r"\d\d?", zone_text), "0"][:2])
+        offset_seconds = (offset_hours * 60 + offset_minutes) * (-60 if "-" in zone_text else 60)
+    return hour * 3600 + minute * 60 + second - offset_seconds
+
+
+def _infer_date_order(dates: set[str]) -> str:
+    """Return the order of day and month that the dates with a slash or hyphen prove."""
+    matches = [re.fullmatch(r"(\d\d?)[-/](\d\d?)[-/]\d+", text) for text in sorted(dates)]
+    fields = [(int(match[1]), int(match[2]), match[0]) for match in matches if match]
+    if any(first > 12 for first, _, _ in fields):
+        return "dmy"
+    if any(second > 12 for _, second, _ in fields):
+        return "mdy"
+    for first, second, text in fields:
+        if first != second:
+            raise InputError(
+                f"date {text!r} is ambiguous: the day or the month may come first; "
+                "pass --date-order dmy or --date-order mdy"
+            )
+    return "dmy"
+
+
+def _parse_date(text: str, date_order: str) -> int | None:
+    """Return the Unix time of midnight UTC on the date `text`, or None if there is no such day."""
+    fields = re.findall(r"\d+|[^\W\d]+", text)
+    if len(fields) == 1:
+        year, month, day = text[:4], text[4:6], text[6:]
+    elif fields[0].isdigit() and len(fields[0]) == 4:
+        year, month, day = fields
+    elif fields[1].isdigit() and (date_order == "mdy" or not fields[0].isdigit()):
+        month, day, year = fields
+    else:
+        day, month, year = fields
+    try:
+        month_number = int(month) if month.isdigit() else _MONTH_NUMBERS[month[:3].lower()]
+        calendar_date = date(int(year) + 2000 * (len(year) == 2), month_number, int(day))
+    except (KeyError, ValueError):
+        return None
+    return (calendar_date.toordinal() - _UNIX_EPOCH_ORDINAL) * 86_400

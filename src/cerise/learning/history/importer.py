@@ -1,0 +1,124 @@
+"""Imports files into an operator's store."""
+
+import itertools
+import math
+from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import dataclass, replace
+from pathlib import Path
+
+import numpy as np
+
+from cerise.errors import InputError
+from cerise.learning.history.formats.buffer import validate_name
+from cerise.learning.history.options import ReadOptions
+from cerise.learning.history.readers import stream_file
+from cerise.learning.history.series import Series, SeriesKind
+from cerise.learning.history.store import AppendResult, HistoryStore
+from cerise.learning.history.units import convert_to_rate, is_energy_unit
+
+# Consumption does not rise in most of this many intervals and fall in none.
+MIN_REGISTER_LENGTH = 24
+
+
+@dataclass(frozen=True)
+class ImportReport:
+    """What was stored, and the series that were left out as neither a load nor a price."""
+
+    series: list[AppendResult]
+    skipped_names: list[str]
+
+
+def import_files(
+    store: HistoryStore,
+    paths: Sequence[Path],
+    options: ReadOptions | None = None,
+    *,
+    name: str | None = None,
+    region: str | None = None,
+    replace_values: bool = False,
+) -> ImportReport:
+    """Append the loads and prices in `paths` to `store`, or raise and import nothing.
+
+    `name` renames the one series in each file. `region` applies to series that name none.
+    """
+    skipped_names: dict[str, None] = {}
+    for text in (name, region):
+        validate_name(text or "")
+
+    def read_paths() -> Iterator[Series]:
+        for path in paths:
+            rates = _convert_series(stream_file(path, options), skipped_names)
+            yield from _assign_names(path, _sum_channels(rates), name, region)
+
+    results = store.append_series(read_paths(), replace_values=replace_values)
+    return ImportReport(results, list(skipped_names))
+
+
+def _convert_series(
+    series_list: Iterable[Series], skipped_names: dict[str, None]
+) -> Iterator[Series]:
+    for series in series_list:
+        if series.kind is SeriesKind.OTHER:
+            skipped_names[series.name] = None
+            continue
+        if is_energy_unit(series.unit) and _is_cumulative(series):
+            raise InputError(
+                f"series {series.name!r} never decreases, so it looks like a cumulative meter "
+                "register; export the energy per interval"
+            )
+        yield convert_to_rate(series)
+
+
+def _is_cumulative(series: Series) -> bool:
+    steps = np.diff(series.values[~np.isnan(series.values)])
+    return bool(len(steps) >= MIN_REGISTER_LENGTH and steps.min() >= 0 and np.median(steps) > 0)
+
+
+def _sum_channels(series_list: Iterable[Series]) -> Iterator[Series]:
+    """Add up a site's consumption channels, so that training and privacy see one site."""
+
+    def get_site_name(series: Series) -> str | None:
+        return series.name.removesuffix(f" {series.channel}") if series.channel else None
+
+    for site_name, group in itertools.groupby(series_list, get_site_name):
+        if site_name is None:
+            yield from group
+            continue
+        channels = list(group)
+        step_seconds = math.gcd(*(channel.interval_seconds for channel in channels))
+        start = min(channel.first_start for channel in channels)
+        end = max(channel.end for channel in channels)
+        total = np.zeros((end - start) // step_seconds)
+        is_covered = np.zeros(len(total), bool)
+        for _, parts in itertools.groupby(channels, lambda channel: channel.channel):
+            # One channel has one part per resolution, and they do not overlap.
+            values = np.fmax.reduce(
+                [part.resample(step_seconds).select_range(start, end).values for part in parts]
+            )
+            # A channel counts from its first to its last value; a gap in between is a gap.
+            first_index, last_index = np.flatnonzero(~np.isnan(values))[[0, -1]]
+            total[first_index : last_index + 1] += values[first_index : last_index + 1]
+            is_covered[first_index : last_index + 1] = True
+        total[~is_covered] = np.nan
+        yield Series(site_name, SeriesKind.LOAD, "kW", start, step_seconds, total)
+
+
+def _assign_names(
+    path: Path, series_list: Iterable[Series], name: str | None, region: str | None
+) -> Iterator[Series]:
+    names: set[str] = set()
+    price_names: set[str] = set()
+    for series in series_list:
+        names.add(series.name)
+        if series.kind is SeriesKind.PRICE:
+            price_names.add(series.name)
+        if name is not None and len(names) > 1:
+            raise InputError(f"{path}: --name needs one series; select it with --series")
+        if region is not None and len(price_names) > 1:
+            raise InputError(
+                f"{path}: region {region!r} can have one price, but the file has "
+                f"{' and '.join(map(repr, sorted(price_names)))}; select one with --series"
+            )
+        yield replace(series, name=name or series.name, region=series.region or region or "")
+    if not names:
+        raise InputError(f"{path}: no series is a site load or a price; see `cerise data inspect`")

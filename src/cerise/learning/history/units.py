@@ -1,0 +1,90 @@
+"""Units in files, and their conversion to the store's units: kW, and currency per MWh."""
+
+import re
+from dataclasses import replace
+
+from cerise.errors import InputError
+from cerise.learning.history.series import Series, SeriesKind
+
+# A load profile as a fraction of an unstated rated power.
+PER_UNIT = "pu"
+
+_KILO_FACTORS = {"W": 1e-3, "kW": 1.0, "MW": 1e3, "GW": 1e6}
+_SPELLINGS = {
+    unit.lower(): unit
+    for prefix in ("", "k", "M", "G")
+    for unit in (prefix + base for base in ("W", "Wh", "var", "varh", "VA", "VAh"))
+} | {PER_UNIT: PER_UNIT}
+_CURRENCY_CODES = "EUR AUD USD GBP CHF DKK NOK SEK PLN CZK HUF RON BGN UAH CAD NZD JPY"
+# Spelling -> currency and the factor to that currency. "$" and "c" do not identify one.
+_CURRENCIES = {code.lower(): (code, 1.0) for code in _CURRENCY_CODES.split()} | {
+    "€": ("EUR", 1.0),
+    "euro": ("EUR", 1.0),
+    "£": ("GBP", 1.0),
+    "ct": ("EUR", 0.01),
+    "$": ("$", 1.0),
+    "c": ("$", 0.01),
+}
+_PRICE_UNIT = re.compile(r"(.+?)(?:\s*/\s*|[_ ]per[_ ]|_)([km]wh)", re.IGNORECASE)
+_BRACKETED_UNIT = re.compile(r"(.*?)\s*[\[(]([^\[\]()]*)[\])][^\[\]()]*")
+
+
+def parse_unit(text: str) -> str | None:
+    """Return the standard spelling of the unit `text`, or None if it is not a known unit."""
+    text = text.strip().lower()
+    match = _PRICE_UNIT.fullmatch(text)
+    if match is None or match[1] not in _CURRENCIES:
+        return _SPELLINGS.get(text)
+    currency, factor = _CURRENCIES[match[1]]
+    return f"{currency if factor == 1 else match[1]}/{_SPELLINGS[match[2]]}"
+
+
+def split_header(header: str) -> tuple[str, str]:
+    """Return the label and the unit of a column header such as `Site 7 [kWh]` or `load_kw`.
+
+    The unit is empty if there is none. Unknown text in square brackets is kept as the unit.
+    """
+    if match := _BRACKETED_UNIT.fullmatch(header):
+        unit = parse_unit(match[2]) or (match[2] if "[" in header else "")
+        if unit:
+            return match[1] or header, unit
+    for separator in re.finditer(r"^|[_ ]", header):
+        unit = parse_unit(header[separator.end() :]) or ""
+        # A single letter is more often part of a name, as in `plant_w`.
+        if len(unit) > 1:
+            return header[: separator.start()].removesuffix(" in") or header, unit
+    return header, ""
+
+
+def classify_unit(unit: str) -> SeriesKind:
+    """Return the kind of series that `unit`, in its standard spelling, measures."""
+    if not unit:
+        return SeriesKind.UNKNOWN
+    if unit == PER_UNIT or unit.removesuffix("h") in _KILO_FACTORS:
+        return SeriesKind.LOAD
+    return SeriesKind.PRICE if "/" in unit and parse_unit(unit) else SeriesKind.OTHER
+
+
+def is_energy_unit(unit: str) -> bool:
+    """Return whether `unit` is an energy per interval, as opposed to a rate."""
+    return unit.endswith("h") and unit[:-1] in _KILO_FACTORS
+
+
+def convert_to_rate(series: Series) -> Series:
+    """Return a load as mean power in kW, and a price per MWh."""
+    if series.unit == PER_UNIT:
+        return series
+    if series.kind is SeriesKind.LOAD:
+        unit, factor = "kW", _KILO_FACTORS[series.unit.removesuffix("h")]
+        if is_energy_unit(series.unit):
+            factor *= 3600 / series.interval_seconds
+    elif series.kind is SeriesKind.PRICE:
+        spelling, energy_unit = series.unit.split("/")
+        currency, factor = _CURRENCIES[spelling.lower()]
+        unit, factor = f"{currency}/MWh", factor * (1000 if energy_unit == "kWh" else 1)
+    else:
+        raise InputError(
+            f"series {series.name!r} has no unit; pass --unit (for example kW, kWh or EUR/MWh), "
+            "or name the columns to import with --series"
+        )
+    return replace(series, unit=unit, values=series.values * factor)

@@ -1,0 +1,1 @@
+"""How an operator serves published models to its own sites over HTTPS."""
