@@ -13,7 +13,7 @@ STREAM_FRAME_KIND = 32
 
 
 class Configuration(msgspec.Struct, frozen=True, array_like=True):
-    """What decisions need from the manifest. It enters the log, so that all replicas agree on it."""
+    """What decisions need from the manifest. It enters the log, so that replicas agree on it."""
 
     revision: int = -1
     # (source region, destination region, initial limit in kW) of every line direction.

@@ -123,8 +123,8 @@ class ShiftFilter(msgspec.Struct, frozen=True):
 class ScanShifts(Call, frozen=True, kw_only=True):
     """Read the current state of stored shifts in ID order. Returns ShiftPage.
 
-    Start with an empty `cursor` and pass each page's `next_cursor` until `has_more` is false. A page may
-    be empty.
+    Start with an empty `cursor` and pass each page's `next_cursor` until `has_more` is false. A
+    page may be empty.
     """
 
     filter: ShiftFilter = ShiftFilter()

@@ -11,7 +11,7 @@ import msgspec
 
 MAX_REQUESTS_PER_FRAME = 16_384
 # The transport call that carries a `control.ControlCall` and its result, in MessagePack.
-CONTROL_METHOD = 48
+CONTROL_CALL_METHOD = 48
 
 
 class FrameKind(IntEnum):

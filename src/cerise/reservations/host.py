@@ -25,6 +25,9 @@ class OpenFile(Protocol):
 class FileStorage(Protocol):
     """The directory of the files that snapshots name. Any thread may call it."""
 
+    def generate_file_id(self) -> int:
+        """Return 64 random bits."""
+
     def write_file(self, name: str, parts: Iterable[Payload]) -> None:
         """Create the file, and return when it is durable."""
 

@@ -65,7 +65,7 @@ class LineBook:
         )
 
     def add_directions(self, configuration: Configuration) -> None:
-        """Take on the new directions of `configuration`. Existing limits change only by a change."""
+        """Take on the new directions of `configuration`. It does not alter existing limits."""
         for direction, (source, _, limit_kw) in enumerate(configuration.directions):
             if source == self._region:
                 self.initial_limits_kw.setdefault(direction, limit_kw)
@@ -95,8 +95,8 @@ class LineBook:
     def compute_free_kw(self) -> NDArray[np.int64]:
         """Return the capacity left for new shifts, as [owned index, ring position]."""
         cells = self.ledger.cells
-        free_kw: NDArray[np.int64] = cells["limit_kw"] - cells["booked_kw"] - cells["held_kw"]
-        return free_kw.clip(0) * (cells["closed"] == 0)
+        free_kw = cells["limit_kw"] - cells["booked_kw"] - cells["held_kw"]
+        return np.where(cells["closed"], 0, free_kw.clip(0))
 
     def compute_excess_kw(self, direction: int) -> NDArray[np.int64]:
         """Return what has yet to be selected for revocation, from the current interval on."""
@@ -115,11 +115,11 @@ class LineBook:
         end = min(end, self.current_interval + FUTURE_INTERVAL_COUNT)
         cells = self.read_cells(change.direction, start, end)
         reserved_kw = cells["booked_kw"] + cells["held_kw"]
-        limit_kw = change.limit_kw
+        is_over = reserved_kw > change.limit_kw
         if change.change_id in self.records:
             # A later change may have raised the limit again.
-            limit_kw = cells["limit_kw"].clip(limit_kw)
-        offsets = np.flatnonzero(reserved_kw > limit_kw).tolist()
+            is_over &= reserved_kw > cells["limit_kw"]
+        offsets = np.flatnonzero(is_over).tolist()
         return tuple(Excess(start + offset, int(reserved_kw[offset])) for offset in offsets)
 
     def evaluate_change(self, change: LineChange, stamp: int) -> ChangeResult:

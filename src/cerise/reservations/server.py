@@ -16,7 +16,7 @@ from cerise.raft.node import create_driver
 from cerise.reservations.batch import STREAM_FRAME_KIND, encode_message
 from cerise.reservations.control import ControlCall
 from cerise.reservations.control_service import handle_call
-from cerise.reservations.gateway_protocol import CONTROL_METHOD, FrameKind
+from cerise.reservations.gateway_protocol import CONTROL_CALL_METHOD, FrameKind
 from cerise.reservations.host import JobQueue, Payload, Result
 from cerise.reservations.leader.leader import TICK_SECONDS
 from cerise.reservations.metrics import ReplicaCollector, describe_replica
@@ -62,7 +62,7 @@ class ReplicaServer:
         router.add_connect_handler(self._handle_connect)
         router.add_frame_handler(FrameKind.REQUESTS, self._handle_requests)
         router.add_frame_handler(STREAM_FRAME_KIND, self._handle_stream_frame)
-        router.add_call_handler(CONTROL_METHOD, self._handle_call)
+        router.add_call_handler(CONTROL_CALL_METHOD, self._handle_call)
         self._driver.start(self._replica)
         listener = Listener(
             context.listen_host, context.node.port, lambda: context.tls.peer_server, router
@@ -112,13 +112,12 @@ class ReplicaServer:
     def run_job(
         self, queue: JobQueue, job: Callable[[], Result], handle_result: Callable[[Result], None]
     ) -> None:
+        def finish_job(future: asyncio.Future[Result]) -> None:
+            if not future.cancelled():
+                self._run_or_stop(lambda: handle_result(future.result()))
+
         if not self._context.stop_event.is_set():
-            future = self._loop.run_in_executor(self._executors[queue], job)
-            future.add_done_callback(
-                lambda done: (
-                    done.cancelled() or self._run_or_stop(lambda: handle_result(done.result()))
-                )
-            )
+            self._loop.run_in_executor(self._executors[queue], job).add_done_callback(finish_job)
 
     def _run_or_stop(self, callback: Callable[[], None]) -> None:
         try:

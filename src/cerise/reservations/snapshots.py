@@ -77,8 +77,8 @@ def restore_machine(region: int, snapshot: Snapshot, storage: FileStorage) -> St
     lines.initial_limits_kw = dict(image.initial_limits_kw)
     lines.records = {record.change.change_id: record for record in image.change_records}
     machine.apply_configuration(image.configuration)
-    lines.ledger.cells.reshape(-1).view(np.uint8).data[:] = image.cells  # type: ignore[index]
-    lines.ledger.operator_kw.reshape(-1).view(np.uint8).data[:] = image.operator_kw  # type: ignore[index]
+    lines.ledger.cells.reshape(-1).view(np.uint8).data[:] = image.cells
+    lines.ledger.operator_kw.reshape(-1).view(np.uint8).data[:] = image.operator_kw
     machine.streams.load_images(image.streams)
     files = [SealedFile(storage, info) for info in image.files]
     _verify_newest_files(files)

@@ -112,7 +112,7 @@ class StateMachine:
             self.refresh_arrays()
 
     def apply_batch(self, batch: Batch, time_ms: int) -> list[ChangeResult]:
-        """Apply `batch`, for whose operations the live table has room. Return its changes' results."""
+        """Apply `batch`, for which the live table has room. Return the results of its changes."""
         if batch.configuration is not None:
             self.apply_configuration(batch.configuration)
         self._advance_time(time_ms)

@@ -60,7 +60,7 @@ def check_change(change: LineChange, lines: LineBook) -> None:
         return
     if len(lines.records) >= MAX_CHANGE_COUNT:
         raise InputError(
-            f"the region holds {MAX_CHANGE_COUNT} line changes; wait until older ones pass retention"
+            f"the region holds {MAX_CHANGE_COUNT} line changes; wait until some pass retention"
         )
     if isinstance(change, SetQuota):
         check_range("operator_index", change.operator_index, 0, MAX_OPERATOR_COUNT - 1)

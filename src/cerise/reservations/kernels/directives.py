@@ -28,7 +28,7 @@ from cerise.reservations.records import Records
 
 @compile_loop_kernel
 def apply_directives(state: State, kind: int, region: int, keys: Records) -> None:
-    """Apply the directive `kind` to each key. `region` is the shifts' source, or a resend's peer."""
+    """Apply the directive `kind` to each key. `region` is the source, or a resend's peer."""
     for key in keys:
         if kind == Kind.TIME_OUT:
             _time_out(state, key)

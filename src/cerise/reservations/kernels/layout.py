@@ -71,7 +71,7 @@ TABLE_HEADER_DTYPE = np.dtype(
     ]
 )
 
-# An immutable group of rows: a frozen table if `slots_address` is not 0, and a sealed file if it is.
+# An immutable group of rows: a sealed file if `slots_address` is 0, and otherwise a frozen table.
 SEGMENT_DTYPE = np.dtype(
     [
         ("min_id_high", "<u8"),

@@ -32,7 +32,7 @@ from cerise.reservations.records import Records
 
 @compile_loop_kernel
 def apply_messages(state: State, peer: int, messages: Records, expected_hash: Any) -> bool:
-    """Apply the next messages of `peer`. Apply none and return False if the running hash differs."""
+    """Apply the next messages of `peer`. Apply none and return False if the hash differs."""
     stream = state.outboxes.streams[peer]
     running_hash = stream.received_hash
     for message in messages:

@@ -48,7 +48,7 @@ def refuse_shift(state: State, shift: Record, reason: int) -> None:
 
 @compile_subroutine
 def start_cancellation(state: State, shift: Record) -> None:
-    """Cancel a PENDING or ACCEPTED shift. It is CANCELLED once every participant has released it."""
+    """Cancel a PENDING or ACCEPTED shift. It is CANCELLED once all participants release it."""
     set_status(state, shift, Status.CANCELLING.value, 0)
     await_participants(shift)
     send_to_participants(state, shift, Kind.RELEASE.value)

@@ -29,7 +29,7 @@ def _appears_to_fit(route: Any, remote_free_kw: NDArray[np.int32], request: Reco
 def add_route_hints(
     routes: NDArray[np.uint8], remote_free_kw: NDArray[np.int32], requests: Records
 ) -> None:
-    """Set a bit in each request's `reason` for each route whose remote lines appear to have room."""
+    """Set a bit in each request's `reason` for each route whose remote lines seem to have room."""
     for request in requests:
         request.reason = 0
         if request.kind == Kind.RESERVE and request.destination < len(routes):

@@ -100,7 +100,7 @@ def gather_current_rows(rows: Records, order: NDArray[np.int64], output: Records
 
 @compile_kernel
 def summarize_rows(rows: Records) -> tuple[int, int, int]:
-    """Return the lowest and highest stamp of settled `rows`, and the last end of an accepted one."""
+    """Return the lowest and highest stamp of settled `rows`, and the last accepted end interval."""
     min_stamp, max_stamp, max_accepted_end = MAX_INTEGER, 0, -1
     for row in rows:
         decided_stamp, ended_stamp = np.int64(row.decided_stamp), np.int64(row.ended_stamp)

@@ -46,8 +46,8 @@ def compare_key(row: Record, key: Record, source: int) -> Any:
 @compile_subroutine
 def _probe(
     table: Table,
-    rows_address: int,
-    slots_address: int,
+    rows_address: Any,
+    slots_address: Any,
     slot_count: int,
     seed: Any,
     key: Record,

@@ -35,10 +35,13 @@ class DirectoryStorage:
     def __init__(self, directory: Path) -> None:
         self._directory = directory
 
+    def generate_file_id(self) -> int:
+        return int.from_bytes(os.urandom(8))
+
     def write_file(self, name: str, parts: Iterable[Payload]) -> None:
         with (self._directory / name).open("xb") as file:
             unsynced_byte_count = 0
-            for part in map(memoryview, parts):
+            for part in parts:
                 for start in range(0, len(part), _SYNC_BYTE_COUNT):
                     unsynced_byte_count += file.write(part[start : start + _SYNC_BYTE_COUNT])
                     if unsynced_byte_count >= _SYNC_BYTE_COUNT:

@@ -4,7 +4,6 @@ Each row's `tag` holds its checksum, so a lookup verifies only the rows that it 
 """
 
 import bisect
-import os
 import struct
 from collections.abc import Iterable, Iterator
 from typing import Literal, NoReturn
@@ -113,8 +112,8 @@ class SealedFile:
 def write_sealed_file(
     storage: FileStorage, category: Category, blocks: Iterable[Records]
 ) -> list[SealedFile]:
-    """Write sorted `blocks`, overwriting their `tag`. Return the file, or none if they are empty."""
-    info = FileInfo(category, checksum_seed=int.from_bytes(os.urandom(8)))
+    """Write sorted `blocks`, overwriting their `tag`. Return the file, or none if it is empty."""
+    info = FileInfo(category, checksum_seed=storage.generate_file_id())
 
     def iterate_parts() -> Iterator[Payload]:
         yield _HEADER.pack(_MAGIC, FORMAT_VERSION)

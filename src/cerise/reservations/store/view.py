@@ -53,7 +53,7 @@ class StoreView:
         return join_records([select_rows(self.live_rows, selection), *frozen_rows])
 
     def read_page(self, start_key: Key) -> tuple[Records, Key | None]:
-        """Return the next shifts from `start_key`, possibly none, and where the next page starts."""
+        """Return the next shifts from `start_key`, possibly none, and the next page's start."""
         files, end_key = self._bound_page(start_key)
         selection = self.selection._replace(
             min_id_time_ms=max(self.selection.min_id_time_ms, start_key[0] >> 16)

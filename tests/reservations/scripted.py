@@ -1,0 +1,173 @@
+"""State machines without Raft or timers, for tests that choose the order of every log entry."""
+
+import numpy as np
+
+from cerise.reservations.batch import FORMAT_VERSION, Batch, Chunk, create_configuration
+from cerise.reservations.codes import INTERVAL_MS, Kind, Status
+from cerise.reservations.leader.bulk_work import BulkWork, create_directives
+from cerise.reservations.records import OPERATION_DTYPE, join_records, view_bytes
+from cerise.reservations.snapshots import Snapshotter, restore_machine
+from cerise.reservations.state_machine import StateMachine
+from tests.reservations.support import MemoryStorage, change_fields, create_alliance, create_request
+
+START_INTERVAL = 6_000_000
+ALL_ROUTES = 0xFF
+
+
+class ScriptedRegion:
+    """One region's state machine. It also stands in for the Raft member and the host."""
+
+    def __init__(self, grid, index):
+        self.grid = grid
+        self.index = index
+        self.epoch = 0
+        self.files = MemoryStorage()
+        self.answers = []
+        self.revocations = []
+        self.snapshot = None
+        self._adopt_machine(StateMachine(index))
+        self.commit(configuration=create_configuration(grid.alliance, index))
+
+    def _adopt_machine(self, machine):
+        self.machine = machine
+        machine.set_gateway_count(2)
+        self._snapshotter = Snapshotter(machine, self, self)
+        self._bulk_work = BulkWork(machine, self)
+        self._bulk_seconds = 0
+
+    def get_monotonic_seconds(self):
+        return 0.0
+
+    def run_job(self, _queue, job, handle_result):
+        handle_result(job())
+
+    def save_snapshot(self, snapshot):
+        self.snapshot = snapshot
+
+    def take_snapshot(self):
+        self._snapshotter.start_snapshot(0, 0)
+        return self.snapshot
+
+    def restore_snapshot(self, snapshot):
+        self._adopt_machine(restore_machine(self.index, snapshot, self.files))
+
+    def commit(
+        self,
+        requests=(),
+        *,
+        configuration=None,
+        unreachable_mask=0,
+        chunks=(),
+        directives=(),
+        changes=(),
+    ):
+        """Apply one batch, and return the results of its changes."""
+        payload = view_bytes(join_records(requests, OPERATION_DTYPE))
+        batch = Batch(
+            FORMAT_VERSION,
+            self.epoch,
+            configuration,
+            unreachable_mask,
+            chunks,
+            directives,
+            changes,
+            payload,
+        )
+        if batch.count_operations() > self.machine.store.free_row_count:
+            self._snapshotter.start_snapshot(0, batch.count_operations())
+        results = self.machine.apply_batch(batch, self.grid.time_ms)
+        outputs = self.machine.outputs
+        for gateway_index in range(2):
+            self.answers += list(
+                outputs.answers[gateway_index, : outputs.counts[gateway_index]].copy()
+            )
+        self.revocations += list(outputs.revocations[: outputs.counts[-2]].copy())
+        outputs.counts.fill(0)
+        return results
+
+    def submit(self, request, kind=Kind.RESERVE, hint_mask=ALL_ROUTES, **options):
+        """Commit one request, and return its answer if it has one yet."""
+        first_index = len(self.answers)
+        self.commit([change_fields(request, kind=kind, reason=hint_mask)], **options)
+        return self.answers[-1] if len(self.answers) > first_index else None
+
+    def get_status(self, request):
+        return Status(self.submit(request, Kind.LOOKUP)["status"])
+
+    def get_last_answer(self, request):
+        return next(
+            answer for answer in reversed(self.answers) if answer["id_low"] == request["id_low"][0]
+        )
+
+    def time_out(self, request):
+        self.commit(directives=create_directives(Kind.TIME_OUT, self.index, request))
+
+    def run_bulk_work(self):
+        """Commit the curtailments and resends that a leader would."""
+        for _ in range(20):
+            self._bulk_seconds += 1
+            if directive := self._bulk_work.take_directive(self._bulk_seconds):
+                self.commit(directives=[directive])
+
+    def get_reserved_kw(self, direction, interval=START_INTERVAL + 2):
+        cell = self.machine.lines.read_cells(direction, interval, interval + 1)[0]
+        return int(cell["booked_kw"] + cell["held_kw"])
+
+    def create_chunk(self, receiver):
+        """Return the next messages that `receiver` lacks."""
+        streams = self.machine.streams
+        start, end, received_sequence = streams.get_positions(receiver.index)
+        first_sequence = max(start, receiver.machine.streams.get_positions(self.index)[2])
+        messages, running_hash = b"", 0
+        if first_sequence < end:
+            messages, running_hash = streams.read_messages(receiver.index, first_sequence, end)
+        epochs = streams.get_epochs(receiver.index)[::-1]
+        return Chunk(
+            self.index,
+            epochs,
+            received_sequence,
+            start,
+            first_sequence,
+            running_hash,
+            memoryview(bytes(messages)),
+        )
+
+    def send_to(self, receiver):
+        receiver.commit(chunks=[self.create_chunk(receiver)])
+
+
+class ScriptedGrid:
+    def __init__(self, **options):
+        self.alliance = create_alliance(**options)
+        self.time_ms = START_INTERVAL * INTERVAL_MS
+        self.regions = [
+            ScriptedRegion(self, index) for index in range(len(self.alliance.topology.regions))
+        ]
+
+    def create_request(self, destination, power_kw, start_interval=START_INTERVAL + 2, **options):
+        self.time_ms += 1
+        return create_request(self.time_ms, destination, power_kw, start_interval, **options)
+
+    def exchange_messages(self, excluded=()):
+        """Deliver messages between all regions but `excluded`, until none is left."""
+        regions = [region for region in self.regions if region not in excluded]
+        previous = None
+        while previous != (
+            positions := [region.machine.streams.create_images() for region in regions]
+        ):
+            previous = positions
+            for sender in regions:
+                for receiver in regions:
+                    if receiver is not sender:
+                        sender.send_to(receiver)
+
+    def book_shift(self, source, destination, power_kw, **options):
+        """Return the request of a new accepted shift."""
+        request = self.create_request(destination.index, power_kw, **options)
+        source.submit(request)
+        self.exchange_messages()
+        assert source.get_last_answer(request)["status"] == Status.ACCEPTED
+        return request
+
+    def count_open_shifts(self):
+        return int(np.sum([region.machine.get_register("open_count") for region in self.regions]))

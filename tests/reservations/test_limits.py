@@ -1,0 +1,193 @@
+"""Limit changes, curtailment, closures and quotas."""
+
+import itertools
+
+import pytest
+
+from cerise.errors import InputError
+from cerise.reservations.codes import INTERVAL_MS, Flag, Kind, Reason, Status
+from cerise.reservations.control import ChangeResult, Excess, SetClosed, SetLimit, SetQuota
+from cerise.reservations.validation import check_change
+from tests.reservations.scripted import START_INTERVAL, ScriptedGrid
+from tests.reservations.support import CENTRAL_TO_SOUTH, NORTH_TO_CENTRAL, SOUTH
+
+_change_ids = map(str, itertools.count())
+
+
+@pytest.fixture
+def grid():
+    return ScriptedGrid()
+
+
+def create_change(change_type, direction=CENTRAL_TO_SOUTH, **fields):
+    return change_type(
+        change_id=next(_change_ids), direction=direction, actor="test", reason="test", **fields
+    )
+
+
+def commit_change(region, change):
+    return region.commit(changes=[change])[0]
+
+
+def test_lowering_below_the_bookings_is_refused_naming_the_intervals(grid):
+    _, central, south = grid.regions
+    grid.book_shift(central, south, 300_000, interval_count=2)
+
+    result = commit_change(central, create_change(SetLimit, limit_kw=200_000))
+
+    assert result == ChangeResult(
+        "refused", tuple(Excess(START_INTERVAL + offset, 300_000) for offset in (2, 3))
+    )
+    grid.book_shift(central, south, 100_000)
+
+
+def test_limit_applies_to_its_range_beyond_the_ring_and_after_a_restart(grid):
+    _, central, south = grid.regions
+    start = START_INTERVAL + 2000
+    commit_change(
+        central, create_change(SetLimit, limit_kw=10, start_interval=start, end_interval=start + 1)
+    )
+    grid.time_ms += 1990 * INTERVAL_MS
+    central.restore_snapshot(central.take_snapshot())
+
+    assert central.submit(grid.create_request(SOUTH, 11, start))["free_kw"] == 10
+    grid.book_shift(central, south, 11, start_interval=start + 1)
+
+
+def test_repeated_change_does_not_override_a_later_one(grid):
+    _, central, south = grid.regions
+    first = create_change(SetLimit, limit_kw=10)
+    for change in (first, create_change(SetLimit, limit_kw=20), first):
+        assert commit_change(central, change).status == "applied"
+
+    grid.book_shift(central, south, 20)
+
+
+def test_old_changes_are_dropped_but_the_one_in_force_stays():
+    grid = ScriptedGrid(retention_seconds=3600)
+    central = grid.regions[1]
+    for limit_kw in (30, 20, 10):
+        commit_change(central, create_change(SetLimit, limit_kw=limit_kw))
+    grid.time_ms += 300 * INTERVAL_MS
+
+    assert central.submit(grid.create_request(SOUTH, 11, START_INTERVAL + 301))["free_kw"] == 10
+    assert len(central.machine.lines.records) == 1
+
+
+def test_curtailment_revokes_newest_first_and_holds_until_the_site_acknowledges(grid):
+    north, central, south = grid.regions
+    oldest = grid.book_shift(central, south, 100_000)
+    central.take_snapshot()
+    local = grid.book_shift(central, south, 100_000)
+    transit = grid.book_shift(north, south, 100_000)
+    elsewhere = grid.book_shift(north, south, 100_000, start_interval=START_INTERVAL + 9)
+    change = create_change(SetLimit, limit_kw=150_000, curtail=True)
+
+    assert commit_change(central, change).status == "pending"
+    central.run_bulk_work()
+    grid.exchange_messages()
+
+    assert (central.get_status(oldest), north.get_status(elsewhere)) == (Status.ACCEPTED,) * 2
+    (revocation,) = north.revocations
+    assert revocation["id_low"] == transit["id_low"]
+    assert revocation[["reason", "limiting_direction"]].item() == (
+        Reason.CURTAILED,
+        CENTRAL_TO_SOUTH,
+    )
+    assert revocation["flags"] & Flag.UNACKNOWLEDGED
+    assert north.get_reserved_kw(NORTH_TO_CENTRAL) == 100_000
+    assert central.submit(grid.create_request(SOUTH, 1))["status"] == Status.REFUSED
+
+    central.submit(local, Kind.ACKNOWLEDGE_REVOCATION)
+    assert commit_change(central, change) == ChangeResult(
+        "pending", (Excess(START_INTERVAL + 2, 200_000),)
+    )
+    for _ in range(2):
+        assert north.submit(transit, Kind.ACKNOWLEDGE_REVOCATION)["status"] == Status.REVOKED
+    grid.exchange_messages()
+
+    assert commit_change(central, change).status == "applied"
+    assert (north.get_reserved_kw(NORTH_TO_CENTRAL), central.get_reserved_kw(CENTRAL_TO_SOUTH)) == (
+        0,
+        100_000,
+    )
+    assert grid.count_open_shifts() == 0
+
+
+@pytest.mark.parametrize(
+    ("is_vote_first", "expected_status"), [(True, Status.REVOKED), (False, Status.REFUSED)]
+)
+def test_owner_keeps_a_curtailed_hold_until_the_source_decides(
+    grid, is_vote_first, expected_status
+):
+    north, central, south = grid.regions
+    request = grid.create_request(SOUTH, 300_000)
+    north.submit(request)
+    grid.exchange_messages(excluded=[south])
+    commit_change(central, create_change(SetLimit, limit_kw=0, curtail=True))
+    central.run_bulk_work()
+    if is_vote_first:
+        grid.exchange_messages(excluded=[central])
+        assert north.get_status(request) == Status.ACCEPTED
+    assert central.get_reserved_kw(CENTRAL_TO_SOUTH) == 300_000
+
+    grid.exchange_messages()
+
+    assert north.get_status(request) == expected_status
+    assert central.get_reserved_kw(CENTRAL_TO_SOUTH) == (300_000 if is_vote_first else 0)
+
+
+def test_unacknowledged_revocation_ends_only_when_its_intervals_have_passed(grid):
+    _, central, south = grid.regions
+    request = grid.book_shift(central, south, 1000)
+    commit_change(central, create_change(SetLimit, limit_kw=0, curtail=True))
+    central.run_bulk_work()
+
+    for expected_open_count in (1, 1, 0):
+        grid.time_ms += INTERVAL_MS
+        central.time_out(request)
+        assert grid.count_open_shifts() == expected_open_count
+
+
+def test_closed_line_refuses_new_shifts_and_keeps_accepted_ones(grid):
+    north, central, south = grid.regions
+    accepted = grid.book_shift(north, south, 1000)
+    commit_change(central, create_change(SetClosed, closed=True))
+    request = grid.create_request(SOUTH, 1000)
+    north.submit(request)
+    central.run_bulk_work()
+    grid.exchange_messages()
+
+    assert north.get_last_answer(request)["reason"] == Reason.LINE_CLOSED
+    assert north.get_status(accepted) == Status.ACCEPTED
+    commit_change(central, create_change(SetClosed, closed=False))
+    grid.book_shift(north, south, 1000)
+
+
+def test_quota_counts_earlier_shifts_of_that_operator_only(grid):
+    _, central, south = grid.regions
+    grid.book_shift(central, south, 600, operator_index=3)
+    commit_change(central, create_change(SetQuota, operator_index=3, quota_kw=1000))
+
+    answer = central.submit(grid.create_request(SOUTH, 401, operator_index=3))
+
+    assert answer[["reason", "free_kw"]].item() == (Reason.QUOTA, 400)
+    grid.book_shift(central, south, 5000, operator_index=4)
+    commit_change(central, create_change(SetQuota, operator_index=3, quota_kw=None))
+    grid.book_shift(central, south, 401, operator_index=3)
+
+
+@pytest.mark.parametrize(
+    ("change", "expected_message"),
+    [
+        (create_change(SetLimit, NORTH_TO_CENTRAL, limit_kw=1), "direction=0"),
+        (create_change(SetLimit, limit_kw=-1), "limit_kw=-1"),
+        (create_change(SetLimit, limit_kw=2**31), "limit_kw=2147483648"),
+        (create_change(SetClosed, closed=True, end_interval=START_INTERVAL), "end_interval="),
+        (create_change(SetClosed, closed=True, start_interval=2**63), "start_interval="),
+        (create_change(SetQuota, operator_index=32, quota_kw=1), "operator_index=32"),
+    ],
+)
+def test_invalid_change_names_the_field(grid, change, expected_message):
+    with pytest.raises(InputError, match=expected_message):
+        check_change(change, grid.regions[1].machine.lines)
