@@ -7,6 +7,7 @@ import click
 
 from cerise.cli.common import format_option, format_table, print_result
 from cerise.cluster.local import START_TIMEOUT_SECONDS, LocalCluster
+from cerise.cluster.rolling_restart import restart_nodes
 from cerise.config.alliance import Role
 
 directory_argument = click.argument(
@@ -79,6 +80,17 @@ def start_cluster(directory: Path, roles: list[Role] | None, timeout_seconds: fl
 def show_status(directory: Path) -> None:
     """Show each node's process, readiness and leadership."""
     print_status(LocalCluster(directory))
+
+
+@command.command("restart")
+@directory_argument
+@role_option
+@format_option
+def restart_cluster(directory: Path, roles: list[Role] | None) -> None:
+    """Restart the running nodes one at a time, without interrupting the service."""
+    cluster = LocalCluster(directory, detached=True)
+    restart_nodes(cluster, roles, lambda name: click.echo(f"restarting {name}", err=True))
+    print_status(cluster)
 
 
 @command.command("stop")

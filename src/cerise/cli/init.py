@@ -7,7 +7,11 @@ import click
 from cerise.cli.common import format_option, print_result
 from cerise.cluster.provisioning import initialize_cluster
 from cerise.config.layout import ClusterDirectory
-from cerise.config.topology_file import DEFAULT_TOPOLOGY_PATH, load_topology
+from cerise.config.topology_file import (
+    DEFAULT_TOPOLOGY_PATH,
+    parse_topology_file,
+    read_topology_file,
+)
 from cerise.files import write_file_atomically
 
 
@@ -28,11 +32,11 @@ from cerise.files import write_file_atomically
 @format_option
 def command(directory: Path, topology_path: Path | None, generate_remote_keys: bool) -> None:
     """Create the cluster directory DIRECTORY with its authority, certificates and tokens."""
-    topology = load_topology(topology_path)
+    topology_path = topology_path or DEFAULT_TOPOLOGY_PATH
+    content = read_topology_file(topology_path)
+    topology = parse_topology_file(content, topology_path)
     alliance = initialize_cluster(directory, topology, generate_remote_keys=generate_remote_keys)
-    if (topology_path or DEFAULT_TOPOLOGY_PATH).is_file():
-        content = (topology_path or DEFAULT_TOPOLOGY_PATH).read_bytes()
-        write_file_atomically(ClusterDirectory(directory).topology_path, content, mode=0o644)
+    write_file_atomically(ClusterDirectory(directory).topology_path, content, mode=0o644)
     pending_names = [node.name for node in alliance.nodes if not node.key_fingerprint]
     next_step = (
         "Each node now joins from its own machine with `cerise member request`."

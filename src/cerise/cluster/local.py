@@ -19,7 +19,8 @@ import msgspec
 
 from cerise.cluster.placement import list_ports
 from cerise.cluster.ports import get_bind_error
-from cerise.cluster.roles import PRECOMPILE_MODULE_BY_ROLE, RAFT_ROLES
+from cerise.cluster.precompile import precompile_kernels
+from cerise.cluster.roles import RAFT_ROLES, get_group_key
 from cerise.config.alliance import LOOPBACK_HOST, Alliance, Node, Role, load_alliance
 from cerise.config.layout import ClusterDirectory, NodeDirectory
 from cerise.errors import CeriseError, InputError, UnavailableError
@@ -31,8 +32,6 @@ _STOP_TIMEOUT_SECONDS = 12.0
 _STATUS_TIMEOUT_SECONDS = 1.0
 _POLL_SECONDS = 0.05
 _LOG_TAIL_BYTES = 3000
-
-_precompiled_modules: set[str] = set()
 
 
 class ProcessStatus(msgspec.Struct, frozen=True):
@@ -107,13 +106,13 @@ class LocalCluster:
             )
         stopped_nodes = [node for node in nodes if self.get_pid(node.name) is None]
         _check_ports(stopped_nodes)
-        _precompile_kernels({node.role for node in stopped_nodes})
+        precompile_kernels({node.role for node in stopped_nodes})
         try:
             for node in stopped_nodes:
                 self._spawn_node(node.name)
             self.wait_until_ready([node.name for node in nodes], timeout_seconds)
             for role, region_index in {
-                _get_group(node) for node in nodes if node.role in RAFT_ROLES
+                get_group_key(node) for node in nodes if node.role in RAFT_ROLES
             }:
                 self.wait_for_leader(region_index, role, timeout_seconds)
         except BaseException:
@@ -122,7 +121,7 @@ class LocalCluster:
 
     def start_node(self, name: str, *, wait: bool = True) -> None:
         """Start node `name` unless it is running. With `wait`, return once it is ready."""
-        _precompile_kernels([self.alliance.get_node(name).role])
+        precompile_kernels([self.alliance.get_node(name).role])
         if self.get_pid(name) is None:
             self._spawn_node(name)
         if wait:
@@ -313,10 +312,6 @@ def _is_process_alive(pid: int) -> bool:
         return False
 
 
-def _get_group(node: Node) -> tuple[Role, int | None]:
-    return node.role, node.region_index if node.role is Role.REPLICA else None
-
-
 def _check_ports(nodes: Iterable[Node]) -> None:
     for node in nodes:
         for port in list_ports(node):
@@ -325,19 +320,3 @@ def _check_ports(nodes: Iterable[Node]) -> None:
                     f"node {node.name} cannot listen on {node.host}:{port} ({cause}); stop the "
                     "process that uses the port, or start the node on the machine of that address"
                 )
-
-
-def _precompile_kernels(roles: Iterable[Role]) -> None:
-    """Fill the Numba cache once, instead of in every node at the same time."""
-    modules = {PRECOMPILE_MODULE_BY_ROLE[role] for role in roles if role is not Role.GATEWAY}
-
-    def run_module(module: str) -> None:
-        result = subprocess.run(
-            [sys.executable, "-P", "-m", module], capture_output=True, text=True
-        )
-        if result.returncode != 0:
-            raise CeriseError(f"`python -m {module}` failed:\n{result.stderr[-_LOG_TAIL_BYTES:]}")
-        _precompiled_modules.add(module)
-
-    with ThreadPoolExecutor() as executor:
-        list(executor.map(run_module, modules - _precompiled_modules))

@@ -97,12 +97,11 @@ def _iterate_slots(topology: Topology) -> Iterator[_Slot]:
             for index in range(count):
                 address = hosts[index] if hosts else None
                 yield _Slot(f"{region.name}-{role}-{index}", role, region_index, index, address)
-    if not topology.training.enabled:
-        return
     for index, aggregator in enumerate(topology.aggregators):
         name = f"aggregator-{index}"
         yield _Slot(name, Role.AGGREGATOR, aggregator.region_index, index, aggregator.host)
     for index, operator in enumerate(topology.operators):
-        if operator.active:
+        # Without training, an operator's node only keeps its signing key on its own machine.
+        if operator.active and (topology.training.enabled or operator.host is not None):
             name = get_operator_node_name(operator.name)
             yield _Slot(name, Role.OPERATOR, operator.region_index, index, operator.host)

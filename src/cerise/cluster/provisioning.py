@@ -2,9 +2,10 @@
 
 import shutil
 import time
-import uuid
+from datetime import timedelta
 from pathlib import Path
 
+from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
@@ -12,7 +13,6 @@ from cerise.cluster.placement import is_loopback, place_nodes
 from cerise.cluster.roles import RAFT_ROLES
 from cerise.config.alliance import MANIFEST_FILE_NAME, Alliance, Node, Role
 from cerise.config.layout import (
-    CA_CERTIFICATE_FILE_NAME,
     ClusterDirectory,
     NodeDirectory,
     NodeSettings,
@@ -20,7 +20,12 @@ from cerise.config.layout import (
 from cerise.config.topology import Topology
 from cerise.errors import InputError
 from cerise.files import sync_directory, write_file_atomically
-from cerise.identity.authority import CERTIFICATE_LIFETIME, Authority, create_authority
+from cerise.identity.authority import (
+    CERTIFICATE_LIFETIME,
+    Authority,
+    compute_cluster_id,
+    create_authority,
+)
 from cerise.identity.keys import (
     compute_key_fingerprint,
     encode_private_key,
@@ -28,6 +33,7 @@ from cerise.identity.keys import (
     load_signing_key,
     save_private_key,
 )
+from cerise.identity.manifests import install_manifest, write_manifest
 from cerise.identity.tls import PeerIdentity, get_node_identity
 from cerise.identity.tokens import TokenRole, issue_token
 from cerise.runtime.lock import claim_data_directory
@@ -48,10 +54,9 @@ def initialize_cluster(
     except OSError as error:
         raise InputError(f"cannot create {path} ({error.strerror}); choose another path") from None
     directory = ClusterDirectory(path)
-    cluster_id = uuid.uuid4().hex
-    authority = create_authority(cluster_id)
+    authority = create_authority()
     alliance = Alliance(
-        cluster_id=cluster_id,
+        cluster_id=compute_cluster_id(authority.key.public_key()),
         revision=1,
         start_time_seconds=int(time.time()),
         topology=topology,
@@ -62,8 +67,7 @@ def initialize_cluster(
     try:
         save_private_key(directory.authority_key_path, authority.key)
         write_admin_credential(directory, authority, alliance)
-        if generate_remote_keys or is_loopback(alliance.nodes[0].host):
-            alliance = generate_missing_keys(directory, authority, alliance)
+        alliance = generate_missing_keys(directory, authority, alliance, generate_remote_keys)
         store_manifest(directory, alliance, authority.sign_manifest(alliance))
     except BaseException:
         for child in path.iterdir():
@@ -73,49 +77,69 @@ def initialize_cluster(
 
 
 def generate_missing_keys(
-    directory: ClusterDirectory, authority: Authority, alliance: Alliance
+    directory: ClusterDirectory,
+    authority: Authority,
+    alliance: Alliance,
+    include_remote: bool = False,
 ) -> Alliance:
-    """Provision, inside `directory`, each operator and node without a key. Returns the result."""
+    """Provision, inside `directory`, the nodes on loopback and the operators without a machine.
+
+    Returns `alliance` with their public keys.
+    """
+    joining_nodes = [
+        node for node in alliance.nodes if not (include_remote or is_loopback(node.host))
+    ]
+    joining_operators = {node.index for node in joining_nodes if node.role is Role.OPERATOR}
     public_keys = list(alliance.operator_public_keys)
     for index, operator in enumerate(alliance.topology.operators):
-        if operator.active and not public_keys[index]:
+        if operator.active and not public_keys[index] and index not in joining_operators:
             signing_key = Ed25519PrivateKey.generate()
-            key_path = directory.get_signing_key_path(operator.name)
-            key_path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-            save_private_key(key_path, signing_key)
             write_default_tokens(directory.path, alliance, index, signing_key)
+            save_private_key(directory.get_signing_key_path(operator.name), signing_key)
             public_keys[index] = signing_key.public_key().public_bytes_raw()
     nodes = tuple(
-        node if node.key_fingerprint else provision_node(directory, authority, alliance, node)
+        node
+        if node.key_fingerprint or node in joining_nodes
+        else _provision_node(directory, authority, alliance, node)
         for node in alliance.nodes
     )
     return replace(alliance, nodes=nodes, operator_public_keys=tuple(public_keys))
 
 
-def provision_node(
+def _provision_node(
     directory: ClusterDirectory, authority: Authority, alliance: Alliance, node: Node
 ) -> Node:
-    """Give `node` a directory with a new key, and return it with that key's fingerprint."""
     node_directory = directory.get_node_directory(node.name)
     node_directory.path.mkdir(mode=0o700, parents=True, exist_ok=True)
     node_directory.save_settings(NodeSettings(name=node.name, cluster_id=alliance.cluster_id))
     key = generate_tls_key()
     save_private_key(node_directory.key_path, key)
-    identity = get_node_identity(alliance, node)
-    certificate = authority.issue_certificate(identity, key.public_key(), [node.host])
-    write_file_atomically(node_directory.certificate_path, certificate, mode=0o644)
     if node.role is Role.OPERATOR:
         key_path = directory.get_signing_key_path(alliance.topology.operators[node.index].name)
         save_private_key(node_directory.signing_key_path, load_signing_key(key_path))
     create_initial_data(node_directory, node)
     sync_directory(node_directory.path.parent)
-    return replace(node, key_fingerprint=compute_key_fingerprint(key.public_key()))
+    return certify_node(authority, alliance, node, key.public_key())
+
+
+def certify_node(
+    authority: Authority,
+    alliance: Alliance,
+    node: Node,
+    public_key: ec.EllipticCurvePublicKey,
+    lifetime: timedelta = CERTIFICATE_LIFETIME,
+) -> Node:
+    """Return `node` with a new certificate for `public_key`."""
+    identity = get_node_identity(alliance, node)
+    certificate = authority.issue_certificate(identity, public_key, [node.host], lifetime)
+    fingerprint = compute_key_fingerprint(public_key)
+    return replace(node, key_fingerprint=fingerprint, certificate_pem=certificate.decode())
 
 
 def create_initial_data(directory: NodeDirectory, node: Node) -> None:
-    """Create the data directory of the first node in its slot, which founds its Raft group."""
+    """Create the data directory of a new node. Only a slot's first node founds its Raft group."""
     claim_data_directory(directory)
-    if node.role in RAFT_ROLES and not directory.raft_directory.exists():
+    if node.role in RAFT_ROLES and node.is_founder and not directory.raft_directory.exists():
         write_file_atomically(directory.creation_marker_path)
 
 
@@ -147,18 +171,12 @@ def write_admin_credential(
     write_file_atomically(directory.admin_credential_path, encode_private_key(key), certificate)
 
 
-def write_public_files(path: Path, alliance: Alliance, manifest: bytes) -> None:
-    """Write the signed `manifest` of `alliance` and the authority's certificate into `path`."""
-    if not (path / CA_CERTIFICATE_FILE_NAME).exists():
-        certificate = alliance.ca_certificate_pem.encode()
-        write_file_atomically(path / CA_CERTIFICATE_FILE_NAME, certificate, mode=0o644)
-    write_file_atomically(path / MANIFEST_FILE_NAME, manifest, mode=0o644)
-
-
 def store_manifest(directory: ClusterDirectory, alliance: Alliance, manifest: bytes) -> None:
-    """Write `manifest` into `directory`, then into each node directory inside it."""
-    write_public_files(directory.path, alliance, manifest)
+    """Write the signed `manifest` into `directory`, then into each node directory inside it."""
+    write_manifest(directory.path, alliance, manifest)
     for node in alliance.nodes:
         node_directory = directory.get_node_directory(node.name)
-        if node_directory.settings_path.exists():
-            write_public_files(node_directory.path, alliance, manifest)
+        if (node_directory.path / MANIFEST_FILE_NAME).exists():
+            install_manifest(node_directory.path, manifest, directory.path)
+        elif node_directory.settings_path.exists():
+            write_manifest(node_directory.path, alliance, manifest)

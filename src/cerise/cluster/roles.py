@@ -4,21 +4,15 @@ import os
 import pkgutil
 from typing import TYPE_CHECKING
 
-from cerise.config.alliance import Role
+from cerise.config.alliance import Node, Role
 
 if TYPE_CHECKING:
     from cerise.runtime.context import NodeContext
-    from cerise.runtime.process import RoleFunction
+    from cerise.runtime.process import Node, RoleFunction
 
 RESERVATION_ROLES = (Role.REPLICA, Role.GATEWAY)
 TRAINING_ROLES = (Role.AGGREGATOR, Role.OPERATOR)
 RAFT_ROLES = (Role.REPLICA, Role.AGGREGATOR)
-# Modules that compile a role's Numba kernels into the on-disk cache when run.
-PRECOMPILE_MODULE_BY_ROLE = {
-    Role.REPLICA: "cerise.reservations.precompile",
-    Role.AGGREGATOR: "cerise.crypto.precompile",
-    Role.OPERATOR: "cerise.crypto.precompile",
-}
 _ENTRY_POINT_BY_ROLE = {
     Role.REPLICA: "cerise.reservations.server:run_replica",
     Role.GATEWAY: "cerise.gateway.server:run_gateway",
@@ -28,6 +22,16 @@ _ENTRY_POINT_BY_ROLE = {
 _TRAINING_NICENESS = 10
 
 
+def get_group_key(node: Node) -> tuple[Role, int | None]:
+    """Return the arguments of `Alliance.list_nodes` for the nodes that substitute for `node`."""
+    return node.role, node.region_index if node.role in RESERVATION_ROLES else None
+
+
+async def _run_without_role(context: "NodeContext") -> None:
+    context.set_readiness(lambda: True)
+    await context.stop_event.wait()
+
+
 def load_role(context: "NodeContext") -> "RoleFunction":
     """Configure this process for the node's role, then import the role."""
     # BLAS reads these when NumPy is imported. Its idle threads would spin on other roles' cores.
@@ -35,5 +39,7 @@ def load_role(context: "NodeContext") -> "RoleFunction":
         os.environ.setdefault(variable, "1")
     if context.node.role in TRAINING_ROLES:
         os.nice(_TRAINING_NICENESS)
+        if not context.alliance.topology.training.enabled:
+            return _run_without_role
     run_role: RoleFunction = pkgutil.resolve_name(_ENTRY_POINT_BY_ROLE[context.node.role])
     return run_role

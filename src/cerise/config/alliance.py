@@ -2,7 +2,7 @@
 
 from enum import StrEnum
 from pathlib import Path
-from typing import TypeVar
+from typing import Annotated, TypeVar
 
 import msgspec
 
@@ -11,6 +11,7 @@ from cerise.errors import InputError, StorageError
 
 FORMAT_VERSION = 1
 MANIFEST_FILE_NAME = "alliance.json"
+REVOCATION_FILE_NAME = "revocations.json"
 MAX_MANIFEST_BYTES = 16 << 20
 LOOPBACK_HOST = "127.0.0.1"
 
@@ -48,19 +49,31 @@ class Node(msgspec.Struct, frozen=True):
     admin_port: int
     # SHA-256 of the node's TLS public key, in hexadecimal. Empty until the node has joined.
     key_fingerprint: str = ""
+    certificate_pem: str = ""
+    # False for a replacement, which must rejoin its Raft group instead of founding it.
+    is_founder: bool = True
 
 
-class Revocation(msgspec.Struct, frozen=True):
-    """A revoked token of one operator. The entry is dropped after `expiry_seconds`."""
+class Revocation(msgspec.Struct, frozen=True, order=True):
+    """A token that its operator revoked. The entry is dropped a day after `expiry_seconds`."""
 
     operator_index: int
-    token_id: str
+    token_id: Annotated[str, msgspec.Meta(max_length=64)]
     expiry_seconds: int
+    signature: bytes
+
+
+class RevocationFile(msgspec.Struct, frozen=True):
+    """The stored revocations, sorted."""
+
+    format_version: int
+    revocations: tuple[Revocation, ...]
 
 
 class Alliance(msgspec.Struct, frozen=True):
     """One revision of the manifest."""
 
+    # The start of the fingerprint of the authority's key, so it authenticates a manifest.
     cluster_id: str
     revision: int
     # Unix time at which round 0 starts.
@@ -70,6 +83,7 @@ class Alliance(msgspec.Struct, frozen=True):
     ca_certificate_pem: str
     # Raw Ed25519 keys by operator index. Empty until the operator has joined.
     operator_public_keys: tuple[bytes, ...]
+    # Stored beside the manifest. They change without a new revision.
     revoked_tokens: tuple[Revocation, ...] = ()
 
     def list_nodes(self, role: Role, region_index: int | None = None) -> list[Node]:
@@ -137,7 +151,18 @@ def read_manifest(directory: Path) -> bytes:
         ) from None
 
 
+def load_revocations(directory: Path) -> tuple[Revocation, ...]:
+    """Return the token revocations in `directory`."""
+    path = directory / REVOCATION_FILE_NAME
+    if not path.exists():
+        return ()
+    return decode_versioned_json(
+        path.read_bytes(), path, RevocationFile, FORMAT_VERSION
+    ).revocations
+
+
 def load_alliance(directory: Path) -> Alliance:
     """Return the manifest in `directory`. A local file is trusted, like the keys beside it."""
     source = directory / MANIFEST_FILE_NAME
-    return decode_alliance(decode_manifest_file(read_manifest(directory), source), source)
+    alliance = decode_alliance(decode_manifest_file(read_manifest(directory), source), source)
+    return msgspec.structs.replace(alliance, revoked_tokens=load_revocations(directory))

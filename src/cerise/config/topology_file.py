@@ -81,19 +81,32 @@ class _File(_Table):
     privacy: PrivacySettings = msgspec.field(default_factory=PrivacySettings)
 
 
-def load_topology(path: Path | None = None) -> Topology:
-    """Read the topology file at `path`, by default the built-in six-region alliance."""
-    path = path or DEFAULT_TOPOLOGY_PATH
+def read_topology_file(path: Path) -> bytes:
+    """Return the contents of `path`, which may be a pipe."""
     try:
         with path.open("rb") as file:
             content = file.read(MAX_FILE_BYTES + 1)
-        if len(content) > MAX_FILE_BYTES:
-            raise InputError(f"the file exceeds {MAX_FILE_BYTES} bytes; pass a topology file")
+    except OSError as error:
+        raise InputError(f"cannot read {path} ({error.strerror}); pass a topology file") from None
+    if len(content) > MAX_FILE_BYTES:
+        raise InputError(f"{path} exceeds {MAX_FILE_BYTES} bytes; pass a topology file")
+    return content
+
+
+def parse_topology_file(content: bytes, path: Path) -> Topology:
+    """Like `parse_topology`, with `path` in each error."""
+    try:
         return parse_topology(content.decode("utf-8-sig"))
     except UnicodeDecodeError:
         raise InputError(f"{path}: the file is not UTF-8; save it as UTF-8") from None
-    except (OSError, InputError) as error:
+    except InputError as error:
         raise InputError(f"{path}: {error}") from None
+
+
+def load_topology(path: Path | None = None) -> Topology:
+    """Read the topology file at `path`, by default the built-in six-region alliance."""
+    path = path or DEFAULT_TOPOLOGY_PATH
+    return parse_topology_file(read_topology_file(path), path)
 
 
 def parse_topology(text: str) -> Topology:

@@ -7,7 +7,7 @@ from datetime import UTC, datetime, timedelta
 
 import msgspec
 from cryptography import x509
-from cryptography.exceptions import InvalidSignature
+from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
@@ -77,15 +77,21 @@ class Authority:
 
     def sign_manifest(self, alliance: Alliance) -> bytes:
         """Return the contents of a manifest file for `alliance`."""
-        content = msgspec.json.format(msgspec.json.encode(alliance))
+        signed_part = msgspec.structs.replace(alliance, revoked_tokens=())
+        content = msgspec.json.format(msgspec.json.encode(signed_part))
         signature = self.key.sign(_MANIFEST_DOMAIN + content, ec.ECDSA(hashes.SHA256()))
         return msgspec.json.encode(ManifestFile(FORMAT_VERSION, signature, msgspec.Raw(content)))
 
 
-def create_authority(cluster_id: str) -> Authority:
+def compute_cluster_id(authority_key: ec.EllipticCurvePublicKey) -> str:
+    """Return the ID of the cluster whose authority has `authority_key`."""
+    return compute_key_fingerprint(authority_key)[:32]
+
+
+def create_authority() -> Authority:
     """Generate the authority of a new alliance."""
     key = generate_tls_key()
-    common_name = f"Cerise Grid {cluster_id}"
+    common_name = f"Cerise Grid {compute_cluster_id(key.public_key())}"
     certificate = (
         _start_certificate(common_name, key.public_key(), _AUTHORITY_LIFETIME, is_authority=True)
         .issuer_name(_create_name(common_name))
@@ -97,18 +103,27 @@ def create_authority(cluster_id: str) -> Authority:
 def verify_manifest(content: bytes, source: object, ca_certificate_pem: str) -> Alliance:
     """Return the manifest in `content` if the authority `ca_certificate_pem` signed it."""
     manifest_file = decode_manifest_file(content, source)
-    public_key = x509.load_pem_x509_certificate(ca_certificate_pem.encode()).public_key()
     try:
+        public_key = x509.load_pem_x509_certificate(ca_certificate_pem.encode()).public_key()
         if not isinstance(public_key, ec.EllipticCurvePublicKey):
             raise InvalidSignature
         message = _MANIFEST_DOMAIN + bytes(manifest_file.alliance)
         public_key.verify(manifest_file.signature, message, ec.ECDSA(hashes.SHA256()))
-    except InvalidSignature:
+        alliance = decode_alliance(manifest_file, source)
+        if alliance.cluster_id != compute_cluster_id(public_key):
+            raise InvalidSignature
+    except (InvalidSignature, UnsupportedAlgorithm, ValueError, x509.InvalidVersion):
         raise AuthorizationError(
             f"{source}: the manifest was edited or belongs to another cluster, because this "
             "alliance's authority did not sign it; copy it again from the authority"
         ) from None
-    return decode_alliance(manifest_file, source)
+    return alliance
+
+
+def verify_first_manifest(content: bytes, source: object) -> Alliance:
+    """Return the manifest in `content` if the authority that its `cluster_id` names signed it."""
+    claimed = decode_alliance(decode_manifest_file(content, source), source)
+    return verify_manifest(content, source, claimed.ca_certificate_pem)
 
 
 def _create_name(common_name: str) -> x509.Name:

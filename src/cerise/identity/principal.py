@@ -41,8 +41,6 @@ class Principal(msgspec.Struct, frozen=True, kw_only=True):
     cluster_id: str = msgspec.field(name="aud")
     expiry_seconds: Annotated[int, msgspec.Meta(ge=0, lt=2**37)] = msgspec.field(name="exp")
     token_id: Annotated[str, msgspec.Meta(min_length=1, max_length=64)] = msgspec.field(name="jti")
-    # Names the signing key, so that replacing the key also ends the connections it authorized.
-    key_id: str = msgspec.field(name="key")
     format_version: int = msgspec.field(name="ver", default=TOKEN_FORMAT_VERSION)
 
     def controls_direction(self, topology: Topology, direction: int) -> bool:

@@ -18,9 +18,18 @@ from cerise.identity.principal import (
     read_unverified_principal,
 )
 
-__all__ = ["DEFAULT_LIFETIME_SECONDS", "Principal", "TokenRole", "TokenVerifier", "issue_token"]
+__all__ = [
+    "DEFAULT_LIFETIME_SECONDS",
+    "MAX_LIFETIME_SECONDS",
+    "Principal",
+    "TokenRole",
+    "TokenVerifier",
+    "issue_token",
+]
 
 DEFAULT_LIFETIME_SECONDS = 90 * 86_400
+# Bounds how long a revocation must be kept.
+MAX_LIFETIME_SECONDS = 730 * 86_400
 _ALGORITHM = "EdDSA"
 _MAX_CACHED_TOKEN_COUNT = 32_768
 
@@ -48,9 +57,8 @@ def issue_token(
         region_index=operator.region_index if region_index is None else region_index,
         subject=subject or default_subject,
         cluster_id=alliance.cluster_id,
-        expiry_seconds=int(time.time() + lifetime_seconds),
+        expiry_seconds=int(time.time() + min(lifetime_seconds, MAX_LIFETIME_SECONDS)),
         token_id=secrets.token_hex(8),
-        key_id=_get_key_id(signing_key.public_key().public_bytes_raw()),
     )
     token = jwt.encode(msgspec.to_builtins(principal), signing_key, _ALGORITHM)
     if len(principal.subject) > 128 or len(token) > MAX_TOKEN_LENGTH:
@@ -63,22 +71,18 @@ class TokenVerifier:
 
     def __init__(self, alliance: Alliance) -> None:
         self._principal_by_token: dict[str, Principal] = {}
-        self._public_keys: list[bytes] = []
         self.update_alliance(alliance)
 
     def update_alliance(self, alliance: Alliance) -> None:
         """Adopt the keys and revocations of `alliance`."""
         self._alliance = alliance
         self._revoked = {(each.operator_index, each.token_id) for each in alliance.revoked_tokens}
-        public_keys = [
+        self._public_keys = [
             key if operator.active else b""
             for operator, key in zip(
                 alliance.topology.operators, alliance.operator_public_keys, strict=True
             )
         ]
-        if public_keys != self._public_keys:
-            self._principal_by_token.clear()
-        self._public_keys = public_keys
 
     def verify(self, token: str) -> Principal:
         """Return the principal of `token`, or raise AuthorizationError with the cause.
@@ -87,7 +91,7 @@ class TokenVerifier:
         """
         principal = self._principal_by_token.get(token)
         if principal is None:
-            principal = self._verify_signature(token)
+            principal = self.verify_signature(token)
             if len(self._principal_by_token) >= _MAX_CACHED_TOKEN_COUNT:
                 self._principal_by_token.clear()
             self._principal_by_token[token] = principal
@@ -109,17 +113,14 @@ class TokenVerifier:
 
     def _check_issuer(self, principal: Principal) -> None:
         index = principal.operator_index
-        if (
-            index >= len(self._public_keys)
-            or not self._public_keys[index]
-            or principal.key_id != _get_key_id(self._public_keys[index])
-        ):
+        if index >= len(self._public_keys) or not self._public_keys[index]:
             raise AuthorizationError(
-                f"the token's signing key is not the current key of operator {index}; "
-                "get a new token with `cerise token issue`"
+                f"the token's operator {index} has left the alliance or has not joined yet; "
+                "use a token of a current operator"
             )
 
-    def _verify_signature(self, token: str) -> Principal:
+    def verify_signature(self, token: str) -> Principal:
+        """Return the principal of an authentic token, even if it is expired or revoked."""
         principal = read_unverified_principal(token)
         if principal.cluster_id != self._alliance.cluster_id:
             raise AuthorizationError(
@@ -140,7 +141,3 @@ class TokenVerifier:
                 "issue it for a region of this alliance"
             )
         return principal
-
-
-def _get_key_id(public_key: bytes) -> str:
-    return public_key[:6].hex()

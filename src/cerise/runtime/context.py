@@ -71,7 +71,7 @@ class NodeContext:
 
         Call it for each connection attempt, because a replaced node can have a new address.
         """
-        current = self.alliance.get_node(node.name)
+        current = next((each for each in self.alliance.nodes if each.name == node.name), node)
         return self.settings.address_overrides.get(node.name, (current.host, current.port))
 
     def load_signing_key(self) -> Ed25519PrivateKey:
@@ -79,14 +79,18 @@ class NodeContext:
         return load_signing_key(self.directory.signing_key_path)
 
     def on_alliance_change(self, callback: Callable[[Alliance], None]) -> None:
-        """Call `callback` with each higher revision, after `alliance` has been replaced."""
+        """Call `callback` after `alliance` gets a higher revision or other revoked tokens."""
         self._alliance_callbacks.append(callback)
 
     def adopt_alliance(self, alliance: Alliance) -> None:
         """Switch to the verified revision `alliance`."""
         self.alliance = alliance
         self.tls.update_trusted_keys(alliance)
-        self.logger.info("manifest_adopted", revision=alliance.revision)
+        self.logger.info(
+            "alliance_changed",
+            revision=alliance.revision,
+            revoked_token_count=len(alliance.revoked_tokens),
+        )
         for callback in self._alliance_callbacks:
             callback(alliance)
 

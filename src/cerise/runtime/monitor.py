@@ -1,4 +1,4 @@
-"""Periodic checks of a node's own files: the manifest, the certificate and free disk space."""
+"""Periodic checks of a node's own files: manifest, revocations, certificate and disk space."""
 
 import asyncio
 import contextlib
@@ -6,9 +6,15 @@ import shutil
 from pathlib import Path
 
 from cryptography import x509
+from msgspec.structs import replace
 from prometheus_client import Gauge, ProcessCollector
 
-from cerise.config.alliance import MANIFEST_FILE_NAME, read_manifest
+from cerise.config.alliance import (
+    MANIFEST_FILE_NAME,
+    REVOCATION_FILE_NAME,
+    load_revocations,
+    read_manifest,
+)
 from cerise.errors import CeriseError
 from cerise.identity.authority import verify_manifest
 from cerise.runtime.context import NodeContext
@@ -63,6 +69,7 @@ class NodeMonitor:
         directory = self._context.directory
         for path, reload_file in (
             (directory.path / MANIFEST_FILE_NAME, self._reload_manifest),
+            (directory.path / REVOCATION_FILE_NAME, self._reload_revocations),
             (directory.certificate_path, self._reload_certificate),
         ):
             version = (0, 0, 0)
@@ -81,7 +88,15 @@ class NodeMonitor:
         path = context.directory.path
         alliance = verify_manifest(read_manifest(path), path, context.alliance.ca_certificate_pem)
         if alliance.revision > context.alliance.revision:
-            context.adopt_alliance(alliance)
+            context.adopt_alliance(
+                replace(alliance, revoked_tokens=context.alliance.revoked_tokens)
+            )
+
+    def _reload_revocations(self) -> None:
+        context = self._context
+        revocations = load_revocations(context.directory.path)
+        if revocations != context.alliance.revoked_tokens:
+            context.adopt_alliance(replace(context.alliance, revoked_tokens=revocations))
 
     def _reload_certificate(self) -> None:
         self._context.tls.reload_certificate()

@@ -1,0 +1,212 @@
+"""`cerise member`."""
+
+from pathlib import Path
+
+import click
+import msgspec
+
+from cerise.cli.common import cluster_option, format_option, format_table, print_result
+from cerise.cluster.joining import create_request, decode_request, install_approval
+from cerise.cluster.membership import (
+    apply_topology,
+    approve_requests,
+    load_certificate,
+    renew_certificates,
+)
+from cerise.cluster.placement import place_nodes
+from cerise.cluster.publishing import publish_directory
+from cerise.config.alliance import MANIFEST_FILE_NAME, MAX_MANIFEST_BYTES, Alliance, load_alliance
+from cerise.config.changes import check_topology_change
+from cerise.config.layout import ClusterDirectory, NodeDirectory
+from cerise.config.topology_file import parse_topology_file, read_topology_file
+from cerise.config.units import format_time
+from cerise.errors import InputError
+from cerise.files import write_file_atomically
+
+_EXISTING_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
+_DIRECTORY = click.Path(file_okay=False, path_type=Path)
+
+
+def _read_input_file(path: Path) -> bytes:
+    with path.open("rb") as file:
+        content = file.read(MAX_MANIFEST_BYTES + 1)
+    if len(content) > MAX_MANIFEST_BYTES:
+        raise InputError(f"{path} exceeds {MAX_MANIFEST_BYTES} bytes; pass the right file")
+    return content
+
+
+def _publish_and_print(path: Path, alliance: Alliance, changes: list[str]) -> None:
+    publication = publish_directory(path)
+    pending_names = [node.name for node in alliance.nodes if not node.key_fingerprint]
+    lines = [
+        *changes,
+        f"{path / MANIFEST_FILE_NAME} is revision {alliance.revision}. {publication.describe()}",
+    ]
+    if pending_names:
+        lines.append(f"Not joined yet: {', '.join(pending_names)}")
+    print_result(
+        {"changes": changes, "pending_nodes": pending_names, **msgspec.structs.asdict(publication)},
+        lambda: "\n".join(lines),
+    )
+
+
+@click.group("member")
+def command() -> None:
+    """Join an alliance, and change its members, topology and certificates."""
+
+
+@command.command("request")
+@click.argument("directory", type=_DIRECTORY)
+@click.option(
+    "--manifest",
+    "manifest_path",
+    type=_EXISTING_FILE,
+    required=True,
+    help="The alliance.json from the authority.",
+)
+@click.option("--node", "node_name", required=True, help="The node, such as north-replica-0.")
+@click.option("--cluster-id", help="Refuse the manifest unless it belongs to this cluster.")
+@format_option
+def request_membership(
+    directory: Path, manifest_path: Path, node_name: str, cluster_id: str | None
+) -> None:
+    """Generate a node's keys in DIRECTORY, and the request to send to the authority."""
+    node_directory = NodeDirectory(directory)
+    request = create_request(node_directory, _read_input_file(manifest_path), node_name, cluster_id)
+    path = directory / f"{request.node_name}.request.json"
+    write_file_atomically(path, msgspec.json.encode(request), b"\n", mode=0o644)
+    print_result(
+        {
+            "request": str(path),
+            "node": request.node_name,
+            "cluster_id": request.cluster_id,
+            "fingerprint": request.fingerprint,
+        },
+        lambda: (
+            f"Send {path} to the authority of cluster {request.cluster_id}. It holds no secret.\n"
+            f"Fingerprint: {request.fingerprint}"
+        ),
+    )
+
+
+@command.command("approve")
+@cluster_option
+@click.argument("request_paths", metavar="REQUEST...", type=_EXISTING_FILE, nargs=-1, required=True)
+@click.option(
+    "--fingerprint",
+    "fingerprints",
+    multiple=True,
+    help="Refuse a request unless it has one of these fingerprints. Can be repeated.",
+)
+@click.option("--replace", is_flag=True, help="Let a request replace the key of a dead node.")
+@format_option
+def approve_membership(
+    cluster_directory: Path,
+    request_paths: tuple[Path, ...],
+    fingerprints: tuple[str, ...],
+    replace: bool,
+) -> None:
+    """Certify the keys in each REQUEST. Run it in the authority's directory."""
+    requests = [decode_request(_read_input_file(path), path) for path in request_paths]
+    for path, request in zip(request_paths, requests, strict=True):
+        if fingerprints and request.fingerprint not in fingerprints:
+            raise InputError(
+                f"{path} has fingerprint {request.fingerprint}, which no --fingerprint names; "
+                "get the request from the member again"
+            )
+    directory = ClusterDirectory(cluster_directory)
+    alliance = approve_requests(directory, requests, allow_replacement=replace)
+    changes = [f"approve {each.node_name} (fingerprint {each.fingerprint})" for each in requests]
+    _publish_and_print(cluster_directory, alliance, changes)
+
+
+@command.command("install")
+@click.argument("directory", type=_DIRECTORY)
+@click.option(
+    "--manifest",
+    "manifest_path",
+    type=_EXISTING_FILE,
+    required=True,
+    help="The alliance.json after the approval.",
+)
+@format_option
+def install_membership(directory: Path, manifest_path: Path) -> None:
+    """Install the certificate of the node in DIRECTORY. A running node picks it up."""
+    node_directory = NodeDirectory(directory)
+    alliance = install_approval(node_directory, _read_input_file(manifest_path), manifest_path)
+    name = node_directory.load_settings().name
+    print_result(
+        {"node": name, "revision": alliance.revision},
+        lambda: (
+            f"Installed revision {alliance.revision} for {name}. "
+            f"Check the machine with: cerise node preflight {directory}"
+        ),
+    )
+
+
+@command.command("apply")
+@cluster_option
+@click.option(
+    "--topology",
+    "topology_path",
+    type=_EXISTING_FILE,
+    help="Default: topology.toml in the cluster directory.",
+)
+@click.option("--preview", is_flag=True, help="Only list the changes.")
+@format_option
+def apply_topology_file(cluster_directory: Path, topology_path: Path | None, preview: bool) -> None:
+    """Add regions, lines, operators or gateways, or move nodes, from an edited topology file."""
+    directory = ClusterDirectory(cluster_directory)
+    source_path = topology_path or directory.topology_path
+    content = read_topology_file(source_path)
+    topology = parse_topology_file(content, source_path)
+    current = load_alliance(cluster_directory)
+    changes = check_topology_change(current.topology, topology)
+    if preview:
+        place_nodes(topology, current.nodes)
+        print_result({"changes": changes}, lambda: "\n".join(changes) or "No changes.")
+        return
+    alliance = apply_topology(directory, topology)
+    if not directory.topology_path.exists() or not source_path.samefile(directory.topology_path):
+        write_file_atomically(directory.topology_path, content, mode=0o644)
+    _publish_and_print(cluster_directory, alliance, changes)
+
+
+@command.command("renew")
+@cluster_option
+@format_option
+def renew_membership(cluster_directory: Path) -> None:
+    """Renew every certificate for a year. Running nodes switch without a restart."""
+    alliance = renew_certificates(ClusterDirectory(cluster_directory))
+    _publish_and_print(cluster_directory, alliance, ["renew all certificates"])
+
+
+@command.command("list")
+@cluster_option
+@format_option
+def list_members(cluster_directory: Path) -> None:
+    """List every node with its address and the expiry of its certificate."""
+    alliance = load_alliance(cluster_directory)
+    rows = [
+        {
+            "name": node.name,
+            "host": node.host,
+            "port": node.port,
+            "http_port": node.http_port,
+            "manifest_port": node.manifest_port,
+            "admin_port": node.admin_port,
+            "certificate_expiry": (
+                format_time(load_certificate(node).not_valid_after_utc.timestamp())
+                if node.key_fingerprint
+                else None
+            ),
+        }
+        for node in alliance.nodes
+    ]
+    print_result(
+        {"cluster_id": alliance.cluster_id, "revision": alliance.revision, "nodes": rows},
+        lambda: (
+            f"Cluster {alliance.cluster_id}, revision {alliance.revision}\n"
+            + format_table([key.upper() for key in rows[0]], [list(row.values()) for row in rows])
+        ),
+    )

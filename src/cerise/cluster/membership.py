@@ -1,0 +1,168 @@
+"""The authority's side of membership. Each change yields the next signed manifest revision."""
+
+from collections.abc import Callable, Sequence
+from datetime import timedelta
+
+from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric import ec
+from msgspec.structs import replace
+
+from cerise.cluster.joining import JoinRequest
+from cerise.cluster.placement import place_nodes
+from cerise.cluster.provisioning import (
+    certify_node,
+    generate_missing_keys,
+    store_manifest,
+    write_admin_credential,
+    write_default_tokens,
+)
+from cerise.config.alliance import Alliance, Node, Role, read_manifest
+from cerise.config.changes import check_topology_change
+from cerise.config.layout import ClusterDirectory
+from cerise.config.topology import Topology
+from cerise.errors import AuthorizationError, InputError, StorageError
+from cerise.identity.authority import (
+    CERTIFICATE_LIFETIME,
+    Authority,
+    compute_cluster_id,
+    verify_first_manifest,
+)
+from cerise.identity.keys import compute_key_fingerprint, load_signing_key, load_tls_key
+from cerise.identity.manifests import lock_public_files
+
+
+def approve_requests(
+    directory: ClusterDirectory, requests: Sequence[JoinRequest], *, allow_replacement: bool
+) -> Alliance:
+    """Certify the keys in `requests`, all or none. Other nodes keep their keys and certificates."""
+
+    def approve_all(authority: Authority, alliance: Alliance) -> Alliance:
+        for request in requests:
+            alliance = _approve_request(authority, alliance, request, allow_replacement)
+        return alliance
+
+    return _revise_manifest(directory, approve_all)
+
+
+def apply_topology(directory: ClusterDirectory, topology: Topology) -> Alliance:
+    """Adopt `topology`. New nodes on loopback are provisioned, and others must then join."""
+
+    def apply_change(authority: Authority, alliance: Alliance) -> Alliance:
+        check_topology_change(alliance.topology, topology)
+        old_node_by_name = {node.name: node for node in alliance.nodes}
+        nodes = []
+        for node in place_nodes(topology, alliance.nodes):
+            old_node = old_node_by_name.get(node.name)
+            if old_node is not None and old_node != node and old_node.key_fingerprint:
+                # A moved node keeps its key, and its certificate must name the new host.
+                moved = replace(node, is_founder=old_node.is_founder)
+                nodes.append(certify_node(authority, alliance, moved, _get_public_key(old_node)))
+            else:
+                nodes.append(node)
+        new_operator_count = len(topology.operators) - len(alliance.topology.operators)
+        revised = replace(
+            alliance,
+            topology=topology,
+            nodes=tuple(nodes),
+            operator_public_keys=alliance.operator_public_keys + (b"",) * new_operator_count,
+        )
+        return generate_missing_keys(directory, authority, revised)
+
+    return _revise_manifest(directory, apply_change)
+
+
+def renew_certificates(
+    directory: ClusterDirectory, lifetime: timedelta = CERTIFICATE_LIFETIME
+) -> Alliance:
+    """Certify every node's current key again, and renew the credentials inside `directory`."""
+
+    def renew_all(authority: Authority, alliance: Alliance) -> Alliance:
+        write_admin_credential(directory, authority, alliance)
+        for index, operator in enumerate(alliance.topology.operators):
+            key_path = directory.get_signing_key_path(operator.name)
+            if operator.active and key_path.exists():
+                write_default_tokens(directory.path, alliance, index, load_signing_key(key_path))
+        nodes = tuple(
+            certify_node(authority, alliance, node, _get_public_key(node), lifetime)
+            if node.key_fingerprint
+            else node
+            for node in alliance.nodes
+        )
+        return replace(alliance, nodes=nodes)
+
+    return _revise_manifest(directory, renew_all)
+
+
+def load_certificate(node: Node) -> x509.Certificate:
+    """Return the certificate of a node that has joined."""
+    return x509.load_pem_x509_certificate(node.certificate_pem.encode())
+
+
+def _revise_manifest(
+    directory: ClusterDirectory, revise: Callable[[Authority, Alliance], Alliance]
+) -> Alliance:
+    key = load_tls_key(directory.authority_key_path)
+    with lock_public_files(directory.path):
+        current = verify_first_manifest(read_manifest(directory.path), directory.path)
+        if compute_cluster_id(key.public_key()) != current.cluster_id:
+            raise AuthorizationError(
+                f"{directory.authority_key_path} is not the authority of cluster "
+                f"{current.cluster_id}; restore the matching key or manifest"
+            )
+        authority = Authority(key, current.ca_certificate_pem)
+        revised = revise(authority, current)
+        if revised != current:
+            revised = replace(revised, revision=current.revision + 1)
+            store_manifest(directory, revised, authority.sign_manifest(revised))
+        return revised
+
+
+def _approve_request(
+    authority: Authority, alliance: Alliance, request: JoinRequest, allow_replacement: bool
+) -> Alliance:
+    if request.cluster_id != alliance.cluster_id:
+        raise AuthorizationError(
+            f"the request of {request.node_name!r} is for cluster {request.cluster_id!r}, not "
+            f"{alliance.cluster_id}; create it again from this alliance's manifest"
+        )
+    node = alliance.get_node(request.node_name)
+    public_key = request.get_tls_public_key()
+    fingerprint = compute_key_fingerprint(public_key)
+    if node.key_fingerprint == fingerprint:
+        return alliance
+    if node.key_fingerprint and not allow_replacement:
+        raise InputError(
+            f"node {node.name} has already joined with another key; once its old machine is "
+            "off for good, pass --replace"
+        )
+    if any(other.key_fingerprint == fingerprint for other in alliance.nodes):
+        raise InputError(f"another node has the key of {node.name}; request from a new directory")
+    if node.role is Role.OPERATOR:
+        alliance = _add_operator_key(alliance, node, request.operator_public_key)
+    unsigned = replace(node, is_founder=not node.key_fingerprint)
+    approved = certify_node(authority, alliance, unsigned, public_key)
+    nodes = tuple(approved if other.name == node.name else other for other in alliance.nodes)
+    return replace(alliance, nodes=nodes)
+
+
+def _add_operator_key(alliance: Alliance, node: Node, public_key: bytes) -> Alliance:
+    public_keys = list(alliance.operator_public_keys)
+    if public_keys[node.index] and public_keys[node.index] != public_key:
+        raise InputError(
+            f"the request of {node.name} has a new signing key, which would invalidate published "
+            "models; copy its signing.key from a backup into the node directory and request "
+            "again, or set active = false and add the operator under a new name"
+        )
+    if not public_keys[node.index] and (not public_key or public_key in public_keys):
+        raise InputError(
+            f"{node.name} needs a signing key of its own; request from a new directory"
+        )
+    public_keys[node.index] = public_key
+    return replace(alliance, operator_public_keys=tuple(public_keys))
+
+
+def _get_public_key(node: Node) -> ec.EllipticCurvePublicKey:
+    public_key = load_certificate(node).public_key()
+    if not isinstance(public_key, ec.EllipticCurvePublicKey):
+        raise StorageError(f"the certificate of {node.name} has no P-256 key; replace the node")
+    return public_key

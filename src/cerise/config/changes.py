@@ -1,0 +1,77 @@
+"""The changes to a topology that a running alliance can adopt."""
+
+from collections.abc import Sequence
+
+import msgspec
+
+from cerise.config.topology import Line, Operator, Region, Topology
+from cerise.errors import InputError
+
+# (table, field) -> why the field is fixed, and what to do instead.
+_CORRECTION_BY_FIXED_FIELD = {
+    ("region", "replica_count"): "a region's Raft slots are fixed; restore the value",
+    ("line", "region_indexes"): "restore its regions, and add a new line instead",
+    ("line", "limits_kw"): "restore the initial limits, and use `cerise line set-limit`",
+    ("operator", "region_index"): "its certificate names the region; set its previous region",
+}
+
+
+def check_topology_change(old: Topology, new: Topology) -> list[str]:
+    """Describe how `new` differs from `old`, or raise InputError if a difference is not allowed."""
+    changes = [
+        *_check_tables("region", old.regions, new.regions),
+        *_check_tables("line", old.lines, new.lines),
+        *_check_tables("operator", old.operators, new.operators),
+    ]
+    # Replicas adopt a revision at different log positions, so apply must not depend on it.
+    fixed_tables = ["reservations", *(["training", "privacy"] if old.training.enabled else [])]
+    for table in fixed_tables:
+        old_settings, new_settings = getattr(old, table), getattr(new, table)
+        for field in _list_changed_fields(old_settings, new_settings):
+            raise InputError(
+                f"[{table}] {field}={getattr(new_settings, field)} cannot change in an existing "
+                f"alliance; restore {field}={getattr(old_settings, field)}"
+            )
+    if not old.training.enabled:
+        changes += [
+            f"change [{table}]"
+            for table in ("training", "privacy")
+            if getattr(old, table) != getattr(new, table)
+        ]
+    elif [each.region_index for each in old.aggregators] != [
+        each.region_index for each in new.aggregators
+    ]:
+        region_names = ", ".join(old.regions[each.region_index].name for each in old.aggregators)
+        raise InputError(
+            "the aggregators' regions cannot change; write [[aggregator]] tables with the regions "
+            f"{region_names}, in this order"
+        )
+    elif old.aggregators != new.aggregators:
+        changes.append("change the hosts of the aggregators")
+    return changes
+
+
+def _check_tables(
+    table: str,
+    old_entries: Sequence[Region | Line | Operator],
+    new_entries: Sequence[Region | Line | Operator],
+) -> list[str]:
+    changes = []
+    for index, old_entry in enumerate(old_entries):
+        if index >= len(new_entries) or new_entries[index].name != old_entry.name:
+            raise InputError(
+                f"{table}[{index}] must stay {old_entry.name!r}, because stored shifts refer to "
+                f"it by index; keep the existing [[{table}]] tables in order and append new ones"
+            )
+        for field in _list_changed_fields(old_entry, new_entries[index]):
+            if (correction := _CORRECTION_BY_FIXED_FIELD.get((table, field))) is not None:
+                raise InputError(f"{table} {old_entry.name!r}: {field} cannot change; {correction}")
+            changes.append(
+                f"change {table} {old_entry.name}: {field} from {getattr(old_entry, field)} "
+                f"to {getattr(new_entries[index], field)}"
+            )
+    return changes + [f"add {table} {entry.name}" for entry in new_entries[len(old_entries) :]]
+
+
+def _list_changed_fields(old: msgspec.Struct, new: msgspec.Struct) -> list[str]:
+    return [name for name in old.__struct_fields__ if getattr(old, name) != getattr(new, name)]

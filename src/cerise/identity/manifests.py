@@ -1,0 +1,55 @@
+"""Installing manifest revisions in a directory."""
+
+import fcntl
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from cerise.config.alliance import MANIFEST_FILE_NAME, Alliance, load_alliance
+from cerise.config.layout import CA_CERTIFICATE_FILE_NAME, NodeDirectory
+from cerise.files import write_file_atomically
+from cerise.identity.authority import verify_manifest
+from cerise.identity.keys import compute_key_fingerprint, load_tls_key
+
+
+@contextmanager
+def lock_public_files(path: Path) -> Iterator[None]:
+    """Serialize changes to the manifest and revocations in `path` among processes and threads."""
+    descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        yield
+    finally:
+        os.close(descriptor)
+
+
+def write_manifest(path: Path, alliance: Alliance, manifest: bytes) -> None:
+    """Write the signed `manifest` of `alliance` into `path`, with the certificates it contains."""
+    if not (path / CA_CERTIFICATE_FILE_NAME).exists():
+        _write_public_file(path / CA_CERTIFICATE_FILE_NAME, alliance.ca_certificate_pem.encode())
+    directory = NodeDirectory(path)
+    if directory.key_path.exists():
+        fingerprint = compute_key_fingerprint(load_tls_key(directory.key_path).public_key())
+        for node in alliance.nodes:
+            if node.key_fingerprint == fingerprint:
+                _write_public_file(directory.certificate_path, node.certificate_pem.encode())
+    _write_public_file(path / MANIFEST_FILE_NAME, manifest)
+
+
+def install_manifest(path: Path, manifest: bytes, source: object) -> int:
+    """Install `manifest` unless `path` has a higher revision. Returns the revision now there.
+
+    Raises AuthorizationError unless the authority that `path` already trusts signed it.
+    """
+    with lock_public_files(path):
+        current = load_alliance(path)
+        alliance = verify_manifest(manifest, source, current.ca_certificate_pem)
+        if alliance.revision >= current.revision:
+            write_manifest(path, alliance, manifest)
+        return max(alliance.revision, current.revision)
+
+
+def _write_public_file(path: Path, content: bytes) -> None:
+    if not path.exists() or path.read_bytes() != content:
+        write_file_atomically(path, content, mode=0o644)

@@ -1,0 +1,84 @@
+"""Token revocations: a grow-only set of entries, each signed by the token's operator.
+
+An operator revokes without the authority, and any node can pass the entries on.
+"""
+
+import time
+from collections import Counter
+from collections.abc import Iterable
+from pathlib import Path
+
+import msgspec
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+
+from cerise.config.alliance import (
+    FORMAT_VERSION,
+    REVOCATION_FILE_NAME,
+    Alliance,
+    Revocation,
+    RevocationFile,
+    load_revocations,
+)
+from cerise.errors import AuthorizationError
+from cerise.files import write_file_atomically
+from cerise.identity.manifests import lock_public_files
+
+MAX_REVOCATION_COUNT_PER_OPERATOR = 2000
+# Outlasts the token, so that a node whose clock is behind does not accept it again.
+_GRACE_SECONDS = 86_400
+
+
+def sign_revocation(
+    alliance: Alliance,
+    signing_key: Ed25519PrivateKey,
+    operator_index: int,
+    token_id: str,
+    expiry_seconds: int,
+) -> Revocation:
+    """Return the entry that revokes the operator's token `token_id` until `expiry_seconds`."""
+    unsigned = Revocation(operator_index, token_id, expiry_seconds, b"")
+    signature = signing_key.sign(_encode_statement(alliance, unsigned))
+    return msgspec.structs.replace(unsigned, signature=signature)
+
+
+def merge_revocations(path: Path, alliance: Alliance, revocations: Iterable[Revocation]) -> int:
+    """Add `revocations` to the directory `path`. Returns how many exceeded an operator's limit.
+
+    Expired entries, and those of operators whose keys `alliance` lacks, are dropped. An invalid
+    signature raises AuthorizationError and adds nothing.
+    """
+    with lock_public_files(path):
+        min_expiry_seconds = time.time() - _GRACE_SECONDS
+        stored = load_revocations(path)
+        merged = {entry for entry in stored if entry.expiry_seconds > min_expiry_seconds}
+        counts = Counter(entry.operator_index for entry in merged)
+        public_keys = dict(enumerate(alliance.operator_public_keys))
+        surplus_count = 0
+        for entry in revocations:
+            public_key = public_keys.get(entry.operator_index)
+            if not public_key or entry in merged or entry.expiry_seconds <= min_expiry_seconds:
+                continue
+            if counts[entry.operator_index] >= MAX_REVOCATION_COUNT_PER_OPERATOR:
+                surplus_count += 1
+                continue
+            try:
+                Ed25519PublicKey.from_public_bytes(public_key).verify(
+                    entry.signature, _encode_statement(alliance, entry)
+                )
+            except InvalidSignature:
+                raise AuthorizationError(
+                    f"the revocation of token {entry.token_id!r} is not signed by operator "
+                    f"{entry.operator_index}; only a token's own operator can revoke it"
+                ) from None
+            merged.add(entry)
+            counts[entry.operator_index] += 1
+        if merged != set(stored):
+            content = msgspec.json.encode(RevocationFile(FORMAT_VERSION, tuple(sorted(merged))))
+            write_file_atomically(path / REVOCATION_FILE_NAME, content, mode=0o644)
+    return surplus_count
+
+
+def _encode_statement(alliance: Alliance, entry: Revocation) -> bytes:
+    fields = (alliance.cluster_id, entry.operator_index, entry.expiry_seconds, entry.token_id)
+    return "\0".join(map(str, ("cerise revocation 1", *fields))).encode()
