@@ -23,6 +23,7 @@ from cerise.learning.history.formats.table import (
 )
 from cerise.learning.history.options import MAX_COLUMN_COUNT, MAX_LINE_BYTES, ReadOptions
 from cerise.learning.history.series import Series
+from cerise.learning.history.units import parse_unit
 
 SEPARATORS = ",;\t|"
 MAX_HEADER_LINE_NUMBER = 50
@@ -39,12 +40,15 @@ class _Header:
 
 def read_csv(source: Source, first_lines: Sequence[str], options: ReadOptions) -> Iterator[Series]:
     """Yield the series of the CSV table in `source`, which begins with `first_lines`."""
+    if sum(bool(line.strip()) for line in first_lines) < 2:
+        raise InputError("the file is empty, or has only a header")
     candidates = filter(None, (_find_header(first_lines, separator) for separator in SEPARATORS))
     header = max(candidates, key=lambda candidate: len(candidate.cells), default=None)
     if header is None:
         raise InputError(
             f"found no header followed by rows with a date in the first {MAX_HEADER_LINE_NUMBER} "
-            "lines; a table needs a header row and a column of timestamps such as start_utc"
+            "lines; a table needs a header row and a column of times written like "
+            "2025-01-31 14:00, not as step numbers or spreadsheet serial numbers"
         )
     if len(header.cells) > MAX_COLUMN_COUNT:
         raise InputError(f"the file has more than {MAX_COLUMN_COUNT} columns; split it")
@@ -64,21 +68,34 @@ def read_csv(source: Source, first_lines: Sequence[str], options: ReadOptions) -
 
 def _find_header(lines: Sequence[str], separator: str) -> _Header | None:
     """Return the first row of names that is followed by rows with a date in the same column."""
-    rows = [
-        (line_number, [clean_text(cell) for cell in next(csv.reader([line], delimiter=separator))])
-        for line_number, line in enumerate(lines, 1)
-        if line.strip(separator + '" \t\n')
-    ]
+    reader = csv.reader(lines, delimiter=separator)
+    try:
+        rows = [(reader.line_num, list(map(clean_text, row))) for row in reader]
+    except csv.Error:
+        return None
+    rows = [(line_number, cells) for line_number, cells in rows if any(cells)]
     for position, (line_number, cells) in enumerate(rows[:MAX_HEADER_LINE_NUMBER]):
         sample_rows = [row for _, row in rows[position + 1 :][:SAMPLE_ROW_COUNT]]
-        if sum(map(bool, cells)) < 1 or len(cells) < 2 or not sample_rows:
+        if len(cells) < 2 or not sample_rows:
             continue
         if any(is_timestamp("", cell) for cell in cells) or NUMBER_PATTERN.fullmatch(cells[0]):
             continue
+        cells = _join_unit_row(rows[position - 1][1] if position else [], cells)
         for index, name in enumerate(cells):
             if all(index < len(row) and is_timestamp(name, row[index]) for row in sample_rows[:2]):
                 return _Header(separator, line_number, cells, sample_rows)
     return None
+
+
+def _join_unit_row(previous_cells: list[str], cells: list[str]) -> list[str]:
+    """Return the headers, given that `cells` may be a row of units below a row of names."""
+    is_unit_row = not cells[0] or any(parse_unit(cell.strip("[]()")) for cell in cells)
+    if not (is_unit_row and len(previous_cells) == len(cells) and all(previous_cells)):
+        return cells
+    return [
+        f"{name} [{unit.strip('[]()')}]" if unit not in ("", "-", name) else name
+        for name, unit in zip(previous_cells, cells, strict=True)
+    ]
 
 
 def _read_batches(

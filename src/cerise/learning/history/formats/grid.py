@@ -162,6 +162,6 @@ def _find_usual_step(name: str, timestamps: Timestamps) -> int:
     if len(steps) == 0:
         raise InputError(
             f"series {name!r} has a single timestamp, so its interval is unknown; "
-            "pass --interval-minutes"
+            "check the spelling of the name, or pass --interval-minutes"
         )
     return int(steps[counts.argmax()])

@@ -12,7 +12,7 @@ from cerise.learning.history.formats.timestamps import (
     UNIX_TIME_PATTERN,
 )
 from cerise.learning.history.options import ReadOptions
-from cerise.learning.history.units import split_header
+from cerise.learning.history.units import parse_unit, split_header
 
 _END_WORDS = {"end", "ending", "to", "until", "bis", "ende", "settlementdate"}
 _TIME_WORDS = {
@@ -76,8 +76,11 @@ def split_words(header: str) -> list[str]:
 
 
 def is_number_or_missing(cell: str) -> bool:
-    """Return whether `cell` can be a reading."""
-    return cell.lower() in MISSING_MARKERS or NUMBER_PATTERN.fullmatch(cell) is not None
+    """Return whether `cell` is meant as a reading, so that its column is not ignored as text."""
+    match = NUMBER_PATTERN.match(cell := cell.strip("€$£% "))
+    if match is None:
+        return cell.lower() in MISSING_MARKERS
+    return match.end() == len(cell) or parse_unit(cell[match.end() :]) is not None
 
 
 def is_timestamp(header: str, cell: str) -> bool:

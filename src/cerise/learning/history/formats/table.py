@@ -1,5 +1,6 @@
 """Turns the batches of a CSV or Parquet table into series."""
 
+import unicodedata
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
@@ -38,8 +39,8 @@ def get_used_indices(layout: Layout) -> list[int]:
 
 
 def clean_text(text: str | None) -> str:
-    """Return a header or cell with single spaces between words and none around them."""
-    return " ".join((text or "").split())
+    """Return a header or cell in Unicode NFC, with single spaces between its words."""
+    return " ".join(unicodedata.normalize("NFC", text or "").split())
 
 
 def read_table(layout: Layout, batches: Iterable[Batch], options: ReadOptions) -> Iterator[Series]:
