@@ -42,6 +42,21 @@ def _type_get_record_at(_typing_context: Any, like: Any, address: Any, index: An
     return like.dtype(like, types.int64, types.int64), generate
 
 
+def _type_prefetch(_typing_context: Any, record: Any) -> Any:
+    def generate(context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
+        pointer = builder.bitcast(arguments[0], cgutils.voidptr_t)
+        # For writing, into every cache level, as data.
+        hints = [cgutils.int32_t(value) for value in (1, 3, 1)]
+        signature = ir.FunctionType(ir.VoidType(), [pointer.type, *[cgutils.int32_t] * 3])
+        function = cgutils.get_or_insert_function(builder.module, signature, "llvm.prefetch.p0")
+        builder.call(function, [pointer, *hints])
+        return context.get_dummy_value()
+
+    return types.none(record), generate
+
+
+# prefetch(record): start loading a record into the cache.
+prefetch = intrinsic(_type_prefetch)
 # copy_prefix(target, source): copy the leading fields that two record types have in common.
 copy_prefix = intrinsic(_type_copy_prefix)
 # load_word(record, word_index): read 8 bytes of a record.

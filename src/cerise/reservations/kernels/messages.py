@@ -26,7 +26,7 @@ from cerise.reservations.kernels.outcomes import (
 )
 from cerise.reservations.kernels.rebuilding import apply_report, apply_restore
 from cerise.reservations.kernels.shifts import CURTAILING_FLAG, find_hop, is_holding
-from cerise.reservations.kernels.table import find_live_row, insert_row, load_row
+from cerise.reservations.kernels.table import find_live_row, insert_row, load_row, prefetch_slot
 from cerise.reservations.records import Records
 
 
@@ -41,7 +41,8 @@ def apply_messages(state: State, peer: int, messages: Records, expected_hash: An
         return False
     stream.received_hash = running_hash
     stream.received_sequence += len(messages)
-    for message in messages:
+    for message_index, message in enumerate(messages):
+        prefetch_slot(state.table, messages, message_index)
         if message.kind == Kind.PREPARE:
             _apply_prepare(state, peer, message)
         elif Kind.COMMIT <= message.kind <= Kind.RELEASE:

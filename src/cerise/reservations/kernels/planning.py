@@ -10,7 +10,7 @@ from cerise.reservations.codes import HORIZON_INTERVAL_COUNT, NO_DIRECTION, Kind
 from cerise.reservations.kernels.layout import RING_MASK, Table
 from cerise.reservations.kernels.memory import Record
 from cerise.reservations.kernels.shifts import count_hops, get_end_interval
-from cerise.reservations.kernels.table import find_live_row
+from cerise.reservations.kernels.table import find_live_row, prefetch_slot
 from cerise.reservations.records import Records
 
 
@@ -44,6 +44,7 @@ def retain_pending(table: Table, region: int, keys: Records) -> int:
     """Move the keys of the shifts that are still PENDING to the front, and return their count."""
     count = 0
     for key_index in range(len(keys)):
+        prefetch_slot(table, keys, key_index)
         row_index = find_live_row(table, keys[key_index], region)
         if row_index >= 0 and table.rows[row_index].status == Status.PENDING:
             keys[count] = keys[key_index]

@@ -38,7 +38,7 @@ from cerise.reservations.kernels.shifts import (
     get_id_time_ms,
     is_unacknowledged,
 )
-from cerise.reservations.kernels.table import insert_row, load_row
+from cerise.reservations.kernels.table import insert_row, load_row, prefetch_slot
 from cerise.reservations.records import Records
 
 
@@ -46,7 +46,8 @@ from cerise.reservations.records import Records
 def apply_requests(state: State, requests: Records) -> None:
     """Apply each request, whose `reason` has one bit for each route that appeared to have room."""
     region = state.registers[0].region
-    for request in requests:
+    for request_index, request in enumerate(requests):
+        prefetch_slot(state.table, requests, request_index)
         defect = _find_format_defect(state, request)
         if defect != Defect.NONE:
             _reject_invalid(state, request, defect)

@@ -13,12 +13,14 @@ from cerise.reservations.kernels.memory import (
     get_record_at,
     load_word,
     mix_word,
+    prefetch,
 )
 from cerise.reservations.kernels.shifts import is_forgotten, is_open
 from cerise.reservations.records import SHIFT_DTYPE, Records
 
 _WORD_COUNT = SHIFT_DTYPE.itemsize // 8
 _TAG_WORD_INDEX = 4
+_PREFETCH_DISTANCE = 8
 
 
 @compile_subroutine
@@ -44,6 +46,20 @@ def compare_key(row: Record, key: Record, source: int) -> Any:
 
 
 @compile_subroutine
+def _hash_key(seed: Any, key: Record) -> Any:
+    """Leaves out the source: at most one key for each region can collide on that account."""
+    return mix_word(mix_word(mix_word(seed, key.id_high), key.id_low), key.site_key)
+
+
+@compile_subroutine
+def prefetch_slot(table: Table, keys: Records, key_index: int) -> None:
+    """Start loading the hash slot of a later key. The cache miss would dominate its operation."""
+    if key_index + _PREFETCH_DISTANCE < len(keys):
+        digest = _hash_key(table.header[0].hash_seed, keys[key_index + _PREFETCH_DISTANCE])
+        prefetch(table.slots[np.int64(digest) & (len(table.slots) - 1)])
+
+
+@compile_subroutine
 def _probe(
     table: Table,
     rows_address: Any,
@@ -54,8 +70,7 @@ def _probe(
     source: int,
 ) -> Record:
     """Return the slot that holds `key`, or the empty slot for it with its fingerprint set."""
-    digest = mix_word(mix_word(mix_word(seed, key.id_high), key.id_low), key.site_key)
-    digest = mix_word(digest, source)
+    digest = _hash_key(seed, key)
     fingerprint = np.uint32(digest >> np.uint64(32))
     slot_index = np.int64(digest) & (slot_count - 1)
     while True:
