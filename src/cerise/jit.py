@@ -22,7 +22,7 @@ warnings.filterwarnings(
 
 @functools.cache
 def _hash_kernel_sources(directory: Path) -> bytes:
-    sources = (path.read_bytes() for path in sorted(directory.glob("*.py")))
+    sources = (path.read_bytes() for path in [Path(__file__), *sorted(directory.glob("*.py"))])
     return hashlib.sha256(b"".join(source for source in sources if b"jit" in source)).digest()
 
 
@@ -83,6 +83,9 @@ def compile_loop_kernel(function: Callable[Parameters, Result]) -> Callable[Para
 
 
 def compile_subroutine(function: Callable[Parameters, Result]) -> Callable[Parameters, Result]:
-    """Compile a function that only kernels call, and that allocates no array."""
+    """Compile a function that only kernels call, and that allocates no array.
+
+    It is always inlined, because a call would copy the descriptor of every array that it is given.
+    """
     options = {"_nrt": False, "no_cpython_wrapper": True, "no_cfunc_wrapper": True}
-    return cast(Callable[Parameters, Result], numba.njit(**options)(function))
+    return cast(Callable[Parameters, Result], numba.njit(forceinline=True, **options)(function))
