@@ -1,1 +1,19 @@
-"""The Python client."""
+"""The Python client for load shifts and tie-lines (docs/client.md). It does not import NumPy."""
+
+from cerise.client.async_client import AsyncClient
+from cerise.client.blocking import Client
+from cerise.client.changes import ClosureChange, LimitChange, QuotaChange
+from cerise.client.shifts import Shift, ShiftRequest, create_shift_id
+from cerise.config.alliance import load_alliance
+
+__all__ = [
+    "AsyncClient",
+    "Client",
+    "ClosureChange",
+    "LimitChange",
+    "QuotaChange",
+    "Shift",
+    "ShiftRequest",
+    "create_shift_id",
+    "load_alliance",
+]

@@ -12,8 +12,6 @@ from enum import IntEnum, StrEnum
 import msgspec
 
 PROTOCOL_VERSION = 1
-# The gateway answers every request within this time of reading it.
-DEADLINE_SECONDS = 0.2
 
 # payload_length, frame kind, protocol version
 FRAME_HEADER = struct.Struct("<IHH")
@@ -21,9 +19,7 @@ FRAME_HEADER = struct.Struct("<IHH")
 # `kind` is a `codes.Kind`. Only RESERVE reads the power, the window and the destination. `tag` is
 # any number that the client chooses; the answer echoes it.
 REQUEST_RECORD = struct.Struct("<QQIIIHBB")
-# id_high, id_low, site_key, power_kw, start_interval, interval_count, kind, destination, tag,
-# (reserved), reason, route, status, source, flags, limiting_direction, limiting_interval, free_kw,
-# (reserved), defect, revision. The layout is that of `records.ANSWER_DTYPE`.
+# The fields of Answer, in the layout of `records.ANSWER_DTYPE`.
 ANSWER_RECORD = struct.Struct("<QQIIIHBBIxB10sBBBBIIxxBB")
 # The call number that starts a CALL, RESULT or CALL_ERROR payload.
 CALL_HEADER = struct.Struct("<I")
@@ -72,6 +68,30 @@ class FailureCode(StrEnum):
     UNAUTHORIZED = "unauthorized"
     INVALID = "invalid"
     UNAVAILABLE = "unavailable"
+
+
+class Answer(msgspec.Struct, frozen=True, gc=False):
+    """An unpacked ANSWER_RECORD."""
+
+    id_high: int
+    id_low: int
+    site_key: int
+    power_kw: int
+    start_interval: int
+    interval_count: int
+    kind: int
+    destination: int
+    tag: int
+    reason: int
+    route: bytes
+    status: int
+    source: int
+    flags: int
+    limiting_direction: int
+    limiting_interval: int
+    free_kw: int
+    defect: int
+    revision: int
 
 
 class Failure(msgspec.Struct, frozen=True):

@@ -107,7 +107,7 @@ class TlsStream:
 
     async def drain(self) -> None:
         """Wait until the buffered output is sent or the stream is closed."""
-        if self._output:
+        while self._output:
             self._drained = self._drained or asyncio.Event()
             await self._drained.wait()
 
@@ -282,15 +282,20 @@ class TlsServer:
         self._loop.add_reader(self.setup_poller.fileno(), self._serve_unauthenticated)
         self._sweep_timer = self._loop.call_later(_SWEEP_SECONDS, self._sweep_streams)
 
-    def close(self) -> None:
-        """Stop listening and abort every connection."""
+    def stop_reading(self) -> None:
+        """Refuse new connections and read nothing more. Streams can still be written to."""
         self._sweep_timer.cancel()
-        for stream in list(self.streams.values()):
-            stream.abort()
         for poller in (self.poller, self.setup_poller):
             self._loop.remove_reader(poller.fileno())
-            poller.close()
         self._listener.close()
+
+    def close(self) -> None:
+        """Stop listening and abort every connection."""
+        self.stop_reading()
+        for stream in list(self.streams.values()):
+            stream.abort()
+        self.poller.close()
+        self.setup_poller.close()
 
     def _serve_authenticated(self) -> None:
         self._dispatch_events(self.poller.poll(0, _MAX_EVENTS_PER_POLL))

@@ -1,0 +1,157 @@
+"""The options with which `shift`, `line` and `events` find a cluster and a token."""
+
+import asyncio
+import contextlib
+import functools
+import sys
+from collections.abc import Awaitable, Callable
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import Any, TypeVar
+
+import click
+
+from cerise.cli.common import cluster_option, format_option
+from cerise.client import AsyncClient
+from cerise.client.shifts import MAX_INTERVAL, parse_start_seconds
+from cerise.config.alliance import load_alliance
+from cerise.config.units import format_time, parse_duration_seconds, parse_time_seconds
+from cerise.errors import AuthorizationError, InputError
+from cerise.identity.credentials import load_default_token
+from cerise.identity.principal import MAX_TOKEN_LENGTH, TokenRole
+from cerise.reservations.codes import INTERVAL_SECONDS
+
+REFUSED_EXIT_CODE = 3
+
+_Result = TypeVar("_Result")
+
+
+class ClusterAccess:
+    """A manifest, and either an explicit token or the tokens in the cluster directory."""
+
+    def __init__(
+        self, directory: Path, token: str | None, operator: str | None, timeout_seconds: float
+    ) -> None:
+        self.alliance = load_alliance(directory)
+        self.topology = self.alliance.topology
+        self._directory = directory
+        self._token = token
+        self._operator_index = (
+            None if operator is None else self.topology.get_operator_index(operator)
+        )
+        self._timeout_seconds = timeout_seconds
+
+    def find_token(self, *roles: TokenRole, owner_index: int | None = None) -> str:
+        """Return the explicit token, or the stored one of the first role that has one."""
+        if self._token is not None:
+            return self._token
+        operator_index = owner_index if self._operator_index is None else self._operator_index
+        *preferred_roles, last_role = roles
+        for role in preferred_roles:
+            with contextlib.suppress(AuthorizationError):
+                return load_default_token(self._directory, self.alliance, role, operator_index)
+        return load_default_token(self._directory, self.alliance, last_role, operator_index)
+
+    def list_tokens(self, role: TokenRole) -> list[str]:
+        """Return the selected token, or else that of every operator in the directory."""
+        tokens = []
+        if self._token is None and self._operator_index is None:
+            for index in range(len(self.topology.operators)):
+                with contextlib.suppress(AuthorizationError):
+                    tokens.append(self.find_token(role, owner_index=index))
+        return tokens or [self.find_token(role)]
+
+    def create_client(self, token: str) -> AsyncClient:
+        return AsyncClient(self.alliance, token, timeout_seconds=self._timeout_seconds)
+
+    def run_client(self, token: str, use: Callable[[AsyncClient], Awaitable[_Result]]) -> _Result:
+        """Return `await use(client)` for a new client."""
+
+        async def run() -> _Result:
+            async with self.create_client(token) as client:
+                return await use(client)
+
+        return asyncio.run(run())
+
+
+def access_options(function: Callable[..., None]) -> Callable[..., None]:
+    """Add the options, and pass them to `function` as its first argument, a ClusterAccess."""
+
+    @cluster_option
+    @click.option(
+        "--token",
+        envvar="CERISE_TOKEN",
+        show_envvar=True,
+        help="Access token. Default: the one that the directory holds for this command.",
+    )
+    @click.option("--token-file", type=click.File("rb"), help="Read the token from this file.")
+    @click.option("--operator", help="Use this operator's token from the directory.")
+    @click.option("--timeout", default="5s", show_default=True, help="How long to keep retrying.")
+    @format_option
+    @functools.wraps(function)
+    def run_command(
+        cluster_directory: Path,
+        token: str | None,
+        token_file: Any,
+        operator: str | None,
+        timeout: str,
+        **options: Any,
+    ) -> None:
+        if token_file is not None:
+            token = token_file.read(2 * MAX_TOKEN_LENGTH).decode("utf-8-sig", "replace")
+        if token is not None and operator is not None:
+            raise InputError("--operator selects a stored token; omit it, or omit the token")
+        timeout_seconds = parse_duration_seconds(timeout)
+        function(ClusterAccess(cluster_directory, token, operator, timeout_seconds), **options)
+
+    return run_command
+
+
+def window_options(function: Callable[..., None]) -> Callable[..., None]:
+    """Add --start, --end and --duration, for `parse_window`."""
+    for name, description in (
+        ("--duration", "Length of the window, such as 15m or 1h30m."),
+        ("--end", "End of the window, instead of --duration."),
+        ("--start", "RFC 3339 time, or now, +10m or -1h for the start of that 5-minute interval."),
+    ):
+        function = click.option(name, help=description)(function)
+    return function
+
+
+def parse_window(
+    start: str | None, end: str | None, duration: str | None
+) -> tuple[datetime | None, datetime | None]:
+    """Return the start and the end that were given. A duration counts from `start` or from now."""
+    if end is not None and duration is not None:
+        raise InputError("--end and --duration exclude each other; pass one of them")
+    start_seconds = parse_start_seconds(start or "now")
+    end_seconds = None if end is None else parse_start_seconds(end)
+    if duration is not None:
+        end_seconds = start_seconds + parse_duration_seconds(duration)
+    if end_seconds is not None and end_seconds <= start_seconds and (start or duration):
+        raise InputError("the window is empty; end it after its start")
+    return (
+        None if start is None and duration is None else _convert_time(start_seconds),
+        None if end_seconds is None else _convert_time(end_seconds),
+    )
+
+
+def parse_moment(text: str) -> datetime:
+    """Return the exact time that `text` names."""
+    return _convert_time(parse_time_seconds(text))
+
+
+def format_moment(moment: datetime | None) -> str | None:
+    return None if moment is None else format_time(moment.timestamp())
+
+
+def report_unavailable_regions(errors: dict[str, str]) -> None:
+    """Print on standard error which regions a result lacks."""
+    for region, message in errors.items():
+        print(f"error: region {region} is missing from the result: {message}", file=sys.stderr)
+
+
+def _convert_time(unix_seconds: float) -> datetime:
+    if not 0 <= unix_seconds <= MAX_INTERVAL * INTERVAL_SECONDS:
+        raise InputError("the time is out of range; use a time from 1970 to 9998")
+    return datetime.fromtimestamp(unix_seconds, UTC)

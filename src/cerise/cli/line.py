@@ -1,0 +1,288 @@
+"""`cerise line`."""
+
+import getpass
+import math
+import sys
+from collections.abc import Callable
+from datetime import datetime
+from typing import Any
+
+import click
+import msgspec
+
+from cerise.cli.client_options import (
+    REFUSED_EXIT_CODE,
+    ClusterAccess,
+    access_options,
+    format_moment,
+    parse_window,
+    report_unavailable_regions,
+    window_options,
+)
+from cerise.cli.common import format_table, print_result
+from cerise.client import ClosureChange, LimitChange, QuotaChange
+from cerise.client.changes import LineChange
+from cerise.client.lines import LineChangeResult, LineListing, LineStatus, select_directions
+from cerise.config.units import format_power, parse_power_kw
+from cerise.errors import CeriseError, UnavailableError
+from cerise.identity.principal import TokenRole
+from cerise.reservations.codes import INTERVAL_SECONDS
+
+_READ_ROLES = (TokenRole.OPERATOR, TokenRole.SITE, TokenRole.VIEWER)
+_MAX_PRINTED_EXCESS_COUNT = 12
+
+_source_option = click.option(
+    "--from", "source", help="Only the direction that leaves this region. Default: both."
+)
+
+
+@click.group("line")
+def command() -> None:
+    """List tie-lines and change their limits.
+
+    Exit codes: 0 applied or pending, 2 invalid, 3 refused, 4 unavailable, 5 unauthorized.
+    """
+
+
+def _parse_range(
+    start: str | None, end: str | None, duration: str | None
+) -> tuple[datetime | None, int]:
+    """Return the start and the interval count of a listing."""
+    start_time, end_time = parse_window(start or "now", end, duration or (None if end else "1h"))
+    if start_time is None or end_time is None:
+        raise RuntimeError("parse_window dropped a bound that it was given")
+    first_interval = int(start_time.timestamp() // INTERVAL_SECONDS)
+    return start_time, math.ceil(end_time.timestamp() / INTERVAL_SECONDS) - first_interval
+
+
+def _format_listing(listing: LineListing) -> str:
+    rows = []
+    for status in listing.lines:
+        is_closed = any(interval.closed for interval in status.intervals)
+        states = ["closed"] * is_closed + ["pending"] * status.pending
+        rows.append(
+            (
+                status.line,
+                status.source,
+                status.destination,
+                status.owner,
+                format_power(min(each.limit_kw for each in status.intervals)),
+                format_power(max(each.booked_kw + each.held_kw for each in status.intervals)),
+                format_power(min(each.free_kw for each in status.intervals)),
+                ", ".join(states) or "open",
+            )
+        )
+    header = ("LINE", "FROM", "TO", "OWNER", "MIN LIMIT", "MAX RESERVED", "MIN FREE", "STATE")
+    return format_table(header, rows)
+
+
+def _format_status(status: LineStatus) -> str:
+    intervals = [
+        (
+            format_moment(each.start),
+            *map(format_power, (each.limit_kw, each.booked_kw, each.held_kw, each.free_kw)),
+            ", ".join(["closed"] * each.closed + ["pending"] * each.pending) or "open",
+        )
+        for each in status.intervals
+    ]
+    parts = [
+        f"{status.line} from {status.source} to {status.destination}, owned by {status.owner}",
+        format_table(("INTERVAL", "LIMIT", "BOOKED", "HELD", "FREE", "STATE"), intervals),
+        *(
+            f"quota of {operator}: {format_power(quota_kw)}"
+            for operator, quota_kw in status.quota_kw_by_operator.items()
+        ),
+    ]
+    if status.unacknowledged_sites:
+        parts.append("not acknowledged: " + ", ".join(status.unacknowledged_sites))
+    if status.changes:
+        changes = [
+            (
+                format_moment(each.time),
+                " ".join(filter(None, [each.action, each.operator, "(pending)" * each.pending])),
+                None if each.power_kw is None else format_power(each.power_kw),
+                format_moment(each.start),
+                format_moment(each.end),
+                each.actor,
+                each.reason,
+            )
+            for each in status.changes
+        ]
+        header = ("CHANGED", "ACTION", "POWER", "START", "END", "ACTOR", "REASON")
+        parts.append(format_table(header, changes))
+    return "\n".join(parts)
+
+
+@command.command("list")
+@access_options
+@click.option("--from", "source", help="Only the directions that leave this region.")
+@window_options
+def list_lines(
+    access: ClusterAccess,
+    source: str | None,
+    start: str | None,
+    end: str | None,
+    duration: str | None,
+) -> None:
+    """Show the limit and load of every line direction, by default for one hour from now."""
+    line_range = _parse_range(start, end, duration)
+    token = access.find_token(*_READ_ROLES)
+    listing = access.run_client(token, lambda client: client.list_lines(*line_range, source))
+    print_result(listing, lambda: _format_listing(listing))
+    if listing.unavailable_regions:
+        report_unavailable_regions(listing.unavailable_regions)
+        sys.exit(UnavailableError.exit_code)
+
+
+@command.command("show")
+@access_options
+@click.argument("line")
+@_source_option
+@window_options
+def show_line(
+    access: ClusterAccess,
+    line: str,
+    source: str | None,
+    start: str | None,
+    end: str | None,
+    duration: str | None,
+) -> None:
+    """Show each interval of LINE. Its owner also sees changes and unacknowledged sites."""
+    line_range = _parse_range(start, end, duration)
+
+    def fetch_statuses(direction: int) -> list[LineStatus]:
+        owned = access.topology.get_direction(direction)
+        region = access.topology.regions[owned.source].name
+        token = access.find_token(TokenRole.CONTROL, *_READ_ROLES, owner_index=owned.owner_index)
+        listing = access.run_client(token, lambda client: client.list_lines(*line_range, region))
+        return [status for status in listing.lines if status.line == owned.line_name]
+
+    directions = select_directions(access.topology, line, source)
+    statuses = [status for direction in directions for status in fetch_statuses(direction)]
+    print_result(LineListing(statuses), lambda: "\n\n".join(map(_format_status, statuses)))
+
+
+def _change_options(function: Callable[..., None]) -> Callable[..., None]:
+    for decorator in (
+        click.option("--preview", is_flag=True, help="Show the result without changing anything."),
+        click.option("--reason", default="", help="Why, for the audit trail."),
+        click.option("--actor", default=_get_user_name, help="Who. Default: the login name."),
+        _source_option,
+        click.argument("line"),
+        access_options,
+    ):
+        function = decorator(function)
+    return function
+
+
+def _get_user_name() -> str:
+    try:
+        return getpass.getuser()
+    except (KeyError, OSError):
+        return ""
+
+
+def _format_result(result: LineChangeResult) -> str:
+    explanations = {
+        "applied": "",
+        "pending": ": the newest shifts are revoked, and the limit is in force once their sites "
+        "acknowledge; see `cerise line show`",
+        "refused": ": more is already reserved; raise the limit or pass --curtail",
+    }
+    verb = "would be " if result.preview and result.status != "refused" else ""
+    lines = [
+        f"{result.line} from {result.source} to {result.destination}: "
+        f"{verb}{result.status}{explanations[result.status]}",
+        *(
+            f"  {format_moment(each.start)}  {format_power(each.reserved_kw)} reserved"
+            for each in result.excess[:_MAX_PRINTED_EXCESS_COUNT]
+        ),
+    ]
+    if (omitted_count := len(result.excess) - _MAX_PRINTED_EXCESS_COUNT) > 0:
+        lines.append(f"  and {omitted_count} more intervals")
+    return "\n".join(lines)
+
+
+def _apply_change(access: ClusterAccess, line: str, source: str | None, change: LineChange) -> None:
+    directions = select_directions(access.topology, line, source)
+
+    def change_direction(direction: int, preview: bool) -> LineChangeResult:
+        owned = access.topology.get_direction(direction)
+        region = access.topology.regions[owned.source].name
+        token = access.find_token(TokenRole.CONTROL, owner_index=owned.owner_index)
+        variant = msgspec.structs.replace(change, preview=preview)
+        return access.run_client(token, lambda client: client.change_line(line, region, variant))
+
+    # Two directions are two logs. Previewing both first makes a half-applied change rare.
+    results = []
+    if change.preview or len(directions) > 1:
+        results = [change_direction(direction, preview=True) for direction in directions]
+    if not change.preview and all(result.status != "refused" for result in results):
+        results = []
+        for direction in directions:
+            try:
+                results.append(change_direction(direction, preview=False))
+            except CeriseError:
+                for result in results:
+                    print(_format_result(result), file=sys.stderr)
+                raise
+    statuses = {result.status for result in results}
+    status = next(each for each in ("refused", "pending", "applied") if each in statuses)
+    document = {"status": status, "directions": results}
+    print_result(document, lambda: "\n".join(map(_format_result, results)))
+    if status == "refused":
+        sys.exit(REFUSED_EXIT_CODE)
+
+
+@command.command("set-limit")
+@_change_options
+@click.option("--limit", required=True, help="Power with a unit, such as 250MW.")
+@window_options
+@click.option("--curtail", is_flag=True, help="Revoke the newest shifts that no longer fit.")
+def set_limit(
+    access: ClusterAccess,
+    line: str,
+    source: str | None,
+    limit: str,
+    start: str | None,
+    end: str | None,
+    duration: str | None,
+    **fields: Any,
+) -> None:
+    """Set the limit of LINE, by default from now on and for ever."""
+    fields["start"], fields["end"] = parse_window(start, end, duration)
+    change = LimitChange(limit_kw=parse_power_kw(limit, allow_zero=True), **fields)
+    _apply_change(access, line, source, change)
+
+
+def _add_closure_command(name: str, description: str, *, closed: bool) -> None:
+    @command.command(name, help=description)
+    @_change_options
+    @window_options
+    def change_closure(
+        access: ClusterAccess,
+        line: str,
+        source: str | None,
+        start: str | None,
+        end: str | None,
+        duration: str | None,
+        **fields: Any,
+    ) -> None:
+        fields["start"], fields["end"] = parse_window(start, end, duration)
+        _apply_change(access, line, source, ClosureChange(closed=closed, **fields))
+
+
+_add_closure_command("close", "Refuse new shifts on LINE. Accepted shifts stay.", closed=True)
+_add_closure_command("open", "Accept new shifts on a closed LINE again.", closed=False)
+
+
+@command.command("set-quota")
+@_change_options
+@click.option("--for", "subject", required=True, help="The operator that the quota applies to.")
+@click.option("--quota", required=True, help="Power with a unit, or none to remove the quota.")
+def set_quota(
+    access: ClusterAccess, line: str, source: str | None, subject: str, quota: str, **fields: Any
+) -> None:
+    """Cap what one operator may reserve on LINE in each interval. Accepted shifts stay."""
+    quota_kw = None if quota.strip().lower() == "none" else parse_power_kw(quota, allow_zero=True)
+    _apply_change(access, line, source, QuotaChange(operator=subject, quota_kw=quota_kw, **fields))

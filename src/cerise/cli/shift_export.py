@@ -1,0 +1,148 @@
+"""The work of `cerise shift export`: concurrent scans into one CSV or Parquet stream."""
+
+import asyncio
+import contextlib
+import os
+import sys
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any, BinaryIO, NamedTuple
+
+import pyarrow as pa
+import pyarrow.csv
+import pyarrow.parquet
+
+from cerise.cli.client_options import ClusterAccess
+from cerise.cli.common import is_json_selected, print_result
+from cerise.client import export
+from cerise.client.export import ExportQuery
+from cerise.client.lines import select_directions
+from cerise.client.shifts import ShiftCodec
+from cerise.errors import InputError
+from cerise.identity.principal import TokenRole
+
+MAX_JSON_ROW_COUNT = 100_000
+_SUFFIXES = (".csv", ".parquet")
+
+
+class _Scan(NamedTuple):
+    token: str
+    region_index: int
+    direction: int | None
+
+
+def _plan_scans(access: ClusterAccess, line: str | None, source: str | None) -> list[_Scan]:
+    topology = access.topology
+    if line is None:
+        regions = (
+            range(len(topology.regions)) if source is None else [topology.get_region_index(source)]
+        )
+        tokens = access.list_tokens(TokenRole.OPERATOR)
+        return [_Scan(token, region_index, None) for region_index in regions for token in tokens]
+    scans = []
+    for direction in select_directions(topology, line, source):
+        owned = topology.get_direction(direction)
+        token = access.find_token(TokenRole.CONTROL, owner_index=owned.owner_index)
+        scans.append(_Scan(token, owned.source, direction))
+    return scans
+
+
+async def _run_scans(
+    access: ClusterAccess, query: ExportQuery, scans: list[_Scan], consume: Callable[[bytes], None]
+) -> None:
+    """Scan the regions concurrently, and pass each page to `consume` on one thread."""
+    loop = asyncio.get_running_loop()
+
+    async def scan_region(region_index: int) -> None:
+        region = access.topology.regions[region_index].name
+        previous: asyncio.Future[None] | None = None
+        for scan in (each for each in scans if each.region_index == region_index):
+            async with access.create_client(scan.token) as client:
+                async for page in client.scan_shifts(region, query.create_filter(scan.direction)):
+                    if previous is not None:
+                        await previous
+                    previous = loop.run_in_executor(executor, consume, page)
+        if previous is not None:
+            await previous
+
+    with ThreadPoolExecutor(1) as executor:
+        await asyncio.gather(*map(scan_region, {scan.region_index for scan in scans}))
+
+
+@contextlib.contextmanager
+def _open_output(path: Path | None) -> Iterator[BinaryIO]:
+    """Yield standard output, or a file that replaces `path` only if the export completes."""
+    if path is None:
+        yield sys.stdout.buffer
+        return
+    temporary_path = path.with_name(f".{path.name}.{os.getpid()}.tmp")
+    try:
+        with temporary_path.open("wb") as file:
+            yield file
+        temporary_path.replace(path)
+    except OSError as error:
+        raise InputError(f"cannot write {path}: {error.strerror or error}") from None
+    finally:
+        temporary_path.unlink(missing_ok=True)
+
+
+@contextlib.contextmanager
+def _open_writer(path: Path | None, schema: pa.Schema) -> Iterator[Callable[[pa.Table], None]]:
+    """Yield a function that writes a table, and print the command's result afterwards."""
+    if path is None and is_json_selected():
+        rows: list[dict[str, Any]] = []
+
+        def collect_rows(table: pa.Table) -> None:
+            if len(rows) + len(table) > MAX_JSON_ROW_COUNT:
+                raise InputError(f"more than {MAX_JSON_ROW_COUNT} rows match; pass --output FILE")
+            rows.extend(table.to_pylist())
+
+        yield collect_rows
+        print_result({"row_count": len(rows), "rows": rows}, str)
+        return
+    row_count = 0
+
+    def write_table(table: pa.Table) -> None:
+        nonlocal row_count
+        row_count += len(table)
+        writer.write_table(table)
+
+    is_parquet = path is not None and path.suffix.lower() == ".parquet"
+    writer_type = pyarrow.parquet.ParquetWriter if is_parquet else pyarrow.csv.CSVWriter
+    with _open_output(path) as file, writer_type(file, schema) as writer:
+        yield write_table
+    if path is not None:
+        document = {"row_count": row_count, "output": str(path)}
+        print_result(document, lambda: f"wrote {row_count} rows to {path}")
+
+
+def run_export(
+    access: ClusterAccess,
+    query: ExportQuery,
+    line: str | None,
+    source: str | None,
+    output_path: Path | None,
+    is_summary: bool,
+) -> None:
+    """Write the shifts that match `query`, or their summary. Memory use is a few pages."""
+    if output_path is not None and output_path.suffix.lower() not in _SUFFIXES:
+        raise InputError(f"--output={output_path} has an unknown suffix; use .csv or .parquet")
+    if is_summary and (query.moment is not None or query.include_refused):
+        raise InputError("--summary excludes --at and --include-refused; pass --start and --end")
+    scans = _plan_scans(access, line, source)
+    codec = ShiftCodec(access.topology)
+    summary = export.EnergySummary()
+    schema = export.SUMMARY_SCHEMA if is_summary else export.SHIFT_SCHEMA
+    with _open_writer(output_path, schema) as write_table:
+
+        def consume_page(page: bytes) -> None:
+            rows, energy_mwh = query.select_rows(page)
+            if is_summary:
+                summary.add_rows(rows, energy_mwh)
+            elif len(rows):
+                write_table(export.create_shift_table(codec, rows, energy_mwh))
+
+        asyncio.run(_run_scans(access, query, scans, consume_page))
+        if is_summary:
+            write_table(summary.create_table(access.topology))

@@ -1,0 +1,322 @@
+"""The asyncio client."""
+
+import asyncio
+import ssl
+from collections.abc import AsyncIterator, Iterable, Sequence
+from datetime import datetime
+from typing import Self, TypeVar
+
+import msgspec
+
+from cerise.client import events, lines
+from cerise.client.changes import LineChange, convert_to_interval, encode_change
+from cerise.client.channel import RegionChannel
+from cerise.client.health import RegionHealth
+from cerise.client.revocations import RevocationCallback, RevocationHandler
+from cerise.client.shifts import (
+    RequestFields,
+    Shift,
+    ShiftCodec,
+    ShiftRequest,
+    encode_reference,
+    get_unix_seconds,
+)
+from cerise.config.alliance import Alliance, Role
+from cerise.errors import AuthorizationError, InputError, UnavailableError
+from cerise.identity.principal import TokenRole, read_unverified_principal
+from cerise.identity.tls import create_site_context
+from cerise.reservations import control
+from cerise.reservations.codes import Kind
+
+DEFAULT_TIMEOUT_SECONDS = 5.0
+_BATCH_SIZE = 500
+_CONCURRENT_BATCH_COUNT = 4
+
+_Result = TypeVar("_Result")
+# Loading the authority's certificate takes milliseconds, and a process may have many clients.
+_tls_contexts: dict[str, ssl.SSLContext] = {}
+
+
+def _raise_for_caller_error(shift: Shift) -> Shift:
+    if shift.reason == "invalid":
+        raise InputError(f"shift {shift.id}: {shift.detail}")
+    if shift.reason == "unauthorized":
+        raise AuthorizationError(shift.detail)
+    return shift
+
+
+def _rank_lookup_result(shift: Shift) -> int:
+    """Order the answers of regions that do not hold the shift, the most significant first."""
+    if shift.status in ("unknown", "rejected") and shift.reason != "not_found":
+        return 0 if shift.status == "unknown" else 1
+    return 3 if shift.reason == "not_found" else 2
+
+
+class AsyncClient:
+    """Talks to the gateways of every region with one token. Connections open on first use.
+
+    Shift methods report an outage as status `unknown` or `rejected` after `timeout_seconds`; the
+    other methods raise UnavailableError. `on_revocation` gets each revoked shift at least once.
+    The client acknowledges the revocation, which frees the capacity, when the callback returns.
+    """
+
+    def __init__(
+        self,
+        alliance: Alliance,
+        token: str,
+        *,
+        on_revocation: RevocationCallback | None = None,
+        timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
+    ) -> None:
+        self.alliance = alliance
+        self.timeout_seconds = timeout_seconds
+        self._token = token.strip()
+        self._principal = read_unverified_principal(self._token)
+        self._codec = ShiftCodec(alliance.topology)
+        self._channels: dict[int, RegionChannel] = {}
+        self._revocations = RevocationHandler(
+            on_revocation, lambda shift: self.acknowledge_revocation(shift.id, shift.source)
+        )
+
+    async def __aenter__(self) -> Self:
+        self.subscribe([self.alliance.topology.regions[self._principal.region_index].name])
+        return self
+
+    async def __aexit__(self, *_exception: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        """Close the connections. Unacknowledged revocations go to the site's next client."""
+        await self._revocations.cancel_tasks()
+        for channel in self._channels.values():
+            channel.close()
+
+    def subscribe(self, regions: Iterable[str]) -> None:
+        """With `on_revocation`, stay connected to the source `regions`.
+
+        The home region and every source that this client uses are subscribed automatically.
+        """
+        for name in regions:
+            self._subscribe_region(self._codec.get_region_index(name))
+
+    async def request_shift(self, request: ShiftRequest) -> Shift:
+        """Return the decision on `request`, or raise InputError if it is invalid."""
+        return _raise_for_caller_error((await self.request_shifts([request]))[0])
+
+    async def request_shifts(self, requests: Sequence[ShiftRequest]) -> list[Shift]:
+        """Return each request's own decision, in order.
+
+        A malformed value raises InputError before anything is sent. A request that its region
+        finds invalid is returned as `rejected`.
+        """
+        encoded = []
+        for request in requests:
+            window = get_unix_seconds("start", request.start), get_unix_seconds("end", request.end)
+            fields = self._codec.encode_reservation(
+                request.id, request.destination, request.power_kw, window
+            )
+            encoded.append((self._codec.get_region_index(request.source), fields))
+        return await self._resolve_requests(encoded)
+
+    async def get_shift(self, shift_id: str, source: str | None = None) -> Shift:
+        """Return the shift's current state. Without `source`, every region is asked."""
+        return await self._resolve_reference(Kind.LOOKUP, shift_id, source)
+
+    async def cancel_shift(self, shift_id: str, source: str | None = None) -> Shift:
+        """Cancel the shift, even if its request has not arrived yet, and return its state."""
+        return await self._resolve_reference(Kind.CANCEL, shift_id, source)
+
+    async def acknowledge_revocation(self, shift_id: str, source: str | None = None) -> Shift:
+        """Confirm that a revoked shift's load has stopped, which frees its capacity."""
+        return await self._resolve_reference(Kind.ACKNOWLEDGE_REVOCATION, shift_id, source)
+
+    async def list_lines(
+        self, start: datetime | None = None, interval_count: int = 12, source: str | None = None
+    ) -> lines.LineListing:
+        """Return every direction, or those that leave `source`, from `start` (default: now)."""
+        start_interval = convert_to_interval("start", start, round_up=False)
+        call = control.ListLines(start_interval=start_interval, interval_count=interval_count)
+        calls = dict.fromkeys(self._select_regions(source), call)
+        reports, errors = await self._call_regions(calls, control.LineReport)
+        statuses = [
+            status
+            for report in reports.values()
+            for status in lines.describe_lines(self.alliance.topology, report)
+        ]
+        return lines.LineListing(sorted(statuses, key=lambda status: status.line), errors)
+
+    async def change_line(
+        self, line: str, source: str, change: LineChange
+    ) -> lines.LineChangeResult:
+        """Change the direction of `line` that leaves `source`, with its owner's control token."""
+        topology = self.alliance.topology
+        call = encode_change(topology, lines.find_direction(topology, line, source), change)
+        channel = self._get_channel(self._codec.get_region_index(source))
+        try:
+            result = await channel.call(call, control.ChangeResult, self.timeout_seconds)
+        except UnavailableError as error:
+            raise UnavailableError(
+                f"the change may or may not have been applied: {error}"
+            ) from None
+        return lines.describe_result(topology, call, result)
+
+    async def read_events(
+        self,
+        cursor: str | None = None,
+        *,
+        limit: int = 1000,
+        source: str | None = None,
+        line: str | None = None,
+        include_refused: bool = False,
+    ) -> events.EventBatch:
+        """Return the events after `cursor` (default: the oldest retained) that the token may read.
+
+        With `line`, they are those of the shifts that use its direction from `source`.
+        """
+        if limit < 1:
+            raise InputError(f"limit={limit} is too low; use at least 1")
+        topology = self.alliance.topology
+        stamps = events.parse_cursor(cursor, len(topology.regions))
+        if line is not None and source is None:
+            raise InputError(f"line={line!r} has two directions; also pass the source region")
+        direction = None if line is None else lines.find_direction(topology, line, source or "")
+        shift_filter = control.ShiftFilter(direction=direction, include_refused=include_refused)
+        calls = {
+            index: control.ReadEvents(filter=shift_filter, cursor=stamps[index])
+            for index in self._select_regions(source)
+        }
+        pages, errors = await self._call_regions(calls, control.EventPage)
+        batch = events.merge_pages(self._codec, stamps, pages, limit)
+        return msgspec.structs.replace(batch, unavailable_regions=errors)
+
+    async def scan_shifts(
+        self, region: str, shift_filter: control.ShiftFilter
+    ) -> AsyncIterator[bytes]:
+        """Yield pages of the region's stored `records.SHIFT_DTYPE` rows that the token may read."""
+        channel = self._get_channel(self._codec.get_region_index(region))
+        page = control.ShiftPage(b"", b"", has_more=True)
+        while page.has_more:
+            call = control.ScanShifts(filter=shift_filter, cursor=page.next_cursor)
+            page = await channel.call(call, control.ShiftPage, self.timeout_seconds)
+            if page.rows:
+                yield page.rows
+
+    async def get_health(self, region: str) -> RegionHealth:
+        """Return the state of the region's replicas, and the counters of one of its gateways."""
+        channel = self._get_channel(self._codec.get_region_index(region))
+        return await channel.call(control.GetStatus(), RegionHealth, self.timeout_seconds)
+
+    def _select_regions(self, source: str | None) -> Sequence[int]:
+        if source is None:
+            return range(len(self.alliance.topology.regions))
+        return [self._codec.get_region_index(source)]
+
+    def _get_channel(self, region_index: int) -> RegionChannel:
+        channel = self._channels.get(region_index)
+        if channel is None:
+            authority = self.alliance.ca_certificate_pem
+            if authority not in _tls_contexts:
+                _tls_contexts[authority] = create_site_context(self.alliance)
+            channel = self._channels[region_index] = RegionChannel(
+                self.alliance.list_nodes(Role.GATEWAY, region_index),
+                self._codec,
+                _tls_contexts[authority],
+                self._token,
+                lambda answer: self._revocations.handle_revocation(
+                    self._codec.decode_answer(answer)
+                ),
+            )
+        return channel
+
+    def _subscribe_region(self, region_index: int) -> None:
+        if self._revocations.callback is not None:
+            channel = self._get_channel(region_index)
+            self._revocations.start_task(region_index, channel.maintain_connection)
+
+    async def _resolve_requests(self, requests: Sequence[tuple[int, RequestFields]]) -> list[Shift]:
+        """Resolve (source region index, request) pairs in batches."""
+        if self._principal.role is not TokenRole.SITE:
+            raise AuthorizationError(
+                f"a token with role={self._principal.role} has no shifts; use the site's token"
+            )
+        indexes_by_region: dict[int, list[int]] = {}
+        for index, (region_index, _) in enumerate(requests):
+            indexes_by_region.setdefault(region_index, []).append(index)
+        shifts: dict[int, Shift] = {}
+
+        async def resolve_batches(region_index: int, batches: Iterable[list[int]]) -> None:
+            channel = self._get_channel(region_index)
+            for batch in batches:
+                fields = [requests[index][1] for index in batch]
+                results = await channel.resolve_requests(fields, self.timeout_seconds)
+                shifts.update(zip(batch, results, strict=True))
+
+        workers = []
+        for region_index, indexes in indexes_by_region.items():
+            if requests[indexes[0]][1][5] == Kind.RESERVE:
+                self._subscribe_region(region_index)
+            starts = range(0, len(indexes), _BATCH_SIZE)
+            batches = iter([indexes[start : start + _BATCH_SIZE] for start in starts])
+            worker_count = min(len(starts), _CONCURRENT_BATCH_COUNT)
+            workers += [resolve_batches(region_index, batches) for _ in range(worker_count)]
+        # A revocation may be acknowledged before this call returns, so it replaces the acceptance.
+        with self._revocations.observe_revocations() as revoked:
+            await (workers[0] if len(workers) == 1 else asyncio.gather(*workers))
+        results = [shifts[index] for index in range(len(requests))]
+        return (
+            [revoked.get((each.source, each.id), each) for each in results] if revoked else results
+        )
+
+    async def _resolve_reference(self, kind: Kind, shift_id: str, source: str | None) -> Shift:
+        request = encode_reference(kind, shift_id)
+        if source is not None:
+            (shift,) = await self._resolve_requests(
+                [(self._codec.get_region_index(source), request)]
+            )
+            return _raise_for_caller_error(shift)
+        tasks = [
+            asyncio.create_task(self._resolve_requests([(region_index, request)]))
+            for region_index in self._select_regions(None)
+        ]
+        results = []
+        try:
+            for task in asyncio.as_completed(tasks):
+                (shift,) = await task
+                if _raise_for_caller_error(shift).power_kw is not None:
+                    return shift
+                results.append(shift)
+        finally:
+            for task in tasks:
+                task.cancel()
+            await asyncio.gather(*tasks, return_exceptions=True)
+        shift = min(results, key=_rank_lookup_result)
+        if _rank_lookup_result(shift) > 1:
+            return msgspec.structs.replace(shift, source=None)
+        # The region that did not answer may hold the shift.
+        detail = f"region {shift.source}: {shift.detail}"
+        return msgspec.structs.replace(shift, source=None, detail=detail)
+
+    async def _call_regions(
+        self,
+        calls: dict[int, control.ListLines] | dict[int, control.ReadEvents],
+        result_type: type[_Result],
+    ) -> tuple[dict[int, _Result], dict[str, str]]:
+        """Return the results by region index and the outages by name. Raise if none answers."""
+        outcomes = await asyncio.gather(
+            *(
+                self._get_channel(index).call(call, result_type, self.timeout_seconds)
+                for index, call in calls.items()
+            ),
+            return_exceptions=True,
+        )
+        results, errors = {}, {}
+        for index, outcome in zip(calls, outcomes, strict=True):
+            if isinstance(outcome, UnavailableError):
+                errors[self.alliance.topology.regions[index].name] = str(outcome)
+            elif isinstance(outcome, BaseException):
+                raise outcome
+            else:
+                results[index] = outcome
+        if not results:
+            raise UnavailableError(next(iter(errors.values())))
+        return results, errors

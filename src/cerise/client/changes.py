@@ -1,0 +1,85 @@
+"""Changes to a line direction as users state them. The HTTP API takes the same fields."""
+
+import uuid
+from datetime import datetime
+from typing import Annotated, Any
+
+import msgspec
+
+from cerise.client.shifts import MAX_INTERVAL, get_unix_seconds
+from cerise.config.topology import Topology
+from cerise.errors import InputError
+from cerise.reservations import control
+from cerise.reservations.codes import INTERVAL_SECONDS, MAX_POWER_KW
+
+MAX_ACTOR_LENGTH = 128
+MAX_REASON_LENGTH = 500
+MAX_CHANGE_ID_LENGTH = 64
+
+_PowerKw = Annotated[int, msgspec.Meta(ge=0, le=MAX_POWER_KW)]
+_Time = Annotated[datetime, msgspec.Meta(tz=True)]
+
+
+class _Change(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    reason: Annotated[str, msgspec.Meta(max_length=MAX_REASON_LENGTH)] = ""
+    # The gateway appends the holder of the token.
+    actor: Annotated[str, msgspec.Meta(max_length=MAX_ACTOR_LENGTH)] = ""
+    preview: bool = False
+    # Repeating a change with the same ID does not apply it again.
+    change_id: Annotated[str, msgspec.Meta(min_length=1, max_length=MAX_CHANGE_ID_LENGTH)] = (
+        msgspec.field(default_factory=lambda: uuid.uuid4().hex)
+    )
+
+
+class LimitChange(_Change, frozen=True, kw_only=True, tag_field="action", tag="set-limit"):
+    """Set the limit from `start` (default: now) until `end` (default: for ever).
+
+    Without `curtail`, a limit below what is reserved is refused.
+    """
+
+    limit_kw: _PowerKw
+    start: _Time | None = None
+    end: _Time | None = None
+    curtail: bool = False
+
+
+class ClosureChange(_Change, frozen=True, kw_only=True, tag_field="action", tag="set-closed"):
+    """Close or open the direction to new shifts. Accepted shifts stay."""
+
+    closed: bool
+    start: _Time | None = None
+    end: _Time | None = None
+
+
+class QuotaChange(_Change, frozen=True, kw_only=True, tag_field="action", tag="set-quota"):
+    """Cap what one operator may reserve in each interval. None removes the cap."""
+
+    operator: str
+    quota_kw: _PowerKw | None
+
+
+LineChange = LimitChange | ClosureChange | QuotaChange
+
+
+def convert_to_interval(name: str, moment: datetime | None, *, round_up: bool) -> int | None:
+    """Return the interval boundary at or beside the parameter `name`."""
+    if moment is None:
+        return None
+    quotient, remainder = divmod(get_unix_seconds(name, moment), INTERVAL_SECONDS)
+    return min(max(int(quotient) + (round_up and remainder > 0), 0), MAX_INTERVAL)
+
+
+def encode_change(topology: Topology, direction: int, change: LineChange) -> control.LineChange:
+    """Return the call for `change`. A range covers every interval that it touches."""
+    fields: dict[str, Any] = {name: getattr(change, name) for name in _Change.__struct_fields__}
+    fields["direction"] = direction
+    if isinstance(change, QuotaChange):
+        operator_index = topology.get_operator_index(change.operator)
+        return control.SetQuota(**fields, operator_index=operator_index, quota_kw=change.quota_kw)
+    fields["start_interval"] = convert_to_interval("start", change.start, round_up=False)
+    fields["end_interval"] = convert_to_interval("end", change.end, round_up=True)
+    if change.start is not None and change.end is not None and change.end <= change.start:
+        raise InputError(f"end={change.end} is not after start={change.start}; choose a later end")
+    if isinstance(change, ClosureChange):
+        return control.SetClosed(**fields, closed=change.closed)
+    return control.SetLimit(**fields, limit_kw=change.limit_kw, curtail=change.curtail)

@@ -1,0 +1,213 @@
+"""One authenticated connection from a client to a gateway."""
+
+import asyncio
+import ssl
+from collections.abc import Awaitable, Callable, Sequence
+
+import msgspec
+
+from cerise.client import wire
+from cerise.client.shifts import RequestFields
+from cerise.client.wire import Answer, FailureCode, SiteFrame, encode_frame
+from cerise.config.alliance import Node
+from cerise.errors import AuthorizationError, CeriseError, InputError, UnavailableError
+from cerise.identity.tls import get_server_name
+
+_TAG_MASK = (1 << 32) - 1
+_ERROR_TYPES = {
+    FailureCode.UNAUTHORIZED: AuthorizationError,
+    FailureCode.UNAVAILABLE: UnavailableError,
+}
+
+
+def _decode_failure(payload: bytes) -> CeriseError:
+    failure = msgspec.json.decode(payload, type=wire.Failure)
+    return _ERROR_TYPES.get(failure.code, InputError)(failure.message)
+
+
+class _Exchange:
+    """The answers to one REQUESTS frame."""
+
+    __slots__ = ("answers", "finished", "first_tag", "missing_count")
+
+    def __init__(self, first_tag: int, count: int, finished: asyncio.Future[None]) -> None:
+        self.first_tag = first_tag
+        self.answers: list[Answer | None] = [None] * count
+        self.missing_count = count
+        self.finished = finished
+
+
+class GatewayConnection(asyncio.Protocol):
+    """Any timeout closes the connection, so that the caller moves to another gateway."""
+
+    def __init__(self, name: str, handle_revocation: Callable[[Answer], None]) -> None:
+        self._name = name
+        self._handle_revocation = handle_revocation
+        self._loop = asyncio.get_running_loop()
+        self._transport: asyncio.Transport | None = None
+        self._input = bytearray()
+        self._next_tag = 0
+        self._exchanges_by_tag: dict[int, _Exchange] = {}
+        self._call_number = 0
+        # By call number. WELCOME and PING use the negated frame kind.
+        self._replies: dict[int, asyncio.Future[bytes | CeriseError]] = {}
+        # Why the connection closed, or None while it is open.
+        self.error: CeriseError | None = None
+        self.closed = asyncio.Event()
+
+    @classmethod
+    async def open(
+        cls,
+        gateway: Node,
+        tls_context: ssl.SSLContext,
+        token: str,
+        handle_revocation: Callable[[Answer], None],
+        timeout_seconds: float,
+    ) -> "GatewayConnection":
+        """Connect and authenticate. Raise UnavailableError or AuthorizationError."""
+        connection = cls(gateway.name, handle_revocation)
+        try:
+            async with asyncio.timeout(timeout_seconds):
+                await connection._loop.create_connection(
+                    lambda: connection,
+                    gateway.host,
+                    gateway.port,
+                    ssl=tls_context,
+                    server_hostname=get_server_name(gateway),
+                )
+            hello = encode_frame(SiteFrame.HELLO, token.encode())
+            await connection._fetch_reply(-SiteFrame.WELCOME, hello, timeout_seconds)
+        except BaseException as error:
+            connection.close()
+            if isinstance(error, OSError):
+                raise UnavailableError(
+                    f"cannot connect to {gateway.name} at {gateway.host}:{gateway.port} "
+                    f"({str(error) or 'timeout'}); check that the cluster is running"
+                ) from None
+            raise
+        return connection
+
+    async def exchange_requests(
+        self, requests: Sequence[RequestFields], timeout_seconds: float
+    ) -> list[Answer | None]:
+        """Send one frame. An answer is None if the connection closed before it arrived."""
+        if self._next_tag + len(requests) > _TAG_MASK:
+            self._next_tag = 0
+        tags = range(self._next_tag, self._next_tag + len(requests))
+        self._next_tag = tags.stop
+        exchange = _Exchange(tags.start, len(requests), self._loop.create_future())
+        if self.error is not None:
+            return exchange.answers
+        pack = wire.REQUEST_RECORD.pack
+        records = [
+            pack(id_high, id_low, tag, *fields)
+            for tag, (id_high, id_low, *fields) in zip(tags, requests, strict=True)
+        ]
+        self._exchanges_by_tag.update(dict.fromkeys(tags, exchange))
+        await self._send_frame(
+            encode_frame(SiteFrame.REQUESTS, b"".join(records)), exchange.finished, timeout_seconds
+        )
+        return exchange.answers
+
+    async def call(self, request: bytes, timeout_seconds: float) -> bytes:
+        """Send an encoded ControlCall and return the encoded result."""
+        self._call_number = number = (self._call_number + 1) & _TAG_MASK
+        frame = encode_frame(SiteFrame.CALL, wire.CALL_HEADER.pack(number) + request)
+        return await self._fetch_reply(number, frame, timeout_seconds)
+
+    async def ping(self, timeout_seconds: float) -> None:
+        """Raise UnavailableError unless the gateway responds."""
+        await self._fetch_reply(-SiteFrame.PING, encode_frame(SiteFrame.PING), timeout_seconds)
+
+    def close(self, error: CeriseError | None = None) -> None:
+        """Close the connection and wake everything that waits on it."""
+        if self.error is not None:
+            return
+        self.error = error or UnavailableError(f"the connection to {self._name} closed")
+        self.closed.set()
+        if self._transport is not None:
+            self._transport.abort()
+        for exchange in self._exchanges_by_tag.values():
+            if not exchange.finished.done():
+                exchange.finished.set_result(None)
+        self._exchanges_by_tag.clear()
+        for key in self._replies:
+            self._set_reply(key, self.error)
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = transport  # type: ignore[assignment]
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.close()
+
+    def data_received(self, data: bytes) -> None:
+        self._input += data
+        while len(self._input) >= wire.FRAME_HEADER.size and self.error is None:
+            length, kind, version = wire.FRAME_HEADER.unpack_from(self._input)
+            if version != wire.PROTOCOL_VERSION or length > wire.MAX_RESPONSE_BYTES:
+                message = f"{self._name} sent {length} bytes of version={version}; upgrade cerise"
+                self.close(UnavailableError(message))
+                return
+            end = wire.FRAME_HEADER.size + length
+            if len(self._input) < end:
+                return
+            payload = bytes(memoryview(self._input)[wire.FRAME_HEADER.size : end])
+            del self._input[:end]
+            self._handle_frame(kind, payload)
+
+    async def _send_frame(self, frame: bytes, reply: Awaitable[object], seconds: float) -> None:
+        timer = self._loop.call_later(seconds, self._handle_timeout, seconds)
+        try:
+            if self._transport is not None and not self._transport.is_closing():
+                self._transport.write(frame)
+            await reply
+        finally:
+            timer.cancel()
+
+    def _handle_timeout(self, timeout_seconds: float) -> None:
+        error = UnavailableError(f"{self._name} did not respond within {timeout_seconds:.3g} s")
+        self.close(error)
+
+    async def _fetch_reply(self, key: int, frame: bytes, timeout_seconds: float) -> bytes:
+        if self.error is not None:
+            raise self.error
+        reply = self._replies[key] = self._loop.create_future()
+        try:
+            await self._send_frame(frame, reply, timeout_seconds)
+        finally:
+            del self._replies[key]
+        result: bytes | CeriseError = reply.result()
+        if isinstance(result, CeriseError):
+            raise result
+        return result
+
+    def _set_reply(self, key: int, result: bytes | CeriseError) -> None:
+        reply = self._replies.get(key)
+        if reply is not None and not reply.done():
+            reply.set_result(result)
+
+    def _handle_frame(self, kind: int, payload: bytes) -> None:
+        if kind == SiteFrame.ANSWERS:
+            self._handle_answers(payload)
+        elif kind == SiteFrame.REVOCATIONS:
+            for fields in wire.ANSWER_RECORD.iter_unpack(payload):
+                self._handle_revocation(Answer(*fields))
+        elif kind == SiteFrame.ERROR:
+            self.close(_decode_failure(payload))
+        elif kind in (SiteFrame.RESULT, SiteFrame.CALL_ERROR):
+            (number,), body = (
+                wire.CALL_HEADER.unpack_from(payload),
+                payload[wire.CALL_HEADER.size :],
+            )
+            self._set_reply(number, body if kind == SiteFrame.RESULT else _decode_failure(body))
+        else:
+            self._set_reply(-kind, payload)
+
+    def _handle_answers(self, payload: bytes) -> None:
+        for fields in wire.ANSWER_RECORD.iter_unpack(payload):
+            answer = Answer(*fields)
+            exchange = self._exchanges_by_tag.pop(answer.tag)
+            exchange.answers[answer.tag - exchange.first_tag] = answer
+            exchange.missing_count -= 1
+            if not exchange.missing_count and not exchange.finished.done():
+                exchange.finished.set_result(None)

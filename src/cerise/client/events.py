@@ -1,0 +1,92 @@
+"""The feed of decisions, cancellations and revocations, and its cursor."""
+
+import re
+import struct
+from collections.abc import Mapping
+from datetime import datetime
+
+import msgspec
+
+from cerise.client.lines import get_stamp_time, split_site_key
+from cerise.client.shifts import Shift, ShiftCodec
+from cerise.client.wire import ANSWER_RECORD, Answer
+from cerise.config.topology import MAX_REGION_COUNT
+from cerise.errors import InputError
+from cerise.reservations.codes import STAMP_COUNTER_BITS
+from cerise.reservations.control import EventPage
+
+_CURSOR_PREFIX = "v1"
+_CURSOR_PATTERN = (
+    rf"{_CURSOR_PREFIX}(\.([0-7][0-9a-f]{{15}}|[0-9a-f]{{1,15}})){{1,{MAX_REGION_COUNT}}}"
+)
+_MAX_STAMP = 2**63 - 1
+# The layout of `records.SHIFT_DTYPE`: an answer, `decided_stamp` and `ended_stamp`.
+_SHIFT_RECORD = struct.Struct(ANSWER_RECORD.format + "QQ")
+
+
+class ShiftEvent(msgspec.Struct, frozen=True, gc=False):
+    """A transition. Reading from `cursor` continues directly after it."""
+
+    time: datetime
+    cursor: str
+    operator: str
+    site_index: int
+    shift: Shift
+
+
+class EventBatch(msgspec.Struct, frozen=True):
+    """Events in the order of each region's log. `cursor` does not skip an unavailable region."""
+
+    events: list[ShiftEvent]
+    cursor: str
+    has_more: bool
+    unavailable_regions: dict[str, str] = {}
+
+
+def format_cursor(stamps: list[int]) -> str:
+    """Return the cursor that holds one stamp for each region."""
+    return ".".join([_CURSOR_PREFIX, *(f"{stamp:x}" for stamp in stamps)])
+
+
+def create_cursor(region_count: int, unix_seconds: float) -> str:
+    """Return a cursor for the events from `unix_seconds` on."""
+    stamp = (int(unix_seconds * 1000) << STAMP_COUNTER_BITS) - 1
+    return format_cursor([min(max(stamp, 0), _MAX_STAMP)] * region_count)
+
+
+def parse_cursor(cursor: str | None, region_count: int) -> list[int]:
+    """Return at least `region_count` stamps. None is the start of every region's retention."""
+    if cursor is not None and re.fullmatch(_CURSOR_PATTERN, cursor) is None:
+        raise InputError(
+            f"cursor={cursor[:64]!r} is not a {_CURSOR_PREFIX} cursor; pass the cursor of an event"
+        )
+    stamps = [] if cursor is None else [int(text, 16) for text in cursor.split(".")[1:]]
+    return stamps + [0] * (region_count - len(stamps))
+
+
+def merge_pages(
+    codec: ShiftCodec, start_stamps: list[int], pages: Mapping[int, EventPage], limit: int
+) -> EventBatch:
+    """Return the `limit` oldest events of `pages`, which are by region index."""
+    rows = sorted(
+        (max(fields[-2:]), region_index, fields)
+        for region_index, page in pages.items()
+        for fields in _SHIFT_RECORD.iter_unpack(page.rows[: limit * _SHIFT_RECORD.size])
+    )
+    stamps = list(start_stamps)
+    unread_counts = {index: len(page.rows) // _SHIFT_RECORD.size for index, page in pages.items()}
+    events = []
+    for stamp, region_index, fields in rows[:limit]:
+        stamps[region_index] = stamp
+        unread_counts[region_index] -= 1
+        answer = Answer(*fields[:-2])
+        operator, site_index = split_site_key(codec.topology, answer.site_key)
+        shift = codec.decode_answer(answer)
+        events.append(
+            ShiftEvent(get_stamp_time(stamp), format_cursor(stamps), operator, site_index, shift)
+        )
+    for region_index, page in pages.items():
+        if not unread_counts[region_index]:
+            stamps[region_index] = max(stamps[region_index], page.next_cursor)
+    has_more = any(unread_counts.values()) or any(page.has_more for page in pages.values())
+    return EventBatch(events, format_cursor(stamps), has_more)

@@ -1,0 +1,24 @@
+"""What a gateway reports about itself and its region's replicas."""
+
+import msgspec
+
+from cerise.reservations.control import ReplicaStatus
+
+# Upper bounds of the latency buckets.
+LATENCY_BOUNDS_SECONDS = tuple(
+    milliseconds / 1000
+    for milliseconds in (1, 2, 3, 5, 7.5, 10, 15, 20, 30, 35, 40, 45, 50, 60, 75, 100, 150, 200)
+)
+
+
+class RegionHealth(msgspec.Struct, frozen=True):
+    """A gateway's result for `control.GetStatus`. Counts are since that gateway started."""
+
+    # By slot. None if the replica did not answer.
+    replicas: list[ReplicaStatus | None]
+    gateway_name: str
+    site_connection_count: int
+    answer_counts: dict[str, int]
+    shed_count: int
+    # One count for each of LATENCY_BOUNDS_SECONDS, and one for slower answers. Not cumulative.
+    latency_counts: list[int]

@@ -1,0 +1,205 @@
+"""Tie-lines and their changes as users see them."""
+
+from datetime import UTC, datetime
+from typing import Literal
+
+import msgspec
+
+from cerise.client.shifts import get_interval_start
+from cerise.config.topology import Topology
+from cerise.errors import InputError
+from cerise.reservations import control
+from cerise.reservations.codes import SITE_INDEX_BITS, STAMP_COUNTER_BITS
+
+
+class LineInterval(msgspec.Struct, frozen=True, gc=False):
+    """One 5-minute interval of one direction.
+
+    `held_kw` belongs to undecided shifts and to revoked ones that are not acknowledged. The limit
+    is `pending` while booked and held power exceed it.
+    """
+
+    start: datetime
+    limit_kw: int
+    booked_kw: int
+    held_kw: int
+    free_kw: int
+    closed: bool
+    pending: bool
+
+
+class LineChangeEntry(msgspec.Struct, frozen=True, kw_only=True):
+    """A change in the audit trail. Only the line's owner sees `actor` and `reason`."""
+
+    time: datetime
+    action: Literal["set-limit", "close", "open", "set-quota"]
+    actor: str
+    reason: str
+    pending: bool
+    power_kw: int | None = None
+    operator: str | None = None
+    start: datetime | None = None
+    end: datetime | None = None
+
+
+class LineStatus(msgspec.Struct, frozen=True, kw_only=True):
+    """One direction of a line. `pending` is true while any new limit is not yet in force."""
+
+    line: str
+    source: str
+    destination: str
+    owner: str
+    pending: bool
+    intervals: list[LineInterval]
+    quota_kw_by_operator: dict[str, int]
+    # `operator/site_index` of each site that has yet to acknowledge a revocation.
+    unacknowledged_sites: list[str]
+    changes: list[LineChangeEntry]
+
+
+class LineListing(msgspec.Struct, frozen=True):
+    """The directions that could be read, and the error of each region that did not answer."""
+
+    lines: list[LineStatus]
+    unavailable_regions: dict[str, str] = {}
+
+
+class ExcessInterval(msgspec.Struct, frozen=True):
+    """An interval in which more than the new limit is reserved."""
+
+    start: datetime
+    reserved_kw: int
+
+
+class LineChangeResult(msgspec.Struct, frozen=True):
+    """`pending` means that shifts are being revoked, and `refused` that curtailment is needed."""
+
+    line: str
+    source: str
+    destination: str
+    status: Literal["applied", "pending", "refused"]
+    preview: bool
+    excess: list[ExcessInterval]
+
+
+def get_stamp_time(stamp: int) -> datetime:
+    """Return the log time of `stamp`."""
+    return datetime.fromtimestamp((stamp >> STAMP_COUNTER_BITS) / 1000, UTC)
+
+
+def get_operator_name(topology: Topology, operator_index: int) -> str:
+    """Return the name of an operator, which may be newer than this manifest."""
+    operators = topology.operators
+    is_known = operator_index < len(operators)
+    return operators[operator_index].name if is_known else f"operator{operator_index}"
+
+
+def split_site_key(topology: Topology, site_key: int) -> tuple[str, int]:
+    """Return the operator's name and the site index."""
+    operator_index, site_index = divmod(site_key, 1 << SITE_INDEX_BITS)
+    return get_operator_name(topology, operator_index), site_index
+
+
+def find_direction(topology: Topology, line: str, source: str) -> int:
+    """Return the number of the direction of `line` that leaves `source`, or raise InputError."""
+    line_index = topology.get_line_index(line)
+    region_indexes = topology.lines[line_index].region_indexes
+    source_index = topology.get_region_index(source)
+    if source_index not in region_indexes:
+        names = " or ".join(topology.regions[index].name for index in region_indexes)
+        raise InputError(f"line {line} does not touch region {source}; use {names}")
+    return 2 * line_index + region_indexes.index(source_index)
+
+
+def select_directions(topology: Topology, line: str, source: str | None) -> list[int]:
+    """Return the direction of `line` that leaves `source`, or both without a source."""
+    if source is not None:
+        return [find_direction(topology, line, source)]
+    line_index = topology.get_line_index(line)
+    return [2 * line_index, 2 * line_index + 1]
+
+
+def get_direction_names(topology: Topology, direction: int) -> tuple[str, str, str]:
+    """Return the names of a direction's line, source and destination."""
+    line = topology.get_direction(direction)
+    regions = topology.regions
+    return line.line_name, regions[line.source].name, regions[line.destination].name
+
+
+def describe_lines(topology: Topology, report: control.LineReport) -> list[LineStatus]:
+    """Return those directions of `report` that `topology` knows."""
+    return [
+        _describe_direction(topology, direction, report.start_interval)
+        for direction in report.directions
+        if direction.direction < topology.direction_count
+    ]
+
+
+def describe_result(
+    topology: Topology, change: control.Change, result: control.ChangeResult
+) -> LineChangeResult:
+    excess = [
+        ExcessInterval(get_interval_start(each.interval), each.reserved_kw)
+        for each in result.excess
+    ]
+    names = get_direction_names(topology, change.direction)
+    return LineChangeResult(*names, result.status, change.preview, excess)
+
+
+def _describe_direction(
+    topology: Topology, report: control.DirectionReport, start_interval: int
+) -> LineStatus:
+    columns = zip(report.limit_kw, report.booked_kw, report.held_kw, report.closed, strict=True)
+    intervals = [
+        LineInterval(
+            get_interval_start(interval),
+            limit_kw,
+            booked_kw,
+            held_kw,
+            0 if closed else max(limit_kw - booked_kw - held_kw, 0),
+            closed,
+            booked_kw + held_kw > limit_kw,
+        )
+        for interval, (limit_kw, booked_kw, held_kw, closed) in enumerate(columns, start_interval)
+    ]
+    line, source, destination = get_direction_names(topology, report.direction)
+    return LineStatus(
+        line=line,
+        source=source,
+        destination=destination,
+        owner=get_operator_name(topology, topology.get_direction(report.direction).owner_index),
+        pending=any(record.pending for record in report.changes),
+        intervals=intervals,
+        quota_kw_by_operator={
+            get_operator_name(topology, index): quota_kw
+            for index, quota_kw in report.quota_kw_by_operator.items()
+        },
+        unacknowledged_sites=[
+            "{}/{}".format(*split_site_key(topology, key))
+            for key in report.unacknowledged_site_keys
+        ],
+        changes=[_describe_change(topology, record) for record in report.changes],
+    )
+
+
+def _describe_change(topology: Topology, record: control.ChangeRecord) -> LineChangeEntry:
+    change = record.change
+    entry = LineChangeEntry(
+        time=get_stamp_time(record.stamp),
+        action="set-quota",
+        actor=change.actor,
+        reason=change.reason,
+        pending=record.pending,
+    )
+    if isinstance(change, control.SetQuota):
+        operator = get_operator_name(topology, change.operator_index)
+        return msgspec.structs.replace(entry, power_kw=change.quota_kw, operator=operator)
+    start, end = (
+        None if interval is None else get_interval_start(interval)
+        for interval in (change.start_interval, change.end_interval)
+    )
+    if isinstance(change, control.SetLimit):
+        entry = msgspec.structs.replace(entry, action="set-limit", power_kw=change.limit_kw)
+    else:
+        entry = msgspec.structs.replace(entry, action="close" if change.closed else "open")
+    return msgspec.structs.replace(entry, start=start, end=end)

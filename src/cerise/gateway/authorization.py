@@ -1,0 +1,112 @@
+"""What each token may do. Both protocols pass every request and call through these functions."""
+
+from typing import TypeVar
+
+from msgspec.structs import replace
+
+from cerise.client.changes import MAX_ACTOR_LENGTH, MAX_CHANGE_ID_LENGTH, MAX_REASON_LENGTH
+from cerise.config.topology import Topology
+from cerise.errors import AuthorizationError, InputError
+from cerise.identity.principal import Principal, TokenRole
+from cerise.reservations.codes import SITE_INDEX_BITS
+from cerise.reservations.control import Change, DirectionReport, ShiftFilter
+
+_ChangeT = TypeVar("_ChangeT", bound=Change)
+
+
+def get_site_key(principal: Principal) -> int:
+    """Return the site that `principal` acts as, or raise AuthorizationError."""
+    if principal.role is not TokenRole.SITE:
+        raise AuthorizationError(
+            f"a token with role={principal.role} cannot request, look up or cancel a shift; "
+            "use the site's token"
+        )
+    return principal.operator_index << SITE_INDEX_BITS | principal.site_index
+
+
+def require_staff_role(principal: Principal) -> None:
+    """Raise AuthorizationError for a site's token."""
+    if principal.role is TokenRole.SITE:
+        raise AuthorizationError("a site token cannot read this; use a token with role=viewer")
+
+
+def _require_ownership(principal: Principal, topology: Topology, direction: int) -> None:
+    if not 0 <= direction < topology.direction_count:
+        raise InputError(f"direction={direction} is unknown; see `cerise line list`")
+    if not principal.controls_direction(topology, direction):
+        line = topology.get_direction(direction)
+        raise AuthorizationError(
+            f"line {line.line_name} from {topology.regions[line.source].name} belongs to operator "
+            f"{topology.operators[line.owner_index].name}; use its token with role=control"
+        )
+
+
+def authorize_change(principal: Principal, topology: Topology, change: _ChangeT) -> _ChangeT:
+    """Return `change` with the authenticated holder in its `actor`, or raise."""
+    _require_ownership(principal, topology, change.direction)
+    for name, text, max_length in (
+        ("actor", change.actor, MAX_ACTOR_LENGTH),
+        ("reason", change.reason, MAX_REASON_LENGTH),
+        ("change_id", change.change_id, MAX_CHANGE_ID_LENGTH),
+    ):
+        if len(text) > max_length or not text.isprintable():
+            raise InputError(f"{name} is invalid; use at most {max_length} printable characters")
+    if not change.change_id:
+        raise InputError("change_id is empty; use a new UUID for each change")
+    holder = f"{topology.operators[principal.operator_index].name}/{principal.subject}"
+    return replace(
+        change,
+        actor=f"{change.actor} ({holder})" if change.actor else holder,
+        # One owner's ID must not make another owner's change look like a repetition.
+        change_id=f"{principal.operator_index}:{change.change_id}",
+    )
+
+
+def restrict_filter(
+    principal: Principal, topology: Topology, requested: ShiftFilter
+) -> ShiftFilter:
+    """Return `requested` narrowed to the shifts that `principal` may read, or raise."""
+    if principal.role is TokenRole.CONTROL and requested.direction is not None:
+        _require_ownership(principal, topology, requested.direction)
+        return requested
+    if principal.role not in (TokenRole.SITE, TokenRole.OPERATOR):
+        raise AuthorizationError(
+            f"a token with role={principal.role} cannot read these shifts; use an operator token "
+            "for the operator's own shifts, or a control token together with a line that it owns"
+        )
+    site_key = get_site_key(principal) if principal.role is TokenRole.SITE else requested.site_key
+    if (
+        requested.operator_index not in (None, principal.operator_index)
+        or requested.site_key not in (None, site_key)
+        or (site_key is not None and site_key >> SITE_INDEX_BITS != principal.operator_index)
+    ):
+        raise AuthorizationError(f"a token with role={principal.role} reads only its own shifts")
+    return replace(requested, operator_index=principal.operator_index, site_key=site_key)
+
+
+def redact_report(
+    principal: Principal, topology: Topology, report: DirectionReport
+) -> DirectionReport:
+    """Return the totals of `report`, and only those details that concern `principal`."""
+    if principal.controls_direction(topology, report.direction):
+        return report
+    operator_index = principal.operator_index
+    return replace(
+        report,
+        changes=[
+            replace(record, change=replace(record.change, change_id="", actor="", reason=""))
+            for record in report.changes
+            if record.pending
+        ],
+        quota_kw_by_operator={
+            index: quota_kw
+            for index, quota_kw in report.quota_kw_by_operator.items()
+            if index == operator_index
+        },
+        unacknowledged_site_keys=[
+            site_key
+            for site_key in report.unacknowledged_site_keys
+            if principal.role is TokenRole.OPERATOR
+            and site_key >> SITE_INDEX_BITS == operator_index
+        ],
+    )

@@ -1,0 +1,77 @@
+"""Counters of the request path, kept as plain numbers and converted only when scraped."""
+
+import itertools
+from bisect import bisect_left
+from collections.abc import Callable, Iterable, Iterator
+
+import numpy as np
+from prometheus_client.core import CounterMetricFamily, HistogramMetricFamily, Metric
+from prometheus_client.registry import Collector
+
+from cerise.client.health import LATENCY_BOUNDS_SECONDS
+from cerise.reservations.codes import Status
+
+_STATUS_BUFFER_BYTES = 1024
+
+
+class AnswerStatistics:
+    """Answers by status, and the time from reading a request to answering it."""
+
+    def __init__(self) -> None:
+        # One byte for each answer that `count_statuses` has not counted yet.
+        self.statuses = bytearray()
+        # Requests rejected at admission. They appear in no other counter.
+        self.shed_count = 0
+        # The last bucket has no upper bound.
+        self.latency_counts = [0] * (len(LATENCY_BOUNDS_SECONDS) + 1)
+        self._latency_sum_seconds = 0.0
+        self._status_counts = np.zeros(256, np.int64)
+
+    def record_latency(self, latency_seconds: float, answer_count: int) -> None:
+        """Add `answer_count` observations of `latency_seconds`."""
+        self.latency_counts[bisect_left(LATENCY_BOUNDS_SECONDS, latency_seconds)] += answer_count
+        self._latency_sum_seconds += latency_seconds * answer_count
+
+    def count_statuses(self, min_count: int = _STATUS_BUFFER_BYTES) -> None:
+        """Empty `statuses` into the counters if it holds at least `min_count` answers."""
+        if len(self.statuses) >= min_count:
+            statuses, self.statuses = self.statuses, bytearray()
+            self._status_counts += np.bincount(np.frombuffer(statuses, np.uint8), minlength=256)
+
+    def get_answer_counts(self) -> dict[str, int]:
+        """Return the number of answers by status name."""
+        self.count_statuses(min_count=1)
+        return {
+            status.name.lower(): int(self._status_counts[status])
+            for status in Status
+            if status is not Status.PENDING
+        }
+
+    def collect_metrics(self) -> Iterator[Metric]:
+        """Yield the Prometheus form."""
+        answers = CounterMetricFamily(
+            "cerise_gateway_answers", "Answers to admitted requests.", labels=["status"]
+        )
+        for status_name, count in self.get_answer_counts().items():
+            answers.add_metric([status_name], count)
+        yield answers
+        yield CounterMetricFamily(
+            "cerise_gateway_shed_requests", "Requests rejected at admission.", self.shed_count
+        )
+        bounds = [*map(str, LATENCY_BOUNDS_SECONDS), "+Inf"]
+        yield HistogramMetricFamily(
+            "cerise_gateway_answer_seconds",
+            "Time from reading a request to answering it.",
+            buckets=list(zip(bounds, itertools.accumulate(self.latency_counts), strict=True)),
+            sum_value=self._latency_sum_seconds,
+        )
+
+
+class CallbackCollector(Collector):
+    """Exports what `collect_metrics` yields."""
+
+    def __init__(self, collect_metrics: Callable[[], Iterable[Metric]]) -> None:
+        self._collect_metrics = collect_metrics
+
+    def collect(self) -> Iterable[Metric]:
+        return self._collect_metrics()

@@ -1,0 +1,161 @@
+"""The gateway's connections to the replicas of its region."""
+
+import asyncio
+import contextlib
+import time
+
+import msgspec
+
+from cerise.config.alliance import Alliance, Role
+from cerise.errors import UnavailableError
+from cerise.gateway.dispatcher import Dispatcher
+from cerise.gateway.revocations import RevocationBoard
+from cerise.identity.tls import get_node_identity
+from cerise.reservations.control import ControlCall, GetStatus, ReplicaStatus
+from cerise.reservations.gateway_protocol import CONTROL_CALL_METHOD, FrameKind, Leadership
+from cerise.runtime.context import NodeContext
+from cerise.transport import Connection, Link, Router
+
+CALL_TIMEOUT_SECONDS = 4.0
+_CALL_RETRY_SECONDS = 0.02
+_STATUS_TIMEOUT_SECONDS = 0.5
+# More unsent bytes than this mean that the leader is not reading.
+_MAX_BUFFERED_BYTES = 8 << 20
+# A leader announces itself every 20 ms. After this much silence, requests are held.
+_LEADER_SILENCE_SECONDS = 1.0
+
+
+class ReplicaGroup:
+    """Follows the leader, and connects it to the dispatcher and the revocation board."""
+
+    def __init__(
+        self, context: NodeContext, dispatcher: Dispatcher, revocations: RevocationBoard
+    ) -> None:
+        self._context = context
+        self._dispatcher = dispatcher
+        self._revocations = revocations
+        self._leader: Connection | None = None
+        self._leader_term = (-1, -1)
+        self._announcement_time = 0.0
+        self._call_deadlines: set[asyncio.Timeout] = set()
+        self._leadership_decoder = msgspec.msgpack.Decoder(Leadership)
+        router = Router()
+        router.add_frame_handler(FrameKind.ANSWERS, self._handle_answers)
+        router.add_frame_handler(FrameKind.LEADERSHIP, self._handle_leadership)
+        router.add_frame_handler(
+            (FrameKind.REVOCATIONS, FrameKind.RESET_REVOCATIONS), self._handle_revocations
+        )
+        router.add_close_handler(self._drop_leader)
+        self._nodes = context.alliance.list_nodes(Role.REPLICA, context.node.region_index)
+        self._links = [
+            Link(
+                *context.get_address(node),
+                get_node_identity(context.alliance, node),
+                lambda: context.tls.peer_client,
+                router,
+            )
+            for node in self._nodes
+        ]
+        context.on_alliance_change(self._update_addresses)
+
+    @property
+    def has_leader(self) -> bool:
+        return self._leader is not None
+
+    def check_leader(self, now: float) -> None:
+        """Stop sending to a leader that is silent or not reading."""
+        leader = self._leader
+        if leader is None:
+            return
+        if leader.buffered_byte_count > _MAX_BUFFERED_BYTES:
+            leader.close()
+        elif now - self._announcement_time > _LEADER_SILENCE_SECONDS:
+            self._drop_leader(leader)
+
+    async def call_leader(self, call: ControlCall) -> bytes:
+        """Return the encoded result of `call`, repeating it across leader changes."""
+        request = msgspec.msgpack.encode(call)
+        deadline = time.monotonic() + CALL_TIMEOUT_SECONDS
+        cause = "there is no leader"
+        while (remaining_seconds := deadline - time.monotonic()) > 0:
+            if self._leader is not None:
+                try:
+                    return await self._call_until_leader_changes(self._leader, request, deadline)
+                except UnavailableError as error:
+                    cause = str(error)
+            await asyncio.sleep(min(_CALL_RETRY_SECONDS, remaining_seconds))
+        region = self._context.alliance.topology.regions[self._context.node.region_index]
+        raise UnavailableError(f"region {region.name} did not answer: {cause}; retry later")
+
+    async def fetch_statuses(self) -> list[ReplicaStatus | None]:
+        """Return each replica's status by slot, or None for one that does not answer."""
+        return await asyncio.gather(*map(self._fetch_status, self._links))
+
+    def close(self) -> None:
+        for link in self._links:
+            link.close()
+
+    async def _call_until_leader_changes(
+        self, leader: Connection, request: bytes, deadline: float
+    ) -> bytes:
+        try:
+            async with asyncio.timeout(None) as call_deadline:
+                self._call_deadlines.add(call_deadline)
+                try:
+                    return await leader.call(
+                        CONTROL_CALL_METHOD, request, timeout_seconds=deadline - time.monotonic()
+                    )
+                finally:
+                    self._call_deadlines.discard(call_deadline)
+        except TimeoutError:
+            raise UnavailableError("the leader changed") from None
+
+    async def _fetch_status(self, link: Link) -> ReplicaStatus | None:
+        if link.is_connected:
+            with contextlib.suppress(UnavailableError):
+                request = msgspec.msgpack.encode(GetStatus())
+                result = await link.call(
+                    CONTROL_CALL_METHOD, request, timeout_seconds=_STATUS_TIMEOUT_SECONDS
+                )
+                return msgspec.msgpack.decode(result, type=ReplicaStatus)
+        return None
+
+    def _update_addresses(self, _alliance: Alliance) -> None:
+        for node, link in zip(self._nodes, self._links, strict=True):
+            link.host, link.port = self._context.get_address(node)
+
+    def _handle_answers(self, _connection: Connection, _kind: int, payload: bytes) -> None:
+        self._dispatcher.handle_answers(payload, time.monotonic())
+
+    def _handle_leadership(self, connection: Connection, _kind: int, payload: bytes) -> None:
+        leadership = self._leadership_decoder.decode(payload)
+        term = (leadership.epoch, leadership.term)
+        if not leadership.is_leader:
+            self._drop_leader(connection)
+        # Without a leader a lower term is accepted too, since a restore from backups lowers it.
+        elif term >= self._leader_term or self._leader is None:
+            self._announcement_time = time.monotonic()
+            if connection is not self._leader or term != self._leader_term:
+                self._leader_term = term
+                self._set_leader(connection)
+                self._context.logger.info(
+                    "leader changed", slot=connection.peer.index, term=term[1]
+                )
+
+    def _handle_revocations(self, connection: Connection, kind: int, payload: bytes) -> None:
+        if kind == FrameKind.REVOCATIONS:
+            self._revocations.apply_revocations(payload)
+        elif self._leader is None or connection is self._leader:
+            self._revocations.clear_revocations()
+
+    def _drop_leader(self, connection: Connection) -> None:
+        if connection is self._leader:
+            self._set_leader(None)
+
+    def _set_leader(self, leader: Connection | None) -> None:
+        self._leader = leader
+        while self._call_deadlines:
+            self._call_deadlines.pop().reschedule(0)
+        self._dispatcher.set_leader(
+            None if leader is None else lambda records: leader.send(FrameKind.REQUESTS, records)
+        )

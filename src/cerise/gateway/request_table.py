@@ -1,0 +1,146 @@
+"""The unanswered requests of a gateway, in flat arrays.
+
+Requests get consecutive sequence numbers. The low 32 bits are the tag that the leader echoes, and
+the lowest bits are the slot in a ring, so a batch is one slice and an answer needs no search.
+"""
+
+import secrets
+
+import numpy as np
+from numpy.typing import NDArray
+
+from cerise.client.wire import REQUEST_RECORD
+from cerise.reservations.codes import NO_DIRECTION, Reason, Status
+from cerise.reservations.records import ANSWER_DTYPE, OPERATION_DTYPE, Records
+
+Slots = NDArray[np.int64]
+
+CAPACITY = 1 << 18
+_SLOT_MASK = CAPACITY - 1
+_TAG_MASK = (1 << 32) - 1
+_FREE = -1
+_REQUEST_BYTES = np.dtype((np.void, REQUEST_RECORD.size))
+
+
+def _view_prefix(records: Records, dtype: np.dtype[np.void]) -> Records:
+    """Return a view of the first `dtype.itemsize` bytes of each record."""
+    return np.ndarray(len(records), dtype, records.data, strides=records.strides)
+
+
+def create_answers(operations: Records, region_index: int, status: int, reason: int) -> Records:
+    """Return answers that the gateway gives by itself to `operations`."""
+    answers = np.zeros(len(operations), ANSWER_DTYPE)
+    _view_prefix(answers, OPERATION_DTYPE)[:] = operations
+    answers["route"] = answers["limiting_direction"] = NO_DIRECTION
+    answers["source"] = region_index
+    answers["status"] = status
+    answers["reason"] = reason
+    return answers
+
+
+def create_rejections(requests: bytes, site_key: int, region_index: int, reason: Reason) -> bytes:
+    """Return the REJECTED answers to REQUEST_RECORDs that were never stored."""
+    operations = np.zeros(len(requests) // REQUEST_RECORD.size, OPERATION_DTYPE)
+    _view_prefix(operations, _REQUEST_BYTES)[:] = np.frombuffer(requests, _REQUEST_BYTES)
+    operations["tag"] = operations["site_key"]
+    operations["site_key"] = site_key
+    return create_answers(operations, region_index, Status.REJECTED, reason).tobytes()
+
+
+class RequestTable:
+    """Holds the sequence numbers from `start_sequence` to `end_sequence`, some already released."""
+
+    def __init__(self) -> None:
+        # A random start keeps answers to this gateway's previous process from matching.
+        self.start_sequence = self.end_sequence = secrets.randbits(32)
+        self.operations = np.zeros(CAPACITY, OPERATION_DTYPE)
+        # The low 32 bits of a sender ID are its site key.
+        self.sender_ids = np.zeros(CAPACITY, np.int64)
+        self.client_tags = np.zeros(CAPACITY, np.uint32)
+        self.arrival_times = np.zeros(CAPACITY, np.float64)
+        self._live_tags = np.full(CAPACITY, _FREE, np.int64)
+        # These two apply only while their tag is the slot's live tag, so reuse needs no reset.
+        self._resent_tags = np.full(CAPACITY, _FREE, np.int64)
+        self._cancelling_answers = np.zeros(CAPACITY, ANSWER_DTYPE)
+        self._answer_indexes = np.zeros(CAPACITY, np.int32)
+        self._requests = _view_prefix(self.operations, _REQUEST_BYTES)
+        self._site_keys = self.operations["site_key"]
+        self._tags = self.operations["tag"]
+        self._low_ids = self.operations["id_low"]
+
+    def append_requests(
+        self, requests: bytes, sender_ids: list[int] | Slots, now: float
+    ) -> Records:
+        """Store REQUEST_RECORDs and return them as operations.
+
+        At least twice their number of slots must be unused, since a batch never wraps.
+        """
+        count = len(sender_ids)
+        start = self.end_sequence & _SLOT_MASK
+        if start + count > CAPACITY:
+            self.end_sequence += CAPACITY - start
+            start = 0
+        slots = slice(start, start + count)
+        first_tag = self.end_sequence & _TAG_MASK
+        self.end_sequence += count
+        self._requests[slots] = np.frombuffer(requests, _REQUEST_BYTES)
+        self.sender_ids[slots] = sender_ids
+        # The client's tag occupies the bytes of the site key, so a client cannot name a site.
+        self.client_tags[slots] = self._site_keys[slots]
+        self._site_keys[slots] = self.sender_ids[slots]
+        self._tags[slots] = self._live_tags[slots] = np.arange(first_tag, first_tag + count)
+        self.arrival_times[slots] = now
+        return self.operations[slots]
+
+    def match_answers(self, answers: Records) -> tuple[Records, Slots]:
+        """Return the answers that belong to unanswered requests, and those requests' slots."""
+        tags = answers["tag"].astype(np.int64)
+        slots = tags & _SLOT_MASK
+        matches = (self._live_tags[slots] == tags) & (self._low_ids[slots] == answers["id_low"])
+        if np.count_nonzero(matches) == len(slots):
+            return answers, slots
+        return answers.compress(matches), slots[matches]
+
+    def drop_duplicates(self, answers: Records, slots: Slots) -> tuple[Records, Slots]:
+        """Keep one answer for each slot."""
+        indexes = np.arange(len(slots))
+        self._answer_indexes[slots] = indexes
+        is_kept = self._answer_indexes[slots] == indexes
+        if np.count_nonzero(is_kept) == len(slots):
+            return answers, slots
+        return answers.compress(is_kept), slots[is_kept]
+
+    def release_slots(self, slots: Slots) -> None:
+        """Record that the requests in `slots` are answered."""
+        self._live_tags[slots] = _FREE
+
+    def find_live_slots(self, start_sequence: int, end_sequence: int) -> Slots:
+        """Return the slots of the unanswered requests in a range of sequence numbers."""
+        return self.find_slots_by_tag(np.arange(start_sequence, end_sequence) & _TAG_MASK)
+
+    def find_slots_by_tag(self, tags: Slots) -> Slots:
+        """Return the slots of the unanswered requests among `tags`."""
+        slots = tags & _SLOT_MASK
+        return slots[self._live_tags[slots] == tags]  # type: ignore[no-any-return]
+
+    def get_tags(self, slots: Slots) -> Slots:
+        """Return the tags of the unanswered requests in `slots`."""
+        return self._live_tags[slots]
+
+    def mark_resent(self, slots: Slots) -> None:
+        """Record that more than one copy of these requests is sent."""
+        self._resent_tags[slots] = self._live_tags[slots]
+
+    def is_resent(self, slots: Slots) -> NDArray[np.bool_]:
+        """Return for each slot whether `mark_resent` was called for its request."""
+        return self._resent_tags[slots] == self._live_tags[slots]  # type: ignore[no-any-return]
+
+    def store_cancelling(self, answers: Records, slots: Slots) -> None:
+        """Keep CANCELLING answers for the deadline."""
+        self._cancelling_answers.put(slots, answers)
+
+    def restore_cancelling(self, answers: Records, slots: Slots) -> None:
+        """Overwrite those `answers` for whose slot `store_cancelling` was called."""
+        stored = self._cancelling_answers.take(slots)
+        is_stored = (stored["tag"] == answers["tag"]) & (stored["status"] == Status.CANCELLING)
+        answers[is_stored] = stored[is_stored]

@@ -1,0 +1,107 @@
+"""The gateway process."""
+
+import asyncio
+import time
+from collections.abc import Iterator
+
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+
+from cerise.gateway.dispatcher import TICK_SECONDS
+from cerise.gateway.metrics import CallbackCollector
+from cerise.gateway.services import GatewayServices
+from cerise.gateway.site_connection import SiteConnection
+from cerise.runtime.context import NodeContext
+from cerise.transport.tls_server import TlsServer
+
+_TOKEN_CHECK_SECONDS = 1.0
+_TOKEN_CHECKS_PER_SLICE = 200
+# How long a stopping gateway waits for the answers to its unanswered requests.
+_DRAIN_SECONDS = 0.5
+
+
+class Gateway:
+    """The listeners and timers around GatewayServices."""
+
+    def __init__(self, context: NodeContext) -> None:
+        self._services = services = GatewayServices(context)
+        self._connections: set[SiteConnection] = set()
+        self._site_server = TlsServer(
+            context.listen_host,
+            context.node.port,
+            context.tls.public_server,
+            lambda stream: SiteConnection(services, self._connections, stream),
+            self._flush_requests,
+        )
+        self._servers = [self._site_server]
+        self._loop = asyncio.get_running_loop()
+        self._timer = self._loop.call_later(TICK_SECONDS, self._handle_tick)
+        context.registry.register(CallbackCollector(self._collect_metrics))
+        context.set_readiness(lambda: services.replicas.has_leader)
+        context.set_status(lambda: {"site_connection_count": services.site_connection_count})
+
+    async def check_tokens(self) -> None:
+        """Close connections whose token has expired or been revoked, until cancelled."""
+        while True:
+            await asyncio.sleep(_TOKEN_CHECK_SECONDS)
+            for index, connection in enumerate(list(self._connections), start=1):
+                connection.check_token()
+                if index % _TOKEN_CHECKS_PER_SLICE == 0:
+                    await asyncio.sleep(0)
+
+    async def stop(self) -> None:
+        """Stop reading, answer what was admitted, and close everything."""
+        for server in self._servers:
+            server.stop_reading()
+        deadline = time.monotonic() + _DRAIN_SECONDS
+        while self._services.dispatcher.admission.in_flight_count and time.monotonic() < deadline:
+            await asyncio.sleep(TICK_SECONDS)
+        self._timer.cancel()
+        for server in self._servers:
+            server.close()
+        self._services.replicas.close()
+
+    def _flush_requests(self) -> None:
+        self._services.dispatcher.flush_requests(time.monotonic())
+
+    def _handle_tick(self) -> None:
+        self._timer = self._loop.call_later(TICK_SECONDS, self._handle_tick)
+        now = time.monotonic()
+        self._services.replicas.check_leader(now)
+        self._services.dispatcher.handle_tick(now)
+
+    def _collect_metrics(self) -> Iterator[Metric]:
+        services = self._services
+        admission = services.dispatcher.admission
+        yield from services.dispatcher.statistics.collect_metrics()
+        unauthenticated_count = sum(len(server.accept_times) for server in self._servers)
+        for name, description, value in (
+            ("has_leader", "1 while the region's leader is known.", services.replicas.has_leader),
+            ("site_connections", "Binary connections of sites.", services.site_connection_count),
+            ("unauthenticated_connections", "Connections without a token.", unauthenticated_count),
+            ("in_flight_requests", "Admitted and unanswered requests.", admission.in_flight_count),
+            ("admission_limit", "In-flight requests above which some are shed.", admission.limit),
+            (
+                "unacknowledged_revocations",
+                "Revoked shifts whose site has not acknowledged.",
+                services.revocations.count_revocations(),
+            ),
+        ):
+            yield GaugeMetricFamily(f"cerise_gateway_{name}", description, float(value))
+        failures = CounterMetricFamily(
+            "cerise_gateway_failed_connections", "Connections closed for an error.", labels=["code"]
+        )
+        for code, count in services.failure_counts.items():
+            failures.add_metric([code], count)
+        failures.add_metric(["slow_reader"], sum(each.slow_reader_count for each in self._servers))
+        yield failures
+
+
+async def run_gateway(context: NodeContext) -> None:
+    """Serve sites until `context.stop_event` is set."""
+    gateway = Gateway(context)
+    token_task = asyncio.create_task(gateway.check_tokens())
+    try:
+        await context.stop_event.wait()
+    finally:
+        token_task.cancel()
+        await gateway.stop()
