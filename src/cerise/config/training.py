@@ -9,7 +9,7 @@ from cerise.errors import InputError
 # Fewest operators in a sum, a decryption or a certificate.
 THRESHOLD = 10
 # The cost of the key sharing grows with the number of subsets of the key holders.
-MAX_HOLDER_COUNT = 20
+MAX_HOLDER_COUNT = 18
 
 _Seconds = Annotated[float, msgspec.Meta(ge=0.01, le=7 * 86_400)]
 
@@ -32,7 +32,7 @@ class TrainingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, 
     key_rotation_round_count: Annotated[int, msgspec.Meta(ge=2, le=1 << 19)] = 2016
     # "direct" puts every coordinate under the threshold layer and so avoids the Hint-RLWE
     # assumption of "hybrid". It is off because its upload and computation are many times larger;
-    # select it where that assumption is not acceptable. See journal/round-layouts.md.
+    # select it where that assumption is not acceptable. See journal/crypto-layouts.md.
     layout: Literal["hybrid", "direct"] = "hybrid"
     # "insecure-test" gives no privacy. It makes tests cheap.
     parameter_set: Literal["secure", "insecure-test"] = "secure"

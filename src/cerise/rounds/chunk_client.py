@@ -6,6 +6,7 @@ aggregator can add it without a transfer.
 """
 
 import asyncio
+import contextlib
 from collections.abc import Mapping, Sequence
 
 from cerise.errors import CeriseError, UnavailableError
@@ -13,7 +14,7 @@ from cerise.rounds import protocol
 from cerise.rounds.certificates import compute_digest
 from cerise.rounds.concurrency import map_concurrently, run_all
 from cerise.rounds.links import AggregatorLinks
-from cerise.rounds.protocol import Bucket
+from cerise.rounds.protocol import Bucket, ChunkInfo
 
 # Chunks that one transfer keeps in flight.
 WINDOW_CHUNK_COUNT = 4
@@ -28,7 +29,7 @@ def get_rotation(bucket: Bucket, chunk_index: int) -> int:
 
 async def fetch_chunk(
     links: AggregatorLinks, bucket: Bucket, chunk_index: int, digest: bytes, reader_index: int = 0
-) -> memoryview:
+) -> bytes:
     """Return the chunk from any aggregator that has it intact, or raise UnavailableError.
 
     Readers with different values of `reader_index` start with different copies.
@@ -38,9 +39,7 @@ async def fetch_chunk(
         slots.insert(0, slots.pop(reader_index % bucket.copy_count))
     for slot in slots:
         try:
-            data: memoryview = await links.call_slot(
-                slot, protocol.GetChunk(bucket, digest), memoryview
-            )
+            data: bytes = await links.call_slot(slot, protocol.GetChunk(bucket, digest), bytes)
         except CeriseError:
             continue
         if compute_digest(data) == digest:
@@ -54,10 +53,10 @@ async def fetch_chunk(
 async def upload_chunks(links: AggregatorLinks, bucket: Bucket, chunks: Sequence[Chunk]) -> None:
     """Store the chunks with enough copies, skipping existing ones, or raise UnavailableError."""
     digests = tuple(await asyncio.to_thread(lambda: [compute_digest(chunk) for chunk in chunks]))
-    sizes_by_slot = await _collect_sizes(links, bucket, digests)
+    copies = await _locate_chunks(links, bucket, digests)
 
     async def upload_chunk(chunk_index: int) -> None:
-        stored = [slot for slot, sizes in sizes_by_slot.items() if sizes[chunk_index] is not None]
+        stored = copies[chunk_index]
         slots = links.list_connected_slots(get_rotation(bucket, chunk_index))
         candidates = (slot for slot in slots if slot not in stored)
         call = protocol.PutChunk(bucket, digests[chunk_index], memoryview(chunks[chunk_index]))
@@ -117,49 +116,37 @@ async def upload_shared_chunks(
             return
 
 
-async def find_replicated_sizes(
+async def inspect_replicated_chunks(
     links: AggregatorLinks, bucket: Bucket, digests: tuple[bytes, ...]
-) -> list[int] | None:
-    """Return the size of each chunk if all have enough copies, and otherwise None."""
-    sizes_by_slot = await _collect_sizes(links, bucket, digests)
-    copies = _list_copies(sizes_by_slot, len(digests))
-    if any(len(sizes) < bucket.copy_count for sizes in copies):
+) -> list[ChunkInfo] | None:
+    """Describe each chunk if all have enough copies, and otherwise return None."""
+    copies = await _locate_chunks(links, bucket, digests)
+    if any(len(info_by_slot) < bucket.copy_count for info_by_slot in copies):
         return None
-    return [sizes[0] for sizes in copies]
+    return [next(iter(info_by_slot.values())) for info_by_slot in copies]
 
 
-def _list_copies(
-    sizes_by_slot: Mapping[int, list[int | None]], chunk_count: int
-) -> list[list[int]]:
-    return [
-        [size for sizes in sizes_by_slot.values() if (size := sizes[chunk_index]) is not None]
-        for chunk_index in range(chunk_count)
-    ]
-
-
-async def _collect_sizes(
+async def _locate_chunks(
     links: AggregatorLinks, bucket: Bucket, digests: tuple[bytes, ...]
-) -> dict[int, list[int | None]]:
-    """Ask every connected slot, and stop early once all chunks have enough copies."""
-    sizes_by_slot: dict[int, list[int | None]] = {}
+) -> list[dict[int, ChunkInfo]]:
+    """Return each chunk's copies by slot. Stop early once all chunks have enough."""
+    copies: list[dict[int, ChunkInfo]] = [{} for _ in digests]
 
     async def query_slot(slot: int) -> None:
-        call = protocol.GetChunkSizes(bucket, digests)
-        try:
-            sizes = await links.call_slot(slot, call, list[int | None])
-        except CeriseError:
-            return
-        if len(sizes) == len(digests):
-            sizes_by_slot[slot] = sizes
+        call = protocol.InspectChunks(bucket, digests)
+        with contextlib.suppress(CeriseError):
+            infos = await links.call_slot(slot, call, list[ChunkInfo | None])
+            for info_by_slot, info in zip(copies, infos, strict=False):
+                if info is not None:
+                    info_by_slot[slot] = info
 
     tasks = [asyncio.create_task(query_slot(slot)) for slot in links.list_connected_slots()]
     try:
         for finished in asyncio.as_completed(tasks):
             await finished
-            copies = _list_copies(sizes_by_slot, len(digests))
-            if all(len(sizes) >= bucket.copy_count for sizes in copies):
+            if all(len(info_by_slot) >= bucket.copy_count for info_by_slot in copies):
                 break
     finally:
         for task in tasks:
             task.cancel()
-    return sizes_by_slot
+    return copies

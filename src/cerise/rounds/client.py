@@ -12,7 +12,7 @@ from cerise.rounds.chunk_client import WINDOW_CHUNK_COUNT, fetch_chunk
 from cerise.rounds.concurrency import run_all
 from cerise.rounds.links import AddressResolver, AggregatorLinks
 from cerise.rounds.log.commands import RetryRound
-from cerise.rounds.log.state import RETAINED_SUMMARY_COUNT
+from cerise.rounds.log.state import RETAINED_MODEL_COUNT, RETAINED_SUMMARY_COUNT
 from cerise.rounds.records import KeySummary, RoundReport, RoundSummary
 from cerise.rounds.roster import create_roster
 from cerise.rounds.signing import Certificate, VerificationError
@@ -69,7 +69,7 @@ class RoundClient:
 
     async def iterate_chunks(
         self, statement: ModelStatement, kind: FileKind
-    ) -> AsyncIterator[memoryview]:
+    ) -> AsyncIterator[bytes]:
         """Yield a file of a verified model in order. Each chunk is checked against its digest."""
         bucket = protocol.Bucket(statement.round_number, "model")
         digests = statement.get_file(kind).chunk_digests
@@ -77,6 +77,23 @@ class RoundClient:
             window = enumerate(digests[start : start + WINDOW_CHUNK_COUNT], start)
             for chunk in await run_all(*(self._fetch_chunk(bucket, *item) for item in window)):
                 yield chunk
+
+    async def fetch_model(
+        self, round_number: int | None = None, kind: FileKind = "training"
+    ) -> tuple[Certificate, ModelStatement, bytes]:
+        """Return one verified file of a retained model, by default the latest."""
+        certificate = await self.get_certificate(round_number)
+        if certificate is None and round_number is None:
+            raise UnavailableError("no model is published yet; see `cerise round list`")
+        if certificate is None:
+            raise InputError(
+                f"round={round_number} has no model; the aggregators keep the latest "
+                f"{RETAINED_MODEL_COUNT} that `cerise round list` shows as published"
+            )
+        statement = verify_model_certificate(certificate, self.roster)
+        data = b"".join([chunk async for chunk in self.iterate_chunks(statement, kind)])
+        statement.get_file(kind).verify_content(data)
+        return certificate, statement, data
 
     async def retry_round(self, round_number: int) -> RoundSummary:
         """Resume the round if it is unfinished, and return it once it is published or aborted."""
@@ -116,9 +133,7 @@ class RoundClient:
         """Close the connections."""
         self._links.close()
 
-    async def _fetch_chunk(
-        self, bucket: protocol.Bucket, chunk_index: int, digest: bytes
-    ) -> memoryview:
+    async def _fetch_chunk(self, bucket: protocol.Bucket, chunk_index: int, digest: bytes) -> bytes:
         deadline = asyncio.get_running_loop().time() + self._timeout_seconds
         while True:
             try:

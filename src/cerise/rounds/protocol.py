@@ -12,6 +12,7 @@ from cerise.rounds.signing import Certificate, Signed
 # The transport's call method. An incompatible protocol version takes the next number.
 METHOD = 64
 MAX_CHUNK_SIZE = 4 << 20
+CHUNK_PREFIX_SIZE = 128
 MAX_COMMAND_SIZE = 512 << 10
 
 
@@ -25,6 +26,13 @@ class Bucket(msgspec.Struct, frozen=True):
     def copy_count(self) -> int:
         """How many aggregators must store a chunk before it counts."""
         return 2 if self.kind == "ciphertext" else 3
+
+
+class ChunkInfo(msgspec.Struct, frozen=True, array_like=True):
+    """A stored chunk. Of a ciphertext, `prefix` is the first CHUNK_PREFIX_SIZE bytes."""
+
+    size: Annotated[int, msgspec.Meta(ge=0, le=MAX_CHUNK_SIZE)]
+    prefix: bytes
 
 
 class View(msgspec.Struct, frozen=True):
@@ -92,8 +100,8 @@ class GetChunk(_Call, frozen=True):
     digest: Digest
 
 
-class GetChunkSizes(_Call, frozen=True):
-    """Returns a list with the size of each chunk, or None where this aggregator lacks it."""
+class InspectChunks(_Call, frozen=True):
+    """Returns a list with the ChunkInfo of each chunk, or None where this aggregator lacks it."""
 
     bucket: Bucket
     digests: ChunkDigests
@@ -123,7 +131,7 @@ Call = (
     | GetCertificate
     | PutChunk
     | GetChunk
-    | GetChunkSizes
+    | InspectChunks
     | ClaimChunks
     | GetBodySum
 )

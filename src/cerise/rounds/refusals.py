@@ -1,4 +1,4 @@
-"""Final refusals by the round log."""
+"""Refusals by the round log."""
 
 from cerise.errors import CeriseError
 
@@ -7,3 +7,7 @@ class RefusedError(CeriseError):
     """The round log refused a request for the reason in the message. A retry gets the same."""
 
     exit_code = 3
+
+
+class MissingChunkError(CeriseError):
+    """A contribution's chunks lack copies. The operator uploads them again and resubmits."""

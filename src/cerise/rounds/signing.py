@@ -65,11 +65,6 @@ def decode_statement(payload: bytes, statement_type: type[StatementType]) -> Sta
     return statement
 
 
-def compute_endorsement_quorum(holder_count: int) -> int:
-    """Return the quorum size at which any two quorums of holders share an honest one."""
-    return max(THRESHOLD, (holder_count + MAX_DISHONEST_COUNT) // 2 + 1)
-
-
 @dataclass(frozen=True)
 class Roster:
     """The operators' signature keys.

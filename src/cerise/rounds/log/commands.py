@@ -18,6 +18,7 @@ class ActivateEpoch(_Command, frozen=True):
     """Use a generated key from its first round. `certificate` is an encoded EpochCertificate."""
 
     summary: KeySummary
+    endorsement_quorum: int
     certificate: bytes
 
 

@@ -51,6 +51,7 @@ class StoredEpoch(msgspec.Struct, frozen=True):
     """An activated epoch with its encoded EpochCertificate."""
 
     summary: KeySummary
+    endorsement_quorum: int
     certificate: bytes
 
 

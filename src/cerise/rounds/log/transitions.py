@@ -21,7 +21,7 @@ from cerise.rounds.log.state import (
 )
 from cerise.rounds.records import RoundSummary
 from cerise.rounds.refusals import RefusedError
-from cerise.rounds.signing import THRESHOLD, Signed, compute_endorsement_quorum, decode_statement
+from cerise.rounds.signing import THRESHOLD, Signed, decode_statement
 from cerise.rounds.statements import (
     Endorsement,
     Header,
@@ -35,7 +35,9 @@ def apply_command(state: LogState, command: commands.Command, time_ms: int) -> N
     match command:
         case commands.ActivateEpoch():
             if not state.epochs or command.summary.epoch > state.epochs[-1].summary.epoch:
-                state.epochs.append(StoredEpoch(command.summary, command.certificate))
+                state.epochs.append(
+                    StoredEpoch(command.summary, command.endorsement_quorum, command.certificate)
+                )
         case commands.AddChallenge():
             state.challenges[command.operator_index] = command.nonce
         case commands.AddAttestation():
@@ -208,7 +210,7 @@ def _add_endorsement(state: LogState, signed: Signed, time_ms: int) -> None:
             f"the endorsement names epoch={statement.epoch}; the round uses {active.summary.epoch}"
         )
     active.endorsements[signed.operator_index] = signed
-    quorum = compute_endorsement_quorum(len(state.get_active_epoch().summary.holder_indexes))
+    quorum = state.get_active_epoch().endorsement_quorum
     if active.summary.phase == "endorsing" and len(active.endorsements) >= quorum:
         _update_summary(active, phase="decrypting", endorsed_ms=time_ms)
 

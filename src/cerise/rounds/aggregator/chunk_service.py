@@ -1,0 +1,154 @@
+"""An aggregator's chunk calls: uploads, downloads, sums and the deletion of finished rounds."""
+
+import asyncio
+import time
+from collections import Counter
+from collections.abc import Mapping
+
+from cerise.errors import InputError, UnavailableError
+from cerise.learning.model import ModelLayout
+from cerise.rounds import protocol
+from cerise.rounds.aggregator.chunk_store import ChunkStore
+from cerise.rounds.aggregator.replica import LogReplica
+from cerise.rounds.chunk_client import WINDOW_CHUNK_COUNT, fetch_chunk
+from cerise.rounds.concurrency import run_all
+from cerise.rounds.links import AggregatorLinks
+from cerise.rounds.protocol import Bucket
+from cerise.rounds.signing import Signed, decode_statement
+from cerise.rounds.statements import Header
+
+# How long a call waits for this replica to apply what the caller has already seen.
+_CATCH_UP_SECONDS = 1.0
+_CLAIM_SECONDS = 2.0
+# These two bound the memory of sums: one chunk of every contributor each, and one chunk each.
+_CONCURRENT_SUM_COUNT = 2
+_CACHED_SUM_COUNT = 64
+# One operator's uploads to one bucket. The direct layout needs 67 bytes per parameter.
+_QUOTA_BYTES_PER_PARAMETER = 256
+_QUOTA_BASE_BYTES = 16 << 20
+_MIN_CHARGE_BYTES = 64 << 10
+
+
+class ChunkService:
+    """Serves the chunk calls on a leader or a follower."""
+
+    def __init__(self, replica: LogReplica, links: AggregatorLinks, store: ChunkStore) -> None:
+        self._replica = replica
+        self._links = links
+        self._store = store
+        self._uploaded_bytes: Counter[tuple[Bucket, int]] = Counter()
+        self._claim_expiry_by_digest: dict[bytes, float] = {}
+        self._sum_tasks: dict[tuple[bytes, int], asyncio.Task[bytes]] = {}
+        self._sum_semaphore = asyncio.Semaphore(_CONCURRENT_SUM_COUNT)
+
+    async def put_chunk(self, operator_index: int, call: protocol.PutChunk) -> None:
+        """Store a chunk of the active round, within the operator's quota."""
+        await self._wait_for_round(call.bucket.round_number)
+        context = self._replica.context
+        layout = ModelLayout(context.alliance.topology.training.hidden_width)
+        quota_bytes = _QUOTA_BASE_BYTES + _QUOTA_BYTES_PER_PARAMETER * layout.parameter_count
+        if self._uploaded_bytes[call.bucket, operator_index] >= quota_bytes:
+            raise InputError(
+                f"operator_index={operator_index} has reached its quota of {quota_bytes} bytes "
+                f"for round {call.bucket.round_number}"
+            )
+        if not context.has_free_disk:
+            raise UnavailableError(f"the disk of {context.node.name} is nearly full")
+        self._uploaded_bytes[call.bucket, operator_index] += max(len(call.data), _MIN_CHARGE_BYTES)
+        try:
+            await asyncio.to_thread(self._store.write_chunk, call.bucket, call.digest, call.data)
+        except OSError as error:
+            raise UnavailableError(f"{context.node.name} cannot store a chunk: {error}") from None
+
+    async def get_chunk(self, call: protocol.GetChunk) -> bytes:
+        """Return a stored chunk, or raise UnavailableError."""
+        data = await asyncio.to_thread(self._store.read_chunk, call.bucket, call.digest)
+        if data is None:
+            raise UnavailableError(f"chunk {call.digest.hex()} is not stored here")
+        return data
+
+    async def inspect_chunks(self, call: protocol.InspectChunks) -> list[protocol.ChunkInfo | None]:
+        """Describe the stored chunks."""
+        return await asyncio.to_thread(self._store.inspect_chunks, call.bucket, call.digests)
+
+    async def claim_chunks(self, call: protocol.ClaimChunks) -> list[bytes]:
+        """Assign a few missing chunks to the caller until the claims expire."""
+        stored = await asyncio.to_thread(self._store.list_digests, call.bucket)
+        now = time.monotonic()
+        claims = {key: end for key, end in self._claim_expiry_by_digest.items() if end > now}
+        claimed = [item for item in call.digests if item not in stored and item not in claims]
+        claimed = claimed[:WINDOW_CHUNK_COUNT]
+        self._claim_expiry_by_digest = claims | dict.fromkeys(claimed, now + _CLAIM_SECONDS)
+        return claimed
+
+    async def get_body_sum(self, call: protocol.GetBodySum) -> bytes:
+        """Return one chunk's sum over the sealed manifest. No other set is ever added."""
+
+        def find_manifest() -> Mapping[int, Signed] | None:
+            active = self._replica.state.find_active(call.round_number)
+            is_sealed = active is not None and active.manifest_digest == call.manifest_digest
+            return active.headers if active is not None and is_sealed else None
+
+        await self._replica.changes.wait_until(find_manifest, _CATCH_UP_SECONDS)
+        if (manifest := find_manifest()) is None:
+            raise UnavailableError(f"that manifest of round {call.round_number} is not sealed here")
+        key = (call.manifest_digest, call.chunk_index)
+        task = self._sum_tasks.get(key)
+        if task is None or (task.done() and task.exception() is not None):
+            task = asyncio.create_task(self._add_chunks(manifest, call.chunk_index))
+            self._sum_tasks[key] = task
+            while len(self._sum_tasks) > _CACHED_SUM_COUNT:
+                del self._sum_tasks[next(iter(self._sum_tasks))]
+        return await asyncio.shield(task)
+
+    async def read_or_fetch_chunk(self, bucket: Bucket, chunk_index: int, digest: bytes) -> bytes:
+        """Return a chunk from this disk or from another aggregator."""
+        data = await asyncio.to_thread(self._store.read_chunk, bucket, digest)
+        return await fetch_chunk(self._links, bucket, chunk_index, digest) if data is None else data
+
+    async def delete_finished_rounds(self) -> None:
+        """For ever: delete finished rounds' ciphertexts, and models that are not retained."""
+        while True:
+            state = self._replica.state
+            last_round = self._get_last_finished_round()
+            model_rounds = {model.round_number for model in state.models}
+            for bucket in await asyncio.to_thread(self._store.list_buckets):
+                is_retained = bucket.kind == "model" and bucket.round_number in model_rounds
+                if bucket.round_number <= last_round and not is_retained:
+                    await asyncio.to_thread(self._store.delete_bucket, bucket)
+            await self._wait_for_finish_after(last_round)
+
+    def _get_last_finished_round(self) -> int:
+        finished = self._replica.state.finished
+        return finished[-1].round_number if finished else -1
+
+    async def _wait_for_finish_after(self, round_number: int) -> None:
+        await self._replica.changes.wait_until(
+            lambda: self._get_last_finished_round() != round_number
+        )
+        self._sum_tasks.clear()
+        self._uploaded_bytes.clear()
+
+    async def _wait_for_round(self, round_number: int) -> None:
+        await self._replica.changes.wait_until(
+            lambda: self._replica.state.last_opened_round >= round_number, _CATCH_UP_SECONDS
+        )
+        if self._replica.state.find_active(round_number) is None:
+            raise UnavailableError(f"round {round_number} is not open here")
+
+    async def _add_chunks(self, manifest: Mapping[int, Signed], chunk_index: int) -> bytes:
+        headers = [decode_statement(signed.payload, Header) for signed in manifest.values()]
+        if self._replica.state.find_active(headers[0].round_number) is None:
+            raise UnavailableError(f"round {headers[0].round_number} has finished")
+        cipher = self._replica.create_cipher(headers[0])
+        if not cipher.threshold_chunk_count <= chunk_index < cipher.chunk_count:
+            raise InputError(f"chunk_index={chunk_index} is not that of a body chunk")
+        bucket = Bucket(headers[0].round_number, "ciphertext")
+        async with self._sum_semaphore:
+            chunks = await run_all(
+                *(
+                    self.read_or_fetch_chunk(bucket, chunk_index, header.chunk_digests[chunk_index])
+                    for header in headers
+                )
+            )
+            return await asyncio.to_thread(cipher.add_chunks, chunk_index, chunks)

@@ -1,0 +1,89 @@
+"""Content-addressed chunks on an aggregator's disk, at `<kind>-<round>/<digest>`."""
+
+import os
+import re
+import shutil
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Literal, cast
+
+from cerise.errors import InputError
+from cerise.files import sync_directory, write_file_atomically
+from cerise.rounds.certificates import compute_digest
+from cerise.rounds.protocol import CHUNK_PREFIX_SIZE, MAX_CHUNK_SIZE, Bucket, ChunkInfo
+
+_BUCKET_NAME = re.compile(r"(ciphertext|model)-(\d+)")
+
+
+class ChunkStore:
+    """All methods block on the disk and are thread-safe."""
+
+    def __init__(self, directory: Path) -> None:
+        self._directory = directory
+        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+
+    def write_chunk(self, bucket: Bucket, digest: bytes, data: bytes | memoryview) -> None:
+        """Store `data` durably. Raise InputError if it is too large or not what `digest` names."""
+        if len(data) > MAX_CHUNK_SIZE:
+            raise InputError(f"a chunk has at most {MAX_CHUNK_SIZE} bytes; got {len(data)}")
+        if compute_digest(data) != digest:
+            raise InputError(f"the chunk is corrupt: its content does not match {digest.hex()}")
+        path = self._get_path(bucket, digest)
+        if not path.parent.exists():
+            path.parent.mkdir(mode=0o700, exist_ok=True)
+            sync_directory(self._directory)
+        write_file_atomically(path, data)
+
+    def read_chunk(self, bucket: Bucket, digest: bytes) -> bytes | None:
+        """Return the chunk, or None if it is absent. A damaged chunk is deleted and absent."""
+        path = self._get_path(bucket, digest)
+        try:
+            data = path.read_bytes()
+        except FileNotFoundError:
+            return None
+        if compute_digest(data) != digest:
+            path.unlink(missing_ok=True)
+            return None
+        return data
+
+    def inspect_chunks(self, bucket: Bucket, digests: Iterable[bytes]) -> list[ChunkInfo | None]:
+        """Describe each chunk without checking its content. None stands for an absent one."""
+        stored = self.list_digests(bucket)
+        return [self._inspect_chunk(bucket, item) if item in stored else None for item in digests]
+
+    def list_digests(self, bucket: Bucket) -> set[bytes]:
+        """Return the digests of the chunks in `bucket`."""
+        try:
+            with os.scandir(self._get_directory(bucket)) as entries:
+                return {bytes.fromhex(item.name) for item in entries if item.name[0] != "."}
+        except FileNotFoundError:
+            return set()
+
+    def list_buckets(self) -> list[Bucket]:
+        """Return the buckets that have a directory."""
+        matches = (_BUCKET_NAME.fullmatch(path.name) for path in self._directory.iterdir())
+        return [
+            Bucket(int(match[2]), cast(Literal["ciphertext", "model"], match[1]))
+            for match in matches
+            if match
+        ]
+
+    def delete_bucket(self, bucket: Bucket) -> None:
+        """Delete the chunks of `bucket`. A concurrent write may leave some for a later call."""
+        shutil.rmtree(self._get_directory(bucket), ignore_errors=True)
+
+    def _inspect_chunk(self, bucket: Bucket, digest: bytes) -> ChunkInfo | None:
+        path = self._get_path(bucket, digest)
+        try:
+            if bucket.kind == "model":
+                return ChunkInfo(path.stat().st_size, b"")
+            with path.open("rb", buffering=0) as file:
+                return ChunkInfo(os.fstat(file.fileno()).st_size, file.read(CHUNK_PREFIX_SIZE))
+        except FileNotFoundError:
+            return None
+
+    def _get_directory(self, bucket: Bucket) -> Path:
+        return self._directory / f"{bucket.kind}-{bucket.round_number}"
+
+    def _get_path(self, bucket: Bucket, digest: bytes) -> Path:
+        return self._get_directory(bucket) / digest.hex()

@@ -1,0 +1,60 @@
+"""The leader's relay of key generation, connected to the round log."""
+
+import time
+
+from cerise.rounds.aggregator.replica import LogReplica
+from cerise.rounds.keys import EpochCertificate, KeyRelay
+from cerise.rounds.log.commands import ActivateEpoch
+from cerise.rounds.records import KeySummary
+from cerise.rounds.schedule import create_schedule
+
+
+class KeyService:
+    """Keeps one relay for each term, roster and version of the settings."""
+
+    def __init__(self, replica: LogReplica) -> None:
+        self._replica = replica
+        self._relay: KeyRelay | None = None
+        self._relay_scope: object = None
+
+    async def relay_request(self, operator_index: int, request: bytes) -> bytes:
+        """Answer an operator's poll, and commit the epoch that it completes."""
+        replica = self._replica
+        relay = self._get_relay()
+        epochs = replica.state.epochs
+        reply = relay.handle_request(
+            operator_index,
+            request,
+            replica.decode_epoch(epochs[-1]) if epochs else None,
+            create_schedule(replica.context.alliance).get_round_number(time.time()),
+            time.monotonic(),
+        )
+        if (encoded := relay.take_certificate()) is not None:
+            certificate = EpochCertificate.decode(encoded, replica.roster)
+            public_key = certificate.public_key
+            summary = KeySummary(certificate.epoch, certificate.first_round, public_key.holders)
+            await replica.commit_command(
+                ActivateEpoch(summary, public_key.endorsement_quorum, encoded)
+            )
+        return reply
+
+    def request_rotation(self, known_epoch: int) -> None:
+        """Make a new epoch due, unless one above `known_epoch` is already activated."""
+        relay = self._get_relay()
+        epochs = self._replica.state.epochs
+        if epochs and epochs[-1].summary.epoch <= known_epoch:
+            relay.request_rotation()
+
+    def _get_relay(self) -> KeyRelay:
+        replica = self._replica
+        replica.require_leadership()
+        settings = replica.context.alliance.topology.training
+        scope = (replica.raft.term, replica.roster, settings)
+        if self._relay is None or scope != self._relay_scope:
+            self._relay_scope = scope
+            self._relay = KeyRelay(
+                replica.roster,
+                grace_seconds=settings.key_grace_seconds,
+                rotation_round_count=settings.key_rotation_round_count,
+            )
+        return self._relay

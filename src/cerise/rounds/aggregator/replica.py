@@ -1,0 +1,85 @@
+"""An aggregator's replica of the round log, for asyncio tasks."""
+
+import asyncio
+
+from cerise.crypto import PublicKey, RoundCipher
+from cerise.errors import UnavailableError
+from cerise.raft.interface import RaftHandle
+from cerise.rounds.concurrency import ChangeSignal, Result
+from cerise.rounds.keys import EpochCertificate
+from cerise.rounds.log.application import Outcome, RoundLog
+from cerise.rounds.log.commands import Command
+from cerise.rounds.log.state import LogState, StoredEpoch
+from cerise.rounds.refusals import RefusedError
+from cerise.rounds.roster import create_roster
+from cerise.rounds.statements import Header
+from cerise.rounds.update_format import create_update_format
+from cerise.runtime.context import NodeContext
+
+
+class LogReplica:
+    """The log's state and the alliance's keys. `changes` fires when the state or leader changes."""
+
+    def __init__(self, context: NodeContext, raft: RaftHandle) -> None:
+        self.context = context
+        self.raft = raft
+        self.changes = ChangeSignal()
+        self.log = RoundLog(raft, self.changes.notify_waiters)
+        self.roster = create_roster(context.alliance)
+        self._certificate_by_epoch: dict[int, EpochCertificate] = {}
+        context.on_alliance_change(self._update_roster)
+
+    @property
+    def state(self) -> LogState:
+        return self.log.state
+
+    def require_leadership(self) -> None:
+        """Raise UnavailableError unless this aggregator leads."""
+        if not self.raft.is_leader:
+            raise UnavailableError("the round log has no leader that this client can reach")
+
+    async def commit_command(self, command: Command) -> None:
+        """Commit `command`. Raise RefusedError, or UnavailableError if the outcome is unknown."""
+        future: asyncio.Future[Outcome | RefusedError] = asyncio.get_running_loop().create_future()
+        self.log.submit_command(command, lambda result: _resolve_future(future, result))
+        result = await future
+        if isinstance(result, RefusedError):
+            raise result
+        if result is Outcome.UNKNOWN:
+            raise UnavailableError("the leader of the round log changed")
+
+    async def read_current_state(self) -> LogState:
+        """Return the state once a majority has confirmed that it is current."""
+        self.require_leadership()
+        future: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
+        self.raft.request_read(lambda is_current: _resolve_future(future, is_current))
+        if not await future:
+            raise UnavailableError("the leader of the round log changed")
+        return self.state
+
+    def create_cipher(self, header: Header) -> RoundCipher:
+        """Return the cipher for a contribution to the active round."""
+        public_key: PublicKey = self.decode_epoch(self.state.get_active_epoch()).public_key
+        update_format = create_update_format(self.context.alliance.topology.training)
+        return RoundCipher(public_key, update_format, header.round_number, header.parent_digest)
+
+    def decode_epoch(self, stored: StoredEpoch) -> EpochCertificate:
+        """Return the certificate of an epoch in the log."""
+        epoch = stored.summary.epoch
+        if epoch not in self._certificate_by_epoch:
+            retained = {item.summary.epoch for item in self.state.epochs}
+            self._certificate_by_epoch = {
+                key: value for key, value in self._certificate_by_epoch.items() if key in retained
+            }
+            self._certificate_by_epoch[epoch] = EpochCertificate.decode(
+                stored.certificate, self.roster
+            )
+        return self._certificate_by_epoch[epoch]
+
+    def _update_roster(self, _alliance: object) -> None:
+        self.roster = create_roster(self.context.alliance)
+
+
+def _resolve_future(future: asyncio.Future[Result], result: Result) -> None:
+    if not future.done():
+        future.set_result(result)

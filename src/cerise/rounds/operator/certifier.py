@@ -1,0 +1,188 @@
+"""Steps 6 and 7 of a round: a key holder opens the sum, signs the model and helps to store it."""
+
+import asyncio
+import contextlib
+from dataclasses import dataclass
+
+import structlog
+
+from cerise.crypto import DecryptionError, OpenedSum
+from cerise.errors import CeriseError, UnavailableError
+from cerise.rounds import protocol
+from cerise.rounds.certificates import ModelStatement, compute_digest, split_chunks
+from cerise.rounds.chunk_client import (
+    WINDOW_CHUNK_COUNT,
+    fetch_chunk,
+    get_rotation,
+    upload_shared_chunks,
+)
+from cerise.rounds.concurrency import map_concurrently, run_all
+from cerise.rounds.log.commands import AddCertification
+from cerise.rounds.operator.checks import select_holder_statements
+from cerise.rounds.operator.holder import VerifiedManifest
+from cerise.rounds.operator.models import Model, compute_next_model
+from cerise.rounds.operator.services import RoundSession
+from cerise.rounds.signing import THRESHOLD, encode_statement
+from cerise.rounds.statements import PartialDecryption
+
+# Spare partial decryptions usually arrive within this time, and expose a wrong one at once.
+_QUORUM_SEARCH_SECONDS = 1.0
+_UPLOAD_POLL_SECONDS = 0.25
+_logger = structlog.get_logger(__name__)
+
+
+@dataclass(frozen=True, repr=False)
+class Candidate:
+    """A computed model that is not yet published, with the measurements of its sum."""
+
+    model: Model
+    precision_margin_bits: float
+    saturated_count: int
+
+
+async def fetch_body_sums(
+    session: RoundSession, manifest_digest: bytes, only_slot: int | None = None
+) -> list[bytes]:
+    """Return the aggregators' sums of the body chunks. The tag checks them later."""
+    links = session.services.links
+
+    async def fetch_sum(chunk_index: int) -> bytes:
+        slots = links.list_connected_slots(get_rotation(session.ciphertext_bucket, chunk_index))
+        call = protocol.GetBodySum(session.round_number, manifest_digest, chunk_index)
+        for slot in slots if only_slot is None else [only_slot]:
+            with contextlib.suppress(CeriseError):
+                data: bytes = await links.call_slot(slot, call, bytes)
+                return data
+        raise UnavailableError(f"no aggregator returned the sum of chunk {chunk_index}")
+
+    chunk_indexes = range(session.cipher.threshold_chunk_count, session.cipher.chunk_count)
+    return await map_concurrently(fetch_sum, chunk_indexes, links.slot_count)
+
+
+async def fetch_partial_decryptions(
+    session: RoundSession, manifest: VerifiedManifest, partials: dict[int, list[bytes]]
+) -> None:
+    """Wait for 10 partial decryptions in the log, and add the obtainable ones to `partials`."""
+    services, cipher = session.services, session.cipher
+    active = await session.wait_for_round(
+        lambda active: len(active.partial_decryptions) >= THRESHOLD
+    )
+    statements = select_holder_statements(
+        (
+            item
+            for item in active.partial_decryptions.values()
+            if item.operator_index not in partials
+        ),
+        PartialDecryption,
+        services.mirror.roster,
+        cipher.public_key.holders,
+    )
+
+    async def fetch_partial(holder_index: int) -> None:
+        statement = statements[holder_index]
+        actual = (statement.round_number, statement.manifest_digest, len(statement.chunk_digests))
+        if actual != (session.round_number, manifest.digest, cipher.threshold_chunk_count):
+            return
+        with contextlib.suppress(UnavailableError):
+            partials[holder_index] = await map_concurrently(
+                lambda item: fetch_chunk(
+                    services.links, session.ciphertext_bucket, *item, reader_index=holder_index
+                ),
+                enumerate(statement.chunk_digests),
+                WINDOW_CHUNK_COUNT,
+            )
+
+    await run_all(*map(fetch_partial, statements))
+
+
+async def open_sum(
+    session: RoundSession, manifest: VerifiedManifest, body_sums: list[bytes]
+) -> OpenedSum:
+    """Return the checked sum. It tries more holders and other aggregators until it succeeds."""
+    partials: dict[int, list[bytes]] = {}
+    failure_count = 0
+
+    async def try_opening() -> OpenedSum:
+        nonlocal body_sums, failure_count
+        await fetch_partial_decryptions(session, manifest, partials)
+        try:
+            return await asyncio.to_thread(
+                session.cipher.open_sum,
+                session.key_share,
+                manifest.contributor_indexes,
+                manifest.threshold_sums + body_sums,
+                partials,
+                _QUORUM_SEARCH_SECONDS,
+            )
+        except DecryptionError:
+            # The cause may be one aggregator's sum, so each in turn becomes the only source.
+            failure_count += 1
+            slot = failure_count % session.services.links.slot_count
+            with contextlib.suppress(UnavailableError):
+                body_sums = await fetch_body_sums(session, manifest.digest, slot)
+            raise
+
+    opened = await session.retry_step("open", try_opening)
+    if opened.wrong_holders:
+        _logger.warning(
+            "wrong partial decryptions", round=session.round_number, holders=opened.wrong_holders
+        )
+    return opened
+
+
+async def compute_candidate(
+    session: RoundSession, manifest: VerifiedManifest, body_sums: list[bytes]
+) -> Candidate:
+    """Open the sum and take the model step, which continues if the round finishes meanwhile."""
+    opened = await open_sum(session, manifest, body_sums)
+    step = asyncio.get_running_loop().run_in_executor(
+        None, compute_next_model, session.parent, opened, len(manifest.contributor_indexes)
+    )
+    session.services.models.offer_candidate(step)
+    model = await asyncio.shield(step)
+    return Candidate(model, opened.precision_margin_bits, opened.saturated_count)
+
+
+async def certify_model(
+    session: RoundSession, manifest: VerifiedManifest, candidate: Candidate
+) -> None:
+    """Record the model as this round's only one, then sign it."""
+    services = session.services
+    statement = ModelStatement(
+        epoch=session.cipher.public_key.epoch,
+        round_number=session.round_number,
+        parent_digest=session.parent_digest,
+        manifest_digest=manifest.digest,
+        contributor_indexes=manifest.contributor_indexes,
+        training_file=candidate.model.training_file,
+        inference_file=candidate.model.inference_file,
+    )
+    digest = compute_digest(encode_statement(statement))
+    await asyncio.to_thread(
+        services.record.record_choice, "certification", session.round_number, digest
+    )
+    await services.links.submit_command(
+        AddCertification(
+            services.signer.sign_statement(statement),
+            candidate.precision_margin_bits,
+            candidate.saturated_count,
+        )
+    )
+
+
+async def store_model(session: RoundSession, model: Model) -> None:
+    """Share the upload of the model with the other holders, until the round's end cancels it."""
+    chunks = {
+        digest: (chunk_index, chunk)
+        for file, data in (
+            (model.training_file, model.training_data),
+            (model.inference_file, model.inference_data),
+        )
+        for chunk_index, (digest, chunk) in enumerate(
+            zip(file.chunk_digests, split_chunks(data), strict=True)
+        )
+    }
+    bucket = protocol.Bucket(session.round_number, "model")
+    while True:
+        await upload_shared_chunks(session.services.links, bucket, chunks)
+        await asyncio.sleep(_UPLOAD_POLL_SECONDS)

@@ -1,0 +1,83 @@
+"""Step 1 of a round: train, encrypt once, store the ciphertext, and upload it."""
+
+import asyncio
+import os
+from pathlib import Path
+
+import msgspec
+
+from cerise.errors import CeriseError
+from cerise.files import write_file_atomically
+from cerise.rounds.certificates import compute_digest
+from cerise.rounds.chunk_client import upload_chunks
+from cerise.rounds.log.commands import AddContribution, JoinRound
+from cerise.rounds.operator.services import RoundSession
+from cerise.rounds.signing import Signed, decode_statement
+from cerise.rounds.statements import Header
+
+FORMAT_VERSION = 1
+
+
+class Upload(msgspec.Struct, frozen=True):
+    """An encrypted contribution, as it is stored until its round finishes."""
+
+    header: Signed
+    chunks: list[bytes]
+    format_version: int = FORMAT_VERSION
+
+
+async def contribute_update(session: RoundSession) -> None:
+    """Get this operator's contribution into the log, resuming a stored one after a restart."""
+    services = session.services
+    upload = await asyncio.to_thread(_read_upload, services.upload_path, session.round_number)
+    if upload is None:
+        await session.wait_for_permission()
+        await session.wait_for_round(lambda active: active.manifest_digest is None)
+        await services.links.submit_command(
+            JoinRound(session.round_number, services.signer.operator_index)
+        )
+        loop = asyncio.get_running_loop()
+        upload = await loop.run_in_executor(services.trainer_executor, create_upload, session)
+    await session.retry_step("upload", lambda: send_upload(session, upload))
+
+
+def create_upload(session: RoundSession) -> Upload:
+    """Train, encrypt and store. Raises InputError on NaN, infinity or a wrong shape."""
+    services, cipher = session.services, session.cipher
+    # A random choice never equals the recorded one, so the trainer runs once per round at most.
+    services.record.record_choice("contribution", session.round_number, os.urandom(16))
+    update = services.trainer.compute_update(session.parent.state, session.round_number)
+    chunks = list(cipher.encrypt(cipher.quantize(update), session.key_share))
+    header = Header(
+        operator_index=services.signer.operator_index,
+        epoch=cipher.public_key.epoch,
+        public_key_digest=cipher.public_key.digest,
+        round_number=session.round_number,
+        parent_digest=session.parent_digest,
+        chunk_digests=tuple(map(compute_digest, chunks)),
+    )
+    upload = Upload(services.signer.sign_statement(header), chunks)
+    write_file_atomically(services.upload_path, msgspec.msgpack.encode(upload))
+    return upload
+
+
+async def send_upload(session: RoundSession, upload: Upload) -> None:
+    """Upload the chunks that the aggregators lack, then submit the header."""
+    links = session.services.links
+    await upload_chunks(links, session.ciphertext_bucket, upload.chunks)
+    await links.submit_command(AddContribution(upload.header))
+
+
+def _read_upload(path: Path, round_number: int) -> Upload | None:
+    """Return the stored upload of that round. A damaged one costs this round's contribution."""
+    try:
+        upload = msgspec.msgpack.decode(path.read_bytes(), type=Upload)
+        header = decode_statement(upload.header.payload, Header)
+    except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError, CeriseError):
+        return None
+    is_usable = (
+        upload.format_version == FORMAT_VERSION
+        and header.round_number == round_number
+        and header.chunk_digests == tuple(map(compute_digest, upload.chunks))
+    )
+    return upload if is_usable else None

@@ -1,0 +1,148 @@
+"""Steps 4 and 5 of a round: a key holder verifies and endorses the manifest, and decrypts."""
+
+import asyncio
+import contextlib
+from dataclasses import dataclass
+
+from cerise.errors import CeriseError
+from cerise.rounds.certificates import compute_digest
+from cerise.rounds.chunk_client import WINDOW_CHUNK_COUNT, fetch_chunk, upload_chunks
+from cerise.rounds.concurrency import map_concurrently
+from cerise.rounds.log.commands import AddEndorsement, AddPartialDecryption
+from cerise.rounds.log.state import ActiveRound
+from cerise.rounds.operator.checks import select_holder_statements, verify_header, verify_manifest
+from cerise.rounds.operator.services import RoundSession
+from cerise.rounds.signing import Signed
+from cerise.rounds.statements import Endorsement, Header, PartialDecryption, compute_manifest_digest
+
+
+@dataclass(frozen=True, repr=False)
+class VerifiedManifest:
+    """A manifest whose headers and proofs this holder has checked, and its own sums of them."""
+
+    digest: bytes
+    contributor_indexes: tuple[int, ...]
+    threshold_sums: list[bytes]
+
+
+async def fetch_verified_chunk(session: RoundSession, header: Header, chunk_index: int) -> bytes:
+    """Return a contributor's threshold chunk after checking its proof."""
+    services = session.services
+    data = await fetch_chunk(
+        services.links,
+        session.ciphertext_bucket,
+        chunk_index,
+        header.chunk_digests[chunk_index],
+        services.signer.operator_index,
+    )
+    await asyncio.to_thread(session.cipher.verify_chunk, header.operator_index, chunk_index, data)
+    return data
+
+
+async def collect_first_chunks(session: RoundSession) -> dict[Header, bytes]:
+    """Until the seal, verify each contribution's first chunk: in the hybrid layout, its capsule.
+
+    This moves work ahead of the seal. Whatever fails here is tried again for the manifest.
+    """
+    chunk_by_header: dict[Header, bytes] = {}
+    seen: set[Signed] = set()
+
+    async def collect_chunk(signed: Signed) -> None:
+        roster = session.services.mirror.roster
+        with contextlib.suppress(CeriseError):
+            header = verify_header(
+                signed, roster, session.cipher, session.round_number, session.parent_digest
+            )
+            chunk_by_header[header] = await fetch_verified_chunk(session, header, 0)
+
+    while len(seen) < len(session.cipher.public_key.holders):
+        active = await session.wait_for_round(
+            lambda active: active.manifest_digest or not seen.issuperset(active.headers.values())
+        )
+        if active.manifest_digest is not None:
+            break
+        unseen = set(active.headers.values()) - seen
+        seen.update(unseen)
+        await map_concurrently(collect_chunk, unseen, WINDOW_CHUNK_COUNT)
+    return chunk_by_header
+
+
+async def check_manifest(
+    session: RoundSession, sealed: ActiveRound, first_chunks: dict[Header, bytes]
+) -> VerifiedManifest:
+    """Verify the headers and every proof, and add the threshold ciphertexts."""
+    cipher, roster = session.cipher, session.services.mirror.roster
+    headers = verify_manifest(
+        sealed.headers, roster, cipher, session.round_number, session.parent_digest
+    )
+
+    async def add_chunks(chunk_index: int) -> bytes:
+        async def get_chunk(header: Header) -> bytes:
+            if chunk_index == 0 and header in first_chunks:
+                return first_chunks[header]
+            return await fetch_verified_chunk(session, header, chunk_index)
+
+        chunks = await map_concurrently(get_chunk, headers, WINDOW_CHUNK_COUNT)
+        return await asyncio.to_thread(cipher.add_chunks, chunk_index, chunks)
+
+    return VerifiedManifest(
+        compute_manifest_digest(sealed.headers),
+        tuple(header.operator_index for header in headers),
+        [await add_chunks(chunk_index) for chunk_index in range(cipher.threshold_chunk_count)],
+    )
+
+
+def _create_endorsement(session: RoundSession, manifest: VerifiedManifest) -> Endorsement:
+    return Endorsement(
+        epoch=session.cipher.public_key.epoch,
+        round_number=session.round_number,
+        manifest_digest=manifest.digest,
+    )
+
+
+async def endorse_manifest(session: RoundSession, manifest: VerifiedManifest) -> None:
+    """Record the manifest as this round's only one, then sign it."""
+    services = session.services
+    await session.wait_for_permission()
+    await asyncio.to_thread(
+        services.record.record_choice, "endorsement", session.round_number, manifest.digest
+    )
+    signed = services.signer.sign_statement(_create_endorsement(session, manifest))
+    await services.links.submit_command(AddEndorsement(signed))
+
+
+def is_endorsed(session: RoundSession, manifest: VerifiedManifest, active: ActiveRound) -> bool:
+    """Return whether a quorum of holders has validly endorsed `manifest`."""
+    public_key = session.cipher.public_key
+    if len(active.endorsements) < public_key.endorsement_quorum:
+        return False
+    endorsements = select_holder_statements(
+        active.endorsements.values(),
+        Endorsement,
+        session.services.mirror.roster,
+        public_key.holders,
+    )
+    matching_count = list(endorsements.values()).count(_create_endorsement(session, manifest))
+    return matching_count >= public_key.endorsement_quorum
+
+
+async def release_partial_decryption(session: RoundSession, manifest: VerifiedManifest) -> None:
+    """Upload this holder's partial decryption once a quorum has endorsed the manifest."""
+    services = session.services
+    # Computed while the endorsements arrive. It leaves the process only after them.
+    chunks = [
+        await asyncio.to_thread(session.cipher.decrypt_partially, session.key_share, *item)
+        for item in enumerate(manifest.threshold_sums)
+    ]
+    await session.wait_for_round(lambda active: is_endorsed(session, manifest, active))
+    await session.retry_step(
+        "decrypt", lambda: upload_chunks(services.links, session.ciphertext_bucket, chunks)
+    )
+    statement = PartialDecryption(
+        round_number=session.round_number,
+        manifest_digest=manifest.digest,
+        chunk_digests=tuple(map(compute_digest, chunks)),
+    )
+    await services.links.submit_command(
+        AddPartialDecryption(services.signer.sign_statement(statement))
+    )

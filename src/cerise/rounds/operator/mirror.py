@@ -1,0 +1,51 @@
+"""An operator's copy of the round log."""
+
+import asyncio
+
+import structlog
+
+from cerise.errors import CeriseError
+from cerise.rounds import protocol
+from cerise.rounds.certificates import ModelStatement, verify_model_certificate
+from cerise.rounds.concurrency import ChangeSignal
+from cerise.rounds.links import AggregatorLinks
+from cerise.rounds.log.state import ActiveRound
+from cerise.rounds.signing import Certificate, Roster
+
+_RETRY_SECONDS = 1.0
+_logger = structlog.get_logger(__name__)
+
+
+class LogMirror:
+    """Follows the leader. `latest_model` is verified and never goes back; `view` is untrusted."""
+
+    def __init__(self, links: AggregatorLinks, roster: Roster) -> None:
+        self.roster = roster
+        self.view = protocol.View()
+        self.latest_model: tuple[Certificate, ModelStatement] | None = None
+        self.changes = ChangeSignal()
+        self._links = links
+
+    def find_active(self, round_number: int) -> ActiveRound | None:
+        """Return the round if it is open and unfinished."""
+        active = self.view.active
+        return active if active and active.summary.round_number == round_number else None
+
+    async def follow_log(self) -> None:
+        """Run for ever."""
+        while True:
+            try:
+                call = protocol.Watch(self.view.version)
+                self._adopt_view(await self._links.call_leader(call, protocol.View))
+            except CeriseError as error:
+                _logger.warning("cannot follow the round log", reason=str(error))
+                await asyncio.sleep(_RETRY_SECONDS)
+
+    def _adopt_view(self, view: protocol.View) -> None:
+        certificate, known = view.latest_certificate, self.latest_model
+        if certificate is not None and (known is None or certificate != known[0]):
+            statement = verify_model_certificate(certificate, self.roster)
+            if known is None or statement.round_number > known[1].round_number:
+                self.latest_model = (certificate, statement)
+        self.view = view
+        self.changes.notify_waiters()

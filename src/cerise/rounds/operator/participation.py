@@ -1,0 +1,70 @@
+"""The order of an operator's steps in a round. Each step is idempotent, so a restart resumes."""
+
+import asyncio
+from collections.abc import Awaitable
+
+import structlog
+
+from cerise.errors import CeriseError
+from cerise.rounds.concurrency import run_all
+from cerise.rounds.operator import certifier, contributor, holder
+from cerise.rounds.operator.services import RoundSession
+from cerise.rounds.refusals import RefusedError
+from cerise.rounds.statements import compute_manifest_digest
+
+_logger = structlog.get_logger(__name__)
+
+
+async def participate_in_round(session: RoundSession) -> None:
+    """Contribute and act as a key holder. The caller cancels this when the round finishes."""
+    await run_all(
+        _isolate_step(session, "contribute", contributor.contribute_update(session)),
+        _isolate_step(session, "hold", _act_as_holder(session)),
+    )
+
+
+async def _isolate_step(session: RoundSession, name: str, step: Awaitable[None]) -> None:
+    """Run `step` and log its failure. The other steps, and later rounds, continue."""
+    try:
+        await step
+    except RefusedError as error:
+        _logger.info("step refused", step=name, round=session.round_number, reason=str(error))
+    except (CeriseError, OSError) as error:
+        _logger.error("step failed", step=name, round=session.round_number, reason=str(error))
+    except Exception as error:
+        # A custom trainer's message could hold readings, so only the type is logged.
+        if name != "contribute":
+            raise
+        reason = type(error).__name__
+        _logger.error("step failed", step=name, round=session.round_number, reason=reason)
+
+
+async def _act_as_holder(session: RoundSession) -> None:
+    first_chunks = await holder.collect_first_chunks(session)
+    sealed = await session.wait_for_round(lambda active: active.manifest_digest)
+    manifest_digest = compute_manifest_digest(sealed.headers)
+    body_sums = asyncio.create_task(
+        session.retry_step("sum", lambda: certifier.fetch_body_sums(session, manifest_digest))
+    )
+    try:
+        manifest = await session.retry_step(
+            "verify", lambda: holder.check_manifest(session, sealed, first_chunks)
+        )
+        await run_all(
+            _isolate_step(session, "endorse", holder.endorse_manifest(session, manifest)),
+            _isolate_step(session, "decrypt", holder.release_partial_decryption(session, manifest)),
+            _certify_and_store(session, manifest, body_sums),
+        )
+    finally:
+        body_sums.cancel()
+
+
+async def _certify_and_store(
+    session: RoundSession, manifest: holder.VerifiedManifest, body_sums: Awaitable[list[bytes]]
+) -> None:
+    await session.wait_for_round(lambda active: holder.is_endorsed(session, manifest, active))
+    candidate = await certifier.compute_candidate(session, manifest, await body_sums)
+    await run_all(
+        _isolate_step(session, "certify", certifier.certify_model(session, manifest, candidate)),
+        certifier.store_model(session, candidate.model),
+    )

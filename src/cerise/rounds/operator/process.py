@@ -1,0 +1,190 @@
+"""The operator's long-running tasks."""
+
+import asyncio
+import contextlib
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from cerise.config.alliance import Alliance
+from cerise.crypto import KeyShare, RoundCipher
+from cerise.crypto.precompile import compile_kernels
+from cerise.errors import CeriseError
+from cerise.learning.model import ModelLayout
+from cerise.rounds import protocol
+from cerise.rounds.concurrency import run_until_first
+from cerise.rounds.distribution.server import ModelServer
+from cerise.rounds.keys import KeyManager
+from cerise.rounds.links import AggregatorLinks
+from cerise.rounds.operator import participation
+from cerise.rounds.operator.mirror import LogMirror
+from cerise.rounds.operator.models import ModelKeeper
+from cerise.rounds.operator.restart_rule import RestartRule
+from cerise.rounds.operator.services import OperatorServices, RoundSession
+from cerise.rounds.operator.signing_record import SigningRecord
+from cerise.rounds.operator.trainers import create_trainer
+from cerise.rounds.roster import create_roster, create_signer
+from cerise.rounds.schedule import create_schedule
+from cerise.rounds.update_format import create_update_format
+from cerise.runtime.context import NodeContext
+
+_RETRY_SECONDS = 1.0
+_POLL_SECONDS = 0.1
+# Lets the nonces of operators that start together share one attestation.
+_ATTESTATION_INTERVAL_SECONDS = 0.05
+
+
+class Operator:
+    """One operator process. Create it in a running event loop."""
+
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        self._schedule = create_schedule(context.alliance)
+        self._model_server = ModelServer(context)
+        directory = context.data_directory / "rounds"
+        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        signer = create_signer(context)
+        links = AggregatorLinks(context.alliance, context.tls.peer_client, context.get_address)
+        mirror = LogMirror(links, create_roster(context.alliance))
+        layout = ModelLayout(context.alliance.topology.training.hidden_width)
+        self._services = OperatorServices(
+            signer=signer,
+            links=links,
+            mirror=mirror,
+            record=SigningRecord(directory / "signed.json"),
+            restart_rule=RestartRule(signer, self._get_clock_round()),
+            models=ModelKeeper(links, mirror, layout, directory / "model.safetensors"),
+            trainer=create_trainer(context.alliance, signer.operator_index, context.data_directory),
+            trainer_executor=ThreadPoolExecutor(1, "trainer"),
+            upload_path=directory / "upload",
+        )
+        self._keys = self._create_key_manager()
+        context.on_alliance_change(self._adopt_alliance)
+        context.set_readiness(lambda: mirror.view.version >= 0)
+        context.set_status(self._get_status)
+
+    async def run_tasks(self) -> None:
+        """Run until the node's stop event is set."""
+        services = self._services
+        try:
+            await run_until_first(
+                self._context.stop_event.wait(),
+                self._model_server.run(),
+                services.mirror.follow_log(),
+                services.models.follow_models(self._model_server.publish_model),
+                self._exchange_key_messages(),
+                self._exchange_attestations(),
+                self._follow_rounds(),
+            )
+        finally:
+            services.links.close()
+            services.trainer_executor.shutdown(wait=False, cancel_futures=True)
+
+    def _get_clock_round(self) -> int:
+        return self._schedule.get_round_number(time.time())
+
+    def _get_status(self) -> dict[str, object]:
+        services, clock_round = self._services, self._get_clock_round()
+        key_share = self._keys.get_key_share(clock_round)
+        roster = services.mirror.roster
+        return {
+            "restart_confirmed": services.restart_rule.is_round_permitted(clock_round, roster),
+            "key_epoch": None if key_share is None else key_share.public_key.epoch,
+            "contributed_round": self._services.record.get_latest_round("contribution"),
+            "model_round": self._services.models.model_round,
+            **self._model_server.get_status(),
+        }
+
+    def _create_key_manager(self) -> KeyManager:
+        return KeyManager(
+            self._context.data_directory / "keys",
+            self._services.mirror.roster,
+            self._services.signer,
+            self._context.alliance.topology.training.parameter_set,
+        )
+
+    def _adopt_alliance(self, alliance: Alliance) -> None:
+        self._services.links.update_alliance(alliance)
+        self._services.mirror.roster = create_roster(alliance)
+
+    async def _exchange_key_messages(self) -> None:
+        services = self._services
+        roster = services.mirror.roster
+        while True:
+            if services.mirror.roster != roster:
+                roster, self._keys = services.mirror.roster, self._create_key_manager()
+            try:
+                call = protocol.ExchangeKeyMessage(self._keys.create_request())
+                reply = await services.links.call_leader(call, bytes)
+                await asyncio.to_thread(self._keys.handle_reply, reply, self._get_clock_round())
+                await asyncio.sleep(self._keys.poll_interval_seconds)
+            except (CeriseError, OSError) as error:
+                self._context.logger.warning("key exchange failed", reason=str(error))
+                await asyncio.sleep(_RETRY_SECONDS)
+
+    async def _exchange_attestations(self) -> None:
+        services = self._services
+        mirror = services.mirror
+        while True:
+            services.restart_rule.collect_attestations(mirror.view, mirror.roster)
+            contributed_round = services.record.get_latest_round("contribution")
+            command = services.restart_rule.find_command(mirror.view, contributed_round)
+            if command is None:
+                await mirror.changes.wait_for_change()
+                continue
+            try:
+                await services.links.submit_command(command)
+                await asyncio.sleep(_ATTESTATION_INTERVAL_SECONDS)
+            except CeriseError as error:
+                self._context.logger.warning("attestation failed", reason=str(error))
+                await asyncio.sleep(_RETRY_SECONDS)
+
+    async def _follow_rounds(self) -> None:
+        mirror = self._services.mirror
+        while True:
+            if (active := mirror.view.active) is None:
+                await mirror.changes.wait_for_change()
+                continue
+            round_number = active.summary.round_number
+            await run_until_first(
+                self._run_round(round_number, active.summary.epoch),
+                self._wait_for_finish(round_number),
+            )
+            await self._wait_for_finish(round_number)
+            with contextlib.suppress(OSError):
+                await asyncio.to_thread(self._services.upload_path.unlink)
+
+    async def _wait_for_finish(self, round_number: int) -> None:
+        mirror = self._services.mirror
+        await mirror.changes.wait_until(lambda: mirror.find_active(round_number) is None)
+
+    async def _run_round(self, round_number: int, epoch: int) -> None:
+        # Aggregators must not be able to spend the privacy budget of future rounds.
+        while self._get_clock_round() < round_number:
+            remaining_seconds = self._schedule.get_start_seconds(round_number) - time.time()
+            await asyncio.sleep(min(max(remaining_seconds, 0.001), _RETRY_SECONDS))
+        with contextlib.suppress(OSError):
+            await asyncio.to_thread(self._keys.erase_finished_epochs, round_number)
+        key_share = await self._wait_for_key_share(round_number, epoch)
+        parent = await self._services.models.wait_for_latest()
+        cipher = RoundCipher(
+            key_share.public_key,
+            create_update_format(self._context.alliance.topology.training),
+            round_number,
+            parent.training_file.digest,
+        )
+        await participation.participate_in_round(
+            RoundSession(self._services, round_number, key_share, parent, cipher)
+        )
+
+    async def _wait_for_key_share(self, round_number: int, epoch: int) -> KeyShare:
+        while True:
+            key_share = self._keys.get_key_share(round_number)
+            if key_share is not None and key_share.public_key.epoch == epoch:
+                return key_share
+            await asyncio.sleep(_POLL_SECONDS)
+
+
+async def run_operator(context: NodeContext) -> None:
+    """Serve until `context.stop_event` is set."""
+    await asyncio.to_thread(compile_kernels)
+    await Operator(context).run_tasks()

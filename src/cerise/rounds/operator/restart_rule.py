@@ -1,0 +1,76 @@
+"""The restart rule, which keeps an operator with an old disk and a slow clock from signing twice.
+
+After a start, an operator encrypts for and endorses round r only if r is after the round that its
+clock showed at the start, and enough other operators have signed over its fresh nonce that they
+have contributed to no round from r on. A round that it endorsed earlier had 9 other contributors,
+and at least one honest one is among those signers.
+"""
+
+import os
+
+from cerise.rounds.log.commands import AddAttestation, AddChallenge
+from cerise.rounds.protocol import View
+from cerise.rounds.signing import (
+    MAX_DISHONEST_COUNT,
+    THRESHOLD,
+    Roster,
+    Signed,
+    Signer,
+    VerificationError,
+)
+from cerise.rounds.statements import NONCE_SIZE, Attestation
+
+
+class RestartRule:
+    """One start of one operator, without I/O."""
+
+    def __init__(self, signer: Signer, start_round: int) -> None:
+        self._signer = signer
+        self._start_round = start_round
+        self._nonce = os.urandom(NONCE_SIZE)
+        # The lowest round that each other operator has attested over the nonce.
+        self._attested_round_by_operator: dict[int, int] = {}
+        self._last_seen_by_operator: dict[int, Signed] = {}
+        self._own_attestation: tuple[Signed, frozenset[bytes]] | None = None
+
+    def is_round_permitted(self, round_number: int, roster: Roster) -> bool:
+        """Return whether this operator may encrypt for and endorse the round."""
+        required_count = max(THRESHOLD - 1, len(roster.active_indexes) - MAX_DISHONEST_COUNT - 1)
+        attested_rounds = self._attested_round_by_operator.values()
+        attested_count = sum(attested_round < round_number for attested_round in attested_rounds)
+        return round_number > self._start_round and attested_count >= required_count
+
+    def collect_attestations(self, view: View, roster: Roster) -> None:
+        """Remember the valid attestations over this start's nonce."""
+        for signed in view.attestations.values():
+            operator_index = signed.operator_index
+            if operator_index == self._signer.operator_index:
+                continue
+            if self._last_seen_by_operator.get(operator_index) == signed:
+                continue
+            try:
+                attestation = roster.verify_signed(signed, Attestation)
+            except VerificationError:
+                continue
+            self._last_seen_by_operator[operator_index] = signed
+            if self._nonce in attestation.nonces:
+                attested = self._attested_round_by_operator
+                known_round = attested.get(operator_index, attestation.contributed_round)
+                attested[operator_index] = min(known_round, attestation.contributed_round)
+
+    def find_command(
+        self, view: View, contributed_round: int
+    ) -> AddChallenge | AddAttestation | None:
+        """Return what the log lacks of this operator: its nonce, or its answer to all nonces."""
+        operator_index = self._signer.operator_index
+        if view.challenges.get(operator_index) != self._nonce:
+            return AddChallenge(operator_index, self._nonce)
+        nonces = frozenset(view.challenges.values())
+        if self._own_attestation == (view.attestations.get(operator_index), nonces):
+            return None
+        if self._own_attestation is None or self._own_attestation[1] != nonces:
+            statement = Attestation(
+                nonces=tuple(sorted(nonces)), contributed_round=contributed_round
+            )
+            self._own_attestation = (self._signer.sign_statement(statement), nonces)
+        return AddAttestation(self._own_attestation[0])

@@ -1,0 +1,92 @@
+"""What an operator's steps share: its process-wide services, and the constants of one round."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from concurrent.futures import Executor
+from dataclasses import dataclass
+from pathlib import Path
+
+import structlog
+
+from cerise.crypto import KeyShare, RoundCipher
+from cerise.errors import CeriseError
+from cerise.rounds.concurrency import Result
+from cerise.rounds.links import AggregatorLinks
+from cerise.rounds.log.state import ActiveRound
+from cerise.rounds.operator.mirror import LogMirror
+from cerise.rounds.operator.models import Model, ModelKeeper
+from cerise.rounds.operator.restart_rule import RestartRule
+from cerise.rounds.operator.signing_record import SigningRecord
+from cerise.rounds.operator.trainers import Trainer
+from cerise.rounds.protocol import Bucket
+from cerise.rounds.refusals import RefusedError
+from cerise.rounds.signing import Signer
+
+_MIN_RETRY_SECONDS = 0.05
+_MAX_RETRY_SECONDS = 2.0
+_logger = structlog.get_logger(__name__)
+
+
+@dataclass(frozen=True, repr=False)
+class OperatorServices:
+    """The parts of one operator process."""
+
+    signer: Signer
+    links: AggregatorLinks
+    mirror: LogMirror
+    record: SigningRecord
+    restart_rule: RestartRule
+    models: ModelKeeper
+    trainer: Trainer
+    # One thread, because a trainer's call can outlive the round that made it.
+    trainer_executor: Executor
+    upload_path: Path
+
+
+@dataclass(frozen=True, repr=False)
+class RoundSession:
+    """One operator's part in one round."""
+
+    services: OperatorServices
+    round_number: int
+    key_share: KeyShare
+    parent: Model
+    cipher: RoundCipher
+
+    @property
+    def parent_digest(self) -> bytes:
+        return self.parent.training_file.digest
+
+    @property
+    def ciphertext_bucket(self) -> Bucket:
+        return Bucket(self.round_number, "ciphertext")
+
+    async def wait_for_round(self, predicate: Callable[[ActiveRound], object]) -> ActiveRound:
+        """Return the round's untrusted state once `predicate` holds. The round's end cancels it."""
+        mirror = self.services.mirror
+        while (active := mirror.find_active(self.round_number)) is None or not predicate(active):
+            await mirror.changes.wait_for_change()
+        return active
+
+    async def wait_for_permission(self) -> None:
+        """Return once the restart rule lets this operator encrypt for and endorse the round."""
+        mirror, restart_rule = self.services.mirror, self.services.restart_rule
+
+        def is_permitted() -> bool:
+            restart_rule.collect_attestations(mirror.view, mirror.roster)
+            return restart_rule.is_round_permitted(self.round_number, mirror.roster)
+
+        await mirror.changes.wait_until(is_permitted)
+
+    async def retry_step(self, name: str, step: Callable[[], Awaitable[Result]]) -> Result:
+        """Repeat an idempotent step until it succeeds or raises RefusedError."""
+        retry_seconds = _MIN_RETRY_SECONDS
+        while True:
+            try:
+                return await step()
+            except RefusedError:
+                raise
+            except (CeriseError, OSError) as error:
+                _logger.info("retrying", step=name, round=self.round_number, reason=str(error))
+            await asyncio.sleep(retry_seconds)
+            retry_seconds = min(2 * retry_seconds, _MAX_RETRY_SECONDS)

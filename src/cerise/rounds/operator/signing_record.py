@@ -1,0 +1,49 @@
+"""What an operator has committed itself to, on disk before anything is signed or uploaded."""
+
+import threading
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from cerise.config.alliance import decode_versioned_json
+from cerise.files import write_file_atomically
+from cerise.rounds.refusals import RefusedError
+
+FORMAT_VERSION = 1
+Step = Literal["contribution", "endorsement", "certification"]
+
+
+class _Record(msgspec.Struct, frozen=True):
+    format_version: int = FORMAT_VERSION
+    # The latest round of each step, and the digest of what was chosen in it.
+    choices: dict[Step, tuple[int, bytes]] = {}
+
+
+class SigningRecord:
+    """Allows one choice per step and round, and none for a round before the step's latest."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._lock = threading.Lock()
+        self._record = _Record()
+        if path.exists():
+            self._record = decode_versioned_json(path.read_bytes(), path, _Record, FORMAT_VERSION)
+
+    def get_latest_round(self, step: Step) -> int:
+        """Return the latest round with a choice for `step`, or -1."""
+        return self._record.choices.get(step, (-1, b""))[0]
+
+    def record_choice(self, step: Step, round_number: int, digest: bytes) -> None:
+        """Make the choice durable, or raise RefusedError if it conflicts. Blocks; thread-safe."""
+        with self._lock:
+            if self._record.choices.get(step) == (round_number, digest):
+                return
+            if round_number <= self.get_latest_round(step):
+                raise RefusedError(
+                    f"no second {step} for round {round_number}: this operator has made one for "
+                    f"round {self.get_latest_round(step)}"
+                )
+            record = _Record(choices=self._record.choices | {step: (round_number, digest)})
+            write_file_atomically(self._path, msgspec.json.encode(record))
+            self._record = record

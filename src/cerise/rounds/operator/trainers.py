@@ -1,0 +1,70 @@
+"""The trainers that `[training] trainer` selects."""
+
+from pathlib import Path
+from typing import Protocol
+
+import numpy as np
+
+from cerise.config.alliance import Alliance
+from cerise.learning.model import UPDATE_NORM_BOUND, FloatArray, Network
+from cerise.learning.optimizer import ModelState
+
+# Each operator's observations deviate from the true parameters by this much, relatively.
+_OBSERVATION_NOISE = 0.5
+_TRUE_PARAMETER_BOUND = 0.05
+
+
+class Trainer(Protocol):
+    """Computes an operator's update. It never sees a ciphertext or a key."""
+
+    def compute_update(self, state: ModelState, round_number: int) -> FloatArray:
+        """Return the clipped, noised gradient at `state`, after charging its privacy cost on disk.
+
+        It is called at most once per round, from one thread.
+        """
+
+
+class RegressionTrainer:
+    """Least-squares estimation of a public random vector from noisy observations of it.
+
+    Its data derives from the operator index and the round, so anybody can recompute its updates.
+    It reads no history and adds no privacy noise.
+    """
+
+    def __init__(self, operator_index: int) -> None:
+        self._operator_index = operator_index
+
+    def compute_update(self, state: ModelState, round_number: int) -> FloatArray:
+        layout = state.layout
+        true_parameters = create_true_parameters(layout.parameter_count)
+        generator = np.random.default_rng([self._operator_index, round_number])
+        noise = generator.random(layout.parameter_count, np.float32) * 2 - 1
+        gradient = state.parameters - true_parameters * (1 + _OBSERVATION_NOISE * noise)
+        norm = float(np.sqrt(np.square(gradient).sum(dtype=np.float64)))
+        update = np.zeros(layout.update_length, np.float32)
+        # The factor leaves room within the bound for the step weights.
+        update[: layout.parameter_count] = gradient * min(1, 0.9 * UPDATE_NORM_BOUND / norm)
+        update[[layout.get_weight_index(network) for network in Network]] = layout.full_step_weight
+        return update
+
+
+def create_true_parameters(parameter_count: int) -> FloatArray:
+    """Return the vector that RegressionTrainer estimates."""
+    uniform = np.random.default_rng(0).random(parameter_count, np.float32)
+    return (uniform * 2 - 1) * np.float32(_TRUE_PARAMETER_BOUND)
+
+
+def create_trainer(alliance: Alliance, operator_index: int, data_directory: Path) -> Trainer:
+    """Return the configured trainer of one operator."""
+    settings = alliance.topology.training
+    if settings.trainer == "regression":
+        return RegressionTrainer(operator_index)
+    # Imported on use: the privacy accountant loads SciPy.
+    from cerise.learning.update import UpdateProducer
+
+    return UpdateProducer(
+        data_directory,
+        alliance.topology.privacy,
+        alliance.start_time_seconds,
+        settings.period_seconds,
+    )
