@@ -45,7 +45,7 @@ def approve_requests(
 
 
 def apply_topology(directory: ClusterDirectory, topology: Topology) -> Alliance:
-    """Adopt `topology`. New nodes on loopback are provisioned, and others must then join."""
+    """Adopt `topology`. New local nodes are provisioned, and others must then join."""
 
     def apply_change(authority: Authority, alliance: Alliance) -> Alliance:
         check_topology_change(alliance.topology, topology)

@@ -9,9 +9,9 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
-from cerise.cluster.placement import is_loopback, place_nodes
+from cerise.cluster.placement import place_nodes
 from cerise.cluster.roles import RAFT_ROLES
-from cerise.config.alliance import MANIFEST_FILE_NAME, Alliance, Node, Role
+from cerise.config.alliance import LOCAL_HOSTS, MANIFEST_FILE_NAME, Alliance, Node, Role
 from cerise.config.layout import (
     ClusterDirectory,
     NodeDirectory,
@@ -44,8 +44,8 @@ def initialize_cluster(
 ) -> Alliance:
     """Create the cluster directory `path`, which must be absent or empty.
 
-    Nodes on loopback get their directories and keys here. Nodes on other machines join with their
-    own keys, unless `generate_remote_keys` is set. A failure leaves `path` empty.
+    Local nodes get their directories and keys here. Nodes on other machines join with their own
+    keys, unless `generate_remote_keys` is set. A failure leaves `path` empty.
     """
     try:
         path.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -82,12 +82,12 @@ def generate_missing_keys(
     alliance: Alliance,
     include_remote: bool = False,
 ) -> Alliance:
-    """Provision, inside `directory`, the nodes on loopback and the operators without a machine.
+    """Provision, inside `directory`, the local nodes and the operators without a machine.
 
     Returns `alliance` with their public keys.
     """
     joining_nodes = [
-        node for node in alliance.nodes if not (include_remote or is_loopback(node.host))
+        node for node in alliance.nodes if not (include_remote or node.host in LOCAL_HOSTS)
     ]
     joining_operators = {node.index for node in joining_nodes if node.role is Role.OPERATOR}
     public_keys = list(alliance.operator_public_keys)

@@ -8,7 +8,7 @@ from cerise.config.alliance import Node, Role
 
 if TYPE_CHECKING:
     from cerise.runtime.context import NodeContext
-    from cerise.runtime.process import Node, RoleFunction
+    from cerise.runtime.process import RoleFunction
 
 RESERVATION_ROLES = (Role.REPLICA, Role.GATEWAY)
 TRAINING_ROLES = (Role.AGGREGATOR, Role.OPERATOR)

@@ -14,6 +14,8 @@ MANIFEST_FILE_NAME = "alliance.json"
 REVOCATION_FILE_NAME = "revocations.json"
 MAX_MANIFEST_BYTES = 16 << 20
 LOOPBACK_HOST = "127.0.0.1"
+# Nodes on these hosts live in the cluster directory. Even 127.0.0.2 counts as another machine.
+LOCAL_HOSTS = (LOOPBACK_HOST, "localhost")
 
 _Document = TypeVar("_Document")
 

@@ -16,7 +16,7 @@ _Key = TypeVar("_Key")
 
 
 def generate_tls_key() -> ec.EllipticCurvePrivateKey:
-    """Return a P-256 key: the fastest handshake (journal/identity.md), and browsers accept it."""
+    """Return a P-256 key: as fast as Ed25519 (journal/identity.md), and browsers accept it."""
     return ec.generate_private_key(ec.SECP256R1())
 
 

@@ -1,5 +1,6 @@
 """TLS 1.3 contexts, and the identity that a peer's certificate proves."""
 
+import contextlib
 import re
 import ssl
 from pathlib import Path
@@ -69,6 +70,12 @@ def _create_context(alliance: Alliance, *, is_server: bool) -> _AllianceContext:
     context = _AllianceContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     context.load_verify_locations(cadata=alliance.ca_certificate_pem)
+    # A system that prefers P-384 makes handshakes ten times slower (journal/identity.md). From 3.5,
+    # OpenSSL prefers a fast post-quantum hybrid, which naming one group would disable.
+    if ssl.OPENSSL_VERSION_INFO < (3, 5):
+        # Older Python releases cannot select X25519, and keep the system's order.
+        with contextlib.suppress(ssl.SSLError):
+            context.set_ecdh_curve("X25519")
     if is_server:
         # No client resumes sessions, so tickets would only cost time in every handshake.
         context.num_tickets = 0

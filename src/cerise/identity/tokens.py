@@ -60,7 +60,9 @@ def issue_token(
         expiry_seconds=int(time.time() + min(lifetime_seconds, MAX_LIFETIME_SECONDS)),
         token_id=secrets.token_hex(8),
     )
-    token = jwt.encode(msgspec.to_builtins(principal), signing_key, _ALGORITHM)
+    token = jwt.encode(
+        msgspec.to_builtins(principal), jwt.Key.load(signing_key, _ALGORITHM), _ALGORITHM
+    )
     if len(principal.subject) > 128 or len(token) > MAX_TOKEN_LENGTH:
         raise InputError("subject is too long; use at most 128 ASCII characters")
     return token
@@ -130,7 +132,7 @@ class TokenVerifier:
         self._check_issuer(principal)
         public_key = Ed25519PublicKey.from_public_bytes(self._public_keys[principal.operator_index])
         try:
-            jwt.api_jws.decode(token, public_key, algorithms=[_ALGORITHM])
+            jwt.api_jws.decode(token, jwt.Key.load(public_key, _ALGORITHM), algorithms=[_ALGORITHM])
         except (jwt.PyJWTError, UnicodeError):
             raise AuthorizationError(
                 "the token's signature is invalid; use the whole output of `cerise token issue`"

@@ -7,7 +7,7 @@ import structlog
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from prometheus_client import CollectorRegistry
 
-from cerise.config.alliance import LOOPBACK_HOST, Alliance, Node, load_alliance
+from cerise.config.alliance import LOCAL_HOSTS, LOOPBACK_HOST, Alliance, Node, load_alliance
 from cerise.config.layout import NodeDirectory
 from cerise.errors import InputError
 from cerise.files import sync_directory
@@ -50,7 +50,7 @@ class NodeContext:
         """The address to bind for `node.port` and `node.http_port`."""
         if self.settings.listen_host is not None:
             return self.settings.listen_host
-        if self.node.host in (LOOPBACK_HOST, "localhost"):
+        if self.node.host in LOCAL_HOSTS:
             return LOOPBACK_HOST
         if self.node.host.startswith("127.") or self.node.host == "::1":
             return self.node.host

@@ -1,0 +1,127 @@
+import re
+from pathlib import Path
+
+import pytest
+
+from cerise.config.changes import check_topology_change
+from cerise.config.topology import Direction
+from cerise.config.topology_file import load_topology, parse_topology
+from cerise.errors import InputError
+
+SMALLEST = """
+[[region]]
+name = "north"
+[[region]]
+name = "south"
+[[line]]
+name = "north-south"
+regions = ["north", "south"]
+limit_mw = 400
+"""
+EXTRA_REGION = """
+[[region]]
+name = "east"
+[[line]]
+name = "south-east"
+regions = ["south", "east"]
+limit_mw = 50
+"""
+
+
+def test_smallest_topology_has_one_issuer_and_no_training() -> None:
+    topology = parse_topology(SMALLEST)
+
+    assert topology.list_directions() == [
+        Direction("north-south", 0, 1, 400_000, 0),
+        Direction("north-south", 1, 0, 400_000, 0),
+    ]
+    assert [operator.name for operator in topology.operators] == ["default"]
+    assert not topology.training.enabled
+    assert topology.aggregators == ()
+
+
+def test_default_topology_is_not_fully_meshed_and_exporters_own_their_directions() -> None:
+    topology = load_topology()
+
+    assert (len(topology.regions), len(topology.operators)) == (6, 14)
+    assert len(topology.lines) < 15
+    assert len({aggregator.region_index for aggregator in topology.aggregators}) == 5
+    for direction in topology.list_directions():
+        assert topology.operators[direction.owner_index].region_index == direction.source
+
+
+def test_directions_can_have_their_own_limits_and_owners() -> None:
+    limits = 'forward_limit_mw = 1.1\nreverse_limit_mw = 0\nowner = "b"\nreverse_owner = "a"'
+    operators = '[[operator]]\nname = "a"\n[[operator]]\nname = "b"\n[training]\nenabled = false'
+
+    line = parse_topology(SMALLEST.replace("limit_mw = 400", limits) + operators).lines[0]
+
+    assert (line.limits_kw, line.owner_indexes) == ((1100, 0), (1, 0))
+
+
+def test_file_saved_on_windows_with_capitals_gives_the_same_topology(tmp_path: Path) -> None:
+    path = tmp_path / "topology.toml"
+    text = SMALLEST.replace('name = "north"', 'name = "North"').replace("\n", "\r\n")
+    path.write_bytes(text.encode("utf-8-sig"))
+
+    assert load_topology(path) == parse_topology(SMALLEST)
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "expected_message"),
+    [
+        ("400", "-1", "limit_mw=-1 is too low; use at least 0 kW"),
+        ("400", "nan", "limit_mw=nan is out of range"),
+        ("400", "1e12", "is out of range; use at most 2147483647 kW"),
+        ("400", "9" * 400, "line[0].limit_mw"),
+        ("400", "0.0004", "is not a whole number of kW"),
+        ("400", '"400MW"', "line[0].limit_mw: Expected `float | null`, got `str`"),
+        ("limit_mw", "limit", "unknown field `limit`; the fields are name, regions, limit_mw"),
+        ("limit_mw", "forward_limit_mw", "a limit is missing; set limit_mw, or both"),
+        ('"north", "south"', '"north", "suoth"', "regions='suoth' is unknown; use one of north"),
+        ('"north", "south"', '"north", "north"', "names 'north' twice"),
+        ('name = "south"', 'name = "NORTH"', "region[1].name='NORTH' repeats region[0]"),
+        ('name = "south"', 'name = "../x"', "region[1].name='../x' is invalid"),
+        ('name = "south"', 'name = "south"\nreplica_count = 4', "replica_count=4 is invalid"),
+        ('name = "south"', 'name = "south"\ngateway_count = 0', "region[1].gateway_count"),
+        ('name = "south"', 'name = "south"\ngateway_hosts = ["a b"]', "host='a b' is invalid"),
+        ("[[line]]", "[line]", "write [[line]] with double brackets"),
+        ("[[line]]", "[[lines]]", "unknown field `lines`; the fields are"),
+        ("[[line]]", '[[region]]\nname = "east"\n[[line]]', "region 'east' has no tie-line"),
+        ("400", '400\nowner = "nobody"', "owner='nobody' is unknown"),
+        ("400", "400\n[reservations]\ndeadline_ms = 100", "lower prepare_timeout_ms"),
+        ("400", "400\n[reservations]\ndeadline = 100", "the fields are admission_window_seconds"),
+        ("400", "", "invalid TOML"),
+        ("\n", "format_version = 2\n", "format_version=2 is not supported"),
+    ],
+)
+def test_invalid_topology_names_the_field_and_the_correction(
+    old: str, new: str, expected_message: str
+) -> None:
+    with pytest.raises(InputError, match=re.escape(expected_message)):
+        parse_topology(SMALLEST.replace(old, new, 1))
+
+
+def test_appended_region_and_line_are_an_allowed_change() -> None:
+    changes = check_topology_change(
+        parse_topology(SMALLEST), parse_topology(SMALLEST + EXTRA_REGION)
+    )
+
+    assert changes == ["add region east", "add line south-east"]
+
+
+@pytest.mark.parametrize(
+    ("text", "expected_message"),
+    [
+        (EXTRA_REGION + SMALLEST, "region[0] must stay 'north'"),
+        (SMALLEST.replace("400", "500"), "use `cerise line set-limit`"),
+        (SMALLEST.replace('"north", "south"', '"south", "north"'), "add a new line instead"),
+        (SMALLEST.replace('"south"\n', '"south"\nreplica_count = 5\n'), "slots are fixed"),
+        (SMALLEST + "[reservations]\nmax_route_count = 1", "restore max_route_count=3"),
+    ],
+)
+def test_change_that_would_reinterpret_stored_state_is_refused(
+    text: str, expected_message: str
+) -> None:
+    with pytest.raises(InputError, match=re.escape(expected_message)):
+        check_topology_change(parse_topology(SMALLEST), parse_topology(text))
