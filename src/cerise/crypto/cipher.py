@@ -1,5 +1,6 @@
 """The cryptographic operations of one round, on bytes, for both ciphertext layouts."""
 
+import time
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
@@ -42,6 +43,8 @@ class RoundCipher:
         )
         self.chunk_count = self.codec.chunk_count
         self.threshold_chunk_count = self.codec.threshold_chunk_count
+        # The part of the time in `encrypt` that went into proofs, for reports.
+        self.proving_seconds = 0.0
         max_block_count = public_key.context.budget.max_block_count
         if self.codec.block_count > max_block_count:
             raise InputError(
@@ -83,7 +86,9 @@ class RoundCipher:
             header = codec.encode_header(ChunkKind.CONTRIBUTION, index, operators)
             chunk_blocks = blocks[codec.get_block_slice(index)]
             ciphertext, witness = encrypt_blocks(self.public_key, chunk_blocks)
+            start_time = time.perf_counter()
             proof = create_proof(self.public_key, header, ciphertext, witness)
+            self.proving_seconds += time.perf_counter() - start_time
             yield b"".join((header, ciphertext.c0.data, ciphertext.c1.data, proof))
         if codec.body_length:
             body_cipher = BodyCipher(parameters, codec.round_digest, payload)

@@ -101,7 +101,7 @@ class Participant:
                 statement = self._reveal_share(self._read_delivery(delivery, ShareListStatement))
             case Phase.REVEAL:
                 # One round of tolerance covers the difference between the two clocks.
-                if delivery.first_round > current_round + 2:
+                if delivery.first_round > max(current_round, 0) + 2:
                     raise KeyGenerationError(
                         f"first_round={delivery.first_round} is too far after the current round "
                         f"{current_round}; check the clocks"
