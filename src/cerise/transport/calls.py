@@ -78,7 +78,9 @@ class CallTable:
             error_type = _ERROR_TYPE_BY_EXIT_CODE.get(int.from_bytes(body[:1]), CeriseError)
             reply.set_exception(error_type(body[1:].decode(errors="replace")))
 
-    def handle_call(self, payload: bytes, handler: Callable[[int, bytes], Awaitable[Buffer]]) -> None:
+    def handle_call(
+        self, payload: bytes, handler: Callable[[int, bytes], Awaitable[Buffer]]
+    ) -> None:
         """Run `handler(method, request)` for a CALL frame in a new task."""
         call_number, method, request = _split_call_payload(payload)
         header = _CALL_HEADER.pack(call_number, method)

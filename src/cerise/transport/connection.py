@@ -8,7 +8,7 @@ import msgspec
 import structlog
 
 from cerise.errors import CeriseError, InputError
-from cerise.identity import PeerIdentity
+from cerise.identity.tls import PeerIdentity
 from cerise.transport.calls import Buffer, CallTable
 from cerise.transport.frames import (
     CALL_KIND,
@@ -41,6 +41,11 @@ class Limits:
     handshake_timeout_seconds: float = 5.0
     # The connecting side closes after this long without a byte, not counting its own pauses.
     idle_timeout_seconds: float = 2.0
+
+
+def describe_peer(peer: PeerIdentity) -> str:
+    """Return `peer` as it appears in messages."""
+    return f"{peer.role} {peer.index} of region {peer.region_index}"
 
 
 class Router:
@@ -96,7 +101,8 @@ class Connection:
         self._idle_timeout_seconds = idle_timeout_seconds
         self._loop = asyncio.get_running_loop()
         self._parser = FrameParser(limits.max_payload_bytes)
-        self._calls = CallTable(self.send, str(peer))
+        self._peer_name = describe_peer(peer)
+        self._calls = CallTable(self.send, self._peer_name)
         self._idle_seconds = 0.0
         self._has_sent = False
         self._is_flushing = False
@@ -224,9 +230,9 @@ class Connection:
 
     def _close_after_handler_error(self, error: Exception) -> None:
         if isinstance(error, CeriseError | msgspec.DecodeError):
-            _logger.warning("closing connection", peer=str(self.peer), reason=str(error))
+            _logger.warning("closing connection", peer=self._peer_name, reason=str(error))
         else:
-            _logger.error("frame handler failed", peer=str(self.peer), exc_info=error)
+            _logger.error("frame handler failed", peer=self._peer_name, exc_info=error)
         self.close(str(error))
 
     def _handle_writable(self) -> None:

@@ -9,9 +9,9 @@ from collections.abc import Callable
 import structlog
 
 from cerise.errors import AuthorizationError, CeriseError, UnavailableError
-from cerise.identity import PeerIdentity, read_peer_identity
+from cerise.identity.tls import PeerIdentity, get_peer_identity, get_server_name
 from cerise.transport.calls import Buffer
-from cerise.transport.connection import Connection, Limits, Router
+from cerise.transport.connection import Connection, Limits, Router, describe_peer
 from cerise.transport.tls_stream import TlsStream
 
 # A new attempt is faster than the kernel's exponential SYN retransmission after a partition.
@@ -49,16 +49,18 @@ async def open_connection(
 ) -> Connection:
     """Connect once. Raise UnavailableError, or AuthorizationError for an unexpected certificate."""
     limits = limits or Limits()
-    description = f"{expected_peer} at {host}:{port}"
+    description = f"{describe_peer(expected_peer)} at {host}:{port}"
     try:
         tcp_socket = await _connect_socket(host, port)
         try:
-            stream = TlsStream(tcp_socket, tls_context, server_side=False)
+            stream = TlsStream(tcp_socket, tls_context, get_server_name(expected_peer))
             async with asyncio.timeout(limits.handshake_timeout_seconds):
                 await stream.perform_handshake()
-            peer = read_peer_identity(stream.tls)
+            peer = get_peer_identity(stream.tls)
             if peer != expected_peer:
-                raise AuthorizationError(f"expected {description}, but the certificate is of {peer}")
+                raise AuthorizationError(
+                    f"expected {description}, but the certificate is of {describe_peer(peer)}"
+                )
         except BaseException:
             tcp_socket.close()
             raise
@@ -132,7 +134,8 @@ class Link:
                     await self._connected.wait()
                 return connection
         except TimeoutError:
-            raise UnavailableError(f"no connection to {self.peer}: {self.last_error}") from None
+            message = f"no connection to {describe_peer(self.peer)}: {self.last_error}"
+            raise UnavailableError(message) from None
 
     async def call(self, method: int, *parts: Buffer, timeout_seconds: float) -> bytes:
         """Like `Connection.call`. The timeout includes waiting for a connection."""

@@ -8,7 +8,7 @@ from collections.abc import Callable
 import structlog
 
 from cerise.errors import CeriseError, UnavailableError
-from cerise.identity import read_peer_identity
+from cerise.identity.tls import get_peer_identity
 from cerise.transport.connection import Connection, Limits, Router
 from cerise.transport.tls_stream import TlsStream
 
@@ -101,10 +101,10 @@ class Listener:
 
     async def _authenticate_peer(self, tcp_socket: socket.socket) -> None:
         try:
-            stream = TlsStream(tcp_socket, self._get_tls_context(), server_side=True)
+            stream = TlsStream(tcp_socket, self._get_tls_context(), None)
             async with asyncio.timeout(self._limits.handshake_timeout_seconds):
                 await stream.perform_handshake()
-            peer = read_peer_identity(stream.tls)
+            peer = get_peer_identity(stream.tls)
         except (OSError, EOFError, CeriseError) as error:
             _logger.debug("handshake failed", reason=repr(error))
             tcp_socket.close()

@@ -19,13 +19,19 @@ _MAX_HANDSHAKE_BYTES = 64 * 1024
 class TlsStream:
     """An encrypted byte stream. I/O methods raise OSError (including ssl.SSLError) or EOFError."""
 
-    def __init__(self, tcp_socket: socket.socket, context: ssl.SSLContext, *, server_side: bool):
+    def __init__(self, tcp_socket: socket.socket, context: ssl.SSLContext, server_name: str | None):
+        """Wrap `tcp_socket` as a client of `server_name`, or as a server if that is None."""
         tcp_socket.setblocking(False)
         tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.socket = tcp_socket
         self._incoming = ssl.MemoryBIO()
         self._outgoing = ssl.MemoryBIO()
-        self.tls = context.wrap_bio(self._incoming, self._outgoing, server_side=server_side)
+        self.tls = context.wrap_bio(
+            self._incoming,
+            self._outgoing,
+            server_side=server_name is None,
+            server_hostname=server_name,
+        )
         self._unsent_chunks: deque[memoryview] = deque()
         self.unsent_byte_count = 0
 

@@ -1,0 +1,234 @@
+"""Listeners, links and calls over real TLS connections on loopback."""
+
+import asyncio
+import functools
+import os
+import ssl
+from collections.abc import Awaitable, Callable
+
+import pytest
+import uvloop
+
+from cerise.config.alliance import LOOPBACK_HOST
+from cerise.errors import AuthorizationError, CeriseError, InputError, UnavailableError
+from cerise.identity.tls import NodeTls, create_site_context, get_node_identity
+from cerise.transport import Connection, Limits, Link, Listener, Router, open_connection
+from cerise.transport import listener as listener_module
+from cerise.transport.frames import ProtocolError
+from tests.support.clusters import create_cluster
+
+ECHO_KIND = 1
+INVALID_KIND = 2
+TIMEOUT_SECONDS = 30
+
+
+class Nodes:
+    """The credentials of two nodes, and a server on the first that echoes frames and calls."""
+
+    def __init__(self, tmp_path_factory: pytest.TempPathFactory) -> None:
+        cluster = create_cluster(tmp_path_factory.mktemp("cluster"))
+        self.alliance = cluster.alliance
+        nodes = self.alliance.nodes[:2]
+        self.server, self.client = (get_node_identity(self.alliance, node) for node in nodes)
+        self.server_tls, self.client_tls = (
+            NodeTls(self.alliance, cluster.get_node_directory(node.name)) for node in nodes
+        )
+
+    def start_listener(self, port: int = 0, limits: Limits | None = None) -> Listener:
+        def handle_frame(connection: Connection, kind: int, payload: bytes) -> None:
+            if kind == INVALID_KIND:
+                raise ProtocolError("invalid frame")
+            connection.send(kind, payload)
+
+        async def handle_call(connection: Connection, request: bytes) -> bytes:
+            if request == b"deny":
+                raise AuthorizationError("denied")
+            if request == b"fail":
+                raise KeyError("secret")
+            if request == b"hang":
+                await connection.wait_closed()
+            return request + bytes([connection.peer == self.client])
+
+        router = Router()
+        router.add_frame_handler([ECHO_KIND, INVALID_KIND], handle_frame)
+        router.add_call_handler(0, handle_call)
+        return Listener(LOOPBACK_HOST, port, lambda: self.server_tls.peer_server, router, limits)
+
+    async def connect(
+        self, port: int, router: Router | None = None, limits: Limits | None = None
+    ) -> Connection:
+        context = self.client_tls.peer_client
+        return await open_connection(LOOPBACK_HOST, port, self.server, context, router, limits)
+
+
+@pytest.fixture(scope="module")
+def nodes(tmp_path_factory: pytest.TempPathFactory) -> Nodes:
+    return Nodes(tmp_path_factory)
+
+
+def run_in_event_loop(test: Callable[[Nodes], Awaitable[None]]) -> Callable[[Nodes], None]:
+    @functools.wraps(test)
+    def run_test(nodes: Nodes) -> None:
+        uvloop.run(asyncio.wait_for(test(nodes), TIMEOUT_SECONDS))
+
+    return run_test
+
+
+async def call_echo(connection: Connection | Link, request: bytes = b"x") -> bytes:
+    return await connection.call(0, request, timeout_seconds=TIMEOUT_SECONDS)
+
+
+@run_in_event_loop
+async def test_frames_of_all_sizes_arrive_in_order(nodes: Nodes) -> None:
+    listener = nodes.start_listener()
+    echoes: list[bytes] = []
+    router = Router()
+    router.add_frame_handler(ECHO_KIND, lambda _connection, _kind, payload: echoes.append(payload))
+    connection = await nodes.connect(listener.port, router)
+    payloads = [os.urandom(size) for size in (0, 1, 16_376, 16_384, 20_000_000, 5, 300_000)]
+
+    for payload in payloads:
+        connection.send(ECHO_KIND, payload[:3], memoryview(payload)[3:])
+    await connection.drain()
+
+    assert connection.buffered_byte_count == 0
+    assert await call_echo(connection) == b"x\1"
+    assert echoes == payloads
+    listener.close()
+
+
+@run_in_event_loop
+async def test_call_errors_reach_the_caller_and_keep_the_connection(nodes: Nodes) -> None:
+    listener = nodes.start_listener()
+    connection = await nodes.connect(listener.port)
+
+    with pytest.raises(AuthorizationError, match="denied"):
+        await call_echo(connection, b"deny")
+    with pytest.raises(CeriseError, match=r"^internal error; see the server's log$"):
+        await call_echo(connection, b"fail")
+    with pytest.raises(InputError, match="method=9"):
+        await connection.call(9, timeout_seconds=TIMEOUT_SECONDS)
+    with pytest.raises(UnavailableError, match="did not answer"):
+        await connection.call(0, b"hang", timeout_seconds=0.01)
+    pending_call = asyncio.create_task(call_echo(connection, b"hang"))
+    assert await call_echo(connection) == b"x\1"
+    listener.close()
+    with pytest.raises(UnavailableError, match="closed"):
+        await pending_call
+
+
+@run_in_event_loop
+async def test_invalid_frame_closes_only_its_connection(nodes: Nodes) -> None:
+    listener = nodes.start_listener(limits=Limits(max_payload_bytes=100))
+    other_connection = await nodes.connect(listener.port)
+
+    for kind, size in [(INVALID_KIND, 0), (99, 0), (241, 1), (ECHO_KIND, 101)]:
+        connection = await nodes.connect(listener.port)
+        connection.send(kind, bytes(size))
+        await connection.wait_closed()
+
+    assert await call_echo(other_connection) == b"x\1"
+    assert len(listener.connections) == 1
+    listener.close()
+
+
+@run_in_event_loop
+async def test_wrong_or_missing_certificate_is_refused(nodes: Nodes) -> None:
+    listener = nodes.start_listener()
+
+    with pytest.raises(AuthorizationError):
+        await open_connection(
+            LOOPBACK_HOST, listener.port, nodes.client, nodes.client_tls.peer_client
+        )
+    anonymous_connection = await open_connection(
+        LOOPBACK_HOST, listener.port, nodes.server, create_site_context(nodes.alliance)
+    )
+    with pytest.raises(UnavailableError, match="closed"):
+        await call_echo(anonymous_connection)
+
+    assert listener.connections == []
+    listener.close()
+
+
+@run_in_event_loop
+async def test_full_send_buffer_closes_the_connection(nodes: Nodes) -> None:
+    listener = nodes.start_listener()
+    connection = await nodes.connect(listener.port, limits=Limits(max_buffered_bytes=100_000))
+
+    # The event loop does not run between the sends, so the server reads nothing.
+    results = [connection.send(ECHO_KIND, bytes(1 << 20)) for _ in range(64)]
+
+    assert results[0] and not results[-1]
+    assert "max_buffered_bytes" in connection.close_reason
+    listener.close()
+
+
+@run_in_event_loop
+async def test_link_reconnects_with_the_current_tls_context(nodes: Nodes) -> None:
+    listener = nodes.start_listener()
+    contexts = [create_site_context(nodes.alliance)]
+    closed = asyncio.Event()
+    router = Router()
+    router.add_close_handler(lambda _connection: closed.set())
+    link = Link(LOOPBACK_HOST, listener.port, nodes.server, lambda: contexts[-1], router)
+    await closed.wait()
+    contexts.append(nodes.client_tls.peer_client)
+    while not listener.connections:
+        await asyncio.sleep(0.01)
+    assert await call_echo(link) == b"x\1"
+
+    closed.clear()
+    listener.close()
+    await closed.wait()
+    assert not link.send(ECHO_KIND)
+    listener = nodes.start_listener(listener.port)
+
+    assert await call_echo(link) == b"x\1"
+    link.close()
+    listener.close()
+
+
+@run_in_event_loop
+async def test_silent_peer_is_closed_and_idle_peer_is_not(nodes: Nodes) -> None:
+    limits = Limits(idle_timeout_seconds=1)
+    listener = nodes.start_listener()
+    idle_connection = await nodes.connect(listener.port, limits=limits)
+    writers: list[asyncio.StreamWriter] = []
+    context: ssl.SSLContext = nodes.server_tls.peer_server
+    silent_server = await asyncio.start_server(
+        lambda _reader, writer: writers.append(writer), LOOPBACK_HOST, ssl=context
+    )
+    connection = await nodes.connect(silent_server.sockets[0].getsockname()[1], limits=limits)
+
+    await connection.wait_closed()
+
+    assert "idle_timeout_seconds" in connection.close_reason
+    assert await call_echo(idle_connection) == b"x\1"
+    writers[0].transport.abort()
+    silent_server.close()
+    listener.close()
+
+
+@run_in_event_loop
+async def test_unauthenticated_connections_are_bounded(nodes: Nodes) -> None:
+    listener = nodes.start_listener(limits=Limits(handshake_timeout_seconds=2 * TIMEOUT_SECONDS))
+    streams = [
+        await asyncio.open_connection(LOOPBACK_HOST, listener.port)
+        for _ in range(listener_module.MAX_HANDSHAKE_COUNT + 1)
+    ]
+
+    assert await streams[0][0].read() == b""
+    assert await call_echo(await nodes.connect(listener.port)) == b"x\1"
+    for _, writer in streams:
+        writer.close()
+    listener.close()
+
+
+@run_in_event_loop
+async def test_handshake_times_out(nodes: Nodes) -> None:
+    listener = nodes.start_listener(limits=Limits(handshake_timeout_seconds=0.05))
+    reader, writer = await asyncio.open_connection(LOOPBACK_HOST, listener.port)
+
+    assert await reader.read() == b""
+    writer.close()
+    listener.close()
