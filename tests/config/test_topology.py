@@ -81,6 +81,7 @@ def test_file_saved_on_windows_with_capitals_gives_the_same_topology(tmp_path: P
         ('"north", "south"', '"north", "suoth"', "regions='suoth' is unknown; use one of north"),
         ('"north", "south"', '"north", "north"', "names 'north' twice"),
         ('name = "south"', 'name = "NORTH"', "region[1].name='NORTH' repeats region[0]"),
+        ('name = "south"', 'name = "007"', "region[1].name='007' would become another number"),
         ('name = "south"', 'name = "../x"', "region[1].name='../x' is invalid"),
         ('name = "south"', 'name = "south"\nreplica_count = 4', "replica_count=4 is invalid"),
         ('name = "south"', 'name = "south"\ngateway_count = 0', "region[1].gateway_count"),

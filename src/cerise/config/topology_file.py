@@ -196,6 +196,11 @@ def _normalize_names(
                 f"{field} is invalid; use up to 64 ASCII letters, digits, hyphens and underscores, "
                 "starting with a letter or digit"
             )
+        if re.fullmatch(r"\d[\de-]*", name) and not re.fullmatch(r"0|[1-9]\d{0,9}", name):
+            raise InputError(
+                f"{field} would become another number or a date in a spreadsheet; "
+                "start it with a letter"
+            )
         if name in names[:index]:
             raise InputError(f"{field} repeats {kind}[{names.index(name)}]; rename one of them")
     return names
