@@ -1,0 +1,1 @@
+"""The load-shift benchmark: workloads, load generator, history checker and serial arbiter."""

@@ -1,0 +1,133 @@
+"""The options of a run, and the number of processes that its load needs."""
+
+import math
+from dataclasses import dataclass
+from enum import StrEnum
+from pathlib import Path
+
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from cerise.bench.shifts.workload import Workload
+from cerise.config.topology import Operator, Topology
+from cerise.config.topology_file import MAX_GATEWAY_COUNT
+from cerise.errors import InputError
+from cerise.runtime.process import raise_file_limit
+
+# About half of what one process can handle, so that bursts do not queue.
+_MESSAGES_PER_PROCESS_SECOND = 25_000
+_REQUESTS_PER_PROCESS_SECOND = 500_000
+_MAX_CONNECTIONS_PER_PROCESS = 15_000
+_RESERVED_FILE_COUNT = 200
+# Checking a partition takes about 200 bytes of memory for each of its rows.
+_ROWS_PER_PARTITION = 4_000_000
+_MAX_PARTITION_COUNT_FOR_ROWS = 16
+_ROUND_PERIOD_SECONDS = 5.0
+
+
+class Fault(StrEnum):
+    """What happens to the busiest source region in the middle of the run."""
+
+    KILL_LEADER = "kill-leader"
+    PAUSE_LEADER = "pause-leader"
+    PARTITION_REGION = "partition-region"
+    KILL_GATEWAY = "kill-gateway"
+
+
+@dataclass(frozen=True, kw_only=True)
+class RunOptions:
+    """With a trace, only `workload.batch_size` applies. None selects a derived default."""
+
+    workload: Workload
+    trace_path: Path | None = None
+    trace_duration_seconds: float | None = None
+    topology_path: Path | None = None
+    cluster_directory: Path | None = None
+    round_trip_ms: float = 0.0
+    runs_rounds: bool = False
+    fault: Fault | None = None
+    storm_site_count: int = 0
+    generator_count: int | None = None
+    gateway_count: int | None = None
+    shard_index: int = 0
+    shard_count: int = 1
+    start_unix_seconds: float | None = None
+
+
+@dataclass(frozen=True, kw_only=True)
+class Demand:
+    """The size of a load. Arrays are indexed by source region."""
+
+    peak_rates: NDArray[np.float64]
+    connection_counts: NDArray[np.int64]
+    batch_size: int
+    request_count: float
+    operator_count: int
+    duration_seconds: float
+    # Rows of a trace whose target is not replayed.
+    skipped_row_count: int = 0
+
+
+def count_processes(rate: float, batch_size: int, connection_count: int) -> int:
+    """Return how many gateways, or load generators, carry a load with capacity to spare."""
+    load = rate / batch_size / _MESSAGES_PER_PROCESS_SECOND
+    if batch_size > 1:
+        load += rate / _REQUESTS_PER_PROCESS_SECOND
+    max_connection_count = min(
+        _MAX_CONNECTIONS_PER_PROCESS, raise_file_limit() - _RESERVED_FILE_COUNT
+    )
+    return max(1, math.ceil(load), math.ceil(connection_count / max_connection_count))
+
+
+def count_generators(demand: Demand, options: RunOptions) -> int:
+    """Return the number of load generators of each shard."""
+    if options.generator_count is not None:
+        return options.generator_count
+    connection_count = int(demand.connection_counts.sum())
+    # A generator's delays count as latency, so it gets more headroom than a gateway.
+    count = max(
+        count_processes(1.25 * demand.peak_rates.sum(), demand.batch_size, connection_count),
+        min(math.ceil(demand.request_count / _ROWS_PER_PARTITION), _MAX_PARTITION_COUNT_FOR_ROWS),
+    )
+    return math.ceil(count / options.shard_count)
+
+
+def size_topology(topology: Topology, demand: Demand, options: RunOptions) -> Topology:
+    """Return `topology` for a local cluster with enough gateways and operators for `demand`."""
+    if options.runs_rounds and not topology.training.enabled:
+        raise InputError(
+            "--rounds needs a topology with training; add at least 10 [[operator]] tables, or "
+            "omit --topology"
+        )
+    storm_share = math.ceil(options.storm_site_count / len(topology.regions))
+    regions = []
+    for region, rate, connection_count in zip(
+        topology.regions, demand.peak_rates, demand.connection_counts, strict=True
+    ):
+        needed_count = count_processes(rate, demand.batch_size, connection_count + storm_share)
+        gateway_count = min(max(region.gateway_count, needed_count), MAX_GATEWAY_COUNT)
+        regions.append(
+            replace(
+                region,
+                gateway_count=options.gateway_count or gateway_count,
+                replica_hosts=(),
+                gateway_hosts=(),
+            )
+        )
+    operators = [replace(operator, host=None) for operator in topology.operators]
+    operators += [
+        Operator(f"trace-operator-{index}", index % len(regions))
+        for index in range(len(operators), demand.operator_count)
+    ]
+    aggregators = [replace(aggregator, host=None) for aggregator in topology.aggregators]
+    period_seconds = min(topology.training.period_seconds, _ROUND_PERIOD_SECONDS)
+    return replace(
+        topology,
+        regions=tuple(regions),
+        operators=tuple(operators),
+        aggregators=tuple(aggregators) if options.runs_rounds else (),
+        training=replace(
+            topology.training, enabled=options.runs_rounds, period_seconds=period_seconds
+        ),
+    )

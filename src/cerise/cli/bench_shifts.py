@@ -1,0 +1,230 @@
+"""`cerise bench shifts`."""
+
+import math
+import os
+import re
+import signal
+import sys
+import tempfile
+from pathlib import Path
+from typing import Any
+
+import click
+
+from cerise.bench.shifts.options import Fault, RunOptions
+from cerise.bench.shifts.report import build_report
+from cerise.bench.shifts.run import run_shard
+from cerise.bench.shifts.workload import Mix, Workload
+from cerise.cli.common import format_option, format_table, print_result
+from cerise.client.wire import MAX_RECORDS_PER_FRAME
+from cerise.config.units import parse_duration_seconds, parse_time_seconds
+from cerise.errors import CeriseError, InputError
+
+_DEFAULT_DURATION_SECONDS = 20.0
+_DEFAULT_ROUND_TRIP_MS = 30.0
+_MAX_DURATION_SECONDS = 86_400
+_MAX_REQUEST_COUNT = 2_000_000_000
+_BURST_SECONDS = 10.0
+_INPUT_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
+_INPUT_DIRECTORY = click.Path(exists=True, file_okay=False, path_type=Path)
+_TEXT_KEYS = (
+    *("offered_per_second", "decided_per_second", "decided_per_core_second"),
+    *(f"{name}_count" for name in ("accepted", "refused", "cancelled", "retried", "rejected")),
+    *("unknown_count", "late_count", "count_by_reason"),
+    *("accepted_p50_ms", "accepted_p99_ms", "accepted_p999_ms", "refused_p99_ms"),
+    *("source_refused_p99_ms", "rejected_p99_ms", "longest_gap_ms", "reconnect_seconds"),
+    *("election_count", "published_round_count", "generator_lag_p99_ms"),
+    *("accepted_energy_ratio", "unresolved_count", "violation_count", "violations"),
+)
+
+
+@click.command("shifts", context_settings={"show_default": True})
+@click.option(
+    "--rate",
+    type=click.FloatRange(0, 1e8, min_open=True),
+    default=25_000.0,
+    help="Requests per second, cancellations included.",
+)
+@click.option(
+    "--sites", type=click.IntRange(1, 1_000_000), default=9000, help="Sites, and TLS connections."
+)
+@click.option("--duration", help="Seconds, or for example 5m.  [default: 20, or the whole trace]")
+@click.option(
+    "--round-trip-ms",
+    type=click.FloatRange(0, 10_000),
+    help="Delay between regions.  [default: 30, or none with --cluster]",
+)
+@click.option("--topology", type=_INPUT_FILE, help="Topology file.  [default: six regions]")
+@click.option("--mix", type=click.Choice([mix.value for mix in Mix]), default=Mix.ACCEPTED.value)
+@click.option(
+    "--batch-size",
+    type=click.IntRange(1, MAX_RECORDS_PER_FRAME),
+    default=1,
+    help="Requests in each message.",
+)
+@click.option("--rounds", is_flag=True, help="Run training rounds alongside, one every 5 s.")
+@click.option(
+    "--fault",
+    type=click.Choice([fault.value for fault in Fault]),
+    help="Applied to the busiest region halfway through, and undone at most 3 s later.",
+)
+@click.option("--seed", type=click.IntRange(0), default=0, help="Seed of the workload.")
+@click.option("--trace", type=_INPUT_FILE, help="Replay this CSV file instead of a mix.")
+@click.option(
+    "--history",
+    type=click.Path(dir_okay=False, writable=True, path_type=Path),
+    help="Write every request and answer as CSV, or as Parquet to a .parquet file.",
+)
+@click.option("--cluster", type=_INPUT_DIRECTORY, help="Load this running cluster.")
+@click.option(
+    "--burst",
+    type=click.FloatRange(1, 1000),
+    default=1.0,
+    help="Multiply the rate by this for 10 s in the middle, at most half of the run.",
+)
+@click.option(
+    "--reconnect-storm",
+    type=click.IntRange(0, 1_000_000),
+    default=0,
+    help="This many further sites reconnect at once, a quarter into the run.",
+)
+@click.option("--generators", type=click.IntRange(1, 256), help="Load generator processes.")
+@click.option("--gateways", type=click.IntRange(1, 64), help="Gateway processes in each region.")
+@click.option("--shard", default="1/1", help="Send only part I/N of the load, from this machine.")
+@click.option("--start-at", help="RFC 3339 time at which all shards start to send.")
+@click.option(
+    "--keep",
+    type=click.Path(file_okay=False, path_type=Path),
+    help="Keep the binary history in this new directory, for --merge.",
+)
+@click.option(
+    "--merge",
+    type=_INPUT_DIRECTORY,
+    multiple=True,
+    help="Send nothing; report on a --keep directory. Repeat it for each shard.",
+)
+@format_option
+def command(
+    history: Path | None, keep: Path | None, merge: tuple[Path, ...], **arguments: Any
+) -> None:
+    """Send load shifts on a fixed schedule, time the answers and check every one.
+
+    Starts a cluster in the temporary directory unless given --cluster. Exits with 1 if the history
+    violates a promise.
+    """
+    if history is not None and not os.access(history.parent, os.W_OK):
+        raise InputError(f"cannot create --history {history}; choose an existing directory")
+    if merge:
+        report = build_report(merge, history)
+    else:
+        options = _parse_options(**arguments)
+        # Unwinding stops the cluster and deletes its gigabytes of logs.
+        signal.signal(signal.SIGTERM, signal.default_int_handler)
+        with tempfile.TemporaryDirectory(prefix="cerise-shifts-") as scratch_name:
+            directory = _create_output_directory(keep or Path(scratch_name) / "history")
+            run_shard(options, directory, Path(scratch_name))
+            report = build_report([directory], history)
+    print_result(report, lambda: _format_report(report))
+    if report["violation_count"]:
+        sys.exit(CeriseError.exit_code)
+
+
+def _create_output_directory(directory: Path) -> Path:
+    try:
+        directory.mkdir(parents=True, exist_ok=True)
+    except OSError as error:
+        raise InputError(f"cannot create {directory} ({error.strerror})") from None
+    if any(directory.iterdir()):
+        raise InputError(f"--keep {directory} is not empty; choose a new directory")
+    return directory
+
+
+def _parse_duration(text: str) -> float:
+    seconds = parse_duration_seconds(f"{text}s" if re.fullmatch(r"[\d.]+", text) else text)
+    if not 0 < seconds <= _MAX_DURATION_SECONDS:
+        raise InputError(f"--duration {text} is out of range; use more than 0 s and at most 1 day")
+    return seconds
+
+
+def _parse_options(
+    *,
+    rate: float,
+    sites: int,
+    duration: str | None,
+    round_trip_ms: float | None,
+    topology: Path | None,
+    mix: str,
+    batch_size: int,
+    rounds: bool,
+    fault: str | None,
+    seed: int,
+    trace: Path | None,
+    cluster: Path | None,
+    burst: float,
+    reconnect_storm: int,
+    generators: int | None,
+    gateways: int | None,
+    shard: str,
+    start_at: str | None,
+) -> RunOptions:
+    is_partition = fault == Fault.PARTITION_REGION
+    if cluster and (round_trip_ms or topology or gateways or is_partition):
+        raise InputError(
+            "--round-trip-ms, --topology, --gateways and --fault partition-region configure the "
+            "benchmark's own cluster; omit them or --cluster"
+        )
+    match = re.fullmatch(r"(\d{1,3})/(\d{1,3})", shard)
+    if match is None or not 1 <= int(match[1]) <= int(match[2]):
+        raise InputError(f"--shard {shard} is invalid; write I/N with I from 1 to N, such as 2/4")
+    if int(match[2]) > 1 and not (cluster and start_at):
+        raise InputError("--shard needs --cluster, and the same --start-at on every machine")
+    if math.isnan(rate + burst + (round_trip_ms or 0)):
+        raise InputError("--rate, --burst and --round-trip-ms must be numbers")
+    duration_seconds = _DEFAULT_DURATION_SECONDS if duration is None else _parse_duration(duration)
+    workload = Workload(
+        mix=Mix(mix),
+        rate=rate,
+        site_count=sites,
+        duration_seconds=duration_seconds,
+        batch_size=batch_size,
+        seed=seed,
+        burst_factor=burst,
+        burst_seconds=min(_BURST_SECONDS, duration_seconds / 2),
+    )
+    if trace is None and not batch_size <= workload.request_count <= _MAX_REQUEST_COUNT:
+        raise InputError(
+            f"--rate times --duration gives {workload.request_count:g} requests; "
+            f"use {batch_size} to {_MAX_REQUEST_COUNT}"
+        )
+    return RunOptions(
+        workload=workload,
+        trace_path=trace,
+        trace_duration_seconds=None if duration is None else duration_seconds,
+        topology_path=topology,
+        cluster_directory=cluster,
+        round_trip_ms=_DEFAULT_ROUND_TRIP_MS if round_trip_ms is None else round_trip_ms,
+        runs_rounds=rounds,
+        fault=None if fault is None else Fault(fault),
+        storm_site_count=reconnect_storm,
+        generator_count=generators,
+        gateway_count=gateways,
+        shard_index=int(match[1]) - 1,
+        shard_count=int(match[2]),
+        start_unix_seconds=None if start_at is None else parse_time_seconds(start_at),
+    )
+
+
+def _format_report(report: dict[str, Any]) -> str:
+    measures = [(key, report[key]) for key in _TEXT_KEYS if report.get(key) not in (None, {})]
+    usages = [
+        (
+            role,
+            each.process_count,
+            each.cpu_cores,
+            each.busiest_process_cpu_cores,
+            each.peak_memory_mib,
+        )
+        for role, each in report["usage_by_role"].items()
+    ]
+    usage_header = ("ROLE", "PROCESSES", "CORES", "BUSIEST", "PEAK MIB")
+    return f"{format_table(('MEASURE', 'VALUE'), measures)}\n\n{format_table(usage_header, usages)}"
