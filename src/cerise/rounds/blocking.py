@@ -11,14 +11,16 @@ from cerise.rounds.concurrency import Result
 
 
 def call_aggregators(
-    cluster_directory: Path, operation: Callable[[RoundClient], Awaitable[Result]]
+    cluster_directory: Path,
+    operation: Callable[[RoundClient], Awaitable[Result]],
+    timeout_seconds: float = 10.0,
 ) -> Result:
     """Run `operation` with a client that uses the certificate in `cluster_directory`."""
     alliance = load_alliance(cluster_directory)
     tls_context = create_admin_context(alliance, cluster_directory)
 
     async def run_operation() -> Result:
-        client = RoundClient(alliance, tls_context)
+        client = RoundClient(alliance, tls_context, timeout_seconds=timeout_seconds)
         try:
             return await operation(client)
         finally:

@@ -100,7 +100,7 @@ def decode_certificate(document: bytes) -> Certificate:
                 f"{CERTIFICATE_FORMAT_VERSION}; upgrade cerise-grid"
             )
         return msgspec.json.decode(document, type=_CertificateDocument).certificate
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise VerificationError(f"malformed model certificate: {error}") from None
 
 

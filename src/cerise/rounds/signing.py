@@ -57,7 +57,7 @@ def decode_statement(payload: bytes, statement_type: type[StatementType]) -> Sta
     """Decode `payload` without checking any signature. Only the canonical encoding is accepted."""
     try:
         statement = msgspec.msgpack.decode(payload, type=statement_type)
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise VerificationError(f"malformed {statement_type.__name__}: {error}") from None
     # msgspec accepts a missing tag, which would let one statement type pass for another.
     if encode_statement(statement) != payload:

@@ -9,6 +9,9 @@ from cerise.rounds.records import KeySummary
 from cerise.rounds.signing import Signed
 from cerise.rounds.statements import Nonce
 
+# JSON cannot hold the infinite margin of a sum without noise.
+MAX_MARGIN_BITS = 1024.0
+
 
 class _Command(msgspec.Struct, frozen=True, tag=True):
     """Base of all commands. Applying a command twice has the effect of applying it once."""
@@ -64,7 +67,7 @@ class AddCertification(_Command, frozen=True):
     """Record a signed ModelStatement with the holder's measurements of the sum."""
 
     signed: Signed
-    precision_margin_bits: Annotated[float, msgspec.Meta(ge=-1024, le=1024)]
+    precision_margin_bits: Annotated[float, msgspec.Meta(ge=-MAX_MARGIN_BITS, le=MAX_MARGIN_BITS)]
     saturated_count: Count
 
 

@@ -17,7 +17,7 @@ from cerise.rounds.chunk_client import (
     upload_shared_chunks,
 )
 from cerise.rounds.concurrency import map_concurrently, run_all
-from cerise.rounds.log.commands import AddCertification
+from cerise.rounds.log.commands import MAX_MARGIN_BITS, AddCertification
 from cerise.rounds.operator.checks import select_holder_statements
 from cerise.rounds.operator.holder import VerifiedManifest
 from cerise.rounds.operator.models import Model, compute_next_model
@@ -164,7 +164,7 @@ async def certify_model(
     await services.links.submit_command(
         AddCertification(
             services.signer.sign_statement(statement),
-            candidate.precision_margin_bits,
+            min(candidate.precision_margin_bits, MAX_MARGIN_BITS),
             candidate.saturated_count,
         )
     )

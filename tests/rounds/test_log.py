@@ -1,0 +1,165 @@
+"""The round log's transitions and deadlines."""
+
+import copy
+
+import pytest
+
+from cerise.config.training import TrainingSettings
+from cerise.rounds.certificates import compute_digest
+from cerise.rounds.log import commands
+from cerise.rounds.log.deadlines import Deadline, find_next_deadline
+from cerise.rounds.log.state import RETAINED_MODEL_COUNT, LogState
+from cerise.rounds.log.transitions import apply_command
+from cerise.rounds.refusals import RefusedError
+from cerise.rounds.schedule import RoundSchedule
+from tests.rounds.log_commands import (
+    INITIAL_DIGEST,
+    activate_epoch,
+    certify,
+    contribute,
+    decrypt,
+    endorse,
+)
+
+
+def apply_commands(state: LogState, *items: commands.Command, time_ms: int = 0) -> None:
+    for command in items:
+        apply_command(state, command, time_ms)
+
+
+def assert_refused(state: LogState, command: commands.Command, message: str) -> None:
+    before = copy.deepcopy(state)
+    with pytest.raises(RefusedError, match=message):
+        apply_command(state, command, 0)
+    assert state == before
+
+
+def seal_round(state: LogState, round_number: int, parent_digest: bytes = INITIAL_DIGEST) -> bytes:
+    apply_commands(
+        state,
+        commands.OpenRound(round_number, "hybrid"),
+        *(contribute(index, round_number, parent_digest) for index in range(10)),
+        commands.SealRound(round_number),
+    )
+    return state.active.manifest_digest
+
+
+def decrypt_round(
+    state: LogState, round_number: int, parent_digest: bytes = INITIAL_DIGEST
+) -> bytes:
+    digest = seal_round(state, round_number, parent_digest)
+    for step in (endorse, decrypt):
+        apply_commands(state, *(step(index, round_number, digest) for index in range(10)))
+    return digest
+
+
+def publish_round(
+    state: LogState, round_number: int, certified_parent: bytes | None = None
+) -> None:
+    parent_digest = state.models[-1].digest if state.models else INITIAL_DIGEST
+    digest = decrypt_round(state, round_number, parent_digest)
+    arguments = (round_number, digest, certified_parent or parent_digest, bytes([round_number]))
+    certifications = (certify(index, *arguments) for index in range(10))
+    apply_commands(state, *certifications, commands.PublishModel(round_number))
+
+
+@pytest.fixture
+def state() -> LogState:
+    state = LogState()
+    apply_commands(state, activate_epoch())
+    return state
+
+
+def test_manifest_does_not_change_after_the_seal(state: LogState) -> None:
+    digest = seal_round(state, 1)
+
+    apply_commands(state, contribute(0, 1), commands.SealRound(1), commands.RetryRound(1))
+
+    assert_refused(state, contribute(10, 1), "already sealed")
+    assert_refused(state, contribute(0, 1, ciphertext=b"other"), "already contributed")
+    assert state.active.manifest_digest == digest
+
+
+def test_steps_need_ten_signatures_of_the_previous_step(state: LogState) -> None:
+    digest = seal_round(state, 1)
+    apply_commands(state, *(endorse(index % 9, 1, digest) for index in range(20)))
+    assert_refused(state, endorse(9, 1, bytes(32)), "is not the manifest")
+    assert_refused(state, endorse(14, 1, digest), "holds no share")
+    assert_refused(state, decrypt(0, 1, digest), "not endorsed")
+    apply_commands(state, endorse(9, 1, digest), *(decrypt(i, 1, digest) for i in range(9)))
+    assert_refused(state, certify(0, 1, digest), "not decrypted")
+    apply_commands(state, decrypt(9, 1, digest), certify(0, 1, digest, model=b"other"))
+
+    apply_commands(state, *(certify(index, 1, digest) for index in range(10)))
+
+    assert_refused(state, commands.PublishModel(1), "no certificate")
+    apply_commands(state, certify(10, 1, digest), commands.PublishModel(1))
+    assert state.models[-1].digest == compute_digest(b"model")
+    assert sorted(state.models[-1].certificate.signatures) == list(range(1, 11))
+
+
+def test_aborted_round_stays_aborted(state: LogState) -> None:
+    digest = decrypt_round(state, 1)
+
+    apply_commands(state, commands.ExpireRound(1), commands.RetryRound(1))
+
+    assert state.find_summary(1).phase == "aborted"
+    assert_refused(state, certify(0, 1, digest), "not open")
+    assert_refused(state, commands.OpenRound(1, "hybrid"), "cannot open")
+
+
+def test_model_with_an_older_parent_aborts(state: LogState) -> None:
+    publish_round(state, 1)
+
+    publish_round(state, 2, certified_parent=INITIAL_DIGEST)
+
+    assert state.find_summary(2).phase == "aborted"
+    assert state.find_model().round_number == 1
+
+
+def test_majority_decides_the_initial_model(state: LogState) -> None:
+    apply_commands(
+        state,
+        commands.OpenRound(1, "hybrid"),
+        contribute(0, 1, bytes(32)),
+        *(contribute(index, 1) for index in range(1, 11)),
+        commands.SealRound(1),
+    )
+
+    assert state.active.summary.contributor_indexes == tuple(range(1, 11))
+    assert "parent differs" in state.active.summary.refusals[0]
+
+
+def test_old_models_and_epochs_are_dropped(state: LogState) -> None:
+    for round_number in range(20):
+        publish_round(state, round_number)
+    apply_commands(state, activate_epoch(2, 21), activate_epoch(2, 5))
+    publish_round(state, 20)
+
+    apply_commands(state, commands.OpenRound(21, "hybrid"))
+
+    assert [model.round_number for model in state.models] == list(range(21))[-RETAINED_MODEL_COUNT:]
+    assert [item.summary.epoch for item in state.epochs] == [state.active.summary.epoch] == [2]
+    assert_refused(state, contribute(0, 21, state.models[-1].digest), "names epoch=1")
+
+
+def test_deadlines_follow_the_contributions(state: LogState) -> None:
+    def find_deadline(now_seconds: float = 0) -> Deadline | None:
+        return find_next_deadline(state, RoundSchedule(0, 300), TrainingSettings(), now_seconds)
+
+    seal = commands.SealRound(2)
+    assert find_deadline(850) == (600, commands.OpenRound(2, "hybrid"))
+    apply_commands(state, commands.OpenRound(2, "hybrid"), time_ms=850_000)
+    assert find_deadline() == (900, seal)
+    apply_commands(state, *(commands.JoinRound(2, index) for index in range(10)))
+    assert find_deadline() == (970, seal)
+    apply_commands(state, *(contribute(index, 2) for index in range(10)), time_ms=860_000)
+    assert find_deadline() == (870, seal)
+    apply_commands(state, *(contribute(index, 2) for index in range(10, 14)), time_ms=861_000)
+    assert find_deadline() == (0, seal)
+    apply_commands(state, seal, time_ms=861_000)
+    assert find_deadline() == (981, commands.ExpireRound(2))
+    apply_commands(state, commands.RetryRound(2), time_ms=880_000)
+    assert find_deadline() == (1000, commands.ExpireRound(2))
+    apply_commands(state, commands.ExpireRound(2))
+    assert find_deadline(890) == (900, commands.OpenRound(3, "hybrid"))
