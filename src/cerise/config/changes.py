@@ -23,6 +23,8 @@ def check_topology_change(old: Topology, new: Topology) -> list[str]:
         *_check_tables("line", old.lines, new.lines),
         *_check_tables("operator", old.operators, new.operators),
     ]
+    if old.raft != new.raft:
+        changes.append("change [raft], from each replica's next start")
     # Replicas adopt a revision at different log positions, so apply must not depend on it.
     fixed_tables = ["reservations", *(["training", "privacy"] if old.training.enabled else [])]
     for table in fixed_tables:

@@ -10,6 +10,7 @@ from typing import NamedTuple
 import msgspec
 
 from cerise.config.privacy import PrivacySettings
+from cerise.config.raft import RaftSettings
 from cerise.config.reservations import ReservationSettings
 from cerise.config.training import TrainingSettings
 from cerise.errors import InputError
@@ -75,6 +76,7 @@ class Topology(msgspec.Struct, frozen=True):
     # Empty unless `training.enabled`.
     aggregators: tuple[Aggregator, ...] = ()
     reservations: ReservationSettings = msgspec.field(default_factory=ReservationSettings)
+    raft: RaftSettings = msgspec.field(default_factory=RaftSettings)
     training: TrainingSettings = msgspec.field(default_factory=TrainingSettings)
     privacy: PrivacySettings = msgspec.field(default_factory=PrivacySettings)
 

@@ -10,6 +10,7 @@ from typing import Annotated
 import msgspec
 
 from cerise.config.privacy import PrivacySettings
+from cerise.config.raft import RaftSettings
 from cerise.config.reservations import ReservationSettings
 from cerise.config.topology import (
     MAX_LINE_COUNT,
@@ -77,6 +78,7 @@ class _File(_Table):
     operator: tuple[_OperatorTable, ...] = ()
     aggregator: tuple[_AggregatorTable, ...] = ()
     reservations: ReservationSettings = msgspec.field(default_factory=ReservationSettings)
+    raft: RaftSettings = msgspec.field(default_factory=RaftSettings)
     training: TrainingSettings = msgspec.field(default_factory=TrainingSettings)
     privacy: PrivacySettings = msgspec.field(default_factory=PrivacySettings)
 
@@ -142,6 +144,7 @@ def parse_topology(text: str) -> Topology:
         operators=operators,
         aggregators=_build_aggregators(file, region_names) if training.enabled else (),
         reservations=file.reservations,
+        raft=file.raft,
         training=training,
         privacy=file.privacy,
     )
