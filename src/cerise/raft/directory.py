@@ -1,0 +1,89 @@
+"""The layout of a member's directory, and its snapshot files on a real file system."""
+
+import fcntl
+import os
+import shutil
+import time
+from collections.abc import Iterable
+from pathlib import Path
+
+from cerise.errors import InputError
+from cerise.files import sync_directory
+
+
+class MemberDirectory:
+    """`log/` holds the segments, `files/` the snapshot, and `damaged/` what was set aside."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self.log_directory = path / "log"
+        self.files_directory = path / "files"
+        self.quarantine_directory = path / "damaged"
+        self._lock_descriptor: int | None = None
+
+    def acquire(self) -> None:
+        """Create the directory if necessary and lock it, or raise InputError if it is in use."""
+        for directory in (self.path, self.log_directory, self.files_directory):
+            if not directory.is_dir():
+                directory.mkdir(mode=0o700, parents=True)
+                sync_directory(directory.parent)
+        descriptor = os.open(self.path, os.O_RDONLY | os.O_DIRECTORY)
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            os.close(descriptor)
+            raise InputError(f"{self.path} is in use by a running node; stop it first") from None
+        self._lock_descriptor = descriptor
+
+    def release(self) -> None:
+        if self._lock_descriptor is not None:
+            os.close(self._lock_descriptor)
+            self._lock_descriptor = None
+
+    def quarantine_paths(self, paths: Iterable[Path]) -> None:
+        """Move files under `damaged/`, where they stay until a peer has replaced their content."""
+        start_time_ns = time.time_ns()
+        for path in paths:
+            destination = self.quarantine_directory / f"{start_time_ns}-{path.parent.name}"
+            destination.mkdir(mode=0o700, parents=True, exist_ok=True)
+            path.rename(destination / path.name)
+        sync_directory(self.log_directory)
+        sync_directory(self.files_directory)
+
+    def delete_quarantine(self) -> None:
+        shutil.rmtree(self.quarantine_directory, ignore_errors=True)
+
+    def list_names(self) -> list[str]:
+        return [path.name for path in self.files_directory.iterdir()]
+
+    def read_file(self, name: str, offset: int, size: int) -> bytes:
+        with (self.files_directory / name).open("rb", buffering=0) as file:
+            return os.pread(file.fileno(), size, offset)
+
+    def write_file(self, name: str, offset: int, data: bytes | memoryview) -> None:
+        flags = os.O_WRONLY | os.O_DSYNC | (os.O_CREAT | os.O_TRUNC if offset == 0 else 0)
+        descriptor = os.open(self.files_directory / name, flags, 0o600)
+        try:
+            write_fully(descriptor, data, offset)
+        finally:
+            os.close(descriptor)
+
+    def rename_file(self, name: str, new_name: str) -> None:
+        sync_directory(self.files_directory)
+        (self.files_directory / name).replace(self.files_directory / new_name)
+        sync_directory(self.files_directory)
+
+    def delete_file(self, name: str) -> None:
+        (self.files_directory / name).unlink(missing_ok=True)
+
+    def quarantine_files(self) -> None:
+        self.quarantine_paths(sorted(self.files_directory.iterdir()))
+
+
+def write_fully(descriptor: int, data: bytes | bytearray | memoryview, offset: int) -> None:
+    """Write all of `data` at `offset`."""
+    view = memoryview(data)
+    while view:
+        written_size = os.pwrite(descriptor, view, offset)
+        view = view[written_size:]
+        offset += written_size

@@ -1,0 +1,81 @@
+"""What a member needs from its environment. The socket driver and the simulator both provide it."""
+
+from collections.abc import Callable
+from typing import NamedTuple, Protocol, TypeVar
+
+from cerise.raft.log import HardState, LogWrite, RaftLog
+from cerise.raft.messages import Message, Record
+
+ResultT = TypeVar("ResultT")
+
+
+class Host(Protocol):
+    """Network, clocks and scheduling. No method calls back before it returns."""
+
+    def get_monotonic_seconds(self) -> float: ...
+
+    def get_wall_time_ms(self) -> int: ...
+
+    def send_message(self, slot: int, message: Message) -> None:
+        """Send without any guarantee of delivery or order."""
+
+    def schedule_step(self) -> None:
+        """Call `RaftMember.run_step` as soon as possible."""
+
+    def set_timer(self, deadline_seconds: float) -> None:
+        """Replace the timer that calls `RaftMember.handle_timer`."""
+
+    def run_in_background(
+        self, function: Callable[[], ResultT], callback: Callable[[Callable[[], ResultT]], None]
+    ) -> None:
+        """Run blocking functions in submission order, without delaying the caller's thread.
+
+        `callback` runs on that thread. Its argument returns the result or raises the exception.
+        """
+
+
+class StoredLog(NamedTuple):
+    hard_state: HardState
+    log: RaftLog
+    # Why part of the log was set aside, or None if all of it was read.
+    damage: str | None
+
+
+class LogStore(Protocol):
+    """The durable sequence of group commits."""
+
+    def load_log(self, max_cached_bytes: int) -> StoredLog:
+        """Replay the stored writes. Call once, before `write_log`."""
+
+    def write_log(self, write: LogWrite, callback: Callable[[], None]) -> None:
+        """Call back once `write` is durable. At most one write may be outstanding."""
+
+    def prepare_read(self, first_index: int, max_bytes: int) -> Callable[[], list[Record]]:
+        """Return a blocking function that reads durable entries, or raises StorageError."""
+
+    def compact_log(self, log_index: int) -> None:
+        """Permit the removal of the entries up to `log_index`."""
+
+    def quarantine_log(self) -> None:
+        """Set every stored write aside. Call only before the first `write_log`."""
+
+
+class FileStore(Protocol):
+    """A directory of snapshot files. Methods block, and may raise OSError."""
+
+    def list_names(self) -> list[str]: ...
+
+    def read_file(self, name: str, offset: int, size: int) -> bytes:
+        """Return `size` bytes, or fewer at the end of the file."""
+
+    def write_file(self, name: str, offset: int, data: bytes | memoryview) -> None:
+        """Write durably. A write at offset 0 creates or empties the file first."""
+
+    def rename_file(self, name: str, new_name: str) -> None:
+        """Rename atomically and durably, together with all earlier changes of the directory."""
+
+    def delete_file(self, name: str) -> None:
+        """Delete the file if it exists."""
+
+    def quarantine_files(self) -> None:
+        """Set every file aside."""

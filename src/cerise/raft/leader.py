@@ -1,0 +1,256 @@
+"""The sending side of replication, for one term: pipelining, commitment, reads and transfer."""
+
+from collections import deque
+from collections.abc import Mapping, Sequence
+
+from cerise.raft.log import take_records
+from cerise.raft.messages import Append, AppendResponse, Record, TimeoutNow, VoteResponse
+from cerise.raft.quorum import Victory, compute_majority_value
+from cerise.raft.state import MemberState
+
+# Stepping down is needed only for liveness, so check-quorum waits longer than followers do.
+_QUORUM_TIMEOUT_FACTOR = 3
+
+
+class Progress:
+    """What the leader knows about one follower."""
+
+    def __init__(self, slot: int, next_index: int, now: float) -> None:
+        self.slot = slot
+        self.nonce = 0
+        # Whether this incarnation has finished recovery and the log admits its nonce.
+        self.is_voter = False
+        self.match_index = 0
+        self.next_index = next_index
+        self.generation = 0
+        # Until a probe succeeds, only empty appends are sent.
+        self.is_probing = False
+        self.needs_snapshot = False
+        # (last index, size) of each message whose entries are not yet acknowledged.
+        self.inflight: deque[tuple[int, int]] = deque()
+        self.inflight_bytes = 0
+        self.send_time = -1.0
+        self.sent_commit_index = 0
+        self.sent_read_sequence = 0
+        self.read_sequence = 0
+        self.contact_time = now
+        self.wall_time_ms = 0
+
+    def rewind(self, next_index: int) -> None:
+        """Abandon what is in flight and probe at `next_index`."""
+        self.next_index = next_index
+        self.generation += 1
+        self.is_probing = True
+        self.needs_snapshot = False
+        self.inflight.clear()
+        self.inflight_bytes = 0
+
+
+class Leader:
+    """Created by a won election. Appends the term's first entry."""
+
+    def __init__(
+        self, state: MemberState, victory: Victory, votes: Mapping[int, VoteResponse]
+    ) -> None:
+        self._state = state
+        self.first_index = state.log.last_index + 1
+        self.progress_by_slot = {
+            slot: Progress(slot, self.first_index, state.now) for slot in state.peer_slots
+        }
+        self._followers = list(self.progress_by_slot.values())
+        for progress in self._followers:
+            if progress.slot in votes:
+                progress.wall_time_ms = votes[progress.slot].wall_time_ms
+        self._quorum_time = state.now
+        self.read_sequence = 0
+        self._resignation_deadline: float | None = None
+        self._is_transfer_sent = False
+        if victory is Victory.UNANIMOUS:
+            nonces = tuple((slot, votes[slot].nonce) for slot in sorted(votes))
+            self.append_entry(b"", nonces, is_unanimous=True)
+        elif state.log.is_admitted(state.slot, state.nonce):
+            self.append_entry(b"")
+        else:
+            self.append_entry(b"", ((state.slot, state.nonce),))
+
+    def append_entry(
+        self, payload: bytes, nonces: tuple[tuple[int, int], ...] = (), is_unanimous: bool = False
+    ) -> None:
+        state = self._state
+        time_ms = max(state.log.last_time_ms, self._compute_majority_time_ms())
+        state.log.append(Record(state.hard_state.term, time_ms, payload, nonces, is_unanimous))
+
+    def handle_response(self, message: AppendResponse) -> None:
+        state = self._state
+        log = state.log
+        progress = self.progress_by_slot[message.slot]
+        if message.nonce != progress.nonce:
+            if progress.nonce:
+                progress.rewind(log.last_index + 1)
+            progress.nonce = message.nonce
+            progress.match_index = progress.read_sequence = 0
+            progress.is_voter = False
+            if not log.is_admitted(message.slot, message.nonce):
+                self.append_entry(b"", ((message.slot, message.nonce),))
+        if not message.is_recovering:
+            progress.is_voter = True
+        progress.contact_time = state.now
+        progress.wall_time_ms = message.wall_time_ms
+        progress.read_sequence = max(progress.read_sequence, message.read_sequence)
+        if progress.match_index < message.match_index <= log.last_index:
+            progress.match_index = message.match_index
+            progress.next_index = max(progress.next_index, message.match_index + 1)
+            while progress.inflight and progress.inflight[0][0] <= message.match_index:
+                progress.inflight_bytes -= progress.inflight.popleft()[1]
+        if message.generation != progress.generation:
+            return
+        if message.conflict is None:
+            if not progress.needs_snapshot or progress.match_index >= log.base.log_index:
+                progress.is_probing = progress.needs_snapshot = False
+        elif not progress.needs_snapshot:
+            match_index = max(progress.match_index, log.find_possible_match(*message.conflict))
+            progress.rewind(max(0, match_index) + 1)
+            progress.send_time = -1.0
+
+    def handle_disconnect(self, slot: int) -> None:
+        """Stop sending entries to `slot` until it answers again."""
+        self.progress_by_slot[slot].rewind(self._state.log.last_index + 1)
+
+    def advance_commit_index(self) -> None:
+        state = self._state
+        match_indexes = [p.match_index if p.is_voter else 0 for p in self._followers]
+        match_indexes.append(state.log.durable_index)
+        majority_index = compute_majority_value(match_indexes)
+        # Entries of earlier terms commit only together with one of this term.
+        if majority_index >= self.first_index:
+            state.advance_commit_index(majority_index)
+
+    def get_confirmed_read_sequence(self) -> int:
+        """Return the latest `read_sequence` after which a majority still followed this leader."""
+        sequences = [p.read_sequence if p.is_voter else 0 for p in self._followers]
+        return compute_majority_value([*sequences, self.read_sequence])
+
+    def send_appends(self) -> float:
+        """Send new entries and due heartbeats. Return the time at which to call again."""
+        state = self._state
+        log = state.log
+        options = state.options
+        deadline = state.now + options.heartbeat_seconds
+        for progress in self._followers:
+            if progress.next_index <= log.base.log_index:
+                progress.rewind(log.base.log_index + 1)
+                progress.needs_snapshot = True
+            while log.first_cached_index <= progress.next_index <= log.last_index and (
+                self.has_window(progress)
+            ):
+                self._send_append(
+                    progress, *log.get_records(progress.next_index, options.max_message_bytes)
+                )
+            interval_seconds = options.heartbeat_seconds
+            if not progress.is_probing and progress.sent_commit_index < state.commit_index:
+                interval_seconds = options.commit_delay_seconds
+            if (
+                state.now >= progress.send_time + interval_seconds
+                or progress.sent_read_sequence < self.read_sequence
+            ):
+                self._send_append(progress, [], 0)
+                interval_seconds = options.heartbeat_seconds
+            deadline = min(deadline, progress.send_time + interval_seconds)
+        if self._resignation_deadline is not None and not self._is_transfer_sent:
+            self._continue_transfer()
+        return deadline
+
+    def has_capacity(self) -> bool:
+        """Whether every entry so far is on its way to a majority, so that another can follow."""
+        last_index = self._state.log.last_index
+        current_count = 1
+        for progress in self._followers:
+            if progress.next_index > last_index and progress.is_voter and not progress.is_probing:
+                current_count += 1
+        return self._resignation_deadline is None and 2 * current_count > self._state.member_count
+
+    def has_window(self, progress: Progress) -> bool:
+        return (
+            not progress.is_probing
+            and progress.inflight_bytes < self._state.options.max_inflight_bytes
+        )
+
+    def send_stored_records(
+        self, progress: Progress, first_index: int, records: Sequence[Record]
+    ) -> None:
+        """Send entries that were read back from storage, unless they are no longer next."""
+        if first_index == progress.next_index > self._state.log.base.log_index and self.has_window(
+            progress
+        ):
+            self._send_append(
+                progress, *take_records(records, self._state.options.max_message_bytes)
+            )
+
+    def may_continue(self) -> bool:
+        """Check-quorum: whether a majority of non-recovering members has answered recently."""
+        state = self._state
+        if self._resignation_deadline is not None and state.now > self._resignation_deadline:
+            return False
+        contact_times = sorted(
+            (p.contact_time for p in self._followers if p.is_voter), reverse=True
+        )
+        required_count = state.member_count // 2
+        if required_count == 0:
+            return True
+        if len(contact_times) >= required_count:
+            self._quorum_time = max(self._quorum_time, contact_times[required_count - 1])
+        return state.now - self._quorum_time < self._get_quorum_timeout_seconds()
+
+    def extend_deadlines(self, duration_seconds: float) -> None:
+        """Discount a time in which this process did not run and could not receive."""
+        self._quorum_time = min(self._state.now, self._quorum_time + duration_seconds)
+
+    def resign(self) -> None:
+        """Stop taking proposals, and hand over to a follower or else step down after a timeout."""
+        if self._resignation_deadline is None:
+            self._resignation_deadline = self._state.now + self._get_quorum_timeout_seconds()
+
+    def _continue_transfer(self) -> None:
+        state = self._state
+        if state.commit_index < state.log.last_index:
+            return
+        successors = [
+            progress
+            for progress in self._followers
+            if progress.is_voter
+            and not progress.is_probing
+            and progress.match_index == state.log.last_index
+        ]
+        if successors:
+            self._is_transfer_sent = True
+            successor = max(successors, key=lambda progress: progress.contact_time)
+            state.outbox.append((successor.slot, TimeoutNow(*state.get_header())))
+
+    def _get_quorum_timeout_seconds(self) -> float:
+        return _QUORUM_TIMEOUT_FACTOR * self._state.detector.get_timeout_seconds(self._state.now)
+
+    def _compute_majority_time_ms(self) -> int:
+        times_ms = [progress.wall_time_ms for progress in self._followers]
+        times_ms.append(self._state.wall_time_ms)
+        return compute_majority_value(times_ms)
+
+    def _send_append(self, progress: Progress, records: list[Record], size: int) -> None:
+        state = self._state
+        previous_index = progress.next_index - 1
+        message = Append(
+            *state.get_header(),
+            progress.generation,
+            previous_index,
+            state.log.get_term(previous_index) or 0,
+            state.commit_index,
+            self.read_sequence,
+            records,
+        )
+        state.outbox.append((progress.slot, message))
+        progress.send_time = state.now
+        progress.sent_commit_index = state.commit_index
+        progress.sent_read_sequence = self.read_sequence
+        if records:
+            progress.next_index += len(records)
+            progress.inflight.append((progress.next_index - 1, size))
+            progress.inflight_bytes += size

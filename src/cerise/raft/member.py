@@ -1,0 +1,420 @@
+"""One member of a group: joins the core to its application, its storage and its host."""
+
+import random
+from collections import deque
+from collections.abc import Callable
+from functools import partial
+
+import msgspec
+
+from cerise.errors import StorageError
+from cerise.raft.core import RaftCore
+from cerise.raft.host import FileStore, Host, LogStore
+from cerise.raft.interface import Application, Entry, Snapshot
+from cerise.raft.leader import Leader, Progress
+from cerise.raft.log import HardState, LogWrite
+from cerise.raft.messages import (
+    MAX_ENTRY_BYTES,
+    ChunkRequest,
+    ChunkResponse,
+    Message,
+    Record,
+    SnapshotOffer,
+)
+from cerise.raft.snapshot_manager import SnapshotManager
+from cerise.raft.snapshots import SnapshotStore
+from cerise.raft.startup import StoredState, discard_state, load_state
+from cerise.raft.state import MemberState
+from cerise.raft.timing import RaftOptions
+
+# One step applies at most about this much, so that a long replay does not starve heartbeats.
+_MAX_APPLY_BYTES = 128 << 10
+_SNAPSHOT_MESSAGE_TYPES = (SnapshotOffer, ChunkRequest, ChunkResponse)
+
+
+class MemberStatus(msgspec.Struct, frozen=True):
+    """A member's state for monitoring."""
+
+    is_leader: bool
+    leader_slot: int | None
+    is_recovering: bool
+    is_disk_stalled: bool
+    disk_state: str
+    epoch: int
+    term: int
+    last_index: int
+    durable_index: int
+    commit_index: int
+    applied_index: int
+    snapshot_index: int
+    election_count: int
+    election_timeout_seconds: float
+    installed_snapshot_count: int
+    write_count: int
+    write_seconds: float
+
+
+class RaftMember:
+    """Implements `RaftHandle`. Inputs only record what happened; `run_step` acts on all of them.
+
+    An exception from any method leaves the member unusable, and the process must stop.
+    """
+
+    def __init__(
+        self,
+        slot: int,
+        member_count: int,
+        options: RaftOptions,
+        host: Host,
+        log_store: LogStore,
+        file_store: FileStore,
+        random_source: random.Random,
+    ) -> None:
+        self._slot = slot
+        self._member_count = member_count
+        self._options = options
+        self._host = host
+        self._log_store = log_store
+        self._snapshot_store = SnapshotStore(file_store)
+        self._random_source = random_source
+        # The application sees these three change only together with its notification.
+        self.is_leader = False
+        self.leader_slot: int | None = None
+        self.term = 0
+        self._is_step_scheduled = True
+        self._timer_deadline = float("inf")
+        self._is_timer_due = False
+        self._is_stopping = False
+        self._is_disk_stalled = False
+        self._is_proposal_requested = False
+        self._write_start_time: float | None = None
+        self._write_count = 0
+        self._write_seconds = 0.0
+        # (read sequence, commit index, callback) of each read that awaits confirmation.
+        self._reads: deque[tuple[int, int, Callable[[bool], None]]] = deque()
+        # Slots for which entries are being read from storage; the own slot stands for applying.
+        self._reading_slots: set[int] = set()
+        self._adopt_state(load_state(log_store, self._snapshot_store, options.max_cached_bytes))
+
+    def start(self, application: Application) -> None:
+        """Restore the stored snapshot into `application` and begin to take part in the group."""
+        self._application = application
+        manifest = self._snapshots.manifest
+        if manifest is not None:
+            try:
+                self._restore_snapshot(self._snapshot_store.read_snapshot(manifest))
+            except StorageError as error:
+                hard_state = self.state.hard_state
+                self._adopt_state(
+                    discard_state(self._log_store, self._snapshot_store, hard_state, error)
+                )
+        self._read_clocks()
+        self.core.step_down()
+        self._host.schedule_step()
+
+    @property
+    def is_recovering(self) -> bool:
+        return self.state.is_recovering
+
+    @property
+    def epoch(self) -> int:
+        return self.state.hard_state.epoch
+
+    def request_proposal(self) -> None:
+        if not self._is_proposal_requested:
+            self._is_proposal_requested = True
+            if self._write_start_time is None or self.state.commit_index == self._log.last_index:
+                self._wake()
+
+    def request_read(self, callback: Callable[[bool], None]) -> None:
+        leader = self.core.leader
+        read_sequence = leader.read_sequence + 1 if leader is not None else 0
+        self._reads.append((read_sequence, self.state.commit_index, callback))
+        self._wake()
+
+    def save_snapshot(self, snapshot: Snapshot) -> None:
+        if snapshot.log_index > self.applied_index:
+            raise ValueError(
+                f"snapshot log_index={snapshot.log_index} is past applied {self.applied_index}"
+            )
+        self._snapshots.request_save(snapshot)
+        self._wake()
+
+    def get_status(self) -> MemberStatus:
+        state = self.state
+        return MemberStatus(
+            is_leader=self.is_leader,
+            leader_slot=self.leader_slot,
+            is_recovering=state.is_recovering,
+            is_disk_stalled=self._is_disk_stalled,
+            disk_state=state.hard_state.disk_state.name.lower(),
+            epoch=self.epoch,
+            term=self.term,
+            last_index=self._log.last_index,
+            durable_index=self._log.durable_index,
+            commit_index=state.commit_index,
+            applied_index=self.applied_index,
+            snapshot_index=self._snapshots.snapshot_index,
+            election_count=self.core.election_count,
+            election_timeout_seconds=state.detector.get_timeout_seconds(state.now),
+            installed_snapshot_count=self._snapshots.installed_count,
+            write_count=self._write_count,
+            write_seconds=self._write_seconds,
+        )
+
+    def begin_stop(self) -> None:
+        """Hand over leadership, if any, and never campaign again."""
+        self._is_stopping = self._is_timer_due = True
+        self._wake()
+
+    def handle_message(self, message: Message) -> None:
+        """Process a message whose `slot` the caller has authenticated."""
+        self._read_clocks()
+        if self.core.handle_message(message) and isinstance(message, _SNAPSHOT_MESSAGE_TYPES):
+            self._snapshots.handle_message(message)
+        self._wake()
+
+    def handle_disconnect(self, slot: int) -> None:
+        self._read_clocks()
+        self.core.handle_disconnect(slot)
+        self._wake()
+
+    def handle_timer(self) -> None:
+        self._read_clocks()
+        self._timer_deadline = float("inf")
+        self._is_timer_due = True
+        if not self._is_step_scheduled:
+            self.run_step()
+
+    def run_step(self) -> None:
+        """Apply, propose, send and write whatever the inputs so far permit."""
+        core = self.core
+        # The application's calls during this step need no further step unless they come late.
+        self._is_step_scheduled = True
+        self._read_clocks()
+        if self._is_timer_due:
+            self._is_timer_due = False
+            self._check_eligibility()
+            core.check_timeouts()
+        elif core.leader is None:
+            core.check_timeouts()
+        if core.leader is None:
+            # A follower's acknowledgement and write are on the leader's critical path.
+            core.advance()
+            self._perform_io()
+        else:
+            core.leader.advance_commit_index()
+        self._publish_leadership()
+        self._apply_committed_entries()
+        self._is_step_scheduled = False
+        if self._reads:
+            self._answer_reads()
+        if self._is_proposal_requested and self.is_leader and core.leader is not None:
+            self._take_proposal(core.leader)
+        self._snapshots.advance()
+        deadline = core.advance()
+        self._perform_io()
+        if core.leader is not None:
+            self._read_entries_for_followers(core.leader)
+        if core.leader_slot != self.leader_slot or (
+            self.applied_index < self.state.commit_index and self._can_apply()
+        ):
+            self._wake()
+        # Frequent timers reveal a stall of this process before it is taken for a silent leader.
+        deadline = min(deadline, self.state.now + self._options.election_timeout_seconds / 2)
+        if deadline < self._timer_deadline:
+            self._timer_deadline = max(deadline, self.state.now)
+            self._host.set_timer(self._timer_deadline)
+
+    def _adopt_state(self, stored: StoredState) -> None:
+        self._log = stored.log
+        self.state = MemberState(
+            self._slot,
+            self._member_count,
+            self._options,
+            stored.hard_state,
+            stored.log,
+            self._random_source,
+            self._host.get_monotonic_seconds(),
+        )
+        if stored.is_damaged:
+            self.state.durable_hard_state = HardState()
+        self.applied_index = 0
+        self.core = RaftCore(self.state)
+        self._snapshots = SnapshotManager(
+            self.core,
+            self._host,
+            self._log_store,
+            self._snapshot_store,
+            stored.manifest,
+            self._wake,
+            self._restore_snapshot,
+        )
+
+    def _wake(self) -> None:
+        if not self._is_step_scheduled:
+            self._is_step_scheduled = True
+            self._host.schedule_step()
+
+    def _read_clocks(self) -> None:
+        state = self.state
+        state.now = self._host.get_monotonic_seconds()
+        state.wall_time_ms = self._host.get_wall_time_ms()
+        delay_seconds = state.now - self._timer_deadline
+        if delay_seconds > self._options.heartbeat_seconds:
+            self._timer_deadline = state.now
+            self.core.handle_local_stall(delay_seconds)
+
+    def _check_eligibility(self) -> None:
+        core = self.core
+        self._is_disk_stalled = (
+            self._write_start_time is not None
+            and self.state.now - self._write_start_time > self._options.disk_stall_seconds
+        )
+        core.is_eligible = not (self._is_stopping or self._is_disk_stalled)
+        if not core.is_eligible and core.leader is not None:
+            core.leader.resign()
+
+    def _perform_io(self) -> None:
+        state = self.state
+        # Sending first lets the followers' writes overlap the leader's.
+        if state.outbox:
+            for slot, message in state.outbox:
+                self._host.send_message(slot, message)
+            state.outbox.clear()
+        if self._write_start_time is None and (
+            self._log.has_unwritten_records or not state.is_hard_state_durable
+        ):
+            self._write_start_time = state.now
+            write = self._log.take_write(state.hard_state)
+            self._log_store.write_log(write, partial(self._finish_write, write, state.now))
+
+    def _finish_write(self, write: LogWrite, start_time: float) -> None:
+        self._write_start_time = None
+        self._write_count += 1
+        self._write_seconds += self._host.get_monotonic_seconds() - start_time
+        self.state.durable_hard_state = write.hard_state
+        self._log.finish_write()
+        self._log.evict(self._options.max_cached_bytes)
+        self._wake()
+
+    def _publish_leadership(self) -> None:
+        core = self.core
+        is_leader = core.leader is not None and self.applied_index >= core.leader.first_index
+        leadership = is_leader, core.leader_slot, self.state.hard_state.term
+        if leadership != (self.is_leader, self.leader_slot, self.term):
+            self.is_leader, self.leader_slot, self.term = leadership
+            reads, self._reads = self._reads, deque()
+            self._application.handle_leadership_change()
+            for _, _, callback in reads:
+                callback(False)
+
+    def _take_proposal(self, leader: Leader) -> None:
+        log = self._log
+        # A batch stays open until the previous entry is durable here or committed without it.
+        if self._write_start_time is not None and (
+            self.state.commit_index < log.last_index
+            or log.unwritten_bytes >= self._options.max_inflight_bytes
+        ):
+            return
+        if not leader.has_capacity():
+            return
+        payload = self._application.take_proposal()
+        if payload is None:
+            self._is_proposal_requested = False
+            return
+        if len(payload) > MAX_ENTRY_BYTES:
+            raise ValueError(f"entry of {len(payload)} bytes exceeds {MAX_ENTRY_BYTES}")
+        leader.append_entry(payload)
+
+    def _answer_reads(self) -> None:
+        leader = self.core.leader
+        if leader is None or not self.is_leader:
+            for _ in range(len(self._reads)):
+                self._reads.popleft()[2](False)
+            return
+        confirmed_sequence = leader.get_confirmed_read_sequence()
+        while self._reads:
+            read_sequence, commit_index, callback = self._reads[0]
+            if read_sequence > confirmed_sequence or commit_index > self.applied_index:
+                break
+            self._reads.popleft()
+            callback(True)
+        # One confirmation round is in flight at a time, and serves all reads that precede it.
+        if self._reads and self._reads[-1][0] > leader.read_sequence == confirmed_sequence:
+            leader.read_sequence += 1
+            if self._member_count == 1:
+                self._wake()
+
+    def _can_apply(self) -> bool:
+        return not (self._snapshots.is_installing or self._slot in self._reading_slots)
+
+    def _apply_committed_entries(self) -> None:
+        first_index = self.applied_index + 1
+        if first_index > self.state.commit_index or not self._can_apply():
+            return
+        if first_index < self._log.first_cached_index:
+            self._read_entries(self._slot, first_index, _MAX_APPLY_BYTES, self._apply_records)
+        else:
+            self._apply_records(
+                first_index, self._log.get_records(first_index, _MAX_APPLY_BYTES)[0]
+            )
+
+    def _apply_records(self, first_index: int, records: list[Record]) -> None:
+        if first_index != self.applied_index + 1 or self._snapshots.is_installing:
+            return
+        self._publish_leadership()
+        log_indexes = range(first_index, self.state.commit_index + 1)
+        entries = [
+            Entry(log_index, record.term, record.time_ms, record.payload)
+            for log_index, record in zip(log_indexes, records, strict=False)
+        ]
+        self.applied_index += len(entries)
+        self._application.apply_entries(entries)
+        if not self.is_leader:
+            self._publish_leadership()
+
+    def _restore_snapshot(self, snapshot: Snapshot) -> None:
+        self.applied_index = snapshot.log_index
+        self._application.restore_snapshot(snapshot)
+
+    def _read_entries_for_followers(self, leader: Leader) -> None:
+        for progress in leader.progress_by_slot.values():
+            if (
+                progress.next_index < self._log.first_cached_index
+                and progress.slot not in self._reading_slots
+                and leader.has_window(progress)
+            ):
+                self._read_entries(
+                    progress.slot,
+                    progress.next_index,
+                    self._options.max_message_bytes,
+                    partial(self._send_stored_records, leader, progress),
+                )
+
+    def _send_stored_records(
+        self, leader: Leader, progress: Progress, first_index: int, records: list[Record]
+    ) -> None:
+        if leader is self.core.leader:
+            leader.send_stored_records(progress, first_index, records)
+
+    def _read_entries(
+        self,
+        slot: int,
+        first_index: int,
+        max_bytes: int,
+        consume: Callable[[int, list[Record]], None],
+    ) -> None:
+        def finish_read(get_records: Callable[[], list[Record]]) -> None:
+            self._reading_slots.remove(slot)
+            self._wake()
+            # Compaction or truncation may have overtaken the read.
+            if first_index > self._log.base.log_index:
+                records = get_records()
+                if self._log.get_term(first_index + len(records) - 1) == records[-1].term:
+                    consume(first_index, records)
+
+        self._reading_slots.add(slot)
+        self._host.run_in_background(
+            self._log_store.prepare_read(first_index, max_bytes), finish_read
+        )

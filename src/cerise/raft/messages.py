@@ -1,0 +1,172 @@
+"""Messages between the members of a group, and their MessagePack encoding."""
+
+import enum
+from typing import Annotated
+
+import msgspec
+
+from cerise.errors import InputError
+
+MAX_ENTRY_BYTES = 16 << 20
+CHUNK_BYTES = 256 << 10
+FILE_NAME_PATTERN = r"\A[A-Za-z0-9_][A-Za-z0-9._-]{0,199}\Z"
+
+Count = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
+FileName = Annotated[str, msgspec.Meta(pattern=FILE_NAME_PATTERN)]
+
+
+class DiskState(enum.IntEnum):
+    """How far a member's disk is trusted in a unanimous election."""
+
+    # Wiped, damaged or restored from a backup, with no recovery completed since.
+    UNVERIFIED = 0
+    # Created by `cerise init`, or has completed a recovery.
+    ESTABLISHED = 1
+    # Declared authoritative by a forced recovery, until the new epoch's first commit.
+    FORCED = 2
+
+
+class Record(msgspec.Struct, array_like=True, frozen=True, gc=False, omit_defaults=True):
+    """A log entry without its index."""
+
+    term: Count
+    time_ms: Count
+    payload: bytes = b""
+    # (slot, nonce) pairs that this entry admits: one for a Rejoin, all after a unanimous election.
+    nonces: tuple[tuple[Count, Count], ...] = ()
+    is_unanimous: bool = False
+
+
+class FileInfo(msgspec.Struct, array_like=True, frozen=True):
+    """A snapshot file with the CRC-32 (4 bytes, little-endian) of each `CHUNK_BYTES` of it."""
+
+    name: FileName
+    size: Count
+    checksums: bytes
+
+    def __post_init__(self) -> None:
+        if len(self.checksums) != 4 * -(-self.size // CHUNK_BYTES):
+            raise ValueError(f"file {self.name}: the checksum count does not fit size={self.size}")
+
+    @property
+    def chunk_count(self) -> int:
+        return len(self.checksums) // 4
+
+
+class LogPosition(msgspec.Struct, array_like=True, frozen=True):
+    """What Raft must remember of the entries up to and including `log_index`."""
+
+    log_index: Count = 0
+    term: Count = 0
+    time_ms: Count = 0
+    nonces: tuple[tuple[Count, Count], ...] = ()
+
+
+class Manifest(msgspec.Struct, array_like=True, frozen=True):
+    """A snapshot. The first file holds `Snapshot.data`; the others are the application's."""
+
+    position: LogPosition
+    files: Annotated[tuple[FileInfo, ...], msgspec.Meta(min_length=1)]
+
+
+class BaseMessage(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """The sender's epoch, term, slot and nonce."""
+
+    epoch: Count
+    term: Count
+    slot: Count
+    nonce: Count
+
+
+class VoteRequest(BaseMessage, tag=1, frozen=True):
+    """Asks for a vote in `term`, or for a pre-vote in `term + 1`."""
+
+    is_pre_vote: bool
+    is_recovering: bool
+    last_index: Count
+    last_term: Count
+    # The receiver's nonce as the pre-vote collected it, or 0.
+    voter_nonce: Count
+
+
+class VoteResponse(BaseMessage, tag=2, frozen=True):
+    is_pre_vote: bool
+    is_granted: bool
+    candidate_nonce: Count
+    is_recovering: bool
+    disk_state: DiskState
+    wall_time_ms: Count
+
+
+class Append(BaseMessage, tag=3, frozen=True):
+    """Entries that follow `previous_index`. Without entries it is a heartbeat or a probe."""
+
+    # Raised whenever the leader rewinds this follower, so that it can ignore older rejections.
+    generation: Count
+    previous_index: Count
+    previous_term: Count
+    commit_index: Count
+    read_sequence: Count
+    records: list[Record]
+
+
+class AppendResponse(BaseMessage, tag=4, frozen=True):
+    generation: Count
+    # The last entry that is durable here and known to equal the leader's.
+    match_index: Count
+    read_sequence: Count
+    is_recovering: bool
+    wall_time_ms: Count
+    # Set on a rejection: index and term of the last entry that might equal the leader's.
+    conflict: tuple[Count, Count] | None
+
+
+class TimeoutNow(BaseMessage, tag=5, frozen=True):
+    """Leadership transfer: the receiver starts an election without a pre-vote."""
+
+
+class NonceSuperseded(BaseMessage, tag=6, frozen=True):
+    """The sender's log admits a later nonce for the receiver's slot."""
+
+    superseded_nonce: Count
+
+
+class SnapshotOffer(BaseMessage, tag=7, frozen=True):
+    """The entries that the receiver needs are compacted. It should download this snapshot."""
+
+    manifest: Manifest
+
+
+class ChunkRequest(BaseMessage, tag=8, frozen=True):
+    file_name: FileName
+    chunk_index: Count
+
+
+class ChunkResponse(BaseMessage, tag=9, frozen=True):
+    file_name: FileName
+    chunk_index: Count
+    data: bytes
+
+
+Message = (
+    VoteRequest
+    | VoteResponse
+    | Append
+    | AppendResponse
+    | TimeoutNow
+    | NonceSuperseded
+    | SnapshotOffer
+    | ChunkRequest
+    | ChunkResponse
+)
+
+encode_message = msgspec.msgpack.Encoder().encode
+_decoder: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
+
+
+def decode_message(data: bytes) -> Message:
+    """Decode and validate one message, or raise InputError."""
+    try:
+        return _decoder.decode(data)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise InputError(f"invalid Raft message: {error}") from None

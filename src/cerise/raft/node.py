@@ -1,0 +1,50 @@
+"""Creates the Raft driver of a replica or an aggregator from its node configuration."""
+
+from dataclasses import replace
+
+from cerise.config.alliance import Alliance, Role
+from cerise.config.raft import RaftSettings
+from cerise.identity.tls import get_node_identity
+from cerise.raft.driver import RaftDriver, RaftPeer, initialize_storage
+from cerise.raft.metrics import RaftCollector
+from cerise.raft.timing import WIDE_AREA_OPTIONS, RaftOptions
+from cerise.runtime.context import NodeContext
+from cerise.transport import Router
+
+
+def create_driver(context: NodeContext, router: Router) -> RaftDriver:
+    """Load this node's log and register Raft's frame handlers on its listener's `router`."""
+    settings = RaftSettings()
+    if context.node.role is Role.AGGREGATOR:
+        nodes = context.alliance.list_nodes(Role.AGGREGATOR)
+        options = WIDE_AREA_OPTIONS
+    else:
+        nodes = context.alliance.list_nodes(Role.REPLICA, context.node.region_index)
+        options = replace(
+            RaftOptions(),
+            heartbeat_seconds=settings.heartbeat_ms / 1000,
+            election_timeout_seconds=settings.election_timeout_ms / 1000,
+        )
+    nodes.sort(key=lambda node: node.index)
+    if context.is_new_group:
+        initialize_storage(context.directory.raft_directory)
+        context.clear_new_group()
+    driver = RaftDriver(
+        path=context.directory.raft_directory,
+        slot=context.node.index,
+        peers=[
+            RaftPeer(*context.get_address(node), get_node_identity(context.alliance, node))
+            for node in nodes
+        ],
+        get_tls_context=lambda: context.tls.peer_client,
+        router=router,
+        options=options,
+    )
+
+    def update_addresses(_alliance: Alliance) -> None:
+        for node in nodes:
+            driver.set_peer_address(node.index, *context.get_address(node))
+
+    context.on_alliance_change(update_addresses)
+    context.registry.register(RaftCollector(driver.member))
+    return driver

@@ -1,0 +1,220 @@
+"""Saves, offers, serves and installs one member's snapshots, and compacts its log."""
+
+import errno
+from collections import deque
+from collections.abc import Callable
+from functools import partial
+
+import structlog
+
+from cerise.raft.core import RaftCore
+from cerise.raft.download import Download
+from cerise.raft.host import Host, LogStore
+from cerise.raft.interface import Snapshot
+from cerise.raft.messages import (
+    ChunkRequest,
+    ChunkResponse,
+    FileInfo,
+    Manifest,
+    SnapshotOffer,
+)
+from cerise.raft.snapshots import SnapshotStore, check_file_names
+
+# A peer that has been silent for this many retry intervals holds back neither saves nor compaction.
+_ACTIVE_RETRY_COUNT = 8
+# A slow transfer must not let the leader's log grow without bound.
+_MAX_SAVE_DELAY_SECONDS = 120.0
+# The log reaches back at most this many snapshots for a follower that is catching up.
+_MAX_RETAINED_SNAPSHOT_COUNT = 4
+
+_logger = structlog.get_logger(__name__)
+
+
+class SnapshotManager:
+    """All file access runs in the background. `restore` receives each installed snapshot."""
+
+    def __init__(
+        self,
+        core: RaftCore,
+        host: Host,
+        log_store: LogStore,
+        store: SnapshotStore,
+        manifest: Manifest | None,
+        wake: Callable[[], None],
+        restore: Callable[[Snapshot], None],
+    ) -> None:
+        self._core = core
+        self._state = core.state
+        self._host = host
+        self._log_store = log_store
+        self._store = store
+        self._wake = wake
+        self._restore = restore
+        self.manifest: Manifest | None = None
+        self._file_by_name: dict[str, FileInfo] = {}
+        # Files that any snapshot has named, including snapshots replaced before they were saved.
+        self._named_files: set[str] = set()
+        self._pending: Snapshot | None = None
+        self._pending_time = 0.0
+        self._is_saving = False
+        self.is_installing = False
+        self.installed_count = 0
+        self._download: Download | None = None
+        self._offer_time = 0.0
+        self._transfer_time = float("-inf")
+        self._snapshot_indexes: deque[int] = deque([0], maxlen=_MAX_RETAINED_SNAPSHOT_COUNT)
+        if manifest is not None:
+            self._adopt_manifest(manifest)
+
+    @property
+    def snapshot_index(self) -> int:
+        return self._snapshot_indexes[-1]
+
+    def request_save(self, snapshot: Snapshot) -> None:
+        check_file_names(snapshot.file_names)
+        if self._pending is None:
+            self._pending_time = self._state.now
+        elif self._pending.log_index > snapshot.log_index:
+            return
+        self._named_files.update(snapshot.file_names)
+        self._pending = snapshot
+
+    def handle_message(self, message: SnapshotOffer | ChunkRequest | ChunkResponse) -> None:
+        if isinstance(message, ChunkRequest):
+            self._serve_chunk(message)
+        elif isinstance(message, ChunkResponse):
+            if self._download is not None:
+                self._download.handle_chunk(message)
+        elif not (self._is_saving or self.is_installing or self._holds_entries(message.manifest)):
+            if self._download is None:
+                self._download = Download(self._state, self._host, self._store, self._wake)
+            self._download.accept_offer(message.manifest, self.manifest)
+
+    def advance(self) -> None:
+        if self._download is not None:
+            self._advance_download(self._download)
+        elif self._pending is not None and not (self._is_saving or self.is_installing):
+            self._start_save(self._pending)
+        leader = self._core.leader
+        state = self._state
+        if leader is None or self.manifest is None:
+            return
+        if state.now - self._offer_time >= state.options.transfer_retry_seconds:
+            for progress in leader.progress_by_slot.values():
+                if progress.needs_snapshot and self._is_recent(progress.contact_time):
+                    self._offer_time = self._transfer_time = state.now
+                    offer = SnapshotOffer(*state.get_header(), self.manifest)
+                    state.outbox.append((progress.slot, offer))
+
+    def _is_recent(self, time_seconds: float) -> bool:
+        limit_seconds = _ACTIVE_RETRY_COUNT * self._state.options.transfer_retry_seconds
+        return self._state.now - time_seconds < limit_seconds
+
+    def _holds_entries(self, manifest: Manifest) -> bool:
+        position = manifest.position
+        return (
+            position.log_index <= self._state.commit_index
+            or self._state.log.get_term(position.log_index) == position.term
+        )
+
+    def _start_save(self, snapshot: Snapshot) -> None:
+        state = self._state
+        if snapshot.log_index <= self.snapshot_index:
+            self._pending = None
+            return
+        # A save deletes files that a follower may be downloading.
+        if (
+            self._is_recent(self._transfer_time)
+            and state.now - self._pending_time < _MAX_SAVE_DELAY_SECONDS
+        ):
+            return
+        self._pending = None
+        self._is_saving = True
+        position = state.log.get_position(snapshot.log_index)
+        self._host.run_in_background(
+            partial(self._store.save_snapshot, position, snapshot, self.manifest), self._finish_save
+        )
+
+    def _finish_save(self, get_manifest: Callable[[], Manifest]) -> None:
+        self._is_saving = False
+        self._wake()
+        try:
+            manifest = get_manifest()
+        except OSError as error:
+            if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+                raise
+            _logger.warning("cannot save a snapshot", reason=str(error))
+            return
+        self._adopt_manifest(manifest)
+        log_index = self.snapshot_index - self._state.options.retained_entry_count
+        if self._core.leader is not None:
+            for progress in self._core.leader.progress_by_slot.values():
+                if self._is_recent(progress.contact_time) and not progress.needs_snapshot:
+                    log_index = min(log_index, progress.match_index)
+        log_index = max(log_index, self._snapshot_indexes[0])
+        self._state.log.compact(log_index)
+        self._log_store.compact_log(self._state.log.base.log_index)
+
+    def _adopt_manifest(self, manifest: Manifest) -> None:
+        self.manifest = manifest
+        self._file_by_name = {file.name: file for file in manifest.files}
+        self._snapshot_indexes.append(manifest.position.log_index)
+        kept_names = {*self._file_by_name, *(self._pending.file_names if self._pending else ())}
+        obsolete_names = sorted(self._named_files - kept_names)
+        self._named_files = kept_names
+        if obsolete_names:
+            self._run_cleanup(partial(self._store.delete_files, obsolete_names))
+
+    def _run_cleanup(self, function: Callable[[], None]) -> None:
+        self._host.run_in_background(function, lambda get_result: get_result())
+
+    def _serve_chunk(self, request: ChunkRequest) -> None:
+        file = self._file_by_name.get(request.file_name)
+        if file is None or request.chunk_index >= file.chunk_count or self.is_installing:
+            return
+
+        self._transfer_time = self._state.now
+
+        def send_chunk(get_chunk: Callable[[], bytes]) -> None:
+            if self._file_by_name.get(file.name) == file and not self.is_installing:
+                header = self._state.get_header()
+                response = ChunkResponse(*header, file.name, request.chunk_index, get_chunk())
+                self._state.outbox.append((request.slot, response))
+                self._wake()
+
+        self._host.run_in_background(
+            partial(self._store.serve_chunk, file, request.chunk_index), send_chunk
+        )
+
+    def _advance_download(self, download: Download) -> None:
+        manifest = download.manifest
+        if manifest is None or self._holds_entries(manifest):
+            self._download = None
+            self._run_cleanup(self._store.delete_downloads)
+            return
+        if self._core.follower is not None:
+            download.advance(self._core.follower.leader_slot)
+        if download.is_complete:
+            self._download = None
+            self.is_installing = True
+            names = download.list_downloaded_names(manifest)
+            self._host.run_in_background(
+                partial(self._store.install_download, manifest, names),
+                partial(self._finish_install, manifest),
+            )
+            self._run_cleanup(self._store.delete_downloads)
+
+    def _finish_install(self, manifest: Manifest, get_snapshot: Callable[[], Snapshot]) -> None:
+        snapshot = get_snapshot()
+        self.is_installing = False
+        self.installed_count += 1
+        self._pending = None
+        self._state.log.attach_snapshot(manifest.position)
+        self._state.advance_commit_index(snapshot.log_index)
+        if self._core.follower is not None:
+            self._core.follower.handle_snapshot()
+        self._restore(snapshot)
+        self._adopt_manifest(manifest)
+        self._log_store.compact_log(snapshot.log_index)
+        _logger.info("snapshot installed", log_index=snapshot.log_index)
+        self._wake()

@@ -1,0 +1,71 @@
+"""Timers and size limits of a group, and the failure detector that adapts its election timeout."""
+
+from dataclasses import dataclass
+
+# A follower that heard its leader within this share of the election timeout refuses pre-votes.
+LEADER_LEASE_FRACTION = 0.7
+_STALL_HALF_LIFE_SECONDS = 5.0
+_STALL_TIMEOUT_FACTOR = 2.0
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class RaftOptions:
+    """The defaults suit members that are a few milliseconds apart."""
+
+    heartbeat_seconds: float = 0.010
+    election_timeout_seconds: float = 0.060
+    # Upper bound for the election timeout after observed stalls and failed elections.
+    max_election_timeout_seconds: float = 1.5
+    # A new commit index waits this long for an entry to carry it before it is sent by itself.
+    commit_delay_seconds: float = 0.005
+    # A member whose log write takes longer gives up leadership and does not campaign.
+    disk_stall_seconds: float = 1.0
+    # Unanswered snapshot offers and chunk requests are repeated after this time.
+    transfer_retry_seconds: float = 0.25
+    max_message_bytes: int = 1 << 20
+    # Per follower: entries sent and not yet acknowledged as durable.
+    max_inflight_bytes: int = 8 << 20
+    # Older entries leave memory and are read back from the log files.
+    max_cached_bytes: int = 32 << 20
+    # Entries kept before a snapshot, so that a slightly lagging member needs no transfer.
+    retained_entry_count: int = 4096
+
+
+WIDE_AREA_OPTIONS = RaftOptions(
+    heartbeat_seconds=0.1,
+    election_timeout_seconds=0.8,
+    max_election_timeout_seconds=5.0,
+    commit_delay_seconds=0.0,
+    disk_stall_seconds=5.0,
+    transfer_retry_seconds=1.0,
+    retained_entry_count=256,
+)
+
+
+class FailureDetector:
+    """Lengthens the election timeout while live processes are seen to stall.
+
+    A stall is a late local timer, or a silence after which the peer turned out to be alive.
+    """
+
+    def __init__(self, options: RaftOptions) -> None:
+        self._options = options
+        self._stall_seconds = 0.0
+        self._stall_time = 0.0
+
+    def record_stall(self, now: float, duration_seconds: float) -> None:
+        """Record a stall. One that no timeout would have covered was a failure and is ignored."""
+        limit_seconds = self._options.max_election_timeout_seconds / _STALL_TIMEOUT_FACTOR
+        if self._get_stall_seconds(now) < duration_seconds <= limit_seconds:
+            self._stall_seconds = duration_seconds
+            self._stall_time = now
+
+    def get_timeout_seconds(self, now: float) -> float:
+        return max(
+            self._options.election_timeout_seconds,
+            _STALL_TIMEOUT_FACTOR * self._get_stall_seconds(now),
+        )
+
+    def _get_stall_seconds(self, now: float) -> float:
+        half_life_count = (now - self._stall_time) / _STALL_HALF_LIFE_SECONDS
+        return self._stall_seconds * float(0.5**half_life_count)
