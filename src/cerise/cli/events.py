@@ -15,10 +15,10 @@ from cerise.cli.client_options import (
 )
 from cerise.cli.common import format_table, is_json_selected, print_result
 from cerise.client import AsyncClient
-from cerise.client.events import EventBatch, ShiftEvent, create_cursor
+from cerise.client.events import EventBatch, ShiftEvent, format_cursor, get_start_stamps
 from cerise.client.lines import select_directions
-from cerise.config.units import format_power, parse_time_seconds
-from cerise.errors import InputError, UnavailableError
+from cerise.config.units import format_power
+from cerise.errors import UnavailableError
 from cerise.identity.principal import TokenRole
 from cerise.reservations.control import MAX_PAGE_ROW_COUNT
 
@@ -54,9 +54,7 @@ def _format_line(event: ShiftEvent) -> str:
     return "  ".join("-" if cell is None else str(cell) for cell in _get_cells(event))
 
 
-async def _follow_events(
-    client: AsyncClient, cursor: str | None, selection: dict[str, Any]
-) -> None:
+async def _follow_events(client: AsyncClient, cursor: str, selection: dict[str, Any]) -> None:
     try:
         while True:
             try:
@@ -71,8 +69,7 @@ async def _follow_events(
             if not batch.has_more:
                 await asyncio.sleep(_POLL_SECONDS)
     finally:
-        if cursor is not None:
-            print(f"continue with --cursor {cursor}", file=sys.stderr)
+        print(f"continue with --cursor {cursor}", file=sys.stderr)
 
 
 @click.command("events")
@@ -93,10 +90,7 @@ def command(
     **selection: Any,
 ) -> None:
     """Show the acceptances, cancellations and revocations of one operator's shifts."""
-    if since is not None:
-        if cursor is not None:
-            raise InputError("--since and --cursor exclude each other; pass one of them")
-        cursor = create_cursor(len(access.topology.regions), parse_time_seconds(since))
+    start_cursor = format_cursor(get_start_stamps(len(access.topology.regions), cursor, since))
     if selection["line"] is None:
         token = access.find_token(TokenRole.OPERATOR)
     else:
@@ -104,10 +98,10 @@ def command(
         owner_index = access.topology.get_direction(direction).owner_index
         token = access.find_token(TokenRole.CONTROL, TokenRole.OPERATOR, owner_index=owner_index)
     if follow:
-        access.run_client(token, lambda client: _follow_events(client, cursor, selection))
+        access.run_client(token, lambda client: _follow_events(client, start_cursor, selection))
         return
     batch = access.run_client(
-        token, lambda client: client.read_events(cursor, limit=limit, **selection)
+        token, lambda client: client.read_events(start_cursor, limit=limit, **selection)
     )
     print_result(batch, lambda: _format_batch(batch))
     if batch.unavailable_regions:

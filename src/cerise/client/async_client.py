@@ -164,6 +164,7 @@ class AsyncClient:
         self,
         cursor: str | None = None,
         *,
+        since: str | None = None,
         limit: int = 1000,
         source: str | None = None,
         line: str | None = None,
@@ -171,12 +172,13 @@ class AsyncClient:
     ) -> events.EventBatch:
         """Return the events after `cursor` (default: the oldest retained) that the token may read.
 
-        With `line`, they are those of the shifts that use its direction from `source`.
+        `since`, a time such as `now` or `-1h`, replaces the cursor. With `line`, the events are
+        those of the shifts that use its direction from `source`.
         """
         if limit < 1:
             raise InputError(f"limit={limit} is too low; use at least 1")
         topology = self.alliance.topology
-        stamps = events.parse_cursor(cursor, len(topology.regions))
+        stamps = events.get_start_stamps(len(topology.regions), cursor, since)
         if line is not None and source is None:
             raise InputError(f"line={line!r} has two directions; also pass the source region")
         direction = None if line is None else lines.find_direction(topology, line, source or "")

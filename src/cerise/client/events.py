@@ -11,6 +11,7 @@ from cerise.client.lines import get_stamp_time, split_site_key
 from cerise.client.shifts import Shift, ShiftCodec
 from cerise.client.wire import ANSWER_RECORD, Answer
 from cerise.config.topology import MAX_REGION_COUNT
+from cerise.config.units import parse_time_seconds
 from cerise.errors import InputError
 from cerise.reservations.codes import STAMP_COUNTER_BITS
 from cerise.reservations.control import EventPage
@@ -48,14 +49,13 @@ def format_cursor(stamps: list[int]) -> str:
     return ".".join([_CURSOR_PREFIX, *(f"{stamp:x}" for stamp in stamps)])
 
 
-def create_cursor(region_count: int, unix_seconds: float) -> str:
-    """Return a cursor for the events from `unix_seconds` on."""
-    stamp = (int(unix_seconds * 1000) << STAMP_COUNTER_BITS) - 1
-    return format_cursor([min(max(stamp, 0), _MAX_STAMP)] * region_count)
-
-
-def parse_cursor(cursor: str | None, region_count: int) -> list[int]:
-    """Return at least `region_count` stamps. None is the start of every region's retention."""
+def get_start_stamps(region_count: int, cursor: str | None, since: str | None) -> list[int]:
+    """Return each region's stamp at `cursor` or at the time `since`, and otherwise 0."""
+    if since is not None:
+        if cursor is not None:
+            raise InputError("since and cursor exclude each other; pass one of them")
+        stamp = (int(parse_time_seconds(since) * 1000) << STAMP_COUNTER_BITS) - 1
+        return [min(max(stamp, 0), _MAX_STAMP)] * region_count
     if cursor is not None and re.fullmatch(_CURSOR_PATTERN, cursor) is None:
         raise InputError(
             f"cursor={cursor[:64]!r} is not a {_CURSOR_PREFIX} cursor; pass the cursor of an event"

@@ -74,6 +74,12 @@ class Dispatcher:
         """Discard the sender's future answers. Its requests are still executed."""
         del self._receivers[sender_id]
 
+    def find_busy_senders(self) -> set[int]:
+        """Return the IDs of the senders that await an answer."""
+        table = self._table
+        slots = table.find_live_slots(table.start_sequence, table.end_sequence)
+        return {*np.unique(table.sender_ids[slots]).tolist(), *self._queued_sender_ids}
+
     def submit_requests(self, sender_id: int, requests: bytes) -> None:
         """Queue whole REQUEST_RECORDs for `flush_requests`, or reject all of them at once."""
         count = len(requests) // _REQUEST_SIZE

@@ -7,6 +7,8 @@ from collections.abc import Iterator
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
 from cerise.gateway.dispatcher import TICK_SECONDS
+from cerise.gateway.http.application import create_application
+from cerise.gateway.http.rounds import RoundEndpoints
 from cerise.gateway.metrics import CallbackCollector
 from cerise.gateway.services import GatewayServices
 from cerise.gateway.site_connection import SiteConnection
@@ -15,6 +17,9 @@ from cerise.transport.tls_server import TlsServer
 
 _TOKEN_CHECK_SECONDS = 1.0
 _TOKEN_CHECKS_PER_SLICE = 200
+_RELEASE_SECONDS = 4.0
+_RELEASE_STEP_SECONDS = 0.02
+_MIN_RELEASES_PER_STEP = 10
 # How long a stopping gateway waits for the answers to its unanswered requests.
 _DRAIN_SECONDS = 0.5
 
@@ -25,14 +30,22 @@ class Gateway:
     def __init__(self, context: NodeContext) -> None:
         self._services = services = GatewayServices(context)
         self._connections: set[SiteConnection] = set()
-        self._site_server = TlsServer(
+        site_server = TlsServer(
             context.listen_host,
             context.node.port,
             context.tls.public_server,
             lambda stream: SiteConnection(services, self._connections, stream),
             self._flush_requests,
         )
-        self._servers = [self._site_server]
+        self._rounds = RoundEndpoints(context)
+        http_server = TlsServer(
+            context.listen_host,
+            context.node.http_port,
+            context.tls.public_server,
+            create_application(services, self._rounds).create_connection,
+            self._flush_requests,
+        )
+        self._servers = [site_server, http_server]
         self._loop = asyncio.get_running_loop()
         self._timer = self._loop.call_later(TICK_SECONDS, self._handle_tick)
         context.registry.register(CallbackCollector(self._collect_metrics))
@@ -49,7 +62,10 @@ class Gateway:
                     await asyncio.sleep(0)
 
     async def stop(self) -> None:
-        """Stop reading, answer what was admitted, and close everything."""
+        """Move the clients away, answer what was admitted, and close everything."""
+        for server in self._servers:
+            server.stop_accepting()
+        await self._release_connections()
         for server in self._servers:
             server.stop_reading()
         deadline = time.monotonic() + _DRAIN_SECONDS
@@ -59,6 +75,21 @@ class Gateway:
         for server in self._servers:
             server.close()
         self._services.replicas.close()
+        self._rounds.close()
+
+    async def _release_connections(self) -> None:
+        """Close each connection between two requests, slowly enough for the other gateways."""
+        step_count = round(_RELEASE_SECONDS / _RELEASE_STEP_SECONDS)
+        count_per_step = max(_MIN_RELEASES_PER_STEP, 2 * len(self._connections) // step_count)
+        deadline = time.monotonic() + _RELEASE_SECONDS
+        while self._connections and time.monotonic() < deadline:
+            busy_sender_ids = self._services.dispatcher.find_busy_senders()
+            closed_count = 0
+            for connection in list(self._connections):
+                closed_count += connection.close_if_idle(busy_sender_ids)
+                if closed_count == count_per_step:
+                    break
+            await asyncio.sleep(_RELEASE_STEP_SECONDS)
 
     def _flush_requests(self) -> None:
         self._services.dispatcher.flush_requests(time.monotonic())

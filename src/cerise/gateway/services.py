@@ -5,6 +5,8 @@ from collections import Counter
 import msgspec
 
 from cerise.client.health import RegionHealth
+from cerise.client.shifts import ShiftCodec
+from cerise.config.alliance import Alliance, Node
 from cerise.errors import UnavailableError
 from cerise.gateway import authorization
 from cerise.gateway.dispatcher import Dispatcher
@@ -19,6 +21,12 @@ from cerise.runtime.context import NodeContext
 MAX_CONCURRENT_CALL_COUNT = 8
 
 
+def format_gateway_url(gateway: Node) -> str:
+    """Return the base URL of the gateway's HTTPS API."""
+    host = f"[{gateway.host}]" if ":" in gateway.host else gateway.host
+    return f"https://{host}:{gateway.http_port}"
+
+
 class GatewayServices:
     """Authentication, the request path and control-room calls."""
 
@@ -28,7 +36,8 @@ class GatewayServices:
         self.region_index = context.node.region_index
         self.region_name = topology.regions[self.region_index].name
         self.verifier = TokenVerifier(context.alliance)
-        context.on_alliance_change(self.verifier.update_alliance)
+        self.codec = ShiftCodec(topology)
+        context.on_alliance_change(self._update_alliance)
         self.dispatcher = Dispatcher(self.region_index, topology.reservations.deadline_ms / 1000)
         self.revocations = RevocationBoard()
         self.replicas = ReplicaGroup(context, self.dispatcher, self.revocations)
@@ -53,6 +62,10 @@ class GatewayServices:
             return await self._forward_call(principal, call)
         finally:
             self._call_counts[caller] -= 1
+
+    def _update_alliance(self, alliance: Alliance) -> None:
+        self.verifier.update_alliance(alliance)
+        self.codec = ShiftCodec(alliance.topology)
 
     async def _forward_call(self, principal: Principal, call: ControlCall) -> bytes:
         topology = self.context.alliance.topology

@@ -282,12 +282,18 @@ class TlsServer:
         self._loop.add_reader(self.setup_poller.fileno(), self._serve_unauthenticated)
         self._sweep_timer = self._loop.call_later(_SWEEP_SECONDS, self._sweep_streams)
 
-    def stop_reading(self) -> None:
-        """Refuse new connections and read nothing more. Streams can still be written to."""
+    def stop_accepting(self) -> None:
+        """Refuse new connections, and abort those that have not authenticated."""
         self._sweep_timer.cancel()
-        for poller in (self.poller, self.setup_poller):
-            self._loop.remove_reader(poller.fileno())
+        self._loop.remove_reader(self.setup_poller.fileno())
         self._listener.close()
+        for stream in list(self.accept_times):
+            stream.abort()
+
+    def stop_reading(self) -> None:
+        """Also read nothing more. Streams can still be written to."""
+        self.stop_accepting()
+        self._loop.remove_reader(self.poller.fileno())
 
     def close(self) -> None:
         """Stop listening and abort every connection."""

@@ -15,6 +15,7 @@ PROBLEM_CONTENT_TYPE = "application/problem+json"
 _MAX_QUERY_FIELD_COUNT = 32
 
 PrincipalT = TypeVar("PrincipalT")
+BodyT = TypeVar("BodyT")
 QueryT = TypeVar("QueryT")
 Headers = tuple[tuple[str, str], ...]
 
@@ -71,6 +72,13 @@ class Request(msgspec.Struct, Generic[PrincipalT]):
     # Sends the response of a handler that returned None. Call it exactly once.
     respond: Callable[[Response], None]
     body: bytes = b""
+
+    def parse_body(self, decoder: msgspec.json.Decoder[BodyT]) -> BodyT:
+        """Decode the body as JSON, whatever its declared type, or raise InputError."""
+        try:
+            return decoder.decode(self.body)
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+            raise InputError(f"invalid request body: {str(error)[:500]}") from None
 
     def parse_query(self, query_type: type[QueryT]) -> QueryT:
         """Convert the query string to the Struct `query_type`, or raise InputError."""

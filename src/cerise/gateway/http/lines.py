@@ -1,0 +1,137 @@
+"""The control-room endpoints: regions, lines, changes and events."""
+
+from typing import Annotated, TypeVar
+
+import msgspec
+
+from cerise.client import events, lines
+from cerise.client.changes import LineChange, encode_change
+from cerise.config.alliance import Role
+from cerise.config.units import parse_time_seconds
+from cerise.errors import InputError
+from cerise.gateway.http.openapi import ApiRequest, Endpoint
+from cerise.gateway.services import GatewayServices, format_gateway_url
+from cerise.reservations import control
+from cerise.reservations.codes import HORIZON_INTERVAL_COUNT, INTERVAL_SECONDS
+from cerise.transport.http.messages import HttpError, Response
+
+_MAX_EVENT_COUNT = 1000
+_MAX_CHANGE_BYTES = 16_384
+_Time = Annotated[str, msgspec.Meta(description="RFC 3339, or relative.", examples=["now"])]
+_Result = TypeVar("_Result")
+
+
+class RegionEntry(msgspec.Struct, frozen=True):
+    """A region, and where to send the requests that leave it."""
+
+    name: str
+    gateway_urls: list[str]
+
+
+class RegionList(msgspec.Struct, frozen=True):
+    """Every region. `region` is the one that this gateway serves."""
+
+    region: str
+    regions: list[RegionEntry]
+
+
+class _LineQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    start: _Time | None = None
+    interval_count: Annotated[int, msgspec.Meta(ge=1, le=HORIZON_INTERVAL_COUNT + 1)] = 12
+
+
+class _EventQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    cursor: str | None = None
+    since: _Time | None = None
+    limit: Annotated[int, msgspec.Meta(ge=1, le=_MAX_EVENT_COUNT)] = _MAX_EVENT_COUNT
+    line: str | None = None
+    include_refused: bool = False
+
+
+class LineEndpoints:
+    """Serves the line directions that leave this gateway's region."""
+
+    def __init__(self, services: GatewayServices) -> None:
+        self._services = services
+        self._change_decoder: msgspec.json.Decoder[LineChange] = msgspec.json.Decoder(LineChange)
+
+    def list_endpoints(self) -> list[Endpoint]:
+        return [
+            Endpoint("GET", "/v1/regions", self.list_regions, RegionList),
+            Endpoint("GET", "/v1/lines", self.list_lines, lines.LineListing, query_type=_LineQuery),
+            Endpoint(
+                "POST",
+                "/v1/lines/{line}/changes",
+                self.change_line,
+                lines.LineChangeResult,
+                LineChange,
+                max_body_bytes=_MAX_CHANGE_BYTES,
+            ),
+            Endpoint(
+                "GET", "/v1/events", self.read_events, events.EventBatch, query_type=_EventQuery
+            ),
+        ]
+
+    def list_regions(self, _request: ApiRequest) -> Response:
+        """List the regions and their gateways."""
+        alliance = self._services.context.alliance
+        regions = [
+            RegionEntry(
+                region.name, list(map(format_gateway_url, alliance.list_nodes(Role.GATEWAY, index)))
+            )
+            for index, region in enumerate(alliance.topology.regions)
+        ]
+        return Response(msgspec.json.encode(RegionList(self._services.region_name, regions)))
+
+    async def list_lines(self, request: ApiRequest) -> Response:
+        """Read the limit and load of each line direction that leaves this region."""
+        query = request.parse_query(_LineQuery)
+        start_interval = None
+        if query.start is not None:
+            start_interval = int(parse_time_seconds(query.start) // INTERVAL_SECONDS)
+        call = control.ListLines(start_interval=start_interval, interval_count=query.interval_count)
+        report = await self._execute_call(request, call, control.LineReport)
+        statuses = lines.describe_lines(self._services.codec.topology, report)
+        return Response(msgspec.json.encode(lines.LineListing(statuses)))
+
+    async def change_line(self, request: ApiRequest) -> Response:
+        """Set the limit, the closure or a quota of the direction that leaves this region.
+
+        It needs the owner's control token. 200 carries status `applied`, `pending` or `refused`.
+        """
+        topology = self._services.codec.topology
+        try:
+            line = request.path_parameters["line"]
+            direction = lines.find_direction(topology, line, self._services.region_name)
+        except InputError as error:
+            raise HttpError(404, str(error)) from None
+        call = encode_change(topology, direction, request.parse_body(self._change_decoder))
+        result = await self._execute_call(request, call, control.ChangeResult)
+        return Response(msgspec.json.encode(lines.describe_result(topology, call, result)))
+
+    async def read_events(self, request: ApiRequest) -> Response:
+        """Read the events after `cursor` or `since`, by default from the oldest retained.
+
+        They concern the token's own shifts from this region or, with `line` and its owner's
+        control token, every shift on that line's direction from this region.
+        """
+        services = self._services
+        topology = services.codec.topology
+        query = request.parse_query(_EventQuery)
+        stamps = events.get_start_stamps(len(topology.regions), query.cursor, query.since)
+        direction = None
+        if query.line is not None:
+            direction = lines.find_direction(topology, query.line, services.region_name)
+        call = control.ReadEvents(
+            filter=control.ShiftFilter(direction=direction, include_refused=query.include_refused),
+            cursor=stamps[services.region_index],
+        )
+        pages = {services.region_index: await self._execute_call(request, call, control.EventPage)}
+        batch = events.merge_pages(services.codec, stamps, pages, query.limit)
+        return Response(msgspec.json.encode(batch))
+
+    async def _execute_call(
+        self, request: ApiRequest, call: control.ControlCall, result_type: type[_Result]
+    ) -> _Result:
+        result = await self._services.execute_call(request.principal, call)
+        return msgspec.msgpack.decode(result, type=result_type)

@@ -1,0 +1,233 @@
+"""The shift endpoints. They run without a task, on the dispatcher's callbacks."""
+
+from collections.abc import Callable
+from typing import Annotated
+
+import msgspec
+
+from cerise.client.shifts import (
+    RequestFields,
+    Shift,
+    create_shift_id,
+    encode_reference,
+    parse_start_seconds,
+)
+from cerise.client.wire import ANSWER_RECORD, REQUEST_RECORD, Answer
+from cerise.config.alliance import Role
+from cerise.errors import InputError
+from cerise.gateway.authorization import get_site_key
+from cerise.gateway.http.openapi import ApiRequest, Endpoint
+from cerise.gateway.services import GatewayServices, format_gateway_url
+from cerise.reservations.codes import (
+    HORIZON_INTERVAL_COUNT,
+    INTERVAL_SECONDS,
+    MAX_POWER_KW,
+    Defect,
+    Kind,
+    Reason,
+    Status,
+)
+from cerise.transport.http.messages import HttpError, Response, create_problem_response
+
+MAX_BATCH_SIZE = 1000
+_MAX_SHIFT_BYTES = 1024
+_ShiftId = Annotated[
+    str,
+    msgspec.Meta(
+        description="A version 7 UUID from the last minute. Repeating it returns the same shift.",
+        extra_json_schema={"format": "uuid"},
+    ),
+]
+_RETRY_HEADERS = (("retry-after", "1"),)
+_STATUS_CODES_BY_REASON: dict[int, int] = {
+    Reason.INVALID: 400,
+    Reason.CLOCK_AHEAD: 400,
+    Reason.UNAUTHORIZED: 403,
+    Reason.NOT_FOUND: 404,
+    Reason.OVERLOADED: 429,
+}
+_encode_json = msgspec.json.Encoder().encode
+
+
+class NewShift(msgspec.Struct, frozen=True, forbid_unknown_fields=True, gc=False):
+    """A request to move load out of this gateway's region."""
+
+    destination: Annotated[str, msgspec.Meta(examples=["south"])]
+    power_kw: Annotated[int, msgspec.Meta(ge=1, le=MAX_POWER_KW, examples=[300_000])]
+    duration_seconds: Annotated[
+        int, msgspec.Meta(ge=1, le=HORIZON_INTERVAL_COUNT * INTERVAL_SECONDS, examples=[900])
+    ]
+    start: Annotated[
+        str, msgspec.Meta(description="RFC 3339, or relative.", examples=["+10m"], max_length=64)
+    ] = "now"
+    id: _ShiftId | None = None
+    source: Annotated[str, msgspec.Meta(description="Must be the gateway's region.")] | None = None
+
+
+class NewShiftBatch(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Requests that are decided independently, in order."""
+
+    shifts: Annotated[list[NewShift], msgspec.Meta(min_length=1, max_length=MAX_BATCH_SIZE)]
+
+
+class ShiftList(msgspec.Struct, frozen=True):
+    """Shifts. For a batch, they are in the order of the requests."""
+
+    shifts: list[Shift]
+
+
+class ShiftEndpoints:
+    """Requests, lookups, cancellations and revocations of the token's site."""
+
+    def __init__(self, services: GatewayServices) -> None:
+        self._services = services
+        self._shift_decoder = msgspec.json.Decoder(NewShift)
+        self._batch_decoder = msgspec.json.Decoder(NewShiftBatch)
+
+    def list_endpoints(self) -> list[Endpoint]:
+        statuses = (202, 409, 410, 421, 429)
+        references = [
+            ("GET", "/v1/shifts/{id}", self.get_shift),
+            ("DELETE", "/v1/shifts/{id}", self.cancel_shift),
+            ("POST", "/v1/shifts/{id}/acknowledgement", self.acknowledge_revocation),
+        ]
+        return [
+            Endpoint(
+                "POST",
+                "/v1/shifts",
+                self.request_shift,
+                Shift,
+                NewShift,
+                max_body_bytes=4 * _MAX_SHIFT_BYTES,
+                extra_statuses=statuses,
+            ),
+            Endpoint(
+                "POST",
+                "/v1/shift-batches",
+                self.request_shifts,
+                ShiftList,
+                NewShiftBatch,
+                max_body_bytes=MAX_BATCH_SIZE * _MAX_SHIFT_BYTES,
+                extra_statuses=(421,),
+            ),
+            *(
+                Endpoint(*reference, Shift, path_types={"id": _ShiftId}, extra_statuses=statuses)
+                for reference in references
+            ),
+            Endpoint("GET", "/v1/revocations", self.list_revocations, ShiftList),
+        ]
+
+    def request_shift(self, request: ApiRequest) -> None:
+        """Request a shift.
+
+        200 carries the decision, which may be a refusal. 202 carries status `unknown` or
+        `cancelling`: repeat the request with the same id.
+        """
+        site_key = get_site_key(request.principal)
+        fields = self._encode_shift(request.parse_body(self._shift_decoder))
+        self._submit_request(site_key, fields, request.respond)
+
+    def request_shifts(self, request: ApiRequest) -> None:
+        """Request several shifts.
+
+        A malformed item fails the whole batch, which books nothing. Otherwise each item has its
+        own status.
+        """
+        dispatcher = self._services.dispatcher
+        site_key = get_site_key(request.principal)
+        records = []
+        for index, shift in enumerate(request.parse_body(self._batch_decoder).shifts):
+            try:
+                id_high, id_low, *fields = self._encode_shift(shift)
+            except InputError as error:
+                raise InputError(f"shifts[{index}]: {error}") from None
+            records.append(REQUEST_RECORD.pack(id_high, id_low, index, *fields))
+        shifts: dict[int, Shift] = {}
+
+        def receive_answers(payload: bytes) -> None:
+            for answer_fields in ANSWER_RECORD.iter_unpack(payload):
+                answer = Answer(*answer_fields)
+                shifts[answer.tag] = self._services.codec.decode_answer(answer)
+            if len(shifts) == len(records):
+                dispatcher.remove_sender(sender_id)
+                ordered = [shifts[index] for index in range(len(records))]
+                request.respond(Response(_encode_json(ShiftList(ordered))))
+
+        sender_id = dispatcher.add_sender(site_key, receive_answers)
+        dispatcher.submit_requests(sender_id, b"".join(records))
+
+    def get_shift(self, request: ApiRequest) -> None:
+        """Read the current state of a shift."""
+        self._submit_reference(request, Kind.LOOKUP)
+
+    def cancel_shift(self, request: ApiRequest) -> None:
+        """Cancel a shift, even if its request has not arrived yet."""
+        self._submit_reference(request, Kind.CANCEL)
+
+    def acknowledge_revocation(self, request: ApiRequest) -> None:
+        """Confirm that the load of a revoked shift has stopped, which frees its capacity."""
+        self._submit_reference(request, Kind.ACKNOWLEDGE_REVOCATION)
+
+    def list_revocations(self, request: ApiRequest) -> Response:
+        """List the site's revoked shifts that it has not acknowledged."""
+        services = self._services
+        records = services.revocations.get_records(get_site_key(request.principal))
+        if not services.replicas.has_leader:
+            raise HttpError(503, "the region has no leader; retry later", _RETRY_HEADERS)
+        answers = (Answer(*fields) for fields in ANSWER_RECORD.iter_unpack(records))
+        return Response(_encode_json(ShiftList(list(map(services.codec.decode_answer, answers)))))
+
+    def _encode_shift(self, shift: NewShift) -> RequestFields:
+        codec = self._services.codec
+        if shift.source is not None:
+            self._check_source(codec.get_region_index(shift.source))
+        start_seconds = parse_start_seconds(shift.start)
+        return codec.encode_reservation(
+            create_shift_id() if shift.id is None else shift.id,
+            shift.destination,
+            shift.power_kw,
+            (start_seconds, start_seconds + shift.duration_seconds),
+        )
+
+    def _check_source(self, region_index: int) -> None:
+        if region_index != self._services.region_index:
+            gateway = self._services.context.alliance.list_nodes(Role.GATEWAY, region_index)[0]
+            raise HttpError(
+                421,
+                f"this gateway serves source={self._services.region_name}; send the request to "
+                f"{format_gateway_url(gateway)}",
+            )
+
+    def _submit_reference(self, request: ApiRequest, kind: Kind) -> None:
+        site_key = get_site_key(request.principal)
+        fields = encode_reference(kind, request.path_parameters["id"])
+        self._submit_request(site_key, fields, request.respond)
+
+    def _submit_request(
+        self, site_key: int, fields: RequestFields, respond: Callable[[Response], None]
+    ) -> None:
+        dispatcher = self._services.dispatcher
+
+        def receive_answer(record: bytes) -> None:
+            dispatcher.remove_sender(sender_id)
+            respond(self._create_response(Answer(*ANSWER_RECORD.unpack(record))))
+
+        sender_id = dispatcher.add_sender(site_key, receive_answer)
+        dispatcher.submit_requests(sender_id, REQUEST_RECORD.pack(*fields[:2], 0, *fields[2:]))
+
+    def _create_response(self, answer: Answer) -> Response:
+        shift = self._services.codec.decode_answer(answer)
+        if shift.status not in ("rejected", "forgotten"):
+            # `unknown` is no 5xx, which clients retry by themselves, possibly without the id.
+            is_final = shift.status not in ("unknown", "cancelling")
+            return Response(_encode_json(shift), 200 if is_final else 202)
+        if answer.status == Status.FORGOTTEN:
+            status = 410
+        elif answer.defect == Defect.ID_CONFLICT:
+            status = 409
+        else:
+            status = _STATUS_CODES_BY_REASON.get(answer.reason, 503)
+        headers = _RETRY_HEADERS if status in (429, 503) else ()
+        return create_problem_response(
+            HttpError(status, f"shift {shift.id}: {shift.detail}", headers)
+        )

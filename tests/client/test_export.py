@@ -1,0 +1,71 @@
+"""The time for which a stored shift counts."""
+
+from datetime import UTC, datetime, timedelta
+
+import numpy as np
+import pytest
+
+from cerise.client.export import ExportQuery, create_shift_table
+from cerise.client.shifts import ShiftCodec, create_shift_id, parse_shift_id
+from cerise.config.topology_file import load_topology
+from cerise.reservations.codes import NO_DIRECTION, STAMP_COUNTER_BITS, Status
+from cerise.reservations.records import SHIFT_DTYPE
+
+START = datetime(2030, 1, 1, 14, tzinfo=UTC)
+
+
+def get_time(minute: float) -> datetime:
+    return START + timedelta(minutes=minute)
+
+
+def create_page(status: Status, decided_minute: float | None, ended_minute: float | None) -> bytes:
+    """Return a 60 MW shift for one hour from START, which is 1 MWh a minute."""
+    row = np.zeros(1, SHIFT_DTYPE)
+    row["status"], row["power_kw"], row["route"] = status, 60_000, NO_DIRECTION
+    row["start_interval"], row["interval_count"] = START.timestamp() // 300, 12
+    for name, minute in (("decided_stamp", decided_minute), ("ended_stamp", ended_minute)):
+        if minute is not None:
+            row[name] = int(get_time(minute).timestamp() * 1000) << STAMP_COUNTER_BITS | 5
+    return row.tobytes()
+
+
+@pytest.mark.parametrize(
+    ("status", "decided_minute", "ended_minute", "expected_mwh", "is_reserved_at_minute_5"),
+    [
+        (Status.ACCEPTED, -10, None, [60], True),
+        (Status.ACCEPTED, 6, None, [54], False),
+        (Status.CANCELLED, -10, -1, [0], False),
+        (Status.CANCELLED, -10, 5, [5], False),
+        (Status.REVOKED, -10, 20.5, [20.5], True),
+        (Status.CANCELLED, None, 3, [], False),
+        (Status.REFUSED, -10, None, [], False),
+    ],
+)
+def test_shift_counts_from_acceptance_until_it_ends(
+    status: Status,
+    decided_minute: float | None,
+    ended_minute: float | None,
+    expected_mwh: list[float],
+    is_reserved_at_minute_5: bool,
+) -> None:
+    page = create_page(status, decided_minute, ended_minute)
+
+    _, energy_mwh = ExportQuery().select_rows(page)
+    _, early_mwh = ExportQuery(end=get_time(7)).select_rows(page)
+    _, late_mwh = ExportQuery(start=get_time(7)).select_rows(page)
+    reserved_rows, _ = ExportQuery(moment=get_time(5)).select_rows(page)
+
+    assert energy_mwh.tolist() == (early_mwh + late_mwh).tolist() == expected_mwh
+    assert len(reserved_rows) == is_reserved_at_minute_5
+
+
+def test_table_spells_ids_as_the_client_does() -> None:
+    shift_ids = [create_shift_id() for _ in range(50)]
+    rows = np.frombuffer(bytearray(create_page(Status.ACCEPTED, 0, None) * 50), SHIFT_DTYPE)
+    rows["id_high"], rows["id_low"] = np.array(list(map(parse_shift_id, shift_ids)), np.uint64).T
+
+    table = create_shift_table(ShiftCodec(load_topology(None)), rows, np.zeros(50))
+
+    assert table["id"].to_pylist() == shift_ids
+    assert table["end"][0].as_py() == get_time(60)
+    assert table["ended_at"].null_count == table["reason"].null_count == 50

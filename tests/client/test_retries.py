@@ -1,0 +1,183 @@
+"""The client against a gateway that follows a script."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Iterable
+from datetime import UTC, datetime, timedelta
+from typing import Any, TypeVar
+
+import msgspec
+import numpy as np
+import pytest
+
+from cerise.client import AsyncClient, Shift, ShiftRequest, wire
+from cerise.client.wire import SiteFrame, encode_frame
+from cerise.cluster.local import LocalCluster
+from cerise.errors import InputError
+from cerise.gateway.request_table import create_rejections
+from cerise.identity.tls import NodeTls
+from cerise.reservations.codes import Defect, Flag, Kind, Reason, Status
+from cerise.reservations.records import ANSWER_DTYPE
+from cerise.transport.tls_server import TlsServer, TlsStream
+from tests.support.clusters import create_cluster, format_topology, issue_test_token
+
+Result = TypeVar("Result")
+# The fields of an answer, or a fault. The last step repeats for ever.
+Step = dict[str, int] | str
+
+ACCEPTED = {"status": Status.ACCEPTED, "reason": 0}
+UNKNOWN = {"status": Status.UNKNOWN, "reason": 0}
+OVERLOADED = {"reason": Reason.OVERLOADED}
+REVOKED = {"status": Status.REVOKED, "reason": Reason.CURTAILED, "flags": Flag.UNACKNOWLEDGED}
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> LocalCluster:
+    """A cluster directory without processes."""
+    return create_cluster(tmp_path_factory.mktemp("client"), format_topology(gateway_count=2))
+
+
+class ScriptedConnection:
+    def __init__(self, stream: TlsStream, steps: list[Step], received: list[bytes]) -> None:
+        self._stream, self._steps, self._received = stream, steps, received
+
+    def handle_data(self, data: bytes) -> None:
+        _, kind, _ = wire.FRAME_HEADER.unpack_from(data)
+        if kind == SiteFrame.HELLO:
+            self._stream.write(encode_frame(SiteFrame.WELCOME, b"{}"))
+            return
+        request = data[wire.FRAME_HEADER.size :]
+        self._received.append(request)
+        step = self._steps.pop(0) if len(self._steps) > 1 else self._steps[0]
+        if step == "disconnect":
+            self._stream.abort()
+        elif step == "accept and revoke":
+            self._stream.write(
+                encode_frame(SiteFrame.REVOCATIONS, self._create_answer(request, REVOKED) * 2)
+                + encode_frame(SiteFrame.ANSWERS, self._create_answer(request, ACCEPTED))
+            )
+        elif isinstance(step, dict):
+            self._stream.write(encode_frame(SiteFrame.ANSWERS, self._create_answer(request, step)))
+
+    def handle_close(self) -> None:
+        pass
+
+    def _create_answer(self, request: bytes, fields: dict[str, int]) -> bytes:
+        answer = np.frombuffer(
+            bytearray(create_rejections(request, 0, 0, Reason.NONE)), ANSWER_DTYPE
+        )
+        for name, value in fields.items():
+            answer[name] = value
+        return answer.tobytes()
+
+
+def run_script(
+    cluster: LocalCluster,
+    steps: Iterable[Step],
+    use: Callable[[AsyncClient, list[bytes]], Awaitable[Result]],
+    **options: Any,
+) -> Result:
+    """Serve `steps` on north's two gateway ports. `use` also gets the records received so far."""
+
+    async def run() -> Result:
+        remaining, received = list(steps), []
+        servers = [
+            TlsServer(
+                node.host,
+                node.port,
+                NodeTls(cluster.alliance, cluster.get_node_directory(node.name)).public_server,
+                lambda stream: ScriptedConnection(stream, remaining, received),
+            )
+            for node in map(cluster.alliance.get_node, ("north-gateway-0", "north-gateway-1"))
+        ]
+        try:
+            async with AsyncClient(
+                cluster.alliance, issue_test_token(cluster), **options
+            ) as client:
+                return await use(client, received)
+        finally:
+            for server in servers:
+                server.close()
+
+    return asyncio.run(run())
+
+
+def create_request(source: str = "north") -> ShiftRequest:
+    start = datetime.now(UTC)
+    end = start + timedelta(hours=1)
+    return ShiftRequest(source=source, destination="central", power_kw=1, start=start, end=end)
+
+
+@pytest.mark.parametrize(
+    ("steps", "expected"),
+    [
+        ([UNKNOWN, OVERLOADED, "disconnect", "silence", ACCEPTED], ("accepted", None)),
+        ([OVERLOADED], ("rejected", "overloaded")),
+        ([UNKNOWN, OVERLOADED], ("unknown", None)),
+        ([OVERLOADED, "disconnect", {"reason": Reason.NO_LEADER}], ("unknown", None)),
+        ([UNKNOWN, {"reason": Reason.CLOCK_AHEAD}], ("unknown", None)),
+        ([UNKNOWN, {"reason": Reason.INVALID, "defect": Defect.DISTANT_WINDOW}], ("unknown", None)),
+        ([{"status": Status.CANCELLING}, UNKNOWN, OVERLOADED], ("cancelling", None)),
+    ],
+)
+def test_retries_repeat_the_request_and_never_hide_an_earlier_copy(
+    cluster: LocalCluster, steps: list[Step], expected: tuple[str, str | None]
+) -> None:
+    async def request_shift(client: AsyncClient, received: list[bytes]) -> Shift:
+        shift = await client.request_shift(create_request())
+        assert len(received) >= len(steps)
+        assert len({record[:16] + record[20:] for record in received}) == 1
+        return shift
+
+    timeout_seconds = 30 if ACCEPTED in steps else 0.7
+    shift = run_script(cluster, steps, request_shift, timeout_seconds=timeout_seconds)
+
+    assert (shift.status, shift.reason) == expected
+
+
+def test_unreachable_region_is_not_mistaken_for_a_missing_shift(cluster: LocalCluster) -> None:
+    request = create_request("south")
+
+    async def use(client: AsyncClient, _received: list[bytes]) -> list[Shift]:
+        return [await client.request_shift(request), await client.get_shift(request.id)]
+
+    shifts = run_script(cluster, [{"reason": Reason.NOT_FOUND}], use, timeout_seconds=0.5)
+
+    assert [(shift.status, shift.reason) for shift in shifts] == [("rejected", "no_gateway")] * 2
+
+
+def test_revocation_is_acknowledged_only_after_the_callback_succeeds(cluster: LocalCluster) -> None:
+    calls = []
+
+    def stop_load(shift: Shift) -> None:
+        calls.append(shift.id)
+        if len(calls) == 1:
+            raise RuntimeError("the first attempt fails")
+
+    async def use(client: AsyncClient, received: list[bytes]) -> Shift:
+        shift = await client.request_shift(create_request())
+        while len(received) < 2:
+            await asyncio.sleep(0.01)
+        assert wire.REQUEST_RECORD.unpack(received[1])[6] == Kind.ACKNOWLEDGE_REVOCATION
+        return shift
+
+    shift = run_script(cluster, ["accept and revoke", REVOKED], use, on_revocation=stop_load)
+
+    assert shift.status == "revoked"
+    assert calls == [shift.id] * 2
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [{"power_kw": 0}, {"power_kw": 1.5}, {"start": datetime(2030, 1, 1)}, {"destination": "mars"}],
+)
+def test_malformed_request_fails_before_its_batch_is_sent(
+    cluster: LocalCluster, fields: dict[str, Any]
+) -> None:
+    async def use(client: AsyncClient, received: list[bytes]) -> list[bytes]:
+        with pytest.raises(InputError):
+            await client.request_shifts(
+                [create_request(), msgspec.structs.replace(create_request(), **fields)]
+            )
+        return received
+
+    assert run_script(cluster, [ACCEPTED], use) == []

@@ -1,0 +1,180 @@
+"""Bad input on the binary protocol gets a specific error, books nothing and disturbs nobody."""
+
+import contextlib
+import random
+import ssl
+import time
+import uuid
+from collections.abc import Iterator
+
+import pytest
+
+from cerise.client import wire
+from cerise.client.wire import FRAME_HEADER, SiteFrame, encode_frame
+from cerise.cluster.local import LocalCluster
+from cerise.identity.tokens import TokenRole
+from cerise.reservations.codes import INTERVAL_SECONDS, Defect, Kind, Reason, Status
+from tests.gateway.support import RawSite, connect_tls, create_client, encode_record
+from tests.support.clusters import issue_test_token, run_cerise, wait_until
+
+CURRENT_INTERVAL = int(time.time()) // INTERVAL_SECONDS
+
+
+def count_events(cluster: LocalCluster) -> int:
+    with create_client(cluster, TokenRole.OPERATOR) as client:
+        return len(client.read_events(limit=10**6, include_refused=True, source="north").events)
+
+
+@pytest.fixture(autouse=True)
+def check_isolation(cluster: LocalCluster) -> Iterator[None]:
+    """Fail unless nothing was decided and another site's open connection still works."""
+    event_count = count_events(cluster)
+    with RawSite(cluster, issue_test_token(cluster, site_index=99)) as bystander:
+        yield
+        assert count_events(cluster) == event_count
+        assert bystander.exchange_record(encode_record()).status == Status.ACCEPTED
+
+
+@pytest.mark.parametrize(
+    ("overrides", "expected_defect"),
+    [
+        ({"power_kw": 0}, Defect.POWER),
+        ({"power_kw": -5 % 2**32}, Defect.POWER),
+        ({"power_kw": 2**31}, Defect.POWER),
+        ({"destination": 3}, Defect.UNKNOWN_REGION),
+        ({"destination": 0}, Defect.SAME_REGION),
+        ({"interval_count": 0}, Defect.EMPTY_WINDOW),
+        ({"start_interval": CURRENT_INTERVAL - 2}, Defect.PAST_WINDOW),
+        ({"start_interval": CURRENT_INTERVAL + 600}, Defect.DISTANT_WINDOW),
+        ({"start_interval": 2**32 - 1, "interval_count": 2**16 - 1}, Defect.DISTANT_WINDOW),
+        (
+            {"id_high": uuid.UUID("7f000000-0000-4000-8000-000000000000").int >> 64},
+            Defect.ID_VERSION,
+        ),
+        ({"kind": Kind.PREPARE}, Defect.KIND),
+        ({"kind": Kind.TIME_OUT}, Defect.KIND),
+    ],
+)
+def test_invalid_field_is_named(
+    cluster: LocalCluster, overrides: dict[str, int], expected_defect: Defect
+) -> None:
+    with RawSite(cluster, issue_test_token(cluster)) as site:
+        answer = site.exchange_record(encode_record(**overrides))
+
+    assert (answer.status, answer.reason) == (Status.REJECTED, Reason.INVALID)
+    assert answer.defect == expected_defect
+
+
+@pytest.mark.parametrize(
+    ("data", "expected_code"),
+    [
+        (FRAME_HEADER.pack(2**32 - 1, SiteFrame.REQUESTS, 1), "oversized_frame"),
+        (FRAME_HEADER.pack(32, SiteFrame.REQUESTS, 2), "unsupported_version"),
+        (FRAME_HEADER.pack(0, SiteFrame.REQUESTS, 1), "malformed_frame"),
+        (FRAME_HEADER.pack(0, SiteFrame.ANSWERS, 1), "malformed_frame"),
+        (encode_frame(SiteFrame.CALL, b"1"), "malformed_frame"),
+        (encode_frame(SiteFrame.HELLO, b"again"), "malformed_frame"),
+    ],
+)
+def test_bad_frame_closes_its_connection(
+    cluster: LocalCluster, data: bytes, expected_code: str
+) -> None:
+    with RawSite(cluster, issue_test_token(cluster)) as site:
+        site.socket.sendall(data)
+
+        assert site.read_failure()["code"] == expected_code
+
+
+def test_partial_record_spoils_its_frame(cluster: LocalCluster) -> None:
+    with RawSite(cluster, issue_test_token(cluster)) as site:
+        site.send_frame(SiteFrame.REQUESTS, encode_record() + encode_record()[:-1])
+
+        assert "63 bytes" in site.read_failure()["message"]
+
+
+def test_truncated_frame_is_reported(cluster: LocalCluster) -> None:
+    with RawSite(cluster, issue_test_token(cluster)) as site:
+        site.socket.sendall(encode_frame(SiteFrame.REQUESTS, encode_record() * 2)[:-1])
+        # This sends close_notify, and fails if the gateway's error has already arrived.
+        site.socket.setblocking(False)
+        with contextlib.suppress(ssl.SSLError):
+            site.socket.unwrap()
+
+    wait_until(
+        lambda: (
+            b'{code="truncated_frame"}' in cluster.fetch_admin_page("north-gateway-0", "/metrics")
+        )
+    )
+
+
+def test_nothing_is_served_or_buffered_before_the_token(cluster: LocalCluster) -> None:
+    with RawSite(cluster, None) as site:
+        site.send_frame(SiteFrame.REQUESTS, encode_record())
+        assert "send HELLO" in site.read_failure()["message"]
+    with RawSite(cluster, None) as site:
+        site.socket.sendall(FRAME_HEADER.pack(wire.MAX_HELLO_BYTES + 1, SiteFrame.HELLO, 1))
+        assert site.read_failure()["code"] == "oversized_frame"
+
+
+def test_bad_tokens_are_refused_with_their_cause(cluster: LocalCluster) -> None:
+    own_token, other_token = (issue_test_token(cluster, site_index=index) for index in (1, 2))
+    tokens_by_cause = {
+        "malformed": "not-a-token",
+        "signature": f"{other_token.rpartition('.')[0]}.{own_token.rpartition('.')[2]}",
+        "expired": issue_test_token(cluster, lifetime_seconds=-1),
+    }
+    for cause, token in tokens_by_cause.items():
+        with RawSite(cluster, None) as site:
+            hello = encode_frame(SiteFrame.HELLO, token.encode())
+            site.socket.sendall(hello + encode_frame(SiteFrame.REQUESTS, encode_record()))
+            failure = site.read_failure()
+
+        assert failure["code"] == "unauthorized"
+        assert cause in failure["message"]
+
+
+def test_operator_token_cannot_request(cluster: LocalCluster) -> None:
+    with RawSite(cluster, issue_test_token(cluster, TokenRole.OPERATOR)) as site:
+        site.send_frame(SiteFrame.REQUESTS, encode_record())
+
+        assert site.read_failure()["code"] == "unauthorized"
+
+
+def test_open_connection_ends_with_its_token(cluster: LocalCluster) -> None:
+    revoked_token = issue_test_token(cluster, site_index=3)
+    with (
+        RawSite(cluster, issue_test_token(cluster, lifetime_seconds=3)) as expiring,
+        RawSite(cluster, revoked_token) as revoked,
+    ):
+        run_cerise("token", "revoke", "--cluster", cluster.path, revoked_token)
+
+        assert "revoked" in revoked.read_failure()["message"]
+        assert "expired" in expiring.read_failure()["message"]
+
+
+def test_client_that_never_reads_is_dropped(cluster: LocalCluster) -> None:
+    frame = encode_frame(SiteFrame.REQUESTS, encode_record(power_kw=0) * wire.MAX_RECORDS_PER_FRAME)
+    with (
+        RawSite(cluster, issue_test_token(cluster, operator_index=1)) as site,
+        pytest.raises((ConnectionError, ssl.SSLError)),
+    ):
+        for _ in range(2000):
+            site.socket.sendall(frame)
+
+
+def test_random_bytes_raise_no_exception_in_the_gateway(cluster: LocalCluster) -> None:
+    generator = random.Random(0)
+    hello = encode_frame(SiteFrame.HELLO, issue_test_token(cluster).encode())
+    request = b"GET /v1/lines?interval_count=1 HTTP/1.1\r\nAuthorization: Bearer x\r\n\r\n"
+    for _ in range(60):
+        call = encode_frame(SiteFrame.CALL, generator.randbytes(generator.randrange(40)))
+        for port_name, valid in (("port", hello + call), ("http_port", request)):
+            data = bytearray(valid)
+            data[-1 - generator.randrange(60)] = generator.randrange(256)
+            with connect_tls(cluster, port_name) as connection:
+                connection.sendall(data + generator.randbytes(generator.randrange(20)))
+
+    with RawSite(cluster, issue_test_token(cluster)) as site:
+        site.send_frame(SiteFrame.CALL, bytes(4) + b"\x91" * 5000)
+        assert site.read_frame()[0] == SiteFrame.CALL_ERROR
+    assert "Traceback" not in cluster.get_node_directory("north-gateway-0").log_path.read_text()

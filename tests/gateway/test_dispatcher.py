@@ -1,0 +1,247 @@
+"""The request path against a scripted leader, in simulated time."""
+
+import random
+from collections import Counter
+
+import numpy as np
+import pytest
+
+from cerise.client.wire import ANSWER_RECORD, REQUEST_RECORD, Answer
+from cerise.gateway.admission import MAX_LIMIT, MIN_LIMIT, AdmissionControl
+from cerise.gateway.dispatcher import TICK_SECONDS, Dispatcher
+from cerise.gateway.request_table import CAPACITY, create_answers
+from cerise.reservations.codes import Defect, Flag, Kind, Reason, Status
+from cerise.reservations.records import ANSWER_DTYPE, OPERATION_DTYPE, Records
+
+SITE_KEY = 3 << 24 | 17
+
+
+class Harness:
+    """A dispatcher with one site, and what it has sent to leaders and to the site."""
+
+    def __init__(self, *, has_leader: bool = True) -> None:
+        self.dispatcher = Dispatcher(region_index=1, deadline_seconds=0.2)
+        self.now = 0.0
+        self.sent: list[Records] = []
+        self.answers: list[Answer] = []
+        self.sender_id = self.add_site(SITE_KEY)
+        if has_leader:
+            self.elect_leader()
+
+    def add_site(self, site_key: int) -> int:
+        def receive_answers(records: bytes) -> None:
+            answers = [Answer(*fields) for fields in ANSWER_RECORD.iter_unpack(records)]
+            assert {answer.site_key for answer in answers} == {site_key}
+            self.answers += answers
+
+        return self.dispatcher.add_sender(site_key, receive_answers)
+
+    def elect_leader(self) -> None:
+        self.dispatcher.set_leader(
+            lambda frame: self.sent.append(np.frombuffer(bytes(frame), OPERATION_DTYPE))
+        )
+
+    def submit_requests(self, tags: range, kind: Kind = Kind.RESERVE, sender_id: int = 0) -> None:
+        records = b"".join(REQUEST_RECORD.pack(7, tag, tag, 100, 5, 1, kind, 2) for tag in tags)
+        self.dispatcher.submit_requests(sender_id or self.sender_id, records)
+        self.dispatcher.flush_requests(self.now)
+
+    def send_answers(
+        self, operations: Records, status: Status, reason: Reason = Reason.NONE, **fields: int
+    ) -> None:
+        answers = create_answers(operations, 1, status, reason)
+        for name, value in fields.items():
+            answers[name] = value
+        self.dispatcher.handle_answers(answers.tobytes(), self.now)
+
+    def advance_time(self, seconds: float) -> None:
+        for _ in range(round(seconds / TICK_SECONDS)):
+            self.now += TICK_SECONDS
+            self.dispatcher.handle_tick(self.now)
+
+    def list_outcomes(self) -> list[tuple[int, int]]:
+        return [(answer.status, answer.reason) for answer in self.answers]
+
+
+def test_wire_answer_has_the_replica_layout() -> None:
+    record = np.frombuffer(bytes(range(1, 65)), ANSWER_DTYPE)[0]
+
+    answer = Answer(*ANSWER_RECORD.unpack(record.tobytes()))
+
+    for name in answer.__struct_fields__:
+        assert getattr(answer, name) == (bytes(record[name]) if name == "route" else record[name])
+
+
+def test_site_key_comes_from_the_token_and_the_tag_returns() -> None:
+    harness = Harness()
+
+    harness.submit_requests(range(900, 903))
+    harness.send_answers(harness.sent[0][::-1].copy(), Status.ACCEPTED)
+
+    assert harness.sent[0]["site_key"].tolist() == [SITE_KEY] * 3
+    assert sorted((answer.tag, answer.id_low) for answer in harness.answers) == [
+        (tag, tag) for tag in range(900, 903)
+    ]
+
+
+def test_sent_request_is_unknown_at_the_deadline() -> None:
+    harness = Harness()
+    harness.submit_requests(range(1))
+    harness.send_answers(harness.sent[0], Status.PENDING)
+    harness.dispatcher.set_leader(None)
+
+    harness.advance_time(0.18)
+    assert not harness.answers
+    harness.advance_time(0.015)
+    harness.send_answers(harness.sent[0], Status.ACCEPTED)
+
+    assert harness.list_outcomes() == [(Status.UNKNOWN, Reason.NONE)]
+
+
+def test_unsent_request_is_rejected_and_never_sent() -> None:
+    harness = Harness(has_leader=False)
+    harness.submit_requests(range(1))
+
+    harness.advance_time(0.195)
+    harness.elect_leader()
+
+    assert harness.list_outcomes() == [(Status.REJECTED, Reason.NO_LEADER)]
+    assert not harness.sent
+
+
+def test_request_is_held_during_an_election() -> None:
+    harness = Harness(has_leader=False)
+    harness.submit_requests(range(1))
+    harness.advance_time(0.1)
+
+    harness.elect_leader()
+    harness.send_answers(harness.sent[0], Status.REJECTED, Reason.OVERLOADED)
+
+    assert harness.list_outcomes() == [(Status.REJECTED, Reason.OVERLOADED)]
+
+
+@pytest.mark.parametrize(
+    ("reason", "defect", "expected_status"),
+    [
+        (Reason.OVERLOADED, Defect.NONE, Status.UNKNOWN),
+        (Reason.CLOCK_AHEAD, Defect.NONE, Status.UNKNOWN),
+        (Reason.INVALID, Defect.DISTANT_WINDOW, Status.UNKNOWN),
+        (Reason.INVALID, Defect.POWER, Status.REJECTED),
+    ],
+)
+def test_rejection_of_a_resent_copy_does_not_speak_for_the_first(
+    reason: Reason, defect: Defect, expected_status: Status
+) -> None:
+    harness = Harness()
+    harness.submit_requests(range(2))
+    harness.send_answers(harness.sent[0][:1], Status.ACCEPTED)
+
+    harness.elect_leader()
+    harness.send_answers(harness.sent[1], Status.REJECTED, reason, defect=defect)
+    harness.advance_time(0.2)
+
+    assert harness.sent[1]["id_low"].tolist() == [1]
+    assert [answer.status for answer in harness.answers] == [Status.ACCEPTED, expected_status]
+
+
+def test_cancelling_is_answered_only_at_the_deadline() -> None:
+    harness = Harness()
+    harness.submit_requests(range(3), Kind.CANCEL)
+    harness.send_answers(harness.sent[0][:2], Status.CANCELLING)
+    assert not harness.answers
+
+    harness.send_answers(harness.sent[0][:1], Status.CANCELLED)
+    harness.advance_time(0.2)
+
+    assert [(answer.tag, answer.status) for answer in harness.answers] == [
+        (0, Status.CANCELLED),
+        (1, Status.CANCELLING),
+        (2, Status.UNKNOWN),
+    ]
+
+
+def test_repeat_flag_sends_the_request_again() -> None:
+    harness = Harness()
+    harness.submit_requests(range(1), Kind.LOOKUP)
+
+    harness.send_answers(harness.sent[0], Status.PENDING, flags=Flag.REPEAT)
+    harness.advance_time(2 * TICK_SECONDS)
+
+    assert [frame.tobytes() for frame in harness.sent] == [harness.sent[0].tobytes()] * 2
+
+
+def test_answer_to_an_earlier_use_of_the_slot_is_ignored() -> None:
+    harness = Harness()
+    harness.submit_requests(range(1))
+
+    harness.send_answers(harness.sent[0], Status.ACCEPTED, id_low=99)
+    harness.send_answers(harness.sent[0], Status.ACCEPTED, tag=harness.sent[0]["tag"][0] ^ CAPACITY)
+
+    assert not harness.answers
+
+
+def test_flooding_operator_does_not_starve_another() -> None:
+    harness = Harness()
+    other_sender_id = harness.add_site(5 << 24)
+    for start in range(0, MAX_LIMIT + 4096, 4096):
+        harness.submit_requests(range(start, start + 4096))
+
+    harness.submit_requests(range(500), sender_id=other_sender_id)
+
+    assert Counter(harness.list_outcomes()) == {(Status.REJECTED, Reason.OVERLOADED): 4096}
+    assert harness.answers[0].tag == MAX_LIMIT
+    assert harness.sent[-1]["site_key"].tolist() == [5 << 24] * 500
+
+
+def test_admission_limit_follows_congestion_and_bounds_the_total() -> None:
+    admission = AdmissionControl()
+    assert admission.admit_requests(0, 1000)
+
+    admission.decrease_limit(now=0.0)
+    for operator_index in list(range(32)) * 10:
+        admission.admit_requests(operator_index, 1000)
+
+    assert MIN_LIMIT < admission.in_flight_count <= 2 * MIN_LIMIT
+    admission.increase_limit(elapsed_seconds=10)
+    assert admission.admit_requests(0, 4096)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_every_request_gets_one_answer_within_the_deadline(seed: int) -> None:
+    generator = random.Random(seed)
+    harness = Harness()
+    sender_ids = [harness.add_site(index << 24 | index) for index in range(5)]
+    submit_times: list[float] = []
+    unanswered: list[Records] = []
+    answer_counts: Counter[int] = Counter()
+
+    def check_answers() -> None:
+        assert all(harness.now - submit_times[answer.tag] < 0.2 for answer in harness.answers)
+        assert all(answer.tag == answer.id_low for answer in harness.answers)
+        answer_counts.update(answer.tag for answer in harness.answers)
+        harness.answers.clear()
+
+    # More requests than slots are admitted, so the ring wraps.
+    admitted_count = 0
+    while admitted_count < CAPACITY + 5000:
+        tags = range(len(submit_times), len(submit_times) + generator.choice([1, 2, 100, 500]))
+        submit_times += [harness.now] * len(tags)
+        harness.submit_requests(tags, sender_id=generator.choice(sender_ids))
+        admitted_count = len(submit_times) - harness.dispatcher.statistics.shed_count
+        unanswered += harness.sent
+        harness.sent.clear()
+        while len(unanswered) > 3:
+            frames = [unanswered.pop(generator.randrange(len(unanswered))) for _ in range(2)]
+            status = generator.choices([Status.ACCEPTED, Status.PENDING], [30, 1])[0]
+            harness.send_answers(np.concatenate([*frames, frames[0]]), status)
+        if generator.random() < 0.01:
+            harness.dispatcher.set_leader(None)
+        elif generator.random() < 0.05:
+            harness.elect_leader()
+        harness.advance_time(TICK_SECONDS)
+        check_answers()
+    harness.advance_time(0.19)
+    answer_counts.update(answer.tag for answer in harness.answers)
+
+    assert answer_counts == dict.fromkeys(range(len(submit_times)), 1)
+    assert harness.dispatcher.admission.in_flight_count == 0
