@@ -63,7 +63,7 @@ def _mark_shifts(partition: Records, is_selected: NDArray[np.bool_]) -> NDArray[
 
 
 def find_unresolved_shifts(partition: Records) -> NDArray[np.bool_]:
-    """Return, by `shift_row`, which shifts a request may have changed without a client's knowledge."""
+    """Return, by `shift_row`, which shifts may have changed without a client's knowledge."""
     action, status = partition["action"], partition["status"]
     is_final = has_final_answer(partition)
     is_open = ~is_final & (status != Status.REJECTED) & (action != Action.LOOKUP)

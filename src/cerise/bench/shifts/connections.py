@@ -54,7 +54,7 @@ class SiteConnection:
 
 
 class ConnectionPool:
-    """Collects ANSWERS payloads and their monotonic arrival times, and reconnects after failures."""
+    """Collects ANSWERS payloads with their monotonic arrival times. Reconnects after failures."""
 
     def __init__(self, tls_context: ssl.SSLContext) -> None:
         self.answer_payloads: list[bytes] = []

@@ -105,8 +105,8 @@ def assign_shift_ids(partition: Records) -> None:
     shift_rows = partition["shift_row"]
     random_bits = generator.integers(0, 2**62, len(partition), dtype=np.uint64)
     partition["id_low"] = (random_bits | np.uint64(2 << 62))[shift_rows]
-    random_bits = generator.integers(0, 2**12, len(partition))
-    partition["id_high"] = (partition["send_us"] // 1000 << 16 | 7 << 12 | random_bits)[shift_rows]
+    suffixes = generator.integers(7 << 12, 8 << 12, len(partition))
+    partition["id_high"] = (partition["send_us"] // 1000 << 16 | suffixes)[shift_rows]
 
 
 def compute_connection_keys(rows: Records) -> NDArray[np.int64]:

@@ -1,10 +1,11 @@
-"""Recomputes the load of every line direction and interval: from a history, and by a serial arbiter.
+"""Recomputes the load of every line direction and interval, from a history or a serial arbiter.
 
 Load tables are indexed by `[direction, interval - FIRST_INTERVAL]`. This module shares no code with
 the replicas' state machine, so that it can find that code's errors.
 """
 
 from collections.abc import Sequence
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -97,8 +98,9 @@ def _arbitrate_requests(
     for index in order:
         row, shift = rows[index], shift_indexes[index]
         candidates = routes[row.source, row.destination]
-        start, count = row.start_interval, np.int64(row.interval_count)
-        power_kw = np.int64(row.power_kw)
+        start, count = row.start_interval, row.interval_count
+        # Numba keeps products and negations of unsigned fields unsigned.
+        power_kw: Any = np.int64(row.power_kw)
         if row.action == _CANCEL:
             if states[shift] >= 0:
                 _add_load(free_kw, candidates[states[shift]], start, count, -power_kw)

@@ -13,12 +13,12 @@ from cerise.bench.shifts.history import (
     Action,
     has_final_answer,
 )
-from cerise.client.wire import DEADLINE_SECONDS
 from cerise.config.topology import Topology
 from cerise.reservations.codes import Reason, Status
 from cerise.reservations.records import Records
 
-_DEADLINE_US = DEADLINE_SECONDS * MICROSECONDS_PER_SECOND
+# The promised time to a final answer, whatever deadline the cluster is configured with.
+_DEADLINE_US = 200_000
 _GAP_RESOLUTION_US = 100
 _TIMELINE_LENGTH = 10
 _LATENCY_CLASSES = ("accepted", "refused", "source_refused", "cancelled", "rejected", "decided")

@@ -142,8 +142,10 @@ def _convert_batch(batch: Any, topology: Topology, first_row_number: int) -> Rec
     def read_names(name: str, codes: dict[str, Any], is_needed: Any = True) -> NDArray[np.int64]:
         column = batch[name]
         names = column.dictionary.to_pylist()
-        values = np.array([codes.get(each.strip().lower(), -1) for each in names], np.int64)
-        values = values[column.indices.to_numpy()]
+        values: NDArray[np.int64] = np.array(
+            [codes.get(each.strip().lower(), -1) for each in names], np.int64
+        )
+        values = np.take(values, np.asarray(column.indices, np.intp))
         check_column(name, (values < 0) & is_needed, f"one of {', '.join(codes)}")
         return values
 

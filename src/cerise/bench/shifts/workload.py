@@ -88,7 +88,7 @@ def _draw_powers_kw(
     if workload.mix is Mix.REFUSED:
         # About 40 requests fill an interval of a typical line.
         scale_kw = np.median(limits_kw) / 40
-        return np.ceil(scale_kw * generator.uniform(0.2, 1.8, count)).astype(np.int64)
+        return generator.integers(int(0.2 * scale_kw) + 1, int(1.8 * scale_kw) + 2, count)
     standing_count = workload.request_count / _CANCEL_PERIOD[Mix.ACCEPTED]
     peak_share = _compute_start_shares(workload.mix).max() * _MEAN_INTERVAL_COUNT
     peak_counts = compute_pair_shares(topology)[1] * standing_count * peak_share
@@ -105,7 +105,7 @@ def _draw_send_times_us(
     weights = np.cumsum(lengths * [0, 1, workload.burst_factor, 1])
     quantiles = np.sort(generator.uniform(0, weights[-1], count))
     seconds = np.interp(quantiles, weights, np.cumsum(lengths))
-    return (seconds * MICROSECONDS_PER_SECOND).astype(np.int64)
+    return np.asarray(seconds * MICROSECONDS_PER_SECOND, np.int64)
 
 
 def _pair_messages(

@@ -1,0 +1,145 @@
+"""Generated workloads and trace parsing."""
+
+from pathlib import Path
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from cerise.bench.shifts.history import Action, RunStart, compute_connection_keys
+from cerise.bench.shifts.line_loads import compute_serial_energy, create_limit_table
+from cerise.bench.shifts.sender import find_message_starts
+from cerise.bench.shifts.trace import Trace, load_trace
+from cerise.bench.shifts.workload import Mix, Workload, generate_partition
+from cerise.config.routes import compute_routes
+from cerise.config.topology_file import load_topology
+from cerise.errors import InputError
+from cerise.reservations.records import Records
+from tests.bench.histories import TOPOLOGY, TRACE_HEADER
+
+WORKLOAD = Workload(
+    mix=Mix.ACCEPTED, rate=25_000, site_count=9000, duration_seconds=10, batch_size=1, seed=1
+)
+
+
+def generate_partitions(workload: Workload) -> list[Records]:
+    return [generate_partition(workload, load_topology(), index, 2) for index in range(2)]
+
+
+@pytest.mark.parametrize(
+    ("mix", "min_share", "max_share"), [(Mix.ACCEPTED, 1, 1), (Mix.REFUSED, 0.001, 0.02)]
+)
+def test_share_of_energy_that_fits(mix: Mix, min_share: float, max_share: float) -> None:
+    topology = load_topology()
+    partitions = generate_partitions(replace(WORKLOAD, mix=mix))
+    rows = np.concatenate(partitions)
+    energies = rows["power_kw"].astype(np.int64) * rows["interval_count"]
+    requested_energy = np.where(rows["action"] == Action.CANCEL, -energies, energies).sum()
+
+    energy = compute_serial_energy(
+        partitions, topology, create_limit_table(topology, 10), RunStart(0)
+    )
+
+    assert min_share <= energy / requested_energy <= max_share
+
+
+def test_workload_is_skewed_by_line_site_and_interval() -> None:
+    rows = np.concatenate(generate_partitions(WORKLOAD))
+    routes = [compute_routes(load_topology(), source) for source in range(6)]
+    first_routes = [
+        routes[source][end][0] for source, end in rows[["source", "destination"]].tolist()
+    ]
+    site_counts = np.unique(rows["site_key"], return_counts=True)[1]
+    interval_counts = np.bincount(rows["start_interval"])
+
+    assert len(rows) == 250_000
+    assert np.bincount(np.concatenate(first_routes)).max() / len(rows) == pytest.approx(
+        0.6, abs=0.01
+    )
+    assert np.mean([len(route) > 1 for route in first_routes]) > 0.25
+    assert site_counts.max() > 50 * np.median(site_counts)
+    assert interval_counts.max() > 8 * np.median(interval_counts)
+    assert np.mean(rows["action"] == Action.CANCEL) == pytest.approx(0.31, abs=0.02)
+
+
+@pytest.mark.parametrize("batch_size", [1, 500])
+def test_cancellation_follows_its_shift_on_the_same_connection(batch_size: int) -> None:
+    partition = generate_partitions(replace(WORKLOAD, batch_size=batch_size))[0]
+    cancellations = partition[partition["action"] == Action.CANCEL]
+    shifts = partition[cancellations["shift_row"]]
+
+    assert (np.diff(find_message_starts(partition, batch_size)) == batch_size).all()
+    assert (shifts["action"] == Action.RESERVE).all()
+    assert (shifts["send_us"] < cancellations["send_us"]).all()
+    assert (shifts["id_low"] == cancellations["id_low"]).all()
+    assert (compute_connection_keys(shifts) == compute_connection_keys(cancellations)).all()
+
+
+def test_seed_determines_the_requests() -> None:
+    fields = ["send_us", "site_key", "power_kw", "start_interval", "destination"]
+    first, repeat, other = (
+        generate_partitions(replace(WORKLOAD, rate=100, seed=seed))[0][fields].tolist()
+        for seed in (1, 1, 2)
+    )
+
+    assert first == repeat != other
+
+
+def test_burst_multiplies_the_rate_in_the_middle() -> None:
+    rows = np.concatenate(generate_partitions(replace(WORKLOAD, burst_factor=3, burst_seconds=4)))
+
+    expected_rates = [25_000] * 3 + [75_000] * 4 + [25_000] * 3
+    assert np.bincount(rows["send_us"] // 10**6) == pytest.approx(expected_rates, rel=0.03)
+
+
+def parse_trace(directory: Path, text: str, duration_seconds: float | None = None) -> Trace:
+    (directory / "trace.csv").write_text(text)
+    return load_trace(directory / "trace.csv", TOPOLOGY, directory / "rows", duration_seconds)
+
+
+def test_trace_resolves_overtaking_and_chained_references(tmp_path: Path) -> None:
+    text = f"""{TRACE_HEADER}
+0.2,5,1,reserve,70,,south,north,10,-1,2
+0.1,5,1,cancel,71,70,,,,,
+
+0.3,5,1,retry,72,71,,,,,
+0.05,5,1,retry,73,70,south,north,10,-1,2
+0.4,5,1,RESERVE,3,-1,North,central,20,4,1
+0.5,5,1,cancel,74,999,,,,,
+9.0,6,0,reserve,4,,north,central,20,4,1
+"""
+    trace = parse_trace(tmp_path, text, duration_seconds=1)
+
+    busy, quiet = trace.iterate_partitions(2)
+
+    assert trace.skipped_row_count == 1
+    assert busy[["request_index", "action", "shift_row"]].tolist() == [
+        (73, Action.RETRY, 2),
+        (71, Action.CANCEL, 2),
+        (70, Action.RESERVE, 2),
+        (72, Action.CANCEL, 2),
+    ]
+    fields = ["site_key", "source", "destination", "power_kw", "start_interval", "interval_count"]
+    assert set(busy[fields].tolist()) == {(1 << 24 | 5, 2, 0, 10, -1, 2)}
+    assert len(set(busy[["id_high", "id_low"]].tolist())) == 1
+    assert quiet[fields].tolist() == [(1 << 24 | 5, 0, 1, 20, 4, 1)]
+
+
+@pytest.mark.parametrize(
+    ("rows", "message"),
+    [
+        ("0,0,0,reserve,0,,north,west,1,0,1", "row 1: destination_region='west'.*north, central"),
+        ("0,0,0,book,0,,north,south,1,0,1", "action='book'"),
+        ("0,0,0,reserve,0,,north,south,-1,0,1", "power_kw=-1"),
+        ("nan,0,0,reserve,0,,north,south,1,0,1", "send_time_s="),
+        ("0,0,0,reserve,0,,north,south,1.5,0,1", "'1.5'"),
+        ("0,0,0,cancel,0,,north,south,1,0,1", "target_request_index=None"),
+        ("0,0,0,reserve,7,,north,south,1,0,1\n" * 2, "request_index=7 occurs twice"),
+        ("0,0,0,retry,0,1,,,,,\n0,0,0,retry,1,0,,,,,", "no `reserve` row"),
+        ("0,0", "columns"),
+        ("", "no `reserve` row"),
+    ],
+)
+def test_invalid_trace_names_the_cause(tmp_path: Path, rows: str, message: str) -> None:
+    with pytest.raises(InputError, match=message):
+        parse_trace(tmp_path, f"{TRACE_HEADER}\n{rows}\n")
