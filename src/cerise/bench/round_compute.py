@@ -46,7 +46,7 @@ def _measure_round(
     cipher = RoundCipher(key_shares[0].public_key, update_format, round_number, b"")
     generator = np.random.default_rng(round_number)
     expected_sum = np.zeros(update_format.parameter_count, np.int64)
-    contributions = []
+    contributions: list[list[bytes]] = []
     sigma = update_format.norm_bound / (1.1 * update_format.parameter_count**0.5)
     for key_share in key_shares.values():
         values = sigma * generator.standard_normal(len(expected_sum), np.float32)

@@ -1,5 +1,7 @@
 """Protocol violations by a peer. A caller's own mistake raises `InputError` instead."""
 
+from collections.abc import Iterable
+
 from cerise.errors import CeriseError
 
 
@@ -13,6 +15,14 @@ class FormatVersionError(CiphertextError):
 
 class ProofError(CiphertextError):
     """The proof of knowledge on a threshold ciphertext is invalid."""
+
+
+class InconsistentSharesError(CiphertextError):
+    """Public-key shares are malformed or not on one polynomial. `suspects` may be empty."""
+
+    def __init__(self, message: str, suspects: Iterable[int]) -> None:
+        super().__init__(message)
+        self.suspects = tuple(suspects)
 
 
 class DecryptionError(CeriseError):

@@ -12,7 +12,7 @@ import msgspec
 import numpy as np
 from blake3 import blake3
 
-from cerise.crypto.errors import CiphertextError
+from cerise.crypto.errors import CiphertextError, InconsistentSharesError
 from cerise.crypto.parameters import (
     NoiseBudget,
     ParameterSet,
@@ -29,7 +29,7 @@ from cerise.crypto.serialization import (
     encode_record,
     remove_checksum,
 )
-from cerise.crypto.shamir import interpolate_shares
+from cerise.crypto.shamir import compute_fingerprint, find_consistent_groups, interpolate_shares
 from cerise.errors import InputError
 
 Seed = Annotated[bytes, msgspec.Meta(min_length=SEED_BYTES, max_length=SEED_BYTES)]
@@ -180,25 +180,43 @@ def compute_public_key_share(context: KeyContext, operator_index: int, seeds: by
     product = ring.multiply_polynomials(
         ring.prepare_multiplier(context.derive_a()), _share_secret(context, seed_share)
     )
-    return ring.subtract_polynomials(error, product).tobytes()
+    return ring.combine_linearly([1, -1], [error, product]).tobytes()
 
 
 def combine_public_key_shares(context: KeyContext, shares: Mapping[int, bytes]) -> PublicKey:
     """Interpolate `b` from at least `threshold` shares, keyed by operator index.
 
-    Raises `CiphertextError` unless all of them lie on one polynomial.
+    Raises `InconsistentSharesError` unless all of them lie on one polynomial.
     """
     if len(shares) < context.threshold:
         raise InputError(f"{len(shares)} public-key shares are below threshold={context.threshold}")
-    polynomials = [
-        (context.holders.index(holder), context.decode_polynomial(share, "public-key share"))
-        for holder, share in shares.items()
-    ]
-    quorum = dict(polynomials[: context.threshold])
-    for position, polynomial in polynomials[context.threshold :]:
-        if not np.array_equal(interpolate_shares(context.ring, quorum, position), polynomial):
-            raise CiphertextError("the public-key shares do not lie on one polynomial")
+    polynomials = {}
+    for holder, share in shares.items():
+        try:
+            description = f"the public-key share of operator {holder}"
+            polynomials[context.holders.index(holder)] = context.decode_polynomial(
+                share, description
+            )
+        except CiphertextError as error:
+            raise InconsistentSharesError(str(error), [holder]) from None
+    quorum = dict(list(polynomials.items())[: context.threshold])
+    for position in polynomials.keys() - quorum.keys():
+        expected = interpolate_shares(context.ring, quorum, position)
+        if not np.array_equal(expected, polynomials[position]):
+            raise InconsistentSharesError(
+                "the public-key shares do not lie on one polynomial",
+                _find_outliers(context, polynomials),
+            )
     return PublicKey(context, interpolate_shares(context.ring, quorum).tobytes())
+
+
+def _find_outliers(context: KeyContext, shares: Mapping[int, Residues]) -> list[int]:
+    """Return the operators outside a group of more than `threshold` consistent shares, if any."""
+    ring, seed = context.ring, os.urandom(SEED_BYTES)
+    fingerprints = {i: compute_fingerprint(ring, seed, [share]) for i, share in shares.items()}
+    group = next(find_consistent_groups(fingerprints, context.threshold, ring.modulus))
+    is_confirmed = len(group) > context.threshold
+    return [context.holders[i] for i in shares if is_confirmed and i not in group]
 
 
 def generate_local_key_shares(

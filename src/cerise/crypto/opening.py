@@ -3,7 +3,8 @@
 import math
 import os
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -14,13 +15,11 @@ from cerise.crypto.chunks import RESERVED_COUNT, ChunkCodec, ChunkKind
 from cerise.crypto.encoding import FixedPointGrid
 from cerise.crypto.errors import CiphertextError, DecryptionError
 from cerise.crypto.keys import KeyShare
-from cerise.crypto.sampling import SEED_BYTES, RandomStream, derive_seed
-from cerise.crypto.shamir import find_consistent_groups
+from cerise.crypto.ring import Residues
+from cerise.crypto.sampling import SEED_BYTES, derive_seed
+from cerise.crypto.shamir import compute_fingerprint, find_consistent_groups
 from cerise.crypto.tag import TAG_LENGTH, compute_tag
 from cerise.crypto.threshold import combine_partials
-
-# 31-bit residues times factors of this width, summed over 2**14 coefficients, fit in int64.
-_FINGERPRINT_BITS = 18
 
 
 @dataclass(frozen=True)
@@ -99,32 +98,22 @@ class SumOpener:
         )
 
     def _fingerprint_partials(self) -> dict[int, int]:
-        """Map each well-formed holder's position to a random linear function of its partials.
-
-        Linear functions of shares are shares, so quorums can be compared on one integer each.
-        """
-        ring, codec = self._context.ring, self._codec
-        seed = os.urandom(SEED_BYTES)
-        fingerprints = {}
+        """Return the fingerprint of each well-formed partial decryption, by holder position."""
+        seed, fingerprints = os.urandom(SEED_BYTES), {}
         for position, holder in enumerate(self._context.holders):
-            chunks = self._partials.get(holder, ())
-            if len(chunks) != codec.threshold_chunk_count:
-                continue
-            stream, residues = RandomStream(seed), np.zeros(ring.prime_column.shape, np.int64)
-            try:
-                for chunk_index, data in enumerate(chunks):
-                    if codec.decode_header(ChunkKind.PARTIAL, chunk_index, data) != {holder}:
-                        raise CiphertextError(f"partial decryption is not from operator {holder}")
-                    partial = codec.decode_c0(chunk_index, data).astype(np.int64)
-                    shape = (len(partial), codec.block_width, 1)
-                    factors = stream.sample_uniform(shape, _FINGERPRINT_BITS)
-                    residues += (partial @ factors % ring.prime_column).sum(axis=0)
-            except CiphertextError:
-                continue
-            terms = zip(residues.ravel().tolist(), ring.primes, strict=True)
-            total = sum(residue * (ring.modulus // prime) for residue, prime in terms)
-            fingerprints[position] = total % ring.modulus
+            with suppress(CiphertextError):
+                parts = self._read_partial(holder)
+                fingerprints[position] = compute_fingerprint(self._context.ring, seed, parts)
         return fingerprints
+
+    def _read_partial(self, holder: int) -> Iterator[Residues]:
+        chunks = self._partials.get(holder, ())
+        if len(chunks) != self._codec.threshold_chunk_count:
+            raise CiphertextError(f"operator {holder} sent {len(chunks)} partial chunks")
+        for chunk_index, data in enumerate(chunks):
+            if self._codec.decode_header(ChunkKind.PARTIAL, chunk_index, data) != {holder}:
+                raise CiphertextError(f"partial chunk {chunk_index} is not from operator {holder}")
+            yield self._codec.decode_c0(chunk_index, data)
 
     def _open_with(self, quorum: Sequence[int], wrong_holders: tuple[int, ...]) -> OpenedSum:
         codec = self._codec

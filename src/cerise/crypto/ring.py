@@ -54,14 +54,7 @@ class Ring:
         return bool((residues.max(axis=-1, keepdims=True) < self.prime_column).all())
 
     def add_polynomials(self, left: Residues, right: Residues) -> Residues:
-        total = left + right
-        np.minimum(total, total - self.prime_column, out=total)
-        return total
-
-    def subtract_polynomials(self, left: Residues, right: Residues) -> Residues:
-        difference = left - right
-        np.minimum(difference, difference + self.prime_column, out=difference)
-        return difference
+        return self.combine_linearly([1, 1], [left, right])
 
     def combine_linearly(self, factors: Sequence[int], terms: Sequence[Residues]) -> Residues:
         """Return the sum of `factors[i] * terms[i]`."""
@@ -150,22 +143,41 @@ def _multiply_shoup(value: Any, factor: Any, quotient: Any, prime: Any) -> Any:
 
 
 @compile_kernel
+def _apply_forward_stage(
+    source: Residues, target: Residues, twiddles: Residues, prime: Any
+) -> None:
+    half = len(source) // 2
+    for index in range(half):
+        low, high = source[index], source[np.uint64(half + index)]
+        product = _multiply_shoup(high, twiddles[0, index], twiddles[1, index], prime)
+        target[np.uint64(2 * index)] = _reduce_once(low + product, prime)
+        target[np.uint64(2 * index + 1)] = _reduce_once(low + prime - product, prime)
+
+
+@compile_kernel
+def _apply_inverse_stage(
+    source: Residues, target: Residues, twiddles: Residues, prime: Any
+) -> None:
+    half = len(source) // 2
+    for index in range(half):
+        even, odd = source[np.uint64(2 * index)], source[np.uint64(2 * index + 1)]
+        difference = np.uint32(even + prime - odd)
+        product = _multiply_shoup(difference, twiddles[0, index], twiddles[1, index], prime)
+        target[index] = _reduce_once(even + odd, prime)
+        target[np.uint64(half + index)] = product
+
+
+@compile_kernel
 def _transform(
     source: Residues, target: Residues, twiddles: Residues, prime: Any
 ) -> tuple[Residues, Residues]:
     """Return (NTT of `source`, the other buffer), overwriting both buffers.
 
-    In the constant-geometry order every stage is one loop over N / 2 butterflies, which LLVM
-    vectorizes. The last stages of the in-place order have inner loops shorter than a vector.
+    In the constant-geometry order every stage is one loop over N / 2 butterflies. LLVM vectorizes
+    that loop if its indexes are unsigned, which removes Numba's test for negative ones.
     """
-    half = len(source) // 2
     for stage in range(len(twiddles)):
-        factors, quotients, upper = twiddles[stage, 0], twiddles[stage, 1], source[half:]
-        for index in range(half):
-            low = source[index]
-            product = _multiply_shoup(upper[index], factors[index], quotients[index], prime)
-            target[2 * index] = _reduce_once(low + product, prime)
-            target[2 * index + 1] = _reduce_once(low + prime - product, prime)
+        _apply_forward_stage(source, target, twiddles[stage], prime)
         source, target = target, source
     return source, target
 
@@ -173,14 +185,8 @@ def _transform(
 @compile_kernel
 def _transform_back(source: Residues, target: Residues, twiddles: Residues, prime: Any) -> None:
     """Undo `_transform` up to a factor of N. The result is in `_transform`'s input buffer."""
-    half = len(source) // 2
     for stage in range(len(twiddles) - 1, -1, -1):
-        factors, quotients, upper = twiddles[stage, 0], twiddles[stage, 1], target[half:]
-        for index in range(half):
-            even, odd = source[2 * index], source[2 * index + 1]
-            target[index] = _reduce_once(even + odd, prime)
-            difference = np.uint32(even + prime - odd)
-            upper[index] = _multiply_shoup(difference, factors[index], quotients[index], prime)
+        _apply_inverse_stage(source, target, twiddles[stage], prime)
         source, target = target, source
 
 

@@ -15,7 +15,8 @@ from cerise.jit import compile_kernel
 SEED_BYTES = 32
 _ZEROS = memoryview(bytes(1 << 16))
 _INITIAL_COUNTER = modes.CTR(bytes(16))
-_SAMPLER_BATCH_SIZE = 1 << 14
+_SAMPLER_BATCH_SIZE = 1 << 13
+_MAGNITUDE_MASK = 2**63 - 1
 
 
 def derive_seed(purpose: str, *parts: bytes | int, length: int = SEED_BYTES) -> bytes:
@@ -92,10 +93,19 @@ def _invert_distribution(
     words: NDArray[np.int64], table: NDArray[np.int64], output: NDArray[np.int32]
 ) -> None:
     # Each sample is compared with every threshold, so timing does not depend on its value.
-    for index in range(len(output)):
-        uniform = words[index] & 0x7FFF_FFFF_FFFF_FFFF
-        magnitude = 0
-        for table_index in range(len(table)):
-            magnitude += uniform >= table[table_index]
-        sign = words[index] >> 63
-        output[index] = (magnitude ^ sign) - sign
+    # Samples are the inner loop so that it vectorizes; four thresholds share each load and store.
+    limits = np.full(-(-len(table) // 4) * 4, _MAGNITUDE_MASK, np.int64)
+    limits[: len(table)] = table - 1
+    for start in range(0, len(output), 2048):
+        batch, results = words[start : start + 2048], output[start : start + 2048]
+        results[:] = 0
+        for offset in range(0, len(limits), 4):
+            first, second, third, fourth = limits[offset : offset + 4]
+            for index in range(len(results)):
+                uniform = batch[index] & _MAGNITUDE_MASK
+                results[index] += (
+                    (uniform > first) + (uniform > second) + (uniform > third) + (uniform > fourth)
+                )
+        for index in range(len(results)):
+            sign = batch[index] >> 63
+            results[index] = (results[index] ^ sign) - sign

@@ -2,12 +2,17 @@
 
 import math
 import random
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from itertools import combinations
 
+import numpy as np
+
 from cerise.crypto.ring import Residues, Ring
+from cerise.crypto.sampling import RandomStream
 
 SECRET_POSITION = -1
+# 31-bit residues times factors of this width, summed over 2**14 coefficients, fit in int64.
+_FINGERPRINT_BITS = 18
 
 
 def compute_lagrange_factors(positions: Sequence[int], target: int, modulus: int) -> list[int]:
@@ -27,6 +32,21 @@ def interpolate_shares(
     """Evaluate the polynomial through `shares` (by position) at `target`."""
     factors = compute_lagrange_factors(list(shares), target, ring.modulus)
     return ring.combine_linearly(factors, list(shares.values()))
+
+
+def compute_fingerprint(ring: Ring, seed: bytes, share_parts: Iterable[Residues]) -> int:
+    """Return a random linear function, chosen by `seed`, of a share that is given in parts.
+
+    Linear functions of shares are shares, so quorums can be compared on one integer per holder.
+    An error goes unnoticed with probability 2**-18, so the result only guides a search.
+    """
+    stream, residues = RandomStream(seed), np.zeros(ring.prime_column.shape, np.int64)
+    for part in share_parts:
+        blocks = part.reshape(-1, *part.shape[-2:]).astype(np.int64)
+        factors = stream.sample_uniform((len(blocks), part.shape[-1], 1), _FINGERPRINT_BITS)
+        residues += (blocks @ factors % ring.prime_column).sum(axis=0)
+    terms = zip(residues.ravel().tolist(), ring.primes, strict=True)
+    return int(sum(residue * (ring.modulus // prime) for residue, prime in terms) % ring.modulus)
 
 
 def find_consistent_groups(

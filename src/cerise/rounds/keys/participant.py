@@ -10,7 +10,8 @@ from typing import TypeVar
 
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
-from cerise.crypto import CiphertextError, KeyShare
+from cerise.crypto import KeyShare
+from cerise.crypto.errors import InconsistentSharesError
 from cerise.crypto.keys import KeyContext, combine_public_key_shares, compute_public_key_share
 from cerise.errors import InputError
 from cerise.rounds.keys.messages import (
@@ -154,8 +155,8 @@ class Participant:
         self._check_commitments(shares)
         try:
             public_key = combine_public_key_shares(self.context, shares)
-        except CiphertextError as error:
-            raise KeyGenerationError(str(error)) from None
+        except InconsistentSharesError as error:
+            raise KeyGenerationError(str(error), error.suspects) from None
         self.key_share = KeyShare(
             public_key, self._signer.operator_index, self._seeds, self._tag_seed
         )

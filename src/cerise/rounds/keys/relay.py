@@ -5,6 +5,7 @@ check everything that it forwards, so a dishonest relay can delay a key but cann
 Its state is in memory: after a leader change, a new relay starts a new attempt.
 """
 
+import math
 from collections import Counter
 
 import structlog
@@ -55,6 +56,7 @@ class KeyRelay:
         self._certificate: bytes | None = None
         # Set while the certificate of a finished attempt waits for its commit.
         self._commit_deadline: float | None = None
+        self._earliest_start_seconds = -math.inf
         self._latest_epoch = 0
         self._is_rotation_requested = False
         self._failure_counts: Counter[int] = Counter()
@@ -161,7 +163,7 @@ class KeyRelay:
         self._candidates[operator_index] = request
 
     def _start_attempt_if_ready(self, now_seconds: float) -> None:
-        if len(self._candidates) < THRESHOLD:
+        if len(self._candidates) < THRESHOLD or now_seconds < self._earliest_start_seconds:
             return
         if self._quorum_seconds is None:
             self._quorum_seconds = now_seconds
@@ -190,6 +192,9 @@ class KeyRelay:
                 self._failure_counts.pop(holder, None)
             return
         culprits = attempt.find_culprits()
+        if not culprits:
+            # The same holders would probably fail again at once.
+            self._earliest_start_seconds = now_seconds + self._phase_timeout_seconds
         for culprit in culprits:
             # A first failure, such as a restart, costs nothing. Each further one doubles the wait.
             factor = 2 ** min(self._failure_counts[culprit], 16) - 1
