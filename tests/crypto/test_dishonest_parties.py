@@ -81,10 +81,8 @@ def shift_message(local_round: LocalRound, offsets: NDArray[np.int64]) -> None:
     ring, quorum = context.ring, list(local_round.partials)
     factors = compute_lagrange_factors(quorum, SECRET_POSITION, ring.modulus)
     factor = 2 * context.parameters.scale * pow(factors[quorum.index(DISHONEST)], -1, ring.modulus)
-    terms = [
-        get_partials(local_round)[DISHONEST],
-        convert_to_residues(ring, offsets.tolist())[None],
-    ]
+    shift = np.stack([convert_to_residues(ring, row) for row in np.atleast_2d(offsets).tolist()])
+    terms = [get_partials(local_round)[DISHONEST], shift]
     header = local_round.partials[DISHONEST][0][: HEADER.size]
     local_round.partials[DISHONEST] = [header + ring.combine_linearly([1, factor], terms).tobytes()]
 
@@ -263,3 +261,14 @@ def test_four_wrong_partials_without_a_spare_share_are_found(layout: Layout) -> 
     opened = local_round.open_sum()
     assert np.array_equal(opened.values, local_round.compute_expected_sum())
     assert opened.wrong_holders == (0, 4, 5, 11)
+
+
+def test_wrong_partial_that_alters_only_the_padding_is_refused() -> None:
+    local_round = create_round("direct", 300)
+    local_round.decrypt_partially(range(10))
+    offsets = np.zeros((2, local_round.cipher.codec.block_width), np.int64)
+    offsets[-1, -1] = 1
+    shift_message(local_round, offsets)
+
+    with pytest.raises(DecryptionError, match="padding"):
+        local_round.open_sum()

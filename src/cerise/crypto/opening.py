@@ -33,6 +33,7 @@ class OpenedSum:
     # log2 of half a grid step over the largest decryption noise.
     precision_margin_bits: float
     # Operators whose partial decryptions are malformed or disagree with the quorum that was used.
+    # This is a diagnostic, not proof: colluding holders can make an honest one the outlier.
     wrong_holders: tuple[int, ...]
 
 
@@ -119,6 +120,9 @@ class SumOpener:
         codec = self._codec
         message, noise = self._decrypt_threshold_chunks(quorum)
         values = message[RESERVED_COUNT : RESERVED_COUNT + codec.payload_length]
+        # The tag does not cover the padding, so errors confined to it would go unnoticed.
+        if message[RESERVED_COUNT + codec.payload_length :].any():
+            raise DecryptionError("the padding of the last block is not zero")
         if codec.body_length:
             self._check_key_sum(values)
             values, body_noise = self._decrypt_body(values)
