@@ -192,6 +192,8 @@ def _seal_round(state: LogState, active: ActiveRound, time_ms: int) -> None:
     )
     if len(headers) < THRESHOLD:
         reason = f"{len(headers)} contributions at the deadline; {THRESHOLD} are required"
+        if not active.joined_indexes:
+            reason += " (no operator trained; an operator skips the round in which it starts)"
         _finish_round(state, active, time_ms, phase="aborted", abort_reason=reason)
         return
     active.headers = headers
