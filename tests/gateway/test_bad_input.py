@@ -6,6 +6,7 @@ import ssl
 import time
 import uuid
 from collections.abc import Iterator
+from pathlib import Path
 
 import pytest
 
@@ -140,13 +141,14 @@ def test_operator_token_cannot_request(cluster: LocalCluster) -> None:
         assert site.read_failure()["code"] == "unauthorized"
 
 
-def test_open_connection_ends_with_its_token(cluster: LocalCluster) -> None:
+def test_open_connection_ends_with_its_token(cluster: LocalCluster, tmp_path: Path) -> None:
     revoked_token = issue_test_token(cluster, site_index=3)
+    (tmp_path / "token").write_text(revoked_token)
     with (
         RawSite(cluster, issue_test_token(cluster, lifetime_seconds=3)) as expiring,
         RawSite(cluster, revoked_token) as revoked,
     ):
-        run_cerise("token", "revoke", "--cluster", cluster.path, revoked_token)
+        run_cerise("token", "revoke", "--cluster", cluster.path, tmp_path / "token")
 
         assert "revoked" in revoked.read_failure()["message"]
         assert "expired" in expiring.read_failure()["message"]
