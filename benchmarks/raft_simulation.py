@@ -1,0 +1,44 @@
+"""Runs the Raft simulator over many seeds: `python -m benchmarks.raft_simulation --count 10000`."""
+
+import argparse
+import json
+import logging
+import os
+import sys
+import time
+import traceback
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+
+import structlog
+
+from tests.raft.scenario import run_random_scenario
+
+
+def run_seed(seed: int) -> Counter[str]:
+    structlog.configure(wrapper_class=structlog.make_filtering_bound_logger(logging.CRITICAL))
+    try:
+        return run_random_scenario(seed)
+    except Exception:
+        print(f"seed {seed} failed:\n{traceback.format_exc(limit=-3)}", file=sys.stderr)
+        return Counter(failed_seeds=1)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--first-seed", type=int, default=0)
+    parser.add_argument("--count", type=int, default=1000)
+    parser.add_argument("--processes", type=int, default=os.cpu_count())
+    arguments = parser.parse_args()
+    seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)
+    start_time = time.monotonic()
+    totals = Counter(seeds=len(seeds), failed_seeds=0)
+    with ProcessPoolExecutor(arguments.processes) as executor:
+        for counts in executor.map(run_seed, seeds, chunksize=20):
+            totals.update(counts)
+    print(json.dumps({**totals, "seconds": round(time.monotonic() - start_time)}))
+    sys.exit(1 if totals["failed_seeds"] else 0)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,101 @@
+"""Raft's safety properties, checked for every group whatever its application."""
+
+from collections.abc import Sequence
+from typing import TYPE_CHECKING
+
+from cerise.raft.interface import Application, Entry, Snapshot
+from tests.simulation.events import InvariantError
+
+if TYPE_CHECKING:
+    from tests.simulation.node import SimulatedNode
+
+
+class SafetyChecker:
+    """Compares what the members of one group elect and apply."""
+
+    def __init__(self, nodes: Sequence["SimulatedNode"]) -> None:
+        self._nodes = nodes
+        # Every entry that any member has applied; `entries[i]` has log index i + 1.
+        self.entries: list[Entry] = []
+        # By (epoch, term): the leader's slot and nonce.
+        self.leaders: dict[tuple[int, int], tuple[int, int]] = {}
+        # The term of the member that first applied the last entry.
+        self._commit_term = 0
+
+    def check_leader(self, node: "SimulatedNode") -> None:
+        state = node.raft.state
+        term = state.hard_state.term
+        key = state.hard_state.epoch, term
+        if key in self.leaders:
+            if self.leaders[key] != (node.slot, state.nonce):
+                raise InvariantError(f"{node.name} is the second leader of term {term}")
+            return
+        self.leaders[key] = node.slot, state.nonce
+        if self.entries and term > self._commit_term:
+            last = self.entries[-1]
+            if last.log_index > state.log.base.log_index and (
+                state.log.get_term(last.log_index) != last.term
+            ):
+                raise InvariantError(f"leader {node.name} lacks committed entry {last.log_index}")
+
+    def check_entry(self, node: "SimulatedNode", entry: Entry) -> None:
+        if entry.log_index <= len(self.entries):
+            expected = self.entries[entry.log_index - 1]
+            if entry != expected:
+                raise InvariantError(
+                    f"{node.name} applies another entry {entry.log_index} than its peers: "
+                    f"term {entry.term} against {expected.term}"
+                )
+            return
+        majority = len(self._nodes) // 2 + 1
+        key = entry.log_index, entry.term
+        if sum(key in other.disk.synced_entries for other in self._nodes) < majority:
+            raise InvariantError(f"entry {entry.log_index} is applied before a majority synced it")
+        if self.entries and entry.time_ms < self.entries[-1].time_ms:
+            raise InvariantError(f"log time decreases at entry {entry.log_index}")
+        if sum(other.max_wall_time_ms >= entry.time_ms for other in self._nodes) < majority:
+            raise InvariantError(f"entry {entry.log_index} is ahead of a majority of the clocks")
+        self.entries.append(entry)
+        self._commit_term = max(self._commit_term, node.raft.state.hard_state.term)
+
+    def discard_entries_after(self, log_index: int) -> None:
+        """Accept the loss that a forced recovery announces."""
+        del self.entries[log_index:]
+        self._commit_term = 0
+
+
+class CheckedApplication:
+    """Passes a member's calls to its application after checking them."""
+
+    def __init__(
+        self, node: "SimulatedNode", checker: SafetyChecker, application: Application
+    ) -> None:
+        self._node = node
+        self._checker = checker
+        self._application = application
+        self._applied_index = 0
+        self.handle_leadership_change = application.handle_leadership_change
+
+    def take_proposal(self) -> bytes | None:
+        if not self._node.raft.is_leader:
+            raise InvariantError(f"{self._node.name} takes a proposal but does not lead")
+        return self._application.take_proposal()
+
+    def apply_entries(self, entries: Sequence[Entry]) -> None:
+        for entry in entries:
+            self._applied_index += 1
+            if entry.log_index != self._applied_index:
+                raise InvariantError(
+                    f"{self._node.name} applies {entry.log_index}, expected {self._applied_index}"
+                )
+            self._checker.check_entry(self._node, entry)
+        self._application.apply_entries(entries)
+
+    def restore_snapshot(self, snapshot: Snapshot) -> None:
+        missing_names = set(snapshot.file_names) - set(self._node.files)
+        if missing_names:
+            raise InvariantError(f"{self._node.name} restores without files {missing_names}")
+        if snapshot.log_index < self._applied_index:
+            raise InvariantError(f"{self._node.name} restores a snapshot older than its state")
+        self._application.restore_snapshot(snapshot)
+        self._applied_index = snapshot.log_index

@@ -1,0 +1,260 @@
+"""A simulated process that hosts a real `RaftMember` and any application."""
+
+import contextlib
+import random
+from collections import deque
+from collections.abc import Callable
+from concurrent.futures import Future
+from typing import TYPE_CHECKING, Any
+
+from msgspec.structs import replace
+
+from cerise.errors import StorageError
+from cerise.raft.log import HardState, LogWrite
+from cerise.raft.member import RaftMember
+from cerise.raft.messages import BaseMessage, DiskState, Message
+from tests.simulation.checker import CheckedApplication
+from tests.simulation.disk import DiskImage, SimulatedCrash, SimulatedDisk
+
+if TYPE_CHECKING:
+    from tests.simulation.simulation import Group, Simulation
+
+# 2027-01-15T08:00:00Z, the start of a 5-minute interval.
+START_WALL_TIME_MS = 1_800_000_000_000
+_STEP_SECONDS = 0.00002
+_STALL_POLL_SECONDS = 0.005
+
+
+class ConnectionReset:
+    """The message by which a node learns that its peer's process has ended."""
+
+
+class SimulatedNode:
+    """Implements `Host`. Timers and background work end with the process that started them.
+
+    Messages other than Raft's go to `application.handle_message(source_name, message)`. An optional
+    `application.handle_disconnect(source_name)` learns of reset connections.
+    """
+
+    def __init__(self, simulation: "Simulation", group: "Group", slot: int) -> None:
+        self.simulation = simulation
+        self.group = group
+        self.slot = slot
+        self.name = f"{group.name}-{slot}"
+        self.disk = SimulatedDisk(self._start_sync)
+        self.disk.image.writes.append(LogWrite(HardState(disk_state=DiskState.ESTABLISHED)))
+        self.raft: RaftMember
+        self.application: Any = None
+        self.is_running = False
+        self.is_paused = False
+        self.clock_offset_ms = 0
+        self.max_wall_time_ms = 0
+        # The time that a log write takes is drawn between half and twice this.
+        self.sync_seconds = 0.0007
+        self.is_disk_stalled = False
+        # From a disk fault until the member has recovered, the disk may lack acknowledged writes.
+        self.has_lost_data = False
+        self.is_corrupted = False
+        # The StorageError that last stopped the process.
+        self.failure: StorageError | None = None
+        self._incarnation = 0
+        self._timer_sequence = 0
+        self._deferred_calls: list[tuple[Callable[..., None], tuple[object, ...]]] = []
+        self._background_jobs: deque[tuple[Callable[[], Any], Callable[..., None]]] = deque()
+
+    @property
+    def files(self) -> dict[str, bytes]:
+        """The snapshot directory. Names that start with "raft-" belong to Raft."""
+        return self.disk.image.files
+
+    def get_monotonic_seconds(self) -> float:
+        return self.simulation.now
+
+    def get_wall_time_ms(self) -> int:
+        time_ms = START_WALL_TIME_MS + int(1000 * self.simulation.now) + self.clock_offset_ms
+        self.max_wall_time_ms = max(self.max_wall_time_ms, time_ms)
+        return time_ms
+
+    def call_later(
+        self, delay_seconds: float, callback: Callable[..., None], *arguments: object
+    ) -> None:
+        self.simulation.call_later(delay_seconds, self._run, self._incarnation, callback, arguments)
+
+    def send(self, destination_name: str, message: Any) -> None:
+        self.simulation.network.send(self.name, destination_name, message)
+
+    def send_message(self, slot: int, message: Message) -> None:
+        self.simulation.network.send(self.name, self.group.nodes[slot].name, message)
+
+    def schedule_step(self) -> None:
+        self.call_later(_STEP_SECONDS, self._run_step)
+
+    def set_timer(self, deadline_seconds: float) -> None:
+        self._timer_sequence += 1
+        delay_seconds = max(0.0, deadline_seconds - self.simulation.now) + _STEP_SECONDS
+        self.call_later(delay_seconds, self._fire_timer, self._timer_sequence)
+
+    def run_in_background(self, function: Callable[[], Any], callback: Callable[..., None]) -> None:
+        self._background_jobs.append((function, callback))
+        if len(self._background_jobs) == 1:
+            self.call_later(self._draw_sync_seconds(), self._run_background_job)
+
+    def receive_message(self, source_name: str, message: Any) -> None:
+        self._run(self._incarnation, self._dispatch_message, (source_name, message))
+
+    def start(self) -> None:
+        """Start the process from its disk, unless it is running."""
+        if self.is_running:
+            return
+        group = self.group
+        self.is_running = True
+        random_source = random.Random(self.simulation.random.getrandbits(64))
+        self.raft = RaftMember(
+            self.slot, len(group.nodes), group.options, self, self.disk, self.disk, random_source
+        )
+        self.application = group.create_application(self)
+        self.raft.start(CheckedApplication(self, group.checker, self.application))
+
+    def crash(self, is_power_loss: bool = False) -> None:
+        """End the process. A power loss drops the unsynced write and resets no connection."""
+        if not self.is_running:
+            return
+        self.is_running = self.is_paused = False
+        self._incarnation += 1
+        self._deferred_calls.clear()
+        if not is_power_loss and self.simulation.random.random() < 0.5:
+            self.disk.finish_write()
+        self.disk.unsynced_write = None
+        if self._background_jobs:
+            self.disk.remaining_operation_count = self.simulation.random.randrange(4)
+            with contextlib.suppress(SimulatedCrash, OSError, StorageError):
+                self._background_jobs[0][0]()
+            self.disk.remaining_operation_count = None
+            self._background_jobs.clear()
+        if not is_power_loss:
+            for node in self.simulation.nodes:
+                if node is not self:
+                    self.send(node.name, ConnectionReset())
+
+    def restart(self) -> None:
+        self.crash()
+        self.start()
+
+    def pause(self) -> None:
+        self.is_paused = self.is_running
+
+    def resume(self) -> None:
+        self.is_paused = False
+        calls, self._deferred_calls = self._deferred_calls, []
+        # A real loop may run its overdue timers before or after it reads its sockets.
+        if self.simulation.random.random() < 0.5:
+            calls.sort(key=lambda call: call[0] == self._dispatch_message)
+        for callback, arguments in calls:
+            self.call_later(0, callback, *arguments)
+
+    def copy_disk(self) -> DiskImage:
+        return self.disk.image.copy()
+
+    def restore_old_disk(self, image: DiskImage) -> None:
+        """Crash, and replace the disk by an earlier result of `copy_disk`."""
+        self.crash()
+        self.disk.image = image.copy()
+        self.has_lost_data = True
+
+    def wipe_disk(self) -> None:
+        self.restore_old_disk(DiskImage())
+
+    def corrupt_log(self) -> None:
+        """Crash, and make the log unreadable from a random write on."""
+        self.restore_old_disk(self.disk.image)
+        image = self.disk.image
+        del image.writes[self.simulation.random.randint(0, len(image.writes)) :]
+        image.log_damage = "simulated damage"
+
+    def corrupt_file(self, name: str) -> None:
+        """Crash, and truncate a snapshot file or flip one of its bits."""
+        self.restore_old_disk(self.disk.image)
+        self.is_corrupted = True
+        data = bytearray(self.files.get(name, b""))
+        if data:
+            offset = self.simulation.random.randrange(len(data))
+            data[offset] ^= 1
+            self.files[name] = bytes(self.simulation.random.choice([data, data[:offset]]))
+
+    def force_recover(self) -> None:
+        """Do what `cerise node force-recover` does to a stopped node."""
+        self.crash()
+        hard_state = self.disk.image.writes[-1].hard_state
+        forced = replace(hard_state, epoch=hard_state.epoch + 1, disk_state=DiskState.FORCED)
+        self.disk.image.writes.append(LogWrite(forced))
+
+    def _run(
+        self, incarnation: int, callback: Callable[..., None], arguments: tuple[object, ...]
+    ) -> None:
+        if incarnation != self._incarnation or not self.is_running:
+            return
+        if self.is_paused:
+            self._deferred_calls.append((callback, arguments))
+            return
+        try:
+            callback(*arguments)
+        except StorageError as error:
+            if not self.is_corrupted:
+                raise
+            self.failure = error
+            self.has_lost_data = True
+            self.restart()
+
+    def _dispatch_message(self, source_name: str, message: Any) -> None:
+        if isinstance(message, BaseMessage):
+            self.raft.handle_message(message)  # type: ignore[arg-type]
+        elif isinstance(message, ConnectionReset):
+            for node in self.group.nodes:
+                if node.name == source_name:
+                    self.raft.handle_disconnect(node.slot)
+            if hasattr(self.application, "handle_disconnect"):
+                self.application.handle_disconnect(source_name)
+        else:
+            self.application.handle_message(source_name, message)
+
+    def _fire_timer(self, timer_sequence: int) -> None:
+        if timer_sequence == self._timer_sequence:
+            self.raft.handle_timer()
+            self._check_member()
+
+    def _run_step(self) -> None:
+        self.raft.run_step()
+        self._check_member()
+
+    def _check_member(self) -> None:
+        if self.raft.core.leader is not None:
+            self.group.checker.check_leader(self)
+        if self.has_lost_data and not self.raft.is_recovering:
+            self.has_lost_data = not self.raft.state.is_hard_state_durable
+
+    def _draw_sync_seconds(self) -> float:
+        return self.sync_seconds * (0.5 + 1.5 * self.simulation.random.random())
+
+    def _start_sync(self, callback: Callable[[], None]) -> None:
+        self.call_later(self._draw_sync_seconds(), self._finish_sync, callback)
+
+    def _finish_sync(self, callback: Callable[[], None]) -> None:
+        if self.is_disk_stalled or self.disk.is_full:
+            self.call_later(_STALL_POLL_SECONDS, self._finish_sync, callback)
+        else:
+            self.disk.finish_write()
+            callback()
+
+    def _run_background_job(self) -> None:
+        if self.is_disk_stalled:
+            self.call_later(_STALL_POLL_SECONDS, self._run_background_job)
+            return
+        function, callback = self._background_jobs.popleft()
+        future: Future[Any] = Future()
+        try:
+            future.set_result(function())
+        except (OSError, StorageError) as error:
+            future.set_exception(error)
+        self.call_later(_STEP_SECONDS, callback, future.result)
+        if self._background_jobs:
+            self.call_later(self._draw_sync_seconds(), self._run_background_job)
