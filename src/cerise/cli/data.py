@@ -40,7 +40,7 @@ _READ_OPTIONS = (
 )
 
 
-def _add_read_options(function: Callable[..., None]) -> Callable[..., None]:
+def add_read_options(function: Callable[..., None]) -> Callable[..., None]:
     """Give a command the options of ReadOptions, passed as its `options` argument."""
 
     @functools.wraps(function)
@@ -53,7 +53,7 @@ def _add_read_options(function: Callable[..., None]) -> Callable[..., None]:
     )
 
 
-def _add_store_options(function: Callable[..., None]) -> Callable[..., None]:
+def add_store_options(function: Callable[..., None]) -> Callable[..., None]:
     """Give a command the options that locate a store, passed as its `directory` argument."""
 
     @click.option(
@@ -112,7 +112,7 @@ def command() -> None:
 
 @command.command("inspect")
 @click.argument("file", type=_FILE)
-@_add_read_options
+@add_read_options
 @format_option
 def inspect_file(file: Path, options: ReadOptions) -> None:
     """Show the series in FILE, in the file's units. Times are interval starts in UTC."""
@@ -136,8 +136,8 @@ def inspect_file(file: Path, options: ReadOptions) -> None:
 
 @command.command("import")
 @click.argument("files", type=_FILE, nargs=-1, required=True)
-@_add_store_options
-@_add_read_options
+@add_store_options
+@add_read_options
 @click.option("--name", help="Store each file's one series under this name.")
 @click.option("--region", help="The alliance region of the sites, or whose price this is.")
 @click.option("--replace", "replace_values", is_flag=True, help="Overwrite differing values.")
@@ -159,7 +159,7 @@ def import_history(
 
 
 @command.command("list")
-@_add_store_options
+@add_store_options
 @format_option
 def list_history(directory: NodeDirectory) -> None:
     """List the stored series."""

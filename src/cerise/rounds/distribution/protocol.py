@@ -33,8 +33,9 @@ class Announcement(Statement, frozen=True, kw_only=True):
     """What the operator signs in answer to one nonce."""
 
     nonce: Nonce
-    # The operator's Unix time when the request arrived, before any wait.
+    # The operator's Unix time when the request arrived, and how long the operator then held it.
     request_time_ms: Count
+    held_ms: Count
     current_round: Count
     # None until the operator has learned the latest model since its own start.
     latest_version: Count | None

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import re
 import time
 from collections import deque
@@ -152,9 +153,9 @@ class ModelServer:
 
     async def _handle_announcement(self, request: Request[Principal]) -> Response:
         query = request.parse_query(protocol.AnnouncementQuery)
-        request_time_ms = int(time.time() * 1000)
+        request_time_ms, request_seconds = math.ceil(time.time() * 1000), time.monotonic()
         self._reports[request.principal.site_index] = _SiteReport(
-            time.monotonic(), query.version, query.fallback
+            request_seconds, query.version, query.fallback
         )
         if self._find_newer_model(query.version) is None:
             with contextlib.suppress(TimeoutError):
@@ -165,6 +166,7 @@ class ModelServer:
         announcement = protocol.Announcement(
             nonce=query.nonce,
             request_time_ms=request_time_ms,
+            held_ms=int((time.monotonic() - request_seconds) * 1000),
             current_round=max(self._schedule.get_round_number(time.time()), latest_version or 0),
             latest_version=latest_version,
             manifest_revision=self._context.alliance.revision,

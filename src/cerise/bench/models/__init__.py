@@ -1,0 +1,1 @@
+"""The model distribution benchmark: real rounds, real operators and simulated sites."""

@@ -1,0 +1,335 @@
+"""The site as a library."""
+
+import asyncio
+import contextlib
+import re
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import Any, Self
+
+import msgspec
+import numpy as np
+import structlog
+
+from cerise.client import AsyncClient, Shift
+from cerise.config.alliance import Alliance, Role
+from cerise.errors import AuthorizationError, InputError
+from cerise.identity.principal import TokenRole, read_unverified_principal
+from cerise.learning import sites
+from cerise.learning.planner import Plan
+from cerise.reservations.codes import HORIZON_INTERVAL_COUNT, INTERVAL_SECONDS
+from cerise.site.bookings import Bookings
+from cerise.site.follower import ModelFollower
+from cerise.site.forecasts import ForecastSource
+from cerise.site.freshness import Clocks, FallbackReason, Selection
+from cerise.site.settings import Job, SiteSettings
+from cerise.site.state import load_state, save_state
+from cerise.site.view import AllianceView
+from cerise.site.workload import HORIZON_SECONDS, Workload
+
+# Later shifts are planned but not yet requested, because their forecasts will still change.
+BOOKING_WINDOW_SECONDS = 3600
+# After each refusal the planner tries its next best option, up to this many times per decision.
+MAX_REQUEST_ROUND_COUNT = 3
+SHIFT_TIMEOUT_SECONDS = 2.0
+DECISION_LEAD_SECONDS = 15.0
+_RETRY_SECONDS = 1.0
+_logger = structlog.get_logger(__name__)
+
+
+class RemoteLoad(msgspec.Struct, frozen=True):
+    """Load that runs in `region` under an accepted shift."""
+
+    shift_id: str
+    region: str
+    power_kw: float
+
+
+class Setpoint(msgspec.Struct, frozen=True):
+    """What to run in one interval. `home_kw` is negative while a battery discharges."""
+
+    start: datetime
+    end: datetime
+    home_kw: float
+    remote_loads: list[RemoteLoad]
+    job_power_kw: dict[str, float]
+
+
+class Decision(msgspec.Struct, frozen=True):
+    """One decided interval. Without `model_version`, the local policy decided it."""
+
+    setpoint: Setpoint
+    current_round: int
+    model_version: int | None
+    model_age_rounds: int | None
+    fallback_reason: FallbackReason | None
+    # The energy that jobs lacked at their deadline, because intervals went undecided.
+    missed_kwh: dict[str, float]
+
+
+ApplySetpoints = Callable[[list[Setpoint]], Awaitable[None]]
+
+
+def get_home_region(alliance: Alliance, token: str) -> str:
+    """Return the home region in `token`, which must claim to be a site's of `alliance`."""
+    principal = read_unverified_principal(token)
+    regions = alliance.topology.regions
+    is_own = principal.cluster_id == alliance.cluster_id and principal.region_index < len(regions)
+    if (
+        principal.role is not TokenRole.SITE
+        or not is_own
+        or not re.fullmatch(r"[\w.-]+", token, re.ASCII)
+    ):
+        raise AuthorizationError(
+            "the token is not a site token of this alliance; issue one with `cerise token issue`"
+        )
+    return regions[principal.region_index].name
+
+
+class Site:
+    """Plans one site's flexible load. Use it as an async context manager.
+
+    `apply_setpoints` gets the last two decided intervals whenever either changes, and must return
+    only once the equipment follows them: a revocation is acknowledged after it returns. If it
+    raises, it is called again. `on_shift` gets the answer to each request, and each revocation.
+    Without `data_directory`, nothing survives a restart.
+    """
+
+    def __init__(
+        self,
+        view: AllianceView,
+        token: str,
+        settings: SiteSettings,
+        *,
+        prices: ForecastSource,
+        meter: ForecastSource,
+        apply_setpoints: ApplySetpoints,
+        on_shift: Callable[[Shift], None] = lambda _: None,
+        data_directory: Path | None = None,
+        clocks: Clocks | None = None,
+    ) -> None:
+        self._token = token.strip()
+        self.settings = settings
+        self.region = get_home_region(view.alliance, self._token)
+        self._view = view
+        self._prices, self._meter = prices, meter
+        self._apply_setpoints = apply_setpoints
+        self._on_shift = on_shift
+        self._state_path = data_directory and data_directory / "state.json"
+        self._state = load_state(self._state_path)
+        self.follower = ModelFollower(
+            view, self._token, model_path=data_directory and data_directory / "model", clocks=clocks
+        )
+        self._workload = Workload(settings, self._state)
+        self._bookings = Bookings(
+            self._state, self.region, settings.interval_seconds, self._save_state
+        )
+        self._client = self._create_client()
+        self._planning_lock = asyncio.Lock()
+        self._setpoint_lock = asyncio.Lock()
+        self._applied_setpoints: list[Setpoint] | None = None
+        self._tasks: set[asyncio.Task[None]] = set()
+
+    async def __aenter__(self) -> Self:
+        if self._view.alliance.list_nodes(Role.OPERATOR):
+            self._start_task(self.follower.run())
+        if self._state.bookings:
+            self._start_task(self._confirm_stored_shifts())
+        await self._connect_client()
+        return self
+
+    async def __aexit__(self, *_exception: object) -> None:
+        await self._client.close()
+        for task in self._tasks:
+            task.cancel()
+        for task in self._tasks:
+            with contextlib.suppress(asyncio.CancelledError):
+                await task
+
+    @property
+    def decided_until(self) -> int:
+        """The Unix time at which the last decided interval ends, or 0."""
+        return self._state.commitments[-1].end if self._state.commitments else 0
+
+    def replace_jobs(self, jobs: Sequence[Job], start: int) -> dict[str, str]:
+        """Make `jobs` the workload from the interval at `start`. Returns why any was rejected.
+
+        An admitted job meets its deadline if `decide_interval` is called for every interval.
+        """
+        self._check_start(start)
+        return self._workload.replace_jobs(jobs, start)
+
+    def set_stored_energy(self, stored_kwh: float) -> None:
+        """Correct a battery bank's energy at the end of the last decided interval."""
+        self.settings.create_planner_site([], stored_kwh)
+        self._state.stored_kwh = stored_kwh
+
+    async def decide_interval(self, start: int) -> Decision:
+        """Plan 24 hours from Unix time `start`, request shifts, and fix the first interval.
+
+        Call it DECISION_LEAD_SECONDS before `start`, which covers a cluster that does not answer.
+        """
+        self._raise_task_errors()
+        async with self._planning_lock:
+            self._check_start(start)
+            await self._connect_client()
+            missed_kwh = self._workload.remove_expired_jobs(start)
+            self._bookings.remove_ended(start - self.settings.interval_seconds)
+            await self._bookings.settle_bookings(self._client)
+            selection, plan = await self._negotiate_plan(start, [])
+            self._bookings.release_unused(start, plan.power_kw)
+            commitment = self._workload.commit_interval(start, plan)
+            self._state.commitments = [*self._state.commitments[-1:], commitment]
+            self._save_state()
+        # Equipment that fails to follow must not hold up later decisions.
+        publishing = self._start_task(self._publish_setpoints())
+        await asyncio.wait([publishing], timeout=DECISION_LEAD_SECONDS)
+        version = selection.model.version if selection.model else None
+        return Decision(
+            self.get_setpoints()[-1],
+            selection.current_round,
+            version,
+            None if version is None else selection.current_round - version,
+            selection.fallback_reason,
+            missed_kwh,
+        )
+
+    def get_setpoints(self) -> list[Setpoint]:
+        """Return the last two decided intervals, as the shifts that the site holds now allow."""
+        setpoints = []
+        for commitment in self._state.commitments:
+            assignments = self._bookings.assign_remote_power(commitment)
+            remote_loads = [RemoteLoad(key, *value) for key, value in assignments.items()]
+            setpoints.append(
+                Setpoint(
+                    datetime.fromtimestamp(commitment.start, UTC),
+                    datetime.fromtimestamp(commitment.end, UTC),
+                    commitment.power_kw - sum(load.power_kw for load in remote_loads),
+                    remote_loads,
+                    commitment.job_power_kw,
+                )
+            )
+        return setpoints
+
+    async def release_shifts(self) -> None:
+        """Bring all load home and cancel every shift, as before the site is shut down for good."""
+        async with self._planning_lock:
+            self._bookings.release_all()
+            await self._publish_setpoints()
+            await self._bookings.settle_bookings(self._client)
+
+    async def _negotiate_plan(
+        self, start: int, refused: list[sites.Shift]
+    ) -> tuple[Selection, Plan]:
+        """Request the plan's next shifts and plan again, until it needs no more or none is left."""
+        remaining_count = MAX_REQUEST_ROUND_COUNT
+        window_count = BOOKING_WINDOW_SECONDS // self.settings.interval_seconds
+        while True:
+            # The model is selected for each plan, because a request may outlast its validity.
+            selection = self.follower.guard.select_model()
+            outlook = self._create_outlook(selection, start, 0 if remaining_count else window_count)
+            accepted = self._bookings.list_accepted(start)
+            plan = self._workload.create_plan(start, outlook, accepted, refused)
+            shifts = [shift for shift in plan.shifts if shift.start_index < window_count]
+            if not shifts:
+                return selection, plan
+            remaining_count -= 1
+            answers = await self._bookings.request_shifts(self._client, start, shifts)
+            for shift, answer in zip(shifts, answers, strict=True):
+                self._on_shift(answer)
+                if answer.status != "accepted":
+                    refused.append(shift)
+                if answer.status in ("unknown", "rejected"):
+                    remaining_count = 0
+
+    def _create_outlook(self, selection: Selection, start: int, home_count: int) -> sites.Outlook:
+        """Return the forecasts. No new shift is possible in the first `home_count` intervals."""
+        interval_seconds = self.settings.interval_seconds
+        starts = np.arange(start, start + HORIZON_SECONDS, interval_seconds)
+        base_load_kw = np.zeros(len(starts))
+        prices = self._prices.compute_forecasts(selection.model, start)
+        if self.settings.overrun_price:
+            base_load_kw = sum(
+                self._meter.compute_forecasts(selection.model, start).values(), base_load_kw
+            )
+        if self.region not in prices:
+            return sites.Outlook(interval_seconds, np.zeros(len(starts)), base_load_kw)
+        now = self.follower.guard.get_time_seconds()
+        first_start = max(now - now % INTERVAL_SECONDS, start + home_count * interval_seconds)
+        last_start = now + HORIZON_INTERVAL_COUNT * INTERVAL_SECONDS - interval_seconds
+        is_bookable = (first_start <= starts) & (starts <= last_start)
+        remote_prices = {
+            region: np.where(is_bookable, prices[region], np.nan)
+            for region in prices
+            if self.settings.movable_kw and region in self._view.list_destinations(self.region)
+        }
+        return sites.Outlook(interval_seconds, prices[self.region], base_load_kw, remote_prices)
+
+    async def _handle_revocation(self, shift: Shift) -> None:
+        start = self.decided_until
+        revoked = self._bookings.remove_revoked(shift.id, start)
+        if revoked is not None:
+            self._on_shift(shift)
+            self._start_task(self._replace_shift(start, revoked))
+        await self._publish_setpoints()
+
+    async def _replace_shift(self, start: int, revoked: sites.Shift) -> None:
+        async with self._planning_lock:
+            # A decision that ran in the meantime has already planned without the shift.
+            if start == self.decided_until:
+                await self._negotiate_plan(start, [revoked])
+
+    async def _confirm_stored_shifts(self) -> None:
+        self._start_task(self._publish_setpoints())
+        async with self._planning_lock:
+            await self._bookings.settle_bookings(self._client)
+        await self._publish_setpoints()
+
+    async def _publish_setpoints(self) -> None:
+        """Return once `apply_setpoints` has succeeded with the present setpoints or later ones."""
+        async with self._setpoint_lock:
+            while (setpoints := self.get_setpoints()) != self._applied_setpoints:
+                self._applied_setpoints = None
+                try:
+                    await self._apply_setpoints(setpoints)
+                    self._applied_setpoints = setpoints
+                except Exception as error:
+                    _logger.error("setpoints_not_applied", reason=repr(error))
+                    await asyncio.sleep(_RETRY_SECONDS)
+
+    def _create_client(self) -> AsyncClient:
+        return AsyncClient(
+            self._view.alliance,
+            self._token,
+            on_revocation=self._handle_revocation,
+            timeout_seconds=SHIFT_TIMEOUT_SECONDS,
+        )
+
+    async def _connect_client(self) -> None:
+        """Follow the gateways of the latest manifest, if the site can hold a shift."""
+        if self._client.alliance is not self._view.alliance:
+            await self._client.close()
+            self._client = self._create_client()
+        if self.settings.movable_kw or self._state.bookings:
+            self._client.subscribe([self.region])
+
+    def _check_start(self, start: int) -> None:
+        if start % self.settings.interval_seconds or start < self.decided_until:
+            raise InputError(
+                f"start={start} must be a multiple of {self.settings.interval_seconds} and not "
+                f"before the end of the last decided interval, {self.decided_until}"
+            )
+
+    def _save_state(self) -> None:
+        save_state(self._state_path, self._state)
+
+    def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+        task = asyncio.create_task(coroutine)
+        self._tasks.add(task)
+        return task
+
+    def _raise_task_errors(self) -> None:
+        for task in [task for task in self._tasks if task.done()]:
+            self._tasks.remove(task)
+            task.result()

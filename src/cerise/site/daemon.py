@@ -1,0 +1,135 @@
+"""The site as a daemon: it decides each interval in real time and writes `setpoints.json`."""
+
+import asyncio
+import functools
+import math
+import sys
+from collections.abc import Callable, Mapping
+
+import msgspec
+import structlog
+
+from cerise.config.alliance import load_alliance
+from cerise.config.units import format_time
+from cerise.errors import CeriseError, InputError
+from cerise.files import write_file_atomically
+from cerise.identity.manifests import install_manifest
+from cerise.learning.history.series import Series, SeriesKind
+from cerise.site.controller import DECISION_LEAD_SECONDS, Decision, Setpoint, Site
+from cerise.site.directory import SiteDirectory
+from cerise.site.forecasts import ForecastSource
+from cerise.site.freshness import Clocks
+from cerise.site.view import AllianceView
+from cerise.site.workload import HORIZON_SECONDS
+
+SETPOINTS_FORMAT_VERSION = 1
+APPLY_TIMEOUT_SECONDS = 60.0
+# The clock is read again this often, because it may be set or the machine suspended.
+_POLL_SECONDS = 0.25
+# Time for the operator to confirm a model before the first decision.
+_WARM_UP_SECONDS = 2.0
+_logger = structlog.get_logger(__name__)
+
+
+class SiteDaemon:
+    """Runs the site in `directory`. A bad job or history file is logged and does not stop it."""
+
+    def __init__(self, directory: SiteDirectory, clocks: Clocks | None = None) -> None:
+        self._directory = directory
+        self._settings = directory.load_site_settings()
+        self._stored_kwh = directory.load_inputs().stored_kwh
+        directory.read_history(SeriesKind.PRICE, 0)
+        directory.data_directory.mkdir(mode=0o700, exist_ok=True)
+        view = AllianceView(
+            load_alliance(directory.path),
+            lambda manifest: install_manifest(directory.path, manifest, "the served manifest"),
+        )
+        prices, meter = (
+            ForecastSource(
+                functools.partial(self._read_history, kind),
+                self._settings.interval_seconds,
+                is_meter=kind is SeriesKind.LOAD,
+            )
+            for kind in (SeriesKind.PRICE, SeriesKind.LOAD)
+        )
+        self.site = Site(
+            view,
+            directory.load_token(),
+            self._settings,
+            prices=prices,
+            meter=meter,
+            apply_setpoints=self._apply_setpoints,
+            on_shift=lambda shift: _logger.info("shift", **msgspec.to_builtins(shift)),
+            data_directory=directory.data_directory,
+            clocks=clocks,
+        )
+        if self._stored_kwh is not None and not self.site.decided_until:
+            self.site.set_stored_energy(self._stored_kwh)
+
+    async def run(
+        self, on_decision: Callable[[Decision], None], *, is_single: bool = False
+    ) -> None:
+        """Decide until cancelled. With `is_single`, decide the next interval now and return."""
+        site, interval_seconds = self.site, self._settings.interval_seconds
+        async with site:
+            await site.follower.wait_for_first_poll(_WARM_UP_SECONDS)
+            while True:
+                now = site.follower.guard.get_time_seconds()
+                start = (
+                    math.ceil(max(now, site.decided_until) / interval_seconds) * interval_seconds
+                )
+                if start - now > HORIZON_SECONDS:
+                    raise InputError(
+                        f"the site has decided until {format_time(start)}, but the time is "
+                        f"{format_time(now)}; correct the clock, or delete data/state.json"
+                    )
+                if is_single or now >= start - DECISION_LEAD_SECONDS:
+                    self._update_inputs(start)
+                    on_decision(await site.decide_interval(start))
+                    if is_single:
+                        return
+                else:
+                    await asyncio.sleep(_POLL_SECONDS)
+
+    def _update_inputs(self, start: int) -> None:
+        try:
+            inputs = self._directory.load_inputs()
+            if inputs.stored_kwh is not None and inputs.stored_kwh != self._stored_kwh:
+                self.site.set_stored_energy(inputs.stored_kwh)
+            self._stored_kwh = inputs.stored_kwh
+            end = start + self._settings.interval_seconds
+            jobs = [
+                job
+                for job in inputs.jobs
+                if end <= job.deadline.timestamp() <= start + HORIZON_SECONDS
+            ]
+            for name, reason in self.site.replace_jobs(jobs, start).items():
+                _logger.error("job_rejected", job=name, reason=reason)
+        except InputError as error:
+            _logger.error("jobs_not_updated", reason=str(error))
+
+    def _read_history(self, kind: SeriesKind, start: int) -> Mapping[str, Series]:
+        try:
+            return self._directory.read_history(kind, start)
+        except CeriseError as error:
+            _logger.error("history_not_read", reason=str(error))
+            return {}
+
+    async def _apply_setpoints(self, setpoints: list[Setpoint]) -> None:
+        path = self._directory.setpoints_path
+        document = {"format_version": SETPOINTS_FORMAT_VERSION, "setpoints": setpoints}
+        write_file_atomically(path, msgspec.json.encode(document))
+        if not self._settings.apply_command:
+            return
+        process = await asyncio.create_subprocess_exec(
+            *self._settings.apply_command, path, stdout=sys.stderr
+        )
+        try:
+            async with asyncio.timeout(APPLY_TIMEOUT_SECONDS):
+                exit_code = await process.wait()
+        finally:
+            if process.returncode is None:
+                process.kill()
+                await process.wait()
+        if exit_code:
+            raise CeriseError(f"apply_command exited with code {exit_code}")

@@ -1,0 +1,131 @@
+"""The directory of one site daemon: its settings, token, jobs and history."""
+
+import tomllib
+from collections.abc import Mapping
+from dataclasses import dataclass
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+
+from cerise.config.alliance import MANIFEST_FILE_NAME, read_manifest
+from cerise.config.layout import NodeDirectory
+from cerise.errors import InputError
+from cerise.files import write_file_atomically
+from cerise.learning.history.series import Series, SeriesKind
+from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
+from cerise.site.forecasts import HISTORY_SECONDS
+from cerise.site.settings import Job, SiteSettings
+from cerise.site.workload import HORIZON_SECONDS
+
+FORMAT_VERSION = 1
+MAX_FILE_BYTES = 4 << 20
+
+_Document = TypeVar("_Document")
+
+
+class Inputs(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The contents of `jobs.toml`, which the daemon reads before each decision."""
+
+    jobs: list[Job] = msgspec.field(name="job", default_factory=list)
+    # A battery bank's measured energy. It is applied when the value changes.
+    stored_kwh: float | None = None
+
+
+class DaemonSettings(SiteSettings, frozen=True, kw_only=True):
+    """The contents of `site.toml`."""
+
+    # Run after each change of `setpoints.json`, with its path as the last argument.
+    apply_command: tuple[str, ...] = ()
+
+
+@dataclass(frozen=True)
+class SiteDirectory(NodeDirectory):
+    """Everything that one site daemon reads and writes."""
+
+    @property
+    def settings_path(self) -> Path:
+        return self.path / "site.toml"
+
+    @property
+    def token_path(self) -> Path:
+        return self.path / "site.token"
+
+    @property
+    def inputs_path(self) -> Path:
+        return self.path / "jobs.toml"
+
+    @property
+    def setpoints_path(self) -> Path:
+        return self.path / "setpoints.json"
+
+    def create_files(self, cluster_directory: Path, token: str, settings: SiteSettings) -> None:
+        """Create the directory with the manifest of `cluster_directory`."""
+        if self.path.exists() and any(self.path.iterdir()):
+            raise InputError(f"{self.path} is not empty; choose a new directory")
+        manifest = read_manifest(cluster_directory)
+        self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
+        fields = {"format_version": FORMAT_VERSION, **msgspec.structs.asdict(settings)}
+        lines = [f"{name} = {value!r}\n" for name, value in fields.items()]
+        write_file_atomically(self.path / MANIFEST_FILE_NAME, manifest)
+        write_file_atomically(self.token_path, token.encode())
+        write_file_atomically(self.settings_path, "".join(lines).encode())
+
+    def load_site_settings(self) -> DaemonSettings:
+        """Read `site.toml`."""
+        return _decode_toml(self.settings_path, DaemonSettings)
+
+    def load_token(self) -> str:
+        """Read `site.token`."""
+        return _read_text(self.token_path).strip()
+
+    def load_inputs(self) -> Inputs:
+        """Read `jobs.toml`. A missing file means no jobs."""
+        return _decode_toml(self.inputs_path, Inputs) if self.inputs_path.exists() else Inputs()
+
+    def read_history(self, kind: SeriesKind, start: int) -> Mapping[str, Series]:
+        """Return the stored loads by name, or the prices by region, around Unix time `start`."""
+        store = HistoryStore(self.data_directory / DIRECTORY_NAME)
+        summaries = store.list_series(kind)
+        keys = [summary.name for summary in summaries]
+        if kind is SeriesKind.PRICE:
+            summaries = [summary for summary in summaries if summary.region]
+            keys = [summary.region for summary in summaries]
+            if len(set(keys)) < len(keys) or len({summary.unit for summary in summaries}) > 1:
+                raise InputError(
+                    f"{store.path} must hold one price per region, all in one currency; "
+                    "see `cerise data list`"
+                )
+        return {
+            key: store.read_series(
+                summary.name, start=start - HISTORY_SECONDS, end=start + HORIZON_SECONDS
+            )
+            for key, summary in zip(keys, summaries, strict=True)
+        }
+
+
+def _read_text(path: Path) -> str:
+    try:
+        if path.stat().st_size > MAX_FILE_BYTES:
+            raise InputError(f"{path} exceeds {MAX_FILE_BYTES} bytes; shorten it")
+        return path.read_text("utf-8-sig")
+    except OSError as error:
+        raise InputError(
+            f"cannot read {path} ({error.strerror}); pass a directory created by `cerise site init`"
+        ) from None
+    except UnicodeDecodeError:
+        raise InputError(f"{path} is not UTF-8 text; save it as UTF-8") from None
+
+
+def _decode_toml(path: Path, document_type: type[_Document]) -> _Document:
+    try:
+        fields = tomllib.loads(_read_text(path))
+        version = fields.pop("format_version", FORMAT_VERSION)
+        if version != FORMAT_VERSION:
+            raise InputError(
+                f"{path}: format_version={version!r} is not supported (expected {FORMAT_VERSION}); "
+                "upgrade cerise"
+            )
+        return msgspec.convert(fields, document_type)
+    except (tomllib.TOMLDecodeError, msgspec.ValidationError, RecursionError) as error:
+        raise InputError(f"{path}: {error}") from None

@@ -1,0 +1,78 @@
+"""What an owner states about a site and its jobs. Power is in kW, prices per MWh."""
+
+import math
+from datetime import datetime
+from typing import Annotated, Literal
+
+import msgspec
+
+from cerise.errors import InputError
+from cerise.learning import sites
+
+_Time = Annotated[datetime, msgspec.Meta(tz=True)]
+
+
+class Job(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
+    """A computation or a vehicle that needs `energy_kwh` between `release` and `deadline`.
+
+    `name` and `deadline` identify it: energy delivered under them is not delivered again.
+    """
+
+    name: str
+    energy_kwh: float
+    max_power_kw: float
+    release: _Time
+    deadline: _Time
+
+    def __post_init__(self) -> None:
+        if self.release.utcoffset() is None or self.deadline.utcoffset() is None:
+            raise InputError(f"job {self.name!r}: release and deadline need a time zone")
+        if self.deadline <= self.release:
+            raise InputError(f"job {self.name!r}: deadline={self.deadline} is not after release")
+        sites.Job(self.energy_kwh, self.max_power_kw, 0, 0)
+
+
+class SiteSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
+    """A site's equipment and tariff. docs/sites.md describes each field."""
+
+    kind: Literal["data_center", "charging_depot", "battery_bank"]
+    power_cap_kw: float
+    interval_minutes: Literal[5, 10, 15, 20, 30, 60] = 5
+    subscribed_kw: float = math.inf
+    overrun_price: float = 0.0
+    movable_kw: float = 0.0
+    shift_price: float = 0.0
+    capacity_kwh: float = 0.0
+    efficiency: float = 0.95
+
+    def __post_init__(self) -> None:
+        if self.movable_kw and self.kind != "data_center":
+            raise InputError(f"a {self.kind} cannot move load; remove movable_kw")
+        if bool(self.capacity_kwh) != (self.kind == "battery_bank"):
+            raise InputError("a battery_bank, and no other kind, needs a capacity_kwh above 0")
+        self.create_planner_site([], 0.0)
+
+    @property
+    def interval_seconds(self) -> int:
+        return 60 * self.interval_minutes
+
+    @property
+    def job_efficiency(self) -> float:
+        """The share of the energy drawn that counts toward a job."""
+        return self.efficiency if self.kind == "charging_depot" else 1.0
+
+    def create_tariff(self) -> sites.Tariff:
+        """Return the site's tariff."""
+        return sites.Tariff(self.subscribed_kw, self.overrun_price)
+
+    def create_planner_site(self, jobs: list[sites.Job], stored_kwh: float) -> sites.Site:
+        """Return the planner's input. A bank ends the 24 hours half full, if it can."""
+        cap_kw, tariff = self.power_cap_kw, self.create_tariff()
+        if self.kind == "data_center":
+            return sites.DataCenterPark(jobs, cap_kw, tariff, self.movable_kw, self.shift_price)
+        if self.kind == "charging_depot":
+            return sites.ChargingDepot(jobs, cap_kw, tariff, self.efficiency)
+        final_kwh = min(self.capacity_kwh / 2, stored_kwh + 23 * cap_kw * self.efficiency)
+        return sites.BatteryBank(
+            self.capacity_kwh, cap_kw, stored_kwh, final_kwh, tariff, self.efficiency
+        )

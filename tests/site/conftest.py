@@ -1,0 +1,20 @@
+"""An alliance of 10 operators with no running process."""
+
+import time
+from unittest import mock
+
+import pytest
+
+from cerise.cluster.local import LocalCluster
+from tests.site.support import PERIOD_SECONDS
+from tests.support.clusters import create_cluster, format_topology
+
+
+@pytest.fixture
+def idle_cluster(tmp_path_factory: pytest.TempPathFactory) -> LocalCluster:
+    """Round 100 has just begun."""
+    settings = f"[training]\nperiod_seconds = {PERIOD_SECONDS}"
+    with mock.patch("time.time", return_value=time.time() - 100 * PERIOD_SECONDS - 1):
+        return create_cluster(
+            tmp_path_factory.mktemp("idle"), format_topology(operator_count=10, settings=settings)
+        )

@@ -1,0 +1,112 @@
+"""An operator's real model server in the test's event loop, with certificates made to order."""
+
+import asyncio
+import contextlib
+import functools
+import time
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterable
+from dataclasses import dataclass, replace
+from typing import Any
+
+import numpy as np
+import uvloop
+
+from cerise.cluster.local import LocalCluster
+from cerise.config.alliance import Role
+from cerise.identity.credentials import find_signing_key_path
+from cerise.identity.keys import load_signing_key
+from cerise.learning.compact import encode_compact_model
+from cerise.learning.model import ModelLayout
+from cerise.learning.optimizer import create_initial_state
+from cerise.rounds.certificates import ModelStatement, create_file_reference
+from cerise.rounds.distribution.server import ModelServer
+from cerise.rounds.schedule import create_schedule
+from cerise.rounds.signing import Certificate, Signer
+from cerise.runtime.context import NodeContext
+from cerise.site.freshness import Clocks
+
+PERIOD_SECONDS = 300
+
+
+def run_in_loop(test: Callable[..., Coroutine[Any, Any, None]]) -> Callable[..., None]:
+    """Let pytest call a coroutine function."""
+
+    @functools.wraps(test)
+    def run_test(*arguments: Any, **fixtures: Any) -> None:
+        uvloop.run(test(*arguments, **fixtures))
+
+    return run_test
+
+
+async def wait_until_true(predicate: Callable[[], object]) -> None:
+    async with asyncio.timeout(60):
+        while not predicate():
+            await asyncio.sleep(0.01)
+
+
+@dataclass
+class AdjustableClocks:
+    """The real clocks plus offsets. Time that passes moves both; setting the clock moves one."""
+
+    passed_seconds: float = 0.0
+    wall_error_seconds: float = 0.0
+
+    def create_clocks(self) -> Clocks:
+        return Clocks(
+            lambda: time.time() + self.passed_seconds + self.wall_error_seconds,
+            lambda: time.monotonic() + self.passed_seconds,
+        )
+
+
+def create_model_data(seed: int, hidden_width: int = 8) -> bytes:
+    state = create_initial_state(ModelLayout(hidden_width))
+    noise = np.random.default_rng(seed).normal(0, 0.05, len(state.average_parameters))
+    return encode_compact_model(replace(state, average_parameters=noise.astype(np.float32)))
+
+
+def create_signer(cluster: LocalCluster, operator_index: int) -> Signer:
+    key = load_signing_key(find_signing_key_path(cluster.path, cluster.alliance, operator_index))
+    return Signer(cluster.alliance.cluster_id, operator_index, key)
+
+
+def certify_model(
+    cluster: LocalCluster, version: int, data: bytes, signer_indexes: Iterable[int] = range(10)
+) -> Certificate:
+    statement = ModelStatement(
+        epoch=1,
+        round_number=version,
+        parent_digest=bytes(32),
+        manifest_digest=bytes(32),
+        contributor_indexes=tuple(range(10)),
+        training_file=create_file_reference(b""),
+        inference_file=create_file_reference(data),
+    )
+    signed = [create_signer(cluster, index).sign_statement(statement) for index in signer_indexes]
+    return Certificate(signed[0].payload, {each.operator_index: each.signature for each in signed})
+
+
+async def publish_model(cluster: LocalCluster, server: ModelServer, version: int) -> bytes:
+    data = create_model_data(version)
+    await server.publish_model(certify_model(cluster, version, data), data)
+    return data
+
+
+def get_current_round(cluster: LocalCluster) -> int:
+    return create_schedule(cluster.alliance).get_round_number(time.time())
+
+
+@contextlib.asynccontextmanager
+async def serve_models(
+    cluster: LocalCluster, server_type: type[ModelServer] = ModelServer
+) -> AsyncIterator[ModelServer]:
+    """Run the model server of operator 0."""
+    node = cluster.list_nodes([Role.OPERATOR])[0]
+    server = server_type(NodeContext(cluster.get_node_directory(node.name)))
+    task = asyncio.create_task(server.run())
+    await asyncio.sleep(0)
+    try:
+        yield server
+    finally:
+        task.cancel()
+        with contextlib.suppress(asyncio.CancelledError):
+            await task

@@ -1,0 +1,55 @@
+"""Simulated sites against real aggregators and operators."""
+
+import asyncio
+from pathlib import Path
+
+from cerise.config.alliance import Role
+from cerise.site.controller import Decision
+from cerise.site.simulator import SiteSimulator
+from tests.site.support import get_current_round, run_in_loop, wait_until_true
+from tests.support.clusters import format_topology, run_cluster
+
+TRAINING = """[training]
+period_seconds = 2
+grace_seconds = 0.2
+collection_timeout_seconds = 5
+parameter_set = "insecure-test"
+hidden_width = 8
+trainer = "regression"
+"""
+
+
+@run_in_loop
+async def test_all_sites_fall_back_after_consecutive_aborts_and_recover(tmp_path: Path) -> None:
+    topology = format_topology(operator_count=10, settings=TRAINING)
+    with run_cluster(tmp_path, topology, [Role.AGGREGATOR, Role.OPERATOR]) as cluster:
+        latest: dict[str, Decision] = {}
+        simulator = SiteSimulator(
+            tmp_path,
+            10,
+            power_cap_kw=1,
+            interval_minutes=5,
+            step_seconds=0.2,
+            on_decision=latest.__setitem__,
+        )
+
+        def list_reasons() -> list[str | None]:
+            return [decision.fallback_reason for decision in latest.values()]
+
+        stop_event = asyncio.Event()
+        task = asyncio.create_task(simulator.run(stop_event))
+        await wait_until_true(lambda: list_reasons() == [None] * 10)
+        # Nine operators cannot publish, and the tenth's site is cut off as well.
+        names = [node.name for node in cluster.list_nodes([Role.OPERATOR])]
+        cluster.pause_node(names[-1])
+        await wait_until_true(lambda: list_reasons() == ["stale"] * 10)
+        assert cluster.get_node_status(names[0])["fallback_site_count"] == 1
+        resumed_round = get_current_round(cluster)
+        cluster.resume_node(names[-1])
+        await wait_until_true(lambda: list_reasons() == [None] * 10)
+        stop_event.set()
+        await task
+    report = simulator.get_report()
+    assert report.highest_model_version >= resumed_round - 3
+    assert max(report.decision_counts_by_model_age) == 3
+    assert report.violation_count == 0

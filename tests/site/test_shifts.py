@@ -1,0 +1,280 @@
+"""A site's shifts on a running cluster: north, central and south in a chain of 400 MW lines."""
+
+import asyncio
+import itertools
+import json
+import shutil
+import time
+from collections.abc import Iterator
+from datetime import UTC, datetime
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from cerise.client import AsyncClient, ClosureChange, LimitChange, Shift
+from cerise.cluster.local import LocalCluster
+from cerise.config.alliance import Role
+from cerise.identity.principal import TokenRole
+from cerise.learning.history.series import Series, SeriesKind
+from cerise.site.controller import Setpoint, Site
+from cerise.site.daemon import SiteDaemon
+from cerise.site.directory import SiteDirectory
+from cerise.site.forecasts import ForecastSource
+from cerise.site.settings import Job, SiteSettings
+from cerise.site.view import AllianceView
+from tests.site.support import AdjustableClocks, run_in_loop, wait_until_true
+from tests.support.clusters import issue_test_token, run_cerise, run_cerise_json
+
+PRICES = {"north": 100.0, "central": 50.0, "south": 10.0}
+_test_numbers = itertools.count(1)
+
+
+def convert_time(seconds: int) -> datetime:
+    return datetime.fromtimestamp(seconds, UTC)
+
+
+class Harness:
+    """A 10 MW data center in north with a two-hour job, in hours that no other test books."""
+
+    def __init__(self, cluster: LocalCluster) -> None:
+        self.cluster = cluster
+        number = next(_test_numbers)
+        self.start = (int(time.time()) // 3600 + 3 * number) * 3600
+        self.token = issue_test_token(cluster, site_index=number)
+        self.applied: list[list[Setpoint]] = []
+        self.answers: list[Shift] = []
+        self.is_equipment_ready = asyncio.Event()
+        self.is_equipment_ready.set()
+
+    def create_site(self, data_directory: Path | None = None) -> Site:
+        prices = {
+            name: Series(name, SeriesKind.PRICE, "", self.start - 3600, 3600, np.full(30, price))
+            for name, price in PRICES.items()
+        }
+        site = Site(
+            AllianceView(self.cluster.alliance),
+            self.token,
+            SiteSettings(
+                kind="data_center", power_cap_kw=10_000, movable_kw=6000, interval_minutes=60
+            ),
+            prices=ForecastSource(lambda _: prices, 3600, is_meter=False),
+            meter=ForecastSource(lambda _: {}, 3600, is_meter=True),
+            apply_setpoints=self._apply_setpoints,
+            on_shift=self.answers.append,
+            data_directory=data_directory,
+        )
+        if not site.decided_until:
+            job = Job(
+                name="job",
+                energy_kwh=20_000,
+                max_power_kw=10_000,
+                release=convert_time(self.start),
+                deadline=convert_time(self.start + 7200),
+            )
+            assert site.replace_jobs([job], self.start) == {}
+        return site
+
+    async def _apply_setpoints(self, setpoints: list[Setpoint]) -> None:
+        await self.is_equipment_ready.wait()
+        self.applied.append(setpoints)
+
+    async def change_line(self, line: str, change_type: type, **fields: object) -> None:
+        source = line.partition("-")[0]
+        topology = self.cluster.alliance.topology
+        (owner_index,) = (
+            each.owner_index
+            for each in topology.list_directions()
+            if (each.line_name, each.source) == (line, topology.get_region_index(source))
+        )
+        token = issue_test_token(self.cluster, TokenRole.CONTROL, owner_index)
+        window = {"start": convert_time(self.start), "end": convert_time(self.start + 7200)}
+        async with AsyncClient(self.cluster.alliance, token, timeout_seconds=30) as client:
+            await client.change_line(line, source, change_type(**window, **fields))
+
+    async def wait_for_reserved_kw(self, line: str, expected_kw: int) -> None:
+        token = issue_test_token(self.cluster, TokenRole.VIEWER)
+        async with AsyncClient(self.cluster.alliance, token) as client, asyncio.timeout(30):
+            while True:
+                listing = await client.list_lines(
+                    convert_time(self.start), 1, line.partition("-")[0]
+                )
+                (status,) = (each for each in listing.lines if each.line == line)
+                if status.intervals[0].reserved_kw == expected_kw:
+                    return
+                await asyncio.sleep(0.05)
+
+
+@pytest.fixture
+def harness(cluster: LocalCluster) -> Iterator[Harness]:
+    yield Harness(cluster)
+    cluster.wait_until_ready([node.name for node in cluster.list_nodes([Role.REPLICA])])
+
+
+def describe_setpoint(setpoint: Setpoint) -> dict[str, int]:
+    loads = {load.region: round(load.power_kw) for load in setpoint.remote_loads}
+    return {"home": round(setpoint.home_kw), **loads}
+
+
+@run_in_loop
+async def test_load_moves_to_the_cheapest_region_once_accepted(harness: Harness) -> None:
+    async with harness.create_site() as site:
+        decision = await site.decide_interval(harness.start)
+    assert describe_setpoint(decision.setpoint) == {"home": 4000, "south": 6000}
+    assert (decision.model_version, decision.fallback_reason) == (None, "unconfirmed")
+    assert harness.applied == [[decision.setpoint]]
+    await harness.wait_for_reserved_kw("central-south", 6000)
+
+
+@pytest.mark.parametrize(
+    ("line", "statuses", "expected"),
+    [
+        ("central-south", ["refused", "accepted"], {"home": 4000, "central": 6000}),
+        ("north-central", ["refused", "refused"], {"home": 10_000}),
+    ],
+)
+@run_in_loop
+async def test_refusal_leads_to_the_next_best_option(
+    harness: Harness, line: str, statuses: list[str], expected: dict[str, int]
+) -> None:
+    await harness.change_line(line, ClosureChange, closed=True)
+    async with harness.create_site() as site:
+        decision = await site.decide_interval(harness.start)
+    assert [answer.status for answer in harness.answers] == statuses
+    assert describe_setpoint(decision.setpoint) == expected
+
+
+@run_in_loop
+async def test_revocation_is_acknowledged_only_once_the_load_is_home(harness: Harness) -> None:
+    async with harness.create_site() as site:
+        await site.decide_interval(harness.start)
+        harness.is_equipment_ready.clear()
+        await harness.change_line("central-south", LimitChange, limit_kw=0, curtail=True)
+        # The site books the next best region for the second hour.
+        await wait_until_true(lambda: len(harness.answers) == 3)
+        assert [each.status for each in harness.answers] == ["accepted", "revoked", "accepted"]
+        await asyncio.sleep(0.3)
+        await harness.wait_for_reserved_kw("central-south", 6000)
+        harness.is_equipment_ready.set()
+        await harness.wait_for_reserved_kw("central-south", 0)
+        assert describe_setpoint(harness.applied[-1][-1]) == {"home": 10_000}
+        decision = await site.decide_interval(harness.start + 3600)
+    assert describe_setpoint(decision.setpoint) == {"home": 4000, "central": 6000}
+
+
+@pytest.mark.parametrize("is_revoked", [False, True])
+@run_in_loop
+async def test_shift_on_an_old_disk_is_used_only_if_it_still_stands(
+    harness: Harness, tmp_path: Path, is_revoked: bool
+) -> None:
+    async with harness.create_site(tmp_path) as site:
+        await site.decide_interval(harness.start)
+        old_directory = shutil.copytree(tmp_path, tmp_path / "old")
+        if is_revoked:
+            await harness.change_line("north-central", LimitChange, limit_kw=0, curtail=True)
+            await harness.wait_for_reserved_kw("north-central", 0)
+    harness.applied.clear()
+    async with harness.create_site(old_directory) as site:
+        assert describe_setpoint(site.get_setpoints()[0]) == {"home": 10_000}
+        decision = await site.decide_interval(harness.start + 3600)
+    expected = {"home": 10_000} if is_revoked else {"home": 4000, "south": 6000}
+    assert describe_setpoint(decision.setpoint) == expected
+    assert any(each.remote_loads for update in harness.applied for each in update) != is_revoked
+
+
+@run_in_loop
+async def test_unanswered_shift_runs_at_home_and_is_cancelled(harness: Harness) -> None:
+    cluster = harness.cluster
+    names = [node.name for node in cluster.alliance.list_nodes(Role.REPLICA, 0)]
+    async with harness.create_site() as site:
+        for name in names:
+            cluster.pause_node(name)
+        try:
+            decision = await site.decide_interval(harness.start)
+        finally:
+            for name in names:
+                cluster.resume_node(name)
+        assert describe_setpoint(decision.setpoint) == {"home": 10_000}
+        (answer,) = harness.answers
+        assert answer.status == "unknown"
+        cluster.wait_for_leader(0)
+        await site.decide_interval(harness.start + 3600)
+    async with AsyncClient(cluster.alliance, harness.token, timeout_seconds=30) as client:
+        assert (await client.get_shift(answer.id, "north")).status in ("cancelled", "refused")
+    await harness.wait_for_reserved_kw("north-central", 0)
+
+
+def create_site_directory(cluster: LocalCluster, directory: Path, start: int) -> None:
+    """Create a 5-minute data center with the commands, and give it a job of two intervals."""
+    (token_path := directory.with_name("token")).write_text(
+        issue_test_token(cluster, site_index=99)
+    )
+    options = ("--kind", "data_center", "--power-cap", "12MW", "--movable", "12MW")
+    run_cerise(
+        "site", "init", directory, "--cluster", cluster.path, "--token-file", token_path, *options
+    )
+    rows = [
+        f"{start + 3600 * hour},{name},{name},{price}"
+        for name, price in PRICES.items()
+        for hour in range(-9, 9)
+    ]
+    (prices_path := directory.with_name("prices.csv")).write_text(
+        "\n".join(["timestamp,series,region,price [EUR/MWh]", *rows])
+    )
+    run_cerise("data", "import", prices_path, "--directory", directory)
+    (directory / "jobs.toml").write_text(
+        '[[job]]\nname = "batch"\nenergy_kwh = 2000\nmax_power_kw = 12000\n'
+        f"release = {convert_time(start)}\ndeadline = {convert_time(start + 600)}\n"
+    )
+
+
+def test_command_decides_the_next_interval(cluster: LocalCluster, tmp_path: Path) -> None:
+    directory = tmp_path / "site"
+    create_site_directory(cluster, directory, int(time.time()) // 3600 * 3600)
+    start = convert_time(int(time.time()))
+    (directory / "jobs.toml").write_text(
+        '[[job]]\nname = "batch"\nenergy_kwh = 1000\nmax_power_kw = 1000\n'
+        f"release = {start}\ndeadline = {convert_time(int(time.time()) + 7200)}\n"
+    )
+    decision = run_cerise_json("site", "run", directory, "--once")
+    (load,) = decision["setpoint"]["remote_loads"]
+    assert (load["region"], load["power_kw"]) == ("south", 1000)
+    assert json.loads((directory / "setpoints.json").read_text())["setpoints"] == [
+        decision["setpoint"]
+    ]
+    (directory / "site.toml").write_text('kind = "data_center"\npower_cap_kw = -1\n')
+    assert "power_cap_kw=-1" in run_cerise("site", "run", directory, exit_code=2).stderr
+
+
+@run_in_loop
+async def test_daemon_survives_a_broken_job_file_and_a_failing_command(
+    harness: Harness, tmp_path: Path
+) -> None:
+    directory, marker_path = SiteDirectory(tmp_path / "site"), tmp_path / "applied"
+    create_site_directory(harness.cluster, directory.path, harness.start)
+    # The command fails on its first call, and then copies the setpoints.
+    script = 'test -e "$0" && cp "$1" "$0" || { touch "$0"; exit 1; }'
+    with directory.settings_path.open("a") as file:
+        file.write(f"apply_command = {json.dumps(['sh', '-c', script, str(marker_path)])}\n")
+    clocks = AdjustableClocks(harness.start - 14 - time.time())
+    decisions = []
+    task = asyncio.create_task(SiteDaemon(directory, clocks.create_clocks()).run(decisions.append))
+    await wait_until_true(lambda: decisions)
+    assert marker_path.read_text() == directory.setpoints_path.read_text()
+    directory.inputs_path.write_text("[[job")
+    clocks.passed_seconds = harness.start + 286 - time.time()
+    await wait_until_true(lambda: len(decisions) == 2)
+    task.cancel()
+    assert [each.setpoint.start.timestamp() for each in decisions] == [
+        harness.start,
+        harness.start + 300,
+    ]
+    assert [round(each.setpoint.job_power_kw["batch"]) for each in decisions] == [12_000, 12_000]
+
+
+def test_simulator_saves_money_and_keeps_the_promises(cluster: LocalCluster) -> None:
+    options = ("--sites", 8, "--power-cap", "900MW", "--step-seconds", 0, "--duration", "3s")
+    report = run_cerise_json("site", "simulate", "--cluster", cluster.path, *options)
+    assert report["decision_count"] == 8 * report["simulated_hours"] > 0
+    assert report["fallback_site_count"] == 8
+    assert report["violation_count"] == 0
