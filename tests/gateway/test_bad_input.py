@@ -86,6 +86,15 @@ def test_bad_frame_closes_its_connection(
         assert site.read_failure()["code"] == expected_code
 
 
+def test_flood_of_pings_is_cut_short(cluster: LocalCluster) -> None:
+    with RawSite(cluster, issue_test_token(cluster)) as site:
+        site.socket.sendall(encode_frame(SiteFrame.PING) * 2000)
+
+        for _ in range(wire.MAX_PIPELINED_FRAME_COUNT):
+            assert site.read_frame() == (SiteFrame.PING, b"")
+        assert site.read_failure()["code"] == "unavailable"
+
+
 def test_partial_record_spoils_its_frame(cluster: LocalCluster) -> None:
     with RawSite(cluster, issue_test_token(cluster)) as site:
         site.send_frame(SiteFrame.REQUESTS, encode_record() + encode_record()[:-1])

@@ -51,7 +51,7 @@ def test_shift_life_cycle_is_shared_with_the_binary_protocol(cluster: LocalClust
     assert call_api(cluster, issue_test_token(cluster, site_index=6), "GET", path)[0] == 404
     with create_client(cluster, site_index=5) as client:
         assert client.get_shift(body["id"]).status == "accepted"
-    assert call_api(cluster, token, "DELETE", path)[1]["status"] == "cancelled"
+    assert call_api(cluster, token, "POST", f"{path}/cancellation")[1]["status"] == "cancelled"
 
 
 def test_batch_keeps_its_order_and_a_malformed_one_books_nothing(cluster: LocalCluster) -> None:

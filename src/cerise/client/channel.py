@@ -27,6 +27,7 @@ _MIN_CONNECT_TIMEOUT_SECONDS = 1.0
 _MAX_CONNECT_TIMEOUT_SECONDS = 8.0
 _MIN_RETRY_SECONDS = 0.005
 _MAX_RETRY_SECONDS = 0.5
+_MAX_CONCURRENT_CALL_COUNT = 4
 _PING_INTERVAL_SECONDS = 5.0
 _PING_TIMEOUT_SECONDS = 3.0
 _TRANSIENT_REASONS = (Reason.OVERLOADED, Reason.NO_LEADER, Reason.REBUILDING)
@@ -88,6 +89,7 @@ class RegionChannel:
         self._handle_revocation = handle_revocation
         self._connection: GatewayConnection | None = None
         self._connect_lock = asyncio.Lock()
+        self._call_slots = asyncio.Semaphore(_MAX_CONCURRENT_CALL_COUNT)
         self._connect_timeout_seconds = _MIN_CONNECT_TIMEOUT_SECONDS
 
     async def resolve_requests(
@@ -141,7 +143,8 @@ class RegionChannel:
                 # Half of the time stays for another gateway, in case this one is paused.
                 share = 0.5 if len(self._gateways) > 1 else 1.0
                 attempt_seconds = max(backoff.remaining_seconds * share, self._attempt_seconds)
-                result = await connection.call(request, attempt_seconds)
+                async with self._call_slots:
+                    result = await connection.call(request, attempt_seconds)
                 return msgspec.msgpack.decode(result, type=result_type)
             except UnavailableError:
                 if not await backoff.wait_for_retry():

@@ -27,6 +27,8 @@ CALL_HEADER = struct.Struct("<I")
 MAX_HELLO_BYTES = 4096
 MAX_CALL_BYTES = 16_384
 MAX_RECORDS_PER_FRAME = 4096
+# CALL and PING frames that a client may send without waiting for a reply.
+MAX_PIPELINED_FRAME_COUNT = 32
 # Bounds every frame that a gateway sends.
 MAX_RESPONSE_BYTES = 32 << 20
 

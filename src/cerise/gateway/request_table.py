@@ -4,6 +4,7 @@ Requests get consecutive sequence numbers. The low 32 bits are the tag that the 
 the lowest bits are the slot in a ring, so a batch is one slice and an answer needs no search.
 """
 
+import functools
 import secrets
 
 import numpy as np
@@ -20,6 +21,9 @@ _SLOT_MASK = CAPACITY - 1
 _TAG_MASK = (1 << 32) - 1
 _FREE = -1
 _REQUEST_BYTES = np.dtype((np.void, REQUEST_RECORD.size))
+# Where each 32-bit word of a request goes in its answer. Only the tag moves.
+_ANSWER_WORD_INDEXES = (0, 1, 2, 3, 8, 5, 6, 7)
+_ANSWER_WORD_COUNT = ANSWER_DTYPE.itemsize // 4
 
 
 def _view_prefix(records: Records, dtype: np.dtype[np.void]) -> Records:
@@ -39,12 +43,27 @@ def create_answers(operations: Records, region_index: int, status: int, reason: 
 
 
 def create_rejections(requests: bytes, site_key: int, region_index: int, reason: Reason) -> bytes:
-    """Return the REJECTED answers to REQUEST_RECORDs that were never stored."""
-    operations = np.zeros(len(requests) // REQUEST_RECORD.size, OPERATION_DTYPE)
-    _view_prefix(operations, _REQUEST_BYTES)[:] = np.frombuffer(requests, _REQUEST_BYTES)
-    operations["tag"] = operations["site_key"]
-    operations["site_key"] = site_key
-    return create_answers(operations, region_index, Status.REJECTED, reason).tobytes()
+    """Return the REJECTED answers to REQUEST_RECORDs that were never stored.
+
+    It avoids NumPy's cost per call, because shedding one request must be cheaper than serving it.
+    """
+    answers = bytearray(
+        _get_rejection_template(site_key, region_index, reason)
+        * (len(requests) // REQUEST_RECORD.size)
+    )
+    answer_words, request_words = memoryview(answers).cast("I"), memoryview(requests).cast("I")
+    for request_index, answer_index in enumerate(_ANSWER_WORD_INDEXES):
+        answer_words[answer_index::_ANSWER_WORD_COUNT] = request_words[
+            request_index :: len(_ANSWER_WORD_INDEXES)
+        ]
+    return bytes(answers)
+
+
+@functools.lru_cache(maxsize=16_384)
+def _get_rejection_template(site_key: int, region_index: int, reason: Reason) -> bytes:
+    answer = create_answers(np.zeros(1, OPERATION_DTYPE), region_index, Status.REJECTED, reason)
+    answer["site_key"] = site_key
+    return answer.tobytes()
 
 
 class RequestTable:

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
+from cerise.config.alliance import Alliance
 from cerise.gateway.dispatcher import TICK_SECONDS
 from cerise.gateway.http.application import create_application
 from cerise.gateway.http.rounds import RoundEndpoints
@@ -49,11 +50,12 @@ class Gateway:
         self._loop = asyncio.get_running_loop()
         self._timer = self._loop.call_later(TICK_SECONDS, self._handle_tick)
         context.registry.register(CallbackCollector(self._collect_metrics))
+        context.on_alliance_change(self._apply_token_revocations)
         context.set_readiness(lambda: services.replicas.has_leader)
         context.set_status(lambda: {"site_connection_count": services.site_connection_count})
 
     async def check_tokens(self) -> None:
-        """Close connections whose token has expired or been revoked, until cancelled."""
+        """Close connections whose token has expired, until cancelled."""
         while True:
             await asyncio.sleep(_TOKEN_CHECK_SECONDS)
             for index, connection in enumerate(list(self._connections), start=1):
@@ -90,6 +92,11 @@ class Gateway:
                 if closed_count == count_per_step:
                     break
             await asyncio.sleep(_RELEASE_STEP_SECONDS)
+
+    def _apply_token_revocations(self, _alliance: Alliance) -> None:
+        """Check every token now, because `cerise token revoke` reports success after this call."""
+        for connection in list(self._connections):
+            connection.check_token()
 
     def _flush_requests(self) -> None:
         self._services.dispatcher.flush_requests(time.monotonic())

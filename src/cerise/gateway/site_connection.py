@@ -69,7 +69,7 @@ class SiteConnection:
         if self._input:
             data = self._input + data
             self._input = b""
-        offset = 0
+        offset = other_frame_count = 0
         requests = []
         try:
             while len(data) - offset >= _HEADER_SIZE:
@@ -83,8 +83,11 @@ class SiteConnection:
                 offset = end
                 if kind == _REQUESTS and self._sender_id and length and not length % _REQUEST_SIZE:
                     requests.append(payload)
-                else:
+                elif (other_frame_count := other_frame_count + 1) <= wire.MAX_PIPELINED_FRAME_COUNT:
                     self._handle_frame(kind, payload)
+                else:
+                    message = f"more than {other_frame_count - 1} CALL and PING frames came at once"
+                    raise _FrameError(FailureCode.UNAVAILABLE, f"{message}; wait for their replies")
         except _FrameError as error:
             # The requests read together with the bad frame could not be answered, so none is run.
             self._fail_connection(error.code, str(error))
@@ -92,10 +95,9 @@ class SiteConnection:
             self._fail_connection(FailureCode.UNAUTHORIZED, str(error))
         else:
             self._input = data[offset:]
-            for payload in requests:
-                # A failed write closes the connection at once.
-                if self._sender_id:
-                    self._services.dispatcher.submit_requests(self._sender_id, payload)
+            # A failed write may have closed the connection.
+            if requests and self._sender_id:
+                self._services.dispatcher.submit_requests(self._sender_id, b"".join(requests))
 
     def handle_close(self) -> None:
         """Release the connection's registrations."""

@@ -88,7 +88,7 @@ class ShiftEndpoints:
         statuses = (202, 409, 410, 421, 429)
         references = [
             ("GET", "/v1/shifts/{id}", self.get_shift),
-            ("DELETE", "/v1/shifts/{id}", self.cancel_shift),
+            ("POST", "/v1/shifts/{id}/cancellation", self.cancel_shift),
             ("POST", "/v1/shifts/{id}/acknowledgement", self.acknowledge_revocation),
         ]
         return [

@@ -28,6 +28,7 @@ from cerise.transport.http.messages import (
 from cerise.transport.tls_server import TlsStream
 
 MAX_HEAD_BYTES = 16_384
+MAX_PIPELINED_COUNT = 64
 # The body of a request that failed routing or authentication is discarded up to this size before
 # the error is sent, since many clients read nothing until they have sent everything.
 _MAX_DISCARDED_BYTES = 1 << 20
@@ -178,6 +179,8 @@ class HttpConnection(Generic[PrincipalT]):
         else:
             # Closing makes a client without a valid token pass the listener's rate limit again.
             keeps_alive = False
+        if len(self._queue) >= MAX_PIPELINED_COUNT:
+            raise HttpError(429, f"more than {MAX_PIPELINED_COUNT} requests are pipelined")
         self._queue.append((current, keeps_alive))
         self._current = None
         self._remaining_bytes = MAX_HEAD_BYTES

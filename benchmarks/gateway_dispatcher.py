@@ -1,0 +1,51 @@
+"""Times the gateway's request path without sockets, for several shapes of batch.
+
+python benchmarks/gateway_dispatcher.py
+"""
+
+import time
+
+import numpy as np
+
+from cerise.client.wire import ANSWER_RECORD, REQUEST_RECORD
+from cerise.gateway.dispatcher import Dispatcher
+from cerise.gateway.request_table import create_answers
+from cerise.reservations.codes import Kind, Reason, Status
+from cerise.reservations.records import OPERATION_DTYPE
+
+BATCH_COUNT = 3000
+
+
+def measure_batches(frame_count: int, frame_size: int) -> float:
+    """Return the microseconds per request for batches of `frame_count` frames."""
+    dispatcher = Dispatcher(region_index=0, deadline_seconds=0.2)
+    sent: list[memoryview] = []
+    received: list[bytes] = []
+    dispatcher.set_leader(sent.append)
+    sender_ids = [dispatcher.add_sender(index, received.append) for index in range(frame_count)]
+    frame = b"".join(
+        REQUEST_RECORD.pack(1, tag, tag, 1, 1, 1, Kind.RESERVE, 1) for tag in range(frame_size)
+    )
+    seconds = 0.0
+    for now in range(BATCH_COUNT):
+        start_time = time.perf_counter()
+        for sender_id in sender_ids:
+            dispatcher.submit_requests(sender_id, frame)
+        dispatcher.flush_requests(now)
+        seconds += time.perf_counter() - start_time
+        operations = np.frombuffer(sent.pop(), OPERATION_DTYPE)
+        answers = create_answers(operations, 0, Status.ACCEPTED, Reason.NONE).tobytes()
+        start_time = time.perf_counter()
+        dispatcher.handle_answers(answers, now)
+        seconds += time.perf_counter() - start_time
+        last_tags = [ANSWER_RECORD.unpack(each[-ANSWER_RECORD.size :])[8] for each in received]
+        if last_tags != [frame_size - 1] * frame_count:
+            raise RuntimeError("a sender got the wrong answers")
+        received.clear()
+        dispatcher.handle_tick(now + 0.5)
+    return seconds / (BATCH_COUNT * frame_count * frame_size) * 1e6
+
+
+if __name__ == "__main__":
+    for shape in ((1, 1), (2, 1), (4, 1), (16, 1), (128, 1), (1, 500), (8, 500)):
+        print("{:3} frames of {:3}: {:6.2f} us a request".format(*shape, measure_batches(*shape)))
