@@ -1,15 +1,18 @@
 """`cerise node`."""
 
 import sys
+import time
 from pathlib import Path
 
 import click
 
 from cerise.cli.common import format_option, format_table, print_result
+from cerise.cluster.admin_client import fetch_node_status
 from cerise.cluster.preflight import run_preflight
 from cerise.cluster.roles import load_role
 from cerise.config.layout import NodeDirectory
-from cerise.errors import CeriseError
+from cerise.config.units import parse_duration_seconds
+from cerise.errors import CeriseError, UnavailableError
 from cerise.runtime.process import run_node
 
 node_argument = click.argument(
@@ -31,6 +34,22 @@ def command() -> None:
 def run_in_foreground(directory: NodeDirectory, stop_on_eof: bool) -> None:
     """Run the node in DIRECTORY until SIGTERM or Ctrl-C. Logs go to standard error."""
     run_node(directory, load_role, sys.stdin.fileno() if stop_on_eof else None)
+
+
+@command.command("status")
+@node_argument
+@click.option("--wait", default="0s", show_default=True, help="How long to wait for readiness.")
+@format_option
+def show_status(directory: NodeDirectory, wait: str) -> None:
+    """Show the state of the node in DIRECTORY. Exits 4 unless it is ready."""
+    name = directory.load_settings().name
+    deadline = time.monotonic() + parse_duration_seconds(wait)
+    while not (status := fetch_node_status(directory)).get("ready") and time.monotonic() < deadline:
+        time.sleep(0.1)
+    if not status:
+        raise UnavailableError(f"node {name} does not answer; start it, or read its log")
+    print_result(status, lambda: "\n".join(f"{key}: {value}" for key, value in status.items()))
+    sys.exit(0 if status["ready"] else UnavailableError.exit_code)
 
 
 @command.command("preflight")

@@ -4,7 +4,6 @@ There is no daemon. Each node's lock names its process, so any later command can
 """
 
 import contextlib
-import http.client
 import os
 import signal
 import subprocess
@@ -17,11 +16,12 @@ from typing import Any, Self
 
 import msgspec
 
+from cerise.cluster.admin_client import fetch_admin_page, fetch_node_status
 from cerise.cluster.placement import list_ports
 from cerise.cluster.ports import get_bind_error
 from cerise.cluster.precompile import precompile_kernels
 from cerise.cluster.roles import RAFT_ROLES, get_group_key
-from cerise.config.alliance import LOOPBACK_HOST, Alliance, Node, Role, load_alliance
+from cerise.config.alliance import Alliance, Node, Role, load_alliance
 from cerise.config.layout import ClusterDirectory, NodeDirectory
 from cerise.errors import CeriseError, InputError, UnavailableError
 from cerise.runtime.lock import get_lock_holder
@@ -29,7 +29,7 @@ from cerise.runtime.lock import get_lock_holder
 START_TIMEOUT_SECONDS = 300.0
 # Above the time after which a stopping node terminates itself.
 _STOP_TIMEOUT_SECONDS = 12.0
-_STATUS_TIMEOUT_SECONDS = 1.0
+_STREAM_TIMEOUT_SECONDS = 5.0
 _POLL_SECONDS = 0.05
 _LOG_TAIL_BYTES = 3000
 
@@ -58,7 +58,6 @@ class LocalCluster:
         self.path = path.resolve()
         self._detached = detached
         self._children: dict[str, subprocess.Popen[bytes]] = {}
-        self._node_by_name: dict[str, Node] = {}
 
     def __enter__(self) -> Self:
         return self
@@ -115,6 +114,7 @@ class LocalCluster:
                 get_group_key(node) for node in nodes if node.role in RAFT_ROLES
             }:
                 self.wait_for_leader(region_index, role, timeout_seconds)
+            self._wait_for_streams([node for node in nodes if node.role is Role.REPLICA])
         except BaseException:
             self._signal_and_wait([node.name for node in stopped_nodes], signal.SIGKILL)
             raise
@@ -160,33 +160,11 @@ class LocalCluster:
 
     def fetch_admin_page(self, name: str, path: str) -> bytes | None:
         """Return the body of `path` on the node's admin port, or None without a 200 response."""
-        if name not in self._node_by_name:
-            self._node_by_name[name] = self.alliance.get_node(name)
-        host = self.get_node_directory(name).load_settings().admin_host
-        connection = http.client.HTTPConnection(
-            LOOPBACK_HOST if host == "0.0.0.0" else host,
-            self._node_by_name[name].admin_port,
-            timeout=_STATUS_TIMEOUT_SECONDS,
-        )
-        try:
-            connection.request("GET", path)
-            response = connection.getresponse()
-            return response.read() if response.status == 200 else None
-        except (OSError, http.client.HTTPException):
-            return None
-        finally:
-            connection.close()
+        return fetch_admin_page(self.get_node_directory(name), path)
 
     def get_node_status(self, name: str) -> dict[str, Any]:
         """Return the node's /status, which is empty if it is stopped, paused or still loading."""
-        pid = self.get_pid(name)
-        body = None if pid is None else self.fetch_admin_page(name, "/status")
-        with contextlib.suppress(msgspec.DecodeError):
-            status = msgspec.json.decode(body or b"{}", type=dict[str, Any])
-            # Another cluster's node may have taken the port.
-            if status.get("pid") == pid:
-                return status
-        return {}
+        return fetch_node_status(self.get_node_directory(name))
 
     def get_status(self, roles: Collection[Role] | None = None) -> list[ProcessStatus]:
         """Return the status of the nodes of `roles`, by default all."""
@@ -246,6 +224,22 @@ class LocalCluster:
                     )
                 time.sleep(_POLL_SECONDS)
 
+    def _wait_for_streams(self, replicas: list[Node]) -> None:
+        """Let the leaders reach each other, or the first shifts would be refused.
+
+        The wait ends without an error, because a region works while others are cut off.
+        """
+        region_indexes = {node.region_index for node in replicas}
+        deadline = time.monotonic() + _STREAM_TIMEOUT_SECONDS
+        while time.monotonic() < deadline and not all(
+            stream["reachable"]
+            for status in self._get_statuses(replicas)
+            if status.get("leader")
+            for stream in status["streams"]
+            if stream["peer_region"] in region_indexes
+        ):
+            time.sleep(_POLL_SECONDS)
+
     def _get_statuses(self, nodes: list[Node]) -> list[dict[str, Any]]:
         # In parallel, so that paused nodes cost one timeout in total.
         with ThreadPoolExecutor(max(1, len(nodes))) as executor:
@@ -267,7 +261,6 @@ class LocalCluster:
 
     def _spawn_node(self, name: str) -> None:
         directory = self.get_node_directory(name)
-        self._node_by_name.pop(name, None)
         arguments = [sys.executable, "-P", "-m", "cerise", "node", "run", str(directory.path)]
         log_descriptor = os.open(directory.log_path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
         try:

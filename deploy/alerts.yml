@@ -1,0 +1,68 @@
+# Prometheus alerting rules. Scrape each node's admin port with job="cerise".
+# docs/operations.md gives the response to each alert.
+groups:
+  - name: cerise-nodes
+    rules:
+      - alert: CeriseNodeDown
+        expr: up{job="cerise"} == 0 or cerise_ready == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is down or not ready."}
+      - alert: CeriseDiskFilling
+        expr: predict_linear(cerise_disk_free_bytes[1h], 12 * 3600) < 0
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "The disk of {{ $labels.instance }} will be full within 12 hours."}
+      - alert: CeriseDiskUnusable
+        expr: cerise_disk_nearly_full == 1 or cerise_raft_is_disk_stalled == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "The disk of {{ $labels.instance }} is nearly full or stalled."}
+      - alert: CeriseCertificateExpiring
+        expr: cerise_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "The certificate of {{ $labels.instance }} expires within 30 days."}
+      - alert: CeriseManifestBehind
+        expr: cerise_manifest_revision < scalar(max(cerise_manifest_revision))
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has an old manifest."}
+  - name: cerise-shifts
+    rules:
+      - alert: CeriseNoLeader
+        expr: cerise_raft_has_leader == 0 or cerise_gateway_has_leader == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} reaches no leader."}
+      - alert: CeriseFrequentElections
+        expr: increase(cerise_raft_elections_total[10m]) > 5
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} keeps starting elections."}
+      - alert: CeriseRequestsUndecided
+        expr: >
+          rate(cerise_gateway_answers_total{status="unknown"}[5m]) > 1
+          or rate(cerise_gateway_shed_requests_total[5m]) > 1
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} answers requests without a decision."}
+      - alert: CeriseRegionUnreachable
+        expr: cerise_stream_reachable == 0 and on (instance) cerise_raft_is_leader == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} cannot reach region {{ $labels.peer }}."}
+      - alert: CeriseStreamHalted
+        expr: cerise_stream_halted == 1
+        labels: {severity: critical}
+        annotations: {summary: "The stream with region {{ $labels.peer }} has lost messages."}
+  - name: cerise-training
+    rules:
+      - alert: CeriseModelStale
+        expr: max(cerise_last_opened_round) - max(cerise_latest_model_round) > 2
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "Rounds abort, and sites will fall back to their local policy."}
+      - alert: CeriseSitesOnFallback
+        expr: cerise_sites{state="fallback"} > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} sites of {{ $labels.instance }} use their local policy."}
