@@ -7,9 +7,8 @@ from collections.abc import Callable
 from concurrent.futures import Future
 from typing import TYPE_CHECKING, Any
 
-from msgspec.structs import replace
-
 from cerise.errors import StorageError
+from cerise.raft.force_recovery import create_forced_state
 from cerise.raft.log import HardState, LogWrite
 from cerise.raft.member import RaftMember
 from cerise.raft.messages import BaseMessage, DiskState, Message
@@ -184,9 +183,10 @@ class SimulatedNode:
     def force_recover(self) -> None:
         """Do what `cerise node force-recover` does to a stopped node."""
         self.crash()
-        hard_state = self.disk.image.writes[-1].hard_state
-        forced = replace(hard_state, epoch=hard_state.epoch + 1, disk_state=DiskState.FORCED)
-        self.disk.image.writes.append(LogWrite(forced))
+        writes = self.disk.image.writes
+        now_seconds = self.get_wall_time_ms() / 1000
+        writes.append(LogWrite(create_forced_state(writes[-1].hard_state, now_seconds)))
+        self.has_lost_data = False
 
     def _run(
         self, incarnation: int, callback: Callable[..., None], arguments: tuple[object, ...]

@@ -191,8 +191,13 @@ class RaftDriver:
         was_leader = member.core.leader is not None
         member.begin_stop()
         deadline = time.monotonic() + _STOP_TIMEOUT_FACTOR * self._options.election_timeout_seconds
-        # The successor may need this member's vote.
-        while was_leader and member.leader_slot in (own_slot, None) and time.monotonic() < deadline:
+        # The successor may need this member's vote. Without a connected majority there is none.
+        while (
+            was_leader
+            and member.leader_slot in (own_slot, None)
+            and sum(link.is_connected for link in self._links.values()) >= len(self._links) / 2 > 0
+            and time.monotonic() < deadline
+        ):
             await asyncio.sleep(_STOP_POLL_SECONDS)
 
     def _handle_frame(self, connection: Connection, _kind: int, payload: bytes) -> None:

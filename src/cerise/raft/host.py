@@ -1,5 +1,6 @@
 """What a member needs from its environment. The socket driver and the simulator both provide it."""
 
+import errno
 from collections.abc import Callable
 from typing import NamedTuple, Protocol, TypeVar
 
@@ -7,6 +8,11 @@ from cerise.raft.log import HardState, LogWrite, RaftLog
 from cerise.raft.messages import Message, Record
 
 ResultT = TypeVar("ResultT")
+
+
+def is_disk_full_error(error: OSError) -> bool:
+    """Whether `error` calls for a later retry. Any other storage error stops the member."""
+    return error.errno in (errno.ENOSPC, errno.EDQUOT)
 
 
 class Host(Protocol):

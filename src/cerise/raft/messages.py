@@ -65,6 +65,8 @@ class LogPosition(msgspec.Struct, array_like=True, frozen=True):
 class Manifest(msgspec.Struct, array_like=True, frozen=True):
     """A snapshot. The first file holds `Snapshot.data`; the others are the application's."""
 
+    # The group epoch in which this member stored the snapshot, for when its log is unreadable.
+    epoch: Count
     position: LogPosition
     files: Annotated[tuple[FileInfo, ...], msgspec.Meta(min_length=1)]
 

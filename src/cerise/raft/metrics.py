@@ -12,7 +12,7 @@ _GAUGE_DESCRIPTIONS = {
     "is_leader": "1 if this member leads its group.",
     "is_recovering": "1 until this member has rejoined its group after a start.",
     "is_disk_stalled": "1 while a log write is overdue, as on a hung or full disk.",
-    "epoch": "The number of forced recoveries of the group.",
+    "epoch": "0, or the epoch of the last forced recovery of the group.",
     "term": "The current term.",
     "commit_index": "The last log index known to be committed.",
     "applied_index": "The last log index applied to the state machine.",

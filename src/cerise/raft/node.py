@@ -3,7 +3,6 @@
 from dataclasses import replace
 
 from cerise.config.alliance import Alliance, Role
-from cerise.config.raft import RaftSettings
 from cerise.identity.tls import get_node_identity
 from cerise.raft.driver import RaftDriver, RaftPeer, initialize_storage
 from cerise.raft.metrics import RaftCollector
@@ -14,7 +13,7 @@ from cerise.transport import Router
 
 def create_driver(context: NodeContext, router: Router) -> RaftDriver:
     """Load this node's log and register Raft's frame handlers on its listener's `router`."""
-    settings = RaftSettings()
+    settings = context.alliance.topology.raft
     if context.node.role is Role.AGGREGATOR:
         nodes = context.alliance.list_nodes(Role.AGGREGATOR)
         options = WIDE_AREA_OPTIONS

@@ -1,6 +1,5 @@
 """The log store of a real member: group commits appended to preallocated segment files."""
 
-import errno
 import os
 from bisect import bisect_left, bisect_right
 from collections import deque
@@ -14,7 +13,7 @@ import structlog
 from cerise.errors import StorageError
 from cerise.raft import segments
 from cerise.raft.directory import MemberDirectory
-from cerise.raft.host import ResultT, StoredLog
+from cerise.raft.host import ResultT, StoredLog, is_disk_full_error
 from cerise.raft.log import HardState, LogWrite, RaftLog
 from cerise.raft.messages import Record
 from cerise.raft.segment_format import HEADER_BYTES, decode_frame, encode_frame, seal_frame
@@ -213,7 +212,7 @@ class SegmentedLog:
         try:
             self._prepared.append(get_segment())
         except OSError as error:
-            if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+            if not is_disk_full_error(error):
                 raise StorageError(f"cannot create a log segment: {error}") from error
             if not self._is_disk_full:
                 _logger.error("disk full; log writes will wait for free space", reason=str(error))

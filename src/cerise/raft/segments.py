@@ -46,6 +46,13 @@ def list_segment_paths(log_directory: Path) -> list[Path]:
     return sorted(log_directory.glob(f"*{SEGMENT_SUFFIX}"))
 
 
+def has_frames(path: Path) -> bool:
+    """Return whether the write of the segment's first frame has begun."""
+    with path.open("rb") as file:
+        data = file.read(HEADER_BYTES + SALT_BYTES)
+    return data[HEADER_BYTES:] == decode_header(data).salt
+
+
 def create_segment(log_directory: Path, sequence: int, size: int) -> Segment:
     """Create a durable empty segment of at least `size` bytes, from a spare file if there is one.
 

@@ -1,15 +1,15 @@
 """Saves, offers, serves and installs one member's snapshots, and compacts its log."""
 
-import errno
 from collections import deque
 from collections.abc import Callable
 from functools import partial
 
 import structlog
+from msgspec.structs import replace
 
 from cerise.raft.core import RaftCore
 from cerise.raft.download import Download
-from cerise.raft.host import Host, LogStore
+from cerise.raft.host import Host, LogStore, ResultT, is_disk_full_error
 from cerise.raft.interface import Snapshot
 from cerise.raft.messages import (
     ChunkRequest,
@@ -88,7 +88,8 @@ class SnapshotManager:
         elif not (self._is_saving or self.is_installing or self._holds_entries(message.manifest)):
             if self._download is None:
                 self._download = Download(self._state, self._host, self._store, self._wake)
-            self._download.accept_offer(message.manifest, self.manifest)
+            manifest = replace(message.manifest, epoch=message.epoch)
+            self._download.accept_offer(manifest, self.manifest)
 
     def advance(self) -> None:
         if self._download is not None:
@@ -132,18 +133,17 @@ class SnapshotManager:
         self._is_saving = True
         position = state.log.get_position(snapshot.log_index)
         self._host.run_in_background(
-            partial(self._store.save_snapshot, position, snapshot, self.manifest), self._finish_save
+            partial(
+                self._store.save_snapshot, state.hard_state.epoch, position, snapshot, self.manifest
+            ),
+            self._finish_save,
         )
 
     def _finish_save(self, get_manifest: Callable[[], Manifest]) -> None:
         self._is_saving = False
         self._wake()
-        try:
-            manifest = get_manifest()
-        except OSError as error:
-            if error.errno not in (errno.ENOSPC, errno.EDQUOT):
-                raise
-            _logger.warning("cannot save a snapshot", reason=str(error))
+        manifest = _get_unless_disk_full(get_manifest)
+        if manifest is None:
             return
         self._adopt_manifest(manifest)
         log_index = self.snapshot_index - self._state.options.retained_entry_count
@@ -205,8 +205,12 @@ class SnapshotManager:
             self._run_cleanup(self._store.delete_downloads)
 
     def _finish_install(self, manifest: Manifest, get_snapshot: Callable[[], Snapshot]) -> None:
-        snapshot = get_snapshot()
         self.is_installing = False
+        self._wake()
+        snapshot = _get_unless_disk_full(get_snapshot)
+        if snapshot is None:
+            self._named_files.update(file.name for file in manifest.files)
+            return
         self.installed_count += 1
         self._pending = None
         self._state.log.attach_snapshot(manifest.position)
@@ -217,4 +221,13 @@ class SnapshotManager:
         self._adopt_manifest(manifest)
         self._log_store.compact_log(snapshot.log_index)
         _logger.info("snapshot installed", log_index=snapshot.log_index)
-        self._wake()
+
+
+def _get_unless_disk_full(get_result: Callable[[], ResultT]) -> ResultT | None:
+    try:
+        return get_result()
+    except OSError as error:
+        if not is_disk_full_error(error):
+            raise
+        _logger.warning("disk full; the previous snapshot stays in use", reason=str(error))
+        return None

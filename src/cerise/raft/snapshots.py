@@ -122,7 +122,7 @@ class SnapshotStore:
             raise
 
     def save_snapshot(
-        self, position: LogPosition, snapshot: Snapshot, previous: Manifest | None
+        self, epoch: int, position: LogPosition, snapshot: Snapshot, previous: Manifest | None
     ) -> Manifest:
         """Make `snapshot` the stored one. Files of `previous` are not read again."""
         data_name = f"{RESERVED_PREFIX}data-{position.log_index}"
@@ -140,7 +140,7 @@ class SnapshotStore:
             raise
         known_files = {file.name: file for file in previous.files} if previous else {}
         files = [known_files.get(name) or self._describe_file(name) for name in snapshot.file_names]
-        manifest = Manifest(position, (FileInfo(data_name, len(data), checksums), *files))
+        manifest = Manifest(epoch, position, (FileInfo(data_name, len(data), checksums), *files))
         self._write_manifest(manifest)
         return manifest
 

@@ -32,24 +32,33 @@ def load_state(
         if manifest is not None:
             snapshot_store.verify_files(manifest)
         position = manifest.position if manifest else LogPosition()
-        if log.base.log_index > position.log_index:
-            raise StorageError(
-                f"the log starts after index {log.base.log_index}, "
-                f"but the snapshot ends at index {position.log_index}"
-            )
+        check_continuity(log, position)
     except UnsupportedVersionError:
         raise
     except StorageError as error:
         return discard_state(log_store, snapshot_store, hard_state, error)
-    if manifest is not None and hard_state.term < position.term:
+    if manifest is not None and (
+        hard_state.term < position.term or hard_state.epoch < manifest.epoch
+    ):
         damage = damage or f"the log ends in term {hard_state.term}, before the snapshot's term"
-        hard_state = replace(hard_state, term=position.term, vote=None)
+        hard_state = HardState(
+            max(hard_state.epoch, manifest.epoch), max(hard_state.term, position.term)
+        )
     log.attach_snapshot(position)
     snapshot_store.delete_unnamed_files(manifest)
     if damage is not None:
         _logger.error("log damaged; the rest will be fetched from a peer", reason=damage)
         hard_state = replace(hard_state, disk_state=DiskState.UNVERIFIED)
     return StoredState(hard_state, log, manifest, damage is not None)
+
+
+def check_continuity(log: RaftLog, snapshot_position: LogPosition) -> None:
+    """Raise StorageError if entries are missing between the snapshot and the replayed log."""
+    if log.base.log_index > snapshot_position.log_index:
+        raise StorageError(
+            f"the log starts after index {log.base.log_index}, "
+            f"but the snapshot ends at index {snapshot_position.log_index}"
+        )
 
 
 def discard_state(

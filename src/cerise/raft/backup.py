@@ -1,0 +1,142 @@
+"""Online backup of a member's directory, and verified restore."""
+
+import os
+import shutil
+import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from cerise.config.alliance import decode_versioned_json
+from cerise.errors import InputError, StorageError
+from cerise.files import sync_directory, write_file_atomically
+from cerise.raft.directory import MemberDirectory
+from cerise.raft.inspection import StorageReport, check_log_exists, inspect_storage
+from cerise.raft.log import HardState
+from cerise.raft.messages import DiskState
+from cerise.raft.segments import append_hard_state, has_frames, list_segment_paths
+from cerise.raft.snapshots import MANIFEST_NAME, SnapshotStore, encode_manifest
+
+BACKUP_FILE_NAME = "backup.json"
+_FORMAT_VERSION = 1
+_MAX_ATTEMPT_COUNT = 8
+_COPY_STEP_BYTES = 1 << 20
+
+
+class BackupReport(msgspec.Struct, frozen=True, kw_only=True):
+    """The contents of `backup.json`."""
+
+    format_version: int = _FORMAT_VERSION
+    # Names the cluster and Raft group. A backup restores only into the same group.
+    group: str
+    storage: StorageReport
+
+
+def create_backup(path: Path, output_directory: Path, *, group: str) -> BackupReport:
+    """Copy the member directory `path`, which may be in use, to a new verified directory."""
+    source = MemberDirectory(path)
+    check_log_exists(source)
+    with _create_directory_atomically(output_directory) as copy:
+        for attempt in range(1, _MAX_ATTEMPT_COUNT + 1):
+            # A running member can retire a file during the copy. Snapshot files are copied once.
+            try:
+                _copy_storage(source, copy)
+                report = BackupReport(group=group, storage=inspect_storage(copy.path)[0])
+                break
+            except (FileNotFoundError, StorageError) as error:
+                if attempt == _MAX_ATTEMPT_COUNT:
+                    raise StorageError(
+                        f"no intact copy of {path} in {attempt} attempts: {error}; "
+                        "back up another member of the group"
+                    ) from error
+        content = msgspec.json.format(msgspec.json.encode(report))
+        write_file_atomically(copy.path / BACKUP_FILE_NAME, content, b"\n")
+    return report
+
+
+def verify_backup(backup_directory: Path) -> BackupReport:
+    """Check every checksum of a backup, and that it is complete. Raise StorageError if not."""
+    report_path = backup_directory / BACKUP_FILE_NAME
+    if not report_path.is_file():
+        raise InputError(f"{backup_directory} has no {BACKUP_FILE_NAME}; pass a backup directory")
+    report = decode_versioned_json(
+        report_path.read_bytes(), report_path, BackupReport, _FORMAT_VERSION
+    )
+    _check_storage(backup_directory, report)
+    return report
+
+
+def restore_backup(backup_directory: Path, path: Path, *, group: str) -> BackupReport:
+    """Create the member directory `path` from a backup.
+
+    The member then rejoins like one with a wiped disk, but downloads only what it lacks.
+    """
+    report = verify_backup(backup_directory)
+    if report.group != group:
+        raise InputError(
+            f"{backup_directory} is a backup of group={report.group!r}, but the node belongs to "
+            f"group={group!r}; pass a backup of that group"
+        )
+    with _create_directory_atomically(path) as copy:
+        _copy_storage(MemberDirectory(backup_directory), copy)
+        hard_state = _check_storage(copy.path, report)
+        append_hard_state(copy.log_directory, replace(hard_state, disk_state=DiskState.UNVERIFIED))
+    return report
+
+
+def _check_storage(path: Path, report: BackupReport) -> HardState:
+    storage, hard_state = inspect_storage(path)
+    if storage != report.storage:
+        raise StorageError(f"{path} is incomplete: expected {report.storage}, found {storage}")
+    return hard_state
+
+
+@contextmanager
+def _create_directory_atomically(path: Path) -> Iterator[MemberDirectory]:
+    if path.exists() and (not path.is_dir() or any(path.iterdir())):
+        raise InputError(f"{path} exists and is not empty; move it aside or pass another path")
+    try:
+        path.parent.mkdir(parents=True, exist_ok=True)
+        directory = MemberDirectory(
+            Path(tempfile.mkdtemp(prefix=f".{path.name}.", dir=path.parent))
+        )
+        try:
+            directory.acquire()
+            yield directory
+            directory.path.replace(path)
+            sync_directory(path.parent)
+        finally:
+            directory.release()
+            shutil.rmtree(directory.path, ignore_errors=True)
+    except OSError as error:
+        raise StorageError(f"cannot create {path}: {error}") from error
+
+
+def _copy_storage(source: MemberDirectory, copy: MemberDirectory) -> None:
+    manifest = SnapshotStore(source).read_manifest()
+    if manifest is not None:
+        for file in manifest.files:
+            if not (copy.files_directory / file.name).exists():
+                _copy_file(source.files_directory / file.name, copy.files_directory / file.name)
+        write_file_atomically(copy.files_directory / MANIFEST_NAME, encode_manifest(manifest))
+    SnapshotStore(copy).delete_unnamed_files(manifest)
+    for path in list_segment_paths(copy.log_directory):
+        path.unlink()
+    paths = list_segment_paths(source.log_directory)
+    # Every segment before the last one that has frames now is complete.
+    while paths and not has_frames(paths[-1]):
+        paths.pop()
+    for path in paths:
+        _copy_file(path, copy.log_directory / path.name)
+    sync_directory(copy.log_directory)
+
+
+def _copy_file(source_path: Path, copy_path: Path) -> None:
+    with source_path.open("rb") as source_file:
+        # Synchronous steps keep a backup on the log's disk from delaying its group commits.
+        descriptor = os.open(copy_path, os.O_WRONLY | os.O_CREAT | os.O_DSYNC, 0o600)
+        with os.fdopen(descriptor, "wb") as copy_file:
+            shutil.copyfileobj(source_file, copy_file, _COPY_STEP_BYTES)

@@ -1,0 +1,44 @@
+"""Restarts a group from one surviving disk after a majority of its disks were lost."""
+
+import time
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from cerise.raft.directory import MemberDirectory
+from cerise.raft.inspection import StorageReport, check_log_exists, inspect_storage
+from cerise.raft.log import HardState
+from cerise.raft.messages import DiskState
+from cerise.raft.segments import append_hard_state
+
+# 2025-01-01T00:00:00Z. Epochs counted in seconds from here fit 31 bits until 2093.
+_EPOCH_ORIGIN_SECONDS = 1_735_689_600
+
+
+def create_forced_state(hard_state: HardState, now_seconds: float) -> HardState:
+    """Return `hard_state` in a new epoch.
+
+    The epoch follows the clock, so two recoveries from the same backup do not share one.
+    """
+    epoch = max(hard_state.epoch + 1, int(now_seconds) - _EPOCH_ORIGIN_SECONDS)
+    return replace(hard_state, epoch=epoch, disk_state=DiskState.FORCED)
+
+
+def force_recover(path: Path, *, is_dry_run: bool = False) -> StorageReport:
+    """Declare the stopped member's directory `path` authoritative, and return what it holds.
+
+    Whatever the group acknowledged after `last_index` is lost. Every other slot must then start
+    with an empty directory; the group elects a leader once all of them run.
+    """
+    directory = MemberDirectory(path)
+    check_log_exists(directory)
+    directory.acquire()
+    try:
+        report, hard_state = inspect_storage(path)
+        if is_dry_run:
+            return report
+        hard_state = create_forced_state(hard_state, time.time())
+        append_hard_state(directory.log_directory, hard_state)
+        return replace(report, epoch=hard_state.epoch)
+    finally:
+        directory.release()
