@@ -1,5 +1,6 @@
 """Identity, retention, sealed files and the reads that use them."""
 
+import errno
 import random
 
 import numpy as np
@@ -188,6 +189,27 @@ def test_restore_finds_a_damaged_file(grid, damage):
 
     with pytest.raises(StorageError, match="damaged"):
         north.restore_snapshot(snapshot)
+
+
+def test_full_disk_delays_sealing_and_loses_nothing(grid, monkeypatch):
+    north, central, _ = grid.regions
+    accepted = grid.book_shift(north, central, 400_000)
+    north.submit(grid.create_request(CENTRAL, 1))
+    write_file = north.files.write_file
+
+    def write_until_full(name, parts):
+        write_file(name, parts)
+        if len(north.files.contents) == 2:
+            raise OSError(errno.ENOSPC, "no space left")
+
+    with monkeypatch.context() as patcher:
+        patcher.setattr(north.files, "write_file", write_until_full)
+        assert north.take_snapshot() is None
+    assert north.files.contents == {}
+    north.restore_snapshot(north.take_snapshot())
+
+    assert len(north.files.contents) == 2
+    assert north.get_status(accepted) == Status.ACCEPTED
 
 
 def test_entry_of_a_newer_format_is_refused_and_not_taken_for_damage():

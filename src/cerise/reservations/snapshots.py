@@ -4,6 +4,7 @@ A snapshot is the small state plus the names of the sealed files. Taking one fre
 and copies the small state; sorting, writing and compressing happen in the background.
 """
 
+import errno
 import zlib
 from collections import deque
 from collections.abc import Sequence
@@ -104,12 +105,28 @@ class _FrozenState(NamedTuple):
 
 def _seal_state(
     storage: FileStorage, state: _FrozenState, previous_files: Sequence[SealedFile]
-) -> tuple[Snapshot, list[SealedFile]]:
-    files = compact_files(storage, previous_files, state.retained)
-    files += seal_rows(storage, state.rows, state.retained, state.admission_floor_ms)
+) -> tuple[Snapshot, list[SealedFile]] | None:
+    """Return the snapshot and its files, or None if the disk is full."""
+    files = list(previous_files)
+    try:
+        files = compact_files(storage, files, state.retained)
+        for file in seal_rows(storage, state.rows, state.retained, state.admission_floor_ms):
+            files.append(file)
+    except OSError as error:
+        if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+            raise
+        _delete_new_files(storage, files, previous_files)
+        return None
     image = msgspec.structs.replace(state.image, files=[file.info for file in files])
     data = zlib.compress(msgspec.msgpack.encode(image), level=1)
     return Snapshot(state.log_index, data, tuple(file.info.name for file in files)), files
+
+
+def _delete_new_files(
+    storage: FileStorage, files: Sequence[SealedFile], previous_files: Sequence[SealedFile]
+) -> None:
+    for file in set(files) - set(previous_files):
+        storage.delete_file(file.info.name)
 
 
 class Snapshotter:
@@ -120,7 +137,7 @@ class Snapshotter:
         self._raft = raft
         self._host = host
         self._queue: deque[_FrozenState] = deque()
-        self._is_closed = False
+        self._is_sealing = self._is_closed = False
         self.last_start_seconds = host.get_monotonic_seconds()
 
     def start_snapshot(self, log_index: int, next_operation_count: int) -> None:
@@ -133,7 +150,7 @@ class Snapshotter:
         self._queue.append(
             _FrozenState(log_index, image, rows, machine.select_retained(), floor_ms)
         )
-        if len(self._queue) == 1:
+        if not self._is_sealing:
             self._seal_oldest()
 
     def close(self) -> None:
@@ -141,16 +158,20 @@ class Snapshotter:
         self._is_closed = True
 
     def _seal_oldest(self) -> None:
+        self._is_sealing = True
         state, files = self._queue[0], self._machine.store.files
         self._host.run_job(
             "sealing", lambda: _seal_state(self._host.files, state, files), self._finish_seal
         )
 
-    def _finish_seal(self, result: tuple[Snapshot, list[SealedFile]]) -> None:
+    def _finish_seal(self, result: tuple[Snapshot, list[SealedFile]] | None) -> None:
+        self._is_sealing = False
+        if result is None:
+            # The next snapshot tries again. Meanwhile the frozen tables answer lookups.
+            return
         snapshot, files = result
         if self._is_closed:
-            for file in set(files) - set(self._machine.store.files):
-                self._host.files.delete_file(file.info.name)
+            _delete_new_files(self._host.files, files, self._machine.store.files)
             return
         self._machine.store.replace_oldest_frozen_table(files)
         self._machine.refresh_arrays()

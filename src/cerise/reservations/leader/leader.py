@@ -94,11 +94,7 @@ class Leader:
 
     def submit_requests(self, gateway_index: int, payload: bytes) -> None:
         now = self._host.get_monotonic_seconds()
-        if (
-            self._intake.is_overloaded(now)
-            or self._machine.store.frozen_table_count > _MAX_FROZEN_TABLE_COUNT
-            or not self._host.has_free_disk
-        ):
+        if self._intake.is_overloaded(now) or not self._has_storage():
             rejections = create_rejections(payload, self._machine.region)
             self._send_records(gateway_index, FrameKind.ANSWERS, rejections)
         else:
@@ -125,11 +121,9 @@ class Leader:
     def take_proposal(self) -> bytes | None:
         """Close the open batch."""
         include_empty, self._is_housekeeping_due = self._is_housekeeping_due, False
-        chunks = [
-            chunk
-            for channel in self.channels.values()
-            if (chunk := channel.take_chunk(include_empty))
-        ]
+        # Without storage the streams stall, so the peers refuse the shifts that need this region.
+        channels = self.channels.values() if self._has_storage() else ()
+        chunks = [chunk for channel in channels if (chunk := channel.take_chunk(include_empty))]
         requests = self._intake.take_requests()
         if not (requests or chunks or self._directives or self._changes or include_empty):
             return None
@@ -219,6 +213,10 @@ class Leader:
             self._is_housekeeping_due = True
         if self._directives or self._is_housekeeping_due:
             self._raft.request_proposal()
+
+    def _has_storage(self) -> bool:
+        is_sealing_behind = self._machine.store.frozen_table_count > _MAX_FROZEN_TABLE_COUNT
+        return self._host.has_free_disk and not is_sealing_behind
 
     def _update_reachability(self, now: float) -> None:
         mask = -1 << len(self._alliance.topology.regions)

@@ -122,7 +122,11 @@ def write_sealed_file(
                 info.add_block(rows)
                 yield view_bytes(rows)
 
-    storage.write_file(info.name, iterate_parts())
+    try:
+        storage.write_file(info.name, iterate_parts())
+    except OSError:
+        storage.delete_file(info.name)
+        raise
     if info.row_count == 0:
         storage.delete_file(info.name)
         return []

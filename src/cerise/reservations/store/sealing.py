@@ -5,7 +5,7 @@ layout is local to a replica: no decision depends on it.
 """
 
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 from cerise.reservations.host import FileStorage
 from cerise.reservations.kernels.scanning import REFUSED_MASK, Selection
@@ -20,7 +20,7 @@ _FINAL_ROW_COUNT = 2**17
 
 def seal_rows(
     storage: FileStorage, rows: Records, retained: Selection, admission_floor_ms: int
-) -> list[SealedFile]:
+) -> Iterator[SealedFile]:
     """Write the settled rows among `rows`, in one file for each category."""
     settled = retained._replace(include_open=False)
     recent = settled._replace(min_id_time_ms=admission_floor_ms)
@@ -29,12 +29,10 @@ def seal_rows(
         "refused": recent._replace(status_mask=REFUSED_MASK),
         "overlay": settled._replace(max_id_time_ms=admission_floor_ms),
     }
-    files = []
     for category, selection in selections.items():
         selected = select_rows(rows, selection)
         if len(selected) > 0:
-            files += write_sealed_file(storage, category, [sort_current_rows(selected)])
-    return files
+            yield from write_sealed_file(storage, category, [sort_current_rows(selected)])
 
 
 def compact_files(

@@ -1,0 +1,233 @@
+"""Sites and control rooms, and the record of what they were told.
+
+The record is kept from answers alone, so it shares no logic with the replicas.
+"""
+
+from collections import Counter
+from dataclasses import dataclass, field
+
+import msgspec
+import numpy as np
+
+from cerise.errors import CeriseError
+from cerise.reservations.codes import NO_DIRECTION, Flag, Kind, Reason, Status
+from cerise.reservations.control import SetLimit
+from cerise.reservations.gateway_protocol import FrameKind, Leadership
+from cerise.reservations.records import ANSWER_DTYPE
+from tests.reservations.simulation.nodes import get_gateway_name
+from tests.reservations.support import change_fields
+
+_RETRY_SECONDS = 0.06
+_DECISIONS = {Status.ACCEPTED, Status.REFUSED}
+_ENDINGS = {Status.CANCELLING, Status.CANCELLED, Status.REVOKED}
+
+
+@dataclass
+class SiteShift:
+    source: int
+    request: np.ndarray
+    start_seconds: float
+    statuses: set = field(default_factory=set)
+    first_answer: np.void | None = None
+    answer_seconds: float | None = None
+    last_status: Status | None = None
+    route: tuple = ()
+    # The site runs the load from an acceptance until it decides to stop.
+    is_running: bool = False
+    has_stopped: bool = False
+    is_cancelled: bool = False
+
+    @property
+    def cells(self):
+        start = int(self.request["start_interval"][0])
+        intervals = range(start, start + int(self.request["interval_count"][0]))
+        return [(direction, interval) for direction in self.route for interval in intervals]
+
+
+class History:
+    """Raises AssertionError as soon as the sites' loads exceed a limit in force."""
+
+    def __init__(self, limit_kw, get_current_interval):
+        self._get_current_interval = get_current_interval
+        self.shifts = {}
+        self.load_kw = Counter()
+        self.initial_limit_kw = limit_kw
+        self.limits_kw = {}
+
+    def get_limit_kw(self, direction):
+        return self.limits_kw.get(direction, self.initial_limit_kw)
+
+    def set_limit(self, direction, limit_kw):
+        self.limits_kw[direction] = limit_kw
+        self._check_cells([cell for cell in self.load_kw if cell[0] == direction])
+
+    def record_answer(self, answer, now):
+        shift = self.shifts[int(answer["id_low"])]
+        status = Status(answer["status"])
+        shift.last_status = status
+        if status not in _DECISIONS | _ENDINGS:
+            return
+        shift.statuses.add(status)
+        if shift.first_answer is None:
+            shift.first_answer, shift.answer_seconds = answer, now - shift.start_seconds
+        assert shift.statuses == {Status.REFUSED} or Status.REFUSED not in shift.statuses, (
+            "two decisions for one ID"
+        )
+        assert shift.is_cancelled or status not in (Status.CANCELLING, Status.CANCELLED), (
+            "cancelled without a request"
+        )
+        if status == Status.REFUSED:
+            assert answer["reason"] == shift.first_answer["reason"], "two reasons for one refusal"
+        if status == Status.ACCEPTED:
+            route = tuple(
+                int(direction) for direction in answer["route"] if direction != NO_DIRECTION
+            )
+            assert shift.route in ((), route), "two routes for one ID"
+            shift.route = route
+            if not shift.is_running and not shift.has_stopped:
+                shift.is_running = True
+                self._add_load(shift, 1)
+
+    def excuse_lost_answers(self, region):
+        """Forget the refusals and cancellations that a forced recovery of `region` may lose."""
+        for shift in self.shifts.values():
+            if shift.source == region and not shift.is_running:
+                shift.statuses, shift.first_answer, shift.route = set(), None, ()
+
+    def check_final_answers(self):
+        """Check that nothing a site was told has been undone, given a last lookup of each shift."""
+        for shift in self.shifts.values():
+            if shift.is_running:
+                assert shift.last_status in (Status.ACCEPTED, Status.REVOKED), (
+                    "an accepted shift is lost"
+                )
+            if shift.statuses & (_ENDINGS | {Status.REFUSED}):
+                assert shift.last_status in shift.statuses - {Status.ACCEPTED}, (
+                    "an ended shift is booked"
+                )
+
+    def stop_load(self, shift):
+        if shift.is_running:
+            self._add_load(shift, -1)
+        shift.is_running, shift.has_stopped = False, True
+
+    def _add_load(self, shift, sign):
+        for cell in shift.cells:
+            self.load_kw[cell] += sign * int(shift.request["power_kw"][0])
+        self._check_cells(shift.cells)
+
+    def _check_cells(self, cells):
+        for cell in cells:
+            if cell[1] >= self._get_current_interval():
+                assert self.load_kw[cell] <= self.get_limit_kw(cell[0]), f"overloaded line: {cell}"
+
+
+class Gateway:
+    """Repeats each request until its answer is final, and acknowledges revocations after a delay."""
+
+    def __init__(self, grid, region, index):
+        self._grid = grid
+        self._region = region
+        self._index = index
+        self._endpoint = grid.simulation.add_endpoint(
+            get_gateway_name(region, index), self._handle_message, zone=grid.groups[region].name
+        )
+        self._nodes = grid.groups[region].nodes
+        self._leadership = (-1, -1)
+        self._leader_slot = 0
+        self._tag = 0
+        self.unanswered = {}
+
+    def submit(self, shift, kind):
+        self._tag += 1
+        self.unanswered[self._tag] = change_fields(shift.request, kind=kind, tag=self._tag)
+        self._repeat_request(self._tag)
+
+    def reconnect(self):
+        for node in self._nodes:
+            self._endpoint.send(node.name, ("connect", self._index))
+
+    def _send_request(self, request):
+        self._endpoint.send(
+            self._nodes[self._leader_slot].name, ("requests", self._index, request.tobytes())
+        )
+
+    def _repeat_request(self, tag):
+        if tag in self.unanswered:
+            self._send_request(self.unanswered[tag])
+            self._grid.simulation.call_later(_RETRY_SECONDS, lambda: self._repeat_request(tag))
+
+    def _handle_message(self, _source_name, message):
+        kind, slot, payload = message
+        if kind == FrameKind.LEADERSHIP:
+            leadership = msgspec.msgpack.decode(payload, type=Leadership)
+            if leadership.is_leader and (leadership.epoch, leadership.term) > self._leadership:
+                self._leadership, self._leader_slot = (leadership.epoch, leadership.term), slot
+                for request in self.unanswered.values():
+                    self._send_request(request)
+            return
+        for answer in np.frombuffer(payload, ANSWER_DTYPE):
+            self._grid.history.record_answer(answer, self._grid.simulation.now)
+            if answer["flags"] & Flag.UNACKNOWLEDGED:
+                shift = self._grid.history.shifts[int(answer["id_low"])]
+                delay_seconds = self._grid.generator.choice([0.0, 0.02, 0.4])
+                self._grid.simulation.call_later(
+                    delay_seconds, lambda shift=shift: self._acknowledge(shift)
+                )
+            is_final = answer["status"] not in (Status.PENDING, Status.CANCELLING) and (
+                answer["reason"] not in (Reason.OVERLOADED, Reason.REBUILDING)
+            )
+            request = self.unanswered.get(int(answer["tag"]))
+            if (
+                kind == FrameKind.ANSWERS
+                and is_final
+                and request is not None
+                and request[["id_low", "kind"]].item(0) == answer[["id_low", "kind"]].item()
+            ):
+                del self.unanswered[int(answer["tag"])]
+
+    def _acknowledge(self, shift):
+        self._grid.history.stop_load(shift)
+        self.submit(shift, Kind.ACKNOWLEDGE_REVOCATION)
+
+
+class ControlRoom:
+    """Changes one limit at a time. A lower one is in force once the owner reports it applied."""
+
+    def __init__(self, grid):
+        self._grid = grid
+        self._endpoint = grid.simulation.add_endpoint("control-room", self._handle_message)
+        self.change = None
+        self.applied_count = 0
+
+    def set_limit(self, direction, limit_kw):
+        history = self._grid.history
+        history.set_limit(direction, max(limit_kw, history.get_limit_kw(direction)))
+        change_id = str(self.applied_count)
+        self.change = SetLimit(
+            change_id=change_id,
+            direction=direction,
+            actor="",
+            reason="",
+            limit_kw=limit_kw,
+            curtail=True,
+        )
+        self._repeat_change(self.change)
+
+    def _repeat_change(self, change):
+        if self.change is change:
+            owner = self._grid.alliance.topology.get_direction(change.direction).source
+            for node in self._grid.groups[owner].nodes:
+                self._endpoint.send(node.name, ("call", change))
+            self._grid.simulation.call_later(_RETRY_SECONDS, lambda: self._repeat_change(change))
+
+    def _handle_message(self, _source_name, message):
+        change, result = message
+        if (
+            change is self.change
+            and not isinstance(result, CeriseError)
+            and result.status == "applied"
+        ):
+            self._grid.history.set_limit(change.direction, change.limit_kw)
+            self.change = None
+            self.applied_count += 1

@@ -1,0 +1,170 @@
+"""Several regions of real replicas in the simulator, with the checks that hold for any run."""
+
+from collections import Counter
+from functools import partial
+
+import numpy as np
+
+from cerise.reservations.codes import INTERVAL_MS, Kind, Status
+from cerise.reservations.records import join_records
+from tests.reservations.simulation.clients import ControlRoom, Gateway, History, SiteShift
+from tests.reservations.simulation.nodes import SimulatedReplica
+from tests.reservations.support import create_alliance, create_request
+from tests.simulation.node import START_WALL_TIME_MS
+from tests.simulation.simulation import Simulation
+
+START_INTERVAL = START_WALL_TIME_MS // INTERVAL_MS
+_CHECKED_INTERVAL_COUNT = 8
+
+
+class SimulatedGrid:
+    def __init__(self, seed, start_seconds=0.0, limit_kw=400_000, **options):
+        self.simulation = Simulation(seed)
+        self.simulation.now = start_seconds
+        self.generator = self.simulation.random
+        self.alliance = create_alliance(limit_kw=limit_kw, **options)
+        self.history = History(limit_kw, self.get_current_interval)
+        self.groups = [
+            self.simulation.add_group(
+                region.name, region.replica_count, partial(SimulatedReplica, self, index)
+            )
+            for index, region in enumerate(self.alliance.topology.regions)
+        ]
+        self.gateways = [
+            [Gateway(self, region, index) for index in range(2)]
+            for region in range(len(self.groups))
+        ]
+        self.control_room = ControlRoom(self)
+        self._digests = {}
+        self.simulation.run_until(lambda: all(group.is_healthy() for group in self.groups))
+        self.simulation.run_for(0.1)
+
+    def get_time_ms(self):
+        return START_WALL_TIME_MS + int(1000 * self.simulation.now)
+
+    def get_current_interval(self):
+        return self.get_time_ms() // INTERVAL_MS
+
+    def get_machine(self, region):
+        return self.groups[region].get_leader().application.machine
+
+    def create_shift(
+        self, source, destination, power_kw, start_interval=START_INTERVAL + 2, interval_count=1
+    ):
+        id_low = self.generator.getrandbits(64)
+        request = create_request(
+            self.get_time_ms(), destination, power_kw, start_interval, interval_count, id_low=id_low
+        )
+        self.history.shifts[id_low] = shift = SiteShift(source, request, self.simulation.now)
+        return shift
+
+    def submit(self, shift, kind=Kind.RESERVE):
+        if kind == Kind.CANCEL:
+            shift.is_cancelled = True
+            self.history.stop_load(shift)
+        self.generator.choice(self.gateways[shift.source]).submit(shift, kind)
+        return shift
+
+    def request_shift(self, *arguments, **options):
+        return self.submit(self.create_shift(*arguments, **options))
+
+    def check_agreement(self, replica):
+        """Compare the replica's state with that of the first replica to apply the same entry."""
+        machine = replica.machine
+        digest = (
+            machine.register_array.tobytes(),
+            machine.streams.outboxes.streams.tobytes(),
+            machine.lines.ledger.cells[:, START_INTERVAL % 1024 :][
+                :, :_CHECKED_INTERVAL_COUNT
+            ].tobytes(),
+        )
+        key = machine.region, replica.raft.epoch, replica.applied_index
+        assert self._digests.setdefault(key, digest) == digest, f"replicas diverge at {key}"
+        assert not machine.streams.halted_regions, "a stream has halted"
+
+    def force_recovery(self, region, survivor, old_disk):
+        """Lose every disk of the region but an old copy of one, and recover from that."""
+        group = self.groups[region]
+        for node in group.nodes:
+            node.wipe_disk()
+        survivor.restore_old_disk(old_disk)
+        survivor.force_recover()
+        survivor.start()
+        group.checker.discard_entries_after(survivor.raft.state.log.base.log_index)
+        for node in group.nodes:
+            node.start()
+
+    def settle(self):
+        """Run until every request has a final answer and no region has anything left to do."""
+
+        def is_settled():
+            if not all(group.is_converged() for group in self.groups):
+                return False
+            machines = [self.get_machine(region) for region in range(len(self.groups))]
+            return (
+                not any(gateway.unanswered for gateways in self.gateways for gateway in gateways)
+                and self.control_room.change is None
+                and not any(
+                    machine.get_register(name)
+                    for machine in machines
+                    for name in ("open_count", "rebuilding_mask", "resending_mask")
+                )
+                and all(
+                    first.streams.get_positions(second.region)[1]
+                    == second.streams.get_positions(first.region)[2]
+                    and first.streams.epochs[second.region] == second.streams.epochs[second.region]
+                    for first in machines
+                    for second in machines
+                )
+                and not any(
+                    np.any(machine.lines.compute_excess_kw(direction) > 0)
+                    for machine in machines
+                    for direction in machine.lines.initial_limits_kw
+                )
+            )
+
+        for step in range(2000):
+            if is_settled():
+                return
+            if step % 20 == 0:
+                for gateways in self.gateways:
+                    gateways[0].reconnect()
+            self.simulation.run_for(0.013)
+        raise AssertionError("no progress after the faults were healed")
+
+    def check_final_state(self):
+        """Check every replica's rows and ledger against what the sites were told."""
+        self.settle()
+        for shift in self.history.shifts.values():
+            self.submit(shift, Kind.LOOKUP)
+        self.settle()
+        self.history.check_final_answers()
+        topology = self.alliance.topology
+        for region, group in enumerate(self.groups):
+            expected_ids, expected_kw = set(), Counter()
+            for id_low, shift in self.history.shifts.items():
+                directions = [topology.get_direction(direction) for direction in shift.route]
+                is_on_route = any(region in (item.source, item.destination) for item in directions)
+                if shift.last_status == Status.ACCEPTED and is_on_route:
+                    expected_ids.add(id_low)
+                    expected_kw.update(
+                        dict.fromkeys(shift.cells, int(shift.request["power_kw"][0]))
+                    )
+            for node in group.nodes:
+                _check_replica(node.application.machine, expected_ids, expected_kw)
+
+
+def _check_replica(machine, expected_ids, expected_kw):
+    rows = join_records(list(machine.store.create_view(machine.select_retained()).iterate_pages()))
+    actual_ids = set(rows["id_low"][rows["status"] == Status.ACCEPTED].tolist())
+    assert actual_ids == expected_ids, (
+        f"region {machine.region} stores other accepted shifts than its sites hold"
+    )
+    intervals = range(START_INTERVAL, START_INTERVAL + _CHECKED_INTERVAL_COUNT)
+    for direction in machine.lines.initial_limits_kw:
+        cells = machine.lines.read_cells(direction, intervals.start, intervals.stop)
+        actual = cells[["booked_kw", "held_kw", "curtailing_kw"]].tolist()
+        expected = [(expected_kw[direction, interval], 0, 0) for interval in intervals]
+        assert actual == expected, (
+            f"the ledger of direction {direction} differs from the accepted shifts"
+        )

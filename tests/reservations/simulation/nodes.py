@@ -1,0 +1,81 @@
+"""The real Replica on a simulated node."""
+
+import random
+
+from cerise.reservations.control_service import handle_call
+from cerise.reservations.leader.leader import TICK_SECONDS
+from cerise.reservations.replica import Replica
+from tests.reservations.support import MemoryStorage
+
+
+def get_gateway_name(region, gateway_index):
+    return f"gateway{region}-{gateway_index}"
+
+
+class SimulatedHost:
+    has_free_disk = True
+
+    def __init__(self, grid, region, node):
+        self._grid = grid
+        self._region = region
+        self._node = node
+        self._generator = random.Random(grid.generator.getrandbits(64))
+        self._tick_number = 0
+        self.files = MemoryStorage(node.files, self._generator)
+        self.replica = None
+
+    def get_monotonic_seconds(self):
+        return self._node.get_monotonic_seconds()
+
+    def schedule_tick(self):
+        self._tick_number = number = self._tick_number + 1
+        self._node.call_later(
+            TICK_SECONDS, lambda: number == self._tick_number and self.replica.handle_tick()
+        )
+
+    def send_to_gateway(self, gateway_index, kind, payload):
+        self._node.send(
+            get_gateway_name(self._region, gateway_index), (kind, self._node.slot, bytes(payload))
+        )
+
+    def send_to_peer(self, region, slot, payload):
+        message = ("stream", self._region, self._node.slot, payload)
+        self._node.send(self._grid.groups[region].nodes[slot].name, message)
+        return True
+
+    def run_job(self, _queue, job, handle_result):
+        def report_result(get_result):
+            self._node.call_later(
+                self._generator.uniform(0, 0.02), lambda: handle_result(get_result())
+            )
+
+        delay_seconds = self._generator.choice([0.001, 0.01, 0.1])
+        self._node.call_later(delay_seconds, self._node.run_in_background, job, report_result)
+
+
+class SimulatedReplica(Replica):
+    """Takes its input from simulated messages, and reports its state after every entry."""
+
+    def __init__(self, grid, region, node):
+        host = SimulatedHost(grid, region, node)
+        super().__init__(grid.alliance, region, node.raft, host)
+        host.replica = self
+        self._grid = grid
+        self._node = node
+
+    def handle_message(self, source_name, message):
+        kind, *arguments = message
+        if kind == "stream":
+            self.handle_stream_frame(*arguments)
+        elif kind == "requests":
+            self.handle_requests(*arguments)
+        elif kind == "connect":
+            self.greet_gateway(*arguments)
+        else:
+            (call,) = arguments
+            handle_call(self, call, lambda result: self._node.send(source_name, (call, result)))
+
+    def apply_entries(self, entries):
+        for entry in entries:
+            super().apply_entries([entry])
+            self._grid.check_agreement(self)

@@ -1,0 +1,99 @@
+"""One seeded run: requests, cancellations and curtailment under random faults, then the checks."""
+
+from collections import Counter
+from unittest.mock import patch
+
+from cerise.reservations import streams
+from cerise.reservations.codes import Kind
+from cerise.reservations.store import sealing, shift_store, view
+from tests.reservations.simulation.grid import SimulatedGrid
+from tests.reservations.support import CHAIN, TRIANGLE
+from tests.simulation.faults import RandomFaults
+
+_LIMIT_KW = 1000
+_FAULT_SECONDS = 1.5
+
+
+def _generate_requests(grid, end_seconds, changes_limits):
+    generator, simulation = grid.generator, grid.simulation
+    if simulation.now > end_seconds:
+        return
+    shifts = list(grid.history.shifts.values())
+    draw = generator.random()
+    if draw < 0.55 or not shifts:
+        source, destination = generator.sample(range(len(grid.groups)), 2)
+        start_interval = grid.get_current_interval() + generator.randrange(2)
+        shift = grid.create_shift(
+            source,
+            destination,
+            generator.choice([20, 200, 600]),
+            start_interval,
+            generator.randint(1, 3),
+        )
+        # Sometimes the cancellation overtakes its request.
+        simulation.call_later(generator.choice([0, 0, 0, 0.05]), grid.submit, shift)
+    elif draw < 0.75:
+        grid.submit(generator.choice(shifts[-generator.choice([2, 100]) :]), Kind.CANCEL)
+    elif draw < 0.93:
+        grid.submit(
+            generator.choice(shifts[-generator.choice([2, 100]) :]),
+            generator.choice([Kind.RESERVE, Kind.LOOKUP]),
+        )
+    elif changes_limits and grid.control_room.change is None:
+        direction = generator.randrange(grid.alliance.topology.direction_count)
+        grid.control_room.set_limit(direction, generator.choice([0, 300, _LIMIT_KW]))
+    simulation.call_later(
+        generator.expovariate(100), _generate_requests, grid, end_seconds, changes_limits
+    )
+
+
+def _run_with_forced_recovery(grid):
+    """Roll one region back to an old disk, in the middle of the traffic and with no other fault."""
+    generator, simulation = grid.generator, grid.simulation
+    region = generator.randrange(len(grid.groups))
+    survivor = generator.choice(grid.groups[region].nodes)
+    simulation.run_for(generator.uniform(0, 0.5))
+    old_disk = survivor.copy_disk()
+    simulation.run_for(generator.uniform(0, 0.5))
+    grid.force_recovery(region, survivor, old_disk)
+    grid.history.excuse_lost_answers(region)
+    simulation.run_for(_FAULT_SECONDS - 0.5)
+    return Counter(forced_recovery=1)
+
+
+def _run_with_faults(grid):
+    faults = RandomFaults(grid.simulation, mean_gap_seconds=grid.generator.choice([0.04, 0.15]))
+    faults.run(_FAULT_SECONDS)
+    faults.heal()
+    return faults.counts
+
+
+def run_random_scenario(seed):
+    """Raise AssertionError on a violation, and otherwise return counts of what happened."""
+    has_forced_recovery = seed % 10 == 9
+    # Sizes so small that a short run fills tables, grows outboxes, merges files and reads pages.
+    with (
+        patch.object(shift_store, "MIN_TABLE_CAPACITY", 8),
+        patch.object(streams, "MIN_OUTBOX_CAPACITY", 4),
+        patch.object(sealing, "MERGE_FILE_COUNT", 3),
+        patch.object(view, "_PAGE_ROW_COUNT", 7),
+    ):
+        grid = SimulatedGrid(
+            seed,
+            # Every other run crosses into the next interval.
+            start_seconds=299.0 * (seed % 2),
+            limit_kw=_LIMIT_KW,
+            lines=TRIANGLE if seed % 3 else CHAIN,
+            replica_count=5 if seed % 7 == 0 else 3,
+            snapshot_interval_seconds=0.4,
+        )
+        _generate_requests(
+            grid, grid.simulation.now + _FAULT_SECONDS, changes_limits=not has_forced_recovery
+        )
+        counts = _run_with_forced_recovery(grid) if has_forced_recovery else _run_with_faults(grid)
+        grid.simulation.run_for(0.06)
+        grid.check_final_state()
+    counts.update(
+        f"{shift.last_status.name.lower()}_shifts" for shift in grid.history.shifts.values()
+    )
+    return counts + Counter(limit_changes=grid.control_room.applied_count)

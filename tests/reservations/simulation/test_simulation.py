@@ -1,0 +1,227 @@
+"""Real replicas with real Raft, in simulated time."""
+
+from collections import Counter
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from cerise.reservations import snapshots
+from cerise.reservations.codes import Kind, Reason, Status
+from cerise.reservations.gateway_protocol import FrameKind
+from cerise.reservations.leader.leader import Leader
+from cerise.reservations.lines import LineBook
+from cerise.reservations.records import ANSWER_DTYPE, view_operations
+from cerise.reservations.state_machine import StateMachine
+from cerise.reservations.store.shift_store import ShiftStore
+from tests.reservations.simulation.grid import SimulatedGrid
+from tests.reservations.simulation.scenario import run_random_scenario
+from tests.reservations.support import CENTRAL, CENTRAL_TO_SOUTH, NORTH, SOUTH, TRIANGLE
+from tests.simulation.faults import DAY_MS
+
+
+def get_outcome(shift):
+    return shift.first_answer[["status", "reason"]].item()
+
+
+def isolate_region(grid, region):
+    others = [
+        name
+        for group in grid.groups
+        for name in group.node_names
+        if group is not grid.groups[region]
+    ]
+    grid.simulation.network.partition(grid.groups[region].node_names, others)
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_promises_hold_under_random_faults(seed):
+    counts = run_random_scenario(seed)
+
+    assert counts["refused_shifts"] > 0
+
+
+def test_same_seed_gives_the_same_run():
+    assert run_random_scenario(1) == run_random_scenario(1)
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_concurrent_shifts_do_not_exceed_the_line_limit(seed):
+    grid = SimulatedGrid(seed)
+    shifts = [grid.request_shift(region, SOUTH, 300_000) for region in (NORTH, CENTRAL)]
+
+    grid.simulation.run_for(0.2)
+
+    assert Counter(shift.last_status for shift in shifts) == {Status.ACCEPTED: 1, Status.REFUSED: 1}
+    grid.check_final_state()
+
+
+def test_route_of_two_lines_costs_one_round_trip():
+    grid = SimulatedGrid(0)
+    shift = grid.request_shift(NORTH, SOUTH, 1)
+
+    grid.simulation.run_for(0.045)
+
+    assert shift.last_status == Status.ACCEPTED
+
+
+def test_cut_off_region_gives_final_refusals_in_time_and_delays_nobody_else():
+    grid = SimulatedGrid(0, lines=TRIANGLE)
+    isolate_region(grid, CENTRAL)
+    early = grid.request_shift(NORTH, CENTRAL, 1)
+    grid.simulation.run_for(0.2)
+    later, unaffected = grid.request_shift(NORTH, CENTRAL, 1), grid.request_shift(NORTH, SOUTH, 1)
+    grid.simulation.run_for(0.045)
+
+    assert get_outcome(early) == (Status.REFUSED, Reason.TIMEOUT)
+    assert early.answer_seconds < 0.2
+    assert get_outcome(later) == (Status.REFUSED, Reason.REGION_UNREACHABLE)
+    assert unaffected.last_status == Status.ACCEPTED
+    grid.simulation.network.heal()
+    grid.check_final_state()
+
+
+def test_one_way_partition_stops_the_outbox_from_growing():
+    grid = SimulatedGrid(0)
+    grid.simulation.network.partition(
+        grid.groups[NORTH].node_names, grid.groups[CENTRAL].node_names, one_way=True
+    )
+    grid.request_shift(NORTH, CENTRAL, 1)
+    grid.simulation.run_for(0.6)
+    shift = grid.request_shift(NORTH, CENTRAL, 1)
+    grid.simulation.run_for(0.02)
+
+    assert get_outcome(shift) == (Status.REFUSED, Reason.REGION_UNREACHABLE)
+
+
+def test_destination_with_a_nearly_full_disk_takes_no_shifts_until_it_has_room():
+    grid = SimulatedGrid(0)
+    host = grid.groups[SOUTH].get_leader().application.host
+    host.has_free_disk = False
+    inbound, outbound = grid.request_shift(NORTH, SOUTH, 1), grid.request_shift(SOUTH, NORTH, 1)
+    grid.simulation.run_for(0.2)
+    assert (inbound.last_status, outbound.last_status) == (Status.REFUSED, Status.REJECTED)
+
+    host.has_free_disk = True
+    grid.check_final_state()
+    assert outbound.last_status == Status.ACCEPTED
+
+
+@pytest.mark.parametrize("region", [NORTH, CENTRAL, SOUTH])
+@pytest.mark.parametrize("delay_ms", [3, 12, 20, 34])
+def test_shift_in_flight_is_accepted_although_a_leader_crashes(region, delay_ms):
+    grid = SimulatedGrid(delay_ms)
+    shift = grid.request_shift(NORTH, SOUTH, 1)
+    grid.simulation.run_for(delay_ms / 1000)
+
+    grid.groups[region].get_leader().crash()
+    grid.simulation.run_for(0.1)
+
+    assert shift.last_status == Status.ACCEPTED
+
+
+def test_leader_clock_a_day_ahead_does_not_expire_later_requests():
+    grid = SimulatedGrid(0)
+    grid.groups[NORTH].get_leader().clock_offset_ms = DAY_MS
+    grid.simulation.run_for(1)
+    shift = grid.request_shift(NORTH, SOUTH, 1)
+    grid.simulation.run_for(0.2)
+
+    assert shift.last_status == Status.ACCEPTED
+
+
+def test_limit_stays_pending_while_the_source_is_cut_off():
+    grid = SimulatedGrid(0)
+    shift = grid.request_shift(NORTH, SOUTH, 300_000)
+    grid.simulation.run_for(0.2)
+    isolate_region(grid, NORTH)
+
+    grid.control_room.set_limit(CENTRAL_TO_SOUTH, 100_000)
+    grid.simulation.run_for(2)
+    assert grid.control_room.applied_count == 0
+    grid.simulation.network.heal()
+    grid.check_final_state()
+
+    assert (grid.control_room.applied_count, shift.last_status) == (1, Status.REVOKED)
+
+
+def plant_acceptance_without_votes(monkeypatch):
+    deliver_results = Leader.deliver_results
+
+    def accept_holds(leader, batch, results):
+        outputs = leader._machine.outputs
+        for hold in outputs.new_holds[: outputs.counts[-1]]:
+            answer = np.frombuffer(
+                hold.tobytes().ljust(ANSWER_DTYPE.itemsize, b"\0"), ANSWER_DTYPE
+            ).copy()
+            answer["status"] = Status.ACCEPTED
+            leader._send_records(int(hold["gateway_index"]), FrameKind.ANSWERS, answer)
+        deliver_results(leader, batch, results)
+
+    monkeypatch.setattr(Leader, "deliver_results", accept_holds)
+
+
+def plant_double_release(monkeypatch):
+    apply_batch = StateMachine.apply_batch
+
+    def release_twice(machine, batch, time_ms):
+        booked_kw = machine.lines.ledger.cells["booked_kw"].copy()
+        results = apply_batch(machine, batch, time_ms)
+        if Kind.CANCEL in view_operations(batch.requests)["kind"]:
+            cells = machine.lines.ledger.cells
+            cells["booked_kw"] -= (booked_kw - cells["booked_kw"]).clip(0)
+        return results
+
+    monkeypatch.setattr(StateMachine, "apply_batch", release_twice)
+
+
+def plant_routing_on_local_state(monkeypatch):
+
+    apply_batch = StateMachine.apply_batch
+
+    def use_own_view(machine, batch, time_ms):
+        is_leader = len(machine.outputs.answers) > 0
+        return apply_batch(
+            machine, batch if is_leader else replace(batch, unreachable_mask=0), time_ms
+        )
+
+    monkeypatch.setattr(StateMachine, "apply_batch", use_own_view)
+
+
+def plant_snapshot_without_open_shifts(monkeypatch):
+    create_image = snapshots.create_image
+    monkeypatch.setattr(
+        snapshots, "create_image", lambda machine, rows: create_image(machine, rows[:0])
+    )
+
+
+def plant_forgetting_of_sealed_ids(monkeypatch):
+    replace_table = ShiftStore.replace_oldest_frozen_table
+
+    def skip_refusals(store, files):
+        replace_table(store, [file for file in files if file.info.category != "refused"])
+
+    monkeypatch.setattr(ShiftStore, "replace_oldest_frozen_table", skip_refusals)
+
+
+def plant_limit_in_force_before_acknowledgement(monkeypatch):
+    monkeypatch.setattr(LineBook, "find_excess", lambda _book, _record: ())
+
+
+@pytest.mark.parametrize(
+    ("plant_bug", "expected_message"),
+    [
+        (plant_acceptance_without_votes, "two decisions|overloaded"),
+        (plant_double_release, "overloaded|ledger"),
+        (plant_routing_on_local_state, "diverge"),
+        (plant_snapshot_without_open_shifts, "diverge"),
+        (plant_forgetting_of_sealed_ids, "diverge|two decisions"),
+        (plant_limit_in_force_before_acknowledgement, "overloaded"),
+    ],
+)
+def test_planted_bug_is_caught(plant_bug, expected_message, monkeypatch):
+    plant_bug(monkeypatch)
+
+    with pytest.raises(AssertionError, match=expected_message):
+        for seed in range(20):
+            run_random_scenario(seed)
