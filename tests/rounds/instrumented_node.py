@@ -8,7 +8,6 @@ import functools
 import inspect
 import multiprocessing
 import os
-import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -130,7 +129,7 @@ class Hooks:
         if deadline is None:
             return None
         is_gated = state.active is None and state.last_opened_round > scenario.open_after_round
-        poll_seconds = time.time() + 0.05
+        poll_seconds = now + 0.05
         return deadline._replace(due_seconds=poll_seconds) if is_gated else deadline
 
     async def _commit_command(self, original: Any, replica: Any, command: Any) -> None:

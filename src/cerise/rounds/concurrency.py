@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable, Coroutine, Iterable
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
 
 Item = TypeVar("Item")
@@ -37,6 +38,11 @@ class ChangeSignal:
         except TimeoutError:
             return False
         return True
+
+
+def limit_worker_threads(thread_count: int) -> None:
+    """Bound the threads of `asyncio.to_thread`. Each keeps a malloc arena of freed chunks."""
+    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(thread_count, "worker"))
 
 
 async def _cancel_tasks(tasks: list[asyncio.Task[Any]]) -> None:

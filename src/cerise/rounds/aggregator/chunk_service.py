@@ -4,6 +4,7 @@ import asyncio
 import time
 from collections import Counter
 from collections.abc import Mapping
+from dataclasses import dataclass
 
 from cerise.errors import InputError, UnavailableError
 from cerise.learning.model import ModelLayout
@@ -19,6 +20,7 @@ from cerise.rounds.statements import Header
 
 # How long a call waits for this replica to apply what the caller has already seen.
 _CATCH_UP_SECONDS = 1.0
+# An operator's claims lapse after this long without a chunk from it.
 _CLAIM_SECONDS = 2.0
 # These two bound the memory of sums: one chunk of every contributor each, and one chunk each.
 _CONCURRENT_SUM_COUNT = 2
@@ -29,6 +31,12 @@ _QUOTA_BASE_BYTES = 16 << 20
 _MIN_CHARGE_BYTES = 64 << 10
 
 
+@dataclass
+class _Claim:
+    digests: list[bytes]
+    expiry_seconds: float
+
+
 class ChunkService:
     """Serves the chunk calls on a leader or a follower."""
 
@@ -37,12 +45,14 @@ class ChunkService:
         self._links = links
         self._store = store
         self._uploaded_bytes: Counter[tuple[Bucket, int]] = Counter()
-        self._claim_expiry_by_digest: dict[bytes, float] = {}
+        self._claim_by_operator: dict[int, _Claim] = {}
         self._sum_tasks: dict[tuple[bytes, int], asyncio.Task[bytes]] = {}
         self._sum_semaphore = asyncio.Semaphore(_CONCURRENT_SUM_COUNT)
 
     async def put_chunk(self, operator_index: int, call: protocol.PutChunk) -> None:
         """Store a chunk of the active round, within the operator's quota."""
+        if (claim := self._claim_by_operator.get(operator_index)) is not None:
+            claim.expiry_seconds = time.monotonic() + _CLAIM_SECONDS
         await self._wait_for_round(call.bucket.round_number)
         context = self._replica.context
         layout = ModelLayout(context.alliance.topology.training.hidden_width)
@@ -71,15 +81,15 @@ class ChunkService:
         """Describe the stored chunks."""
         return await asyncio.to_thread(self._store.inspect_chunks, call.bucket, call.digests)
 
-    async def claim_chunks(self, call: protocol.ClaimChunks) -> list[bytes]:
-        """Assign a few missing chunks to the caller until the claims expire."""
-        stored = await asyncio.to_thread(self._store.list_digests, call.bucket)
-        now = time.monotonic()
-        claims = {key: end for key, end in self._claim_expiry_by_digest.items() if end > now}
-        claimed = [item for item in call.digests if item not in stored and item not in claims]
-        claimed = claimed[:WINDOW_CHUNK_COUNT]
-        self._claim_expiry_by_digest = claims | dict.fromkeys(claimed, now + _CLAIM_SECONDS)
-        return claimed
+    async def claim_chunks(self, operator_index: int, call: protocol.ClaimChunks) -> list[bytes]:
+        """Assign a few missing chunks to the operator, in place of its previous claim."""
+        # Read before the listing: a claim that is replaced meanwhile has its chunks on disk.
+        taken = self._list_claimed_digests(operator_index)
+        taken |= await asyncio.to_thread(self._store.list_digests, call.bucket)
+        taken |= self._list_claimed_digests(operator_index)
+        digests = [digest for digest in call.digests if digest not in taken][:WINDOW_CHUNK_COUNT]
+        self._claim_by_operator[operator_index] = _Claim(digests, time.monotonic() + _CLAIM_SECONDS)
+        return digests
 
     async def get_body_sum(self, call: protocol.GetBodySum) -> bytes:
         """Return one chunk's sum over the sealed manifest. No other set is ever added."""
@@ -118,6 +128,14 @@ class ChunkService:
                     await asyncio.to_thread(self._store.delete_bucket, bucket)
             await self._wait_for_finish_after(last_round)
 
+    def _list_claimed_digests(self, excluded_index: int) -> set[bytes]:
+        return {
+            digest
+            for operator_index, claim in self._claim_by_operator.items()
+            if operator_index != excluded_index and claim.expiry_seconds > time.monotonic()
+            for digest in claim.digests
+        }
+
     def _get_last_finished_round(self) -> int:
         finished = self._replica.state.finished
         return finished[-1].round_number if finished else -1
@@ -128,6 +146,7 @@ class ChunkService:
         )
         self._sum_tasks.clear()
         self._uploaded_bytes.clear()
+        self._claim_by_operator.clear()
 
     async def _wait_for_round(self, round_number: int) -> None:
         await self._replica.changes.wait_until(

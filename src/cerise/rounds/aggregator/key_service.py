@@ -22,11 +22,12 @@ class KeyService:
         replica = self._replica
         relay = self._get_relay()
         epochs = replica.state.epochs
+        now_seconds = replica.log.correct_time(time.time())
         reply = relay.handle_request(
             operator_index,
             request,
             replica.decode_epoch(epochs[-1]) if epochs else None,
-            create_schedule(replica.context.alliance).get_round_number(time.time()),
+            create_schedule(replica.context.alliance).get_round_number(now_seconds),
             time.monotonic(),
         )
         if (encoded := relay.take_certificate()) is not None:

@@ -36,7 +36,7 @@ async def _enforce_deadlines(replica: LogReplica) -> None:
     while True:
         await replica.changes.wait_until(lambda: replica.raft.is_leader)
         alliance = replica.context.alliance
-        now_seconds = time.time()
+        now_seconds = replica.log.correct_time(time.time())
         deadline = find_next_deadline(
             replica.state, create_schedule(alliance), alliance.topology.training, now_seconds
         )

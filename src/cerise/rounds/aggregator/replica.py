@@ -1,6 +1,7 @@
 """An aggregator's replica of the round log, for asyncio tasks."""
 
 import asyncio
+import time
 
 from cerise.crypto import PublicKey, RoundCipher
 from cerise.errors import UnavailableError
@@ -24,7 +25,7 @@ class LogReplica:
         self.context = context
         self.raft = raft
         self.changes = ChangeSignal()
-        self.log = RoundLog(raft, self.changes.notify_waiters)
+        self.log = RoundLog(raft, self.changes.notify_waiters, time.monotonic)
         self.roster = create_roster(context.alliance)
         self._certificate_by_epoch: dict[int, EpochCertificate] = {}
         context.on_alliance_change(self._update_roster)

@@ -21,7 +21,7 @@ from cerise.rounds.aggregator.chunk_store import ChunkStore
 from cerise.rounds.aggregator.key_service import KeyService
 from cerise.rounds.aggregator.leader import run_leader_duties
 from cerise.rounds.aggregator.replica import LogReplica
-from cerise.rounds.concurrency import run_until_first
+from cerise.rounds.concurrency import limit_worker_threads, run_until_first
 from cerise.rounds.links import AggregatorLinks
 from cerise.rounds.log.commands import AddContribution, ClientCommand
 from cerise.rounds.refusals import RefusedError
@@ -30,6 +30,8 @@ from cerise.runtime.context import NodeContext
 from cerise.transport import Connection, Listener, Router
 
 _WATCH_TIMEOUT_SECONDS = 10.0
+# Most of them wait for fsync.
+_WORKER_THREAD_COUNT = 8
 _call_decoder = msgspec.msgpack.Decoder(protocol.Call)
 
 
@@ -78,7 +80,7 @@ class CallDispatcher:
             case protocol.InspectChunks():
                 return await self._chunks.inspect_chunks(call)
             case protocol.ClaimChunks():
-                return await self._chunks.claim_chunks(call)
+                return await self._chunks.claim_chunks(peer_index, call)
             case protocol.GetBodySum():
                 return await self._chunks.get_body_sum(call)
             case _:
@@ -143,6 +145,7 @@ def _expose_status(context: NodeContext, replica: LogReplica) -> None:
 
 async def run_aggregator(context: NodeContext) -> None:
     """Serve until `context.stop_event` is set."""
+    limit_worker_threads(_WORKER_THREAD_COUNT)
     # Loading the kernels holds the GIL for long periods, so it precedes the first heartbeat.
     await asyncio.to_thread(compile_kernels)
     router = Router()

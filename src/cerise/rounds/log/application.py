@@ -13,6 +13,7 @@ from cerise.rounds.log.transitions import apply_command
 from cerise.rounds.refusals import RefusedError
 
 FORMAT_VERSION = 1
+_MAX_LOG_TIME_LAG_SECONDS = 1.0
 _MAX_BATCH_SIZE = 4 << 20
 _SNAPSHOT_ENTRY_COUNT = 512
 _SNAPSHOT_BYTE_COUNT = 32 << 20
@@ -40,12 +41,16 @@ class RoundLog:
         self,
         raft: RaftHandle,
         on_change: Callable[[], None],
+        get_monotonic_seconds: Callable[[], float],
         snapshot_entry_count: int = _SNAPSHOT_ENTRY_COUNT,
     ) -> None:
         self.state = LogState()
         self.applied_index = 0
         self._raft = raft
         self._on_change = on_change
+        self._get_monotonic_seconds = get_monotonic_seconds
+        # The last entry's log time minus the monotonic time at which it was applied.
+        self._clock_offset_seconds = 0.0
         self._snapshot_entry_count = snapshot_entry_count
         self._snapshot_index = 0
         self._byte_count_since_snapshot = 0
@@ -63,6 +68,15 @@ class RoundLog:
         self._queue.append((self._next_ticket, msgspec.Raw(msgspec.msgpack.encode(command))))
         self._raft.request_proposal()
 
+    def correct_time(self, wall_seconds: float) -> float:
+        """Return the leader's wall time, limited to what the log time makes plausible.
+
+        A leader whose clock is a day ahead would otherwise open a round that stops training for a
+        day, and one whose clock is behind would let no deadline pass.
+        """
+        log_seconds = self._clock_offset_seconds + self._get_monotonic_seconds()
+        return min(max(wall_seconds, log_seconds), log_seconds + _MAX_LOG_TIME_LAG_SECONDS)
+
     def take_proposal(self) -> bytes | None:
         command_count = batch_size = 0
         while command_count < len(self._queue) and batch_size < _MAX_BATCH_SIZE:
@@ -76,6 +90,7 @@ class RoundLog:
     def apply_entries(self, entries: Sequence[Entry]) -> None:
         for entry in entries:
             self.applied_index = entry.log_index
+            self._clock_offset_seconds = entry.time_ms / 1000 - self._get_monotonic_seconds()
             self._byte_count_since_snapshot += len(entry.payload)
             if entry.payload:
                 self._apply_batch(entry)

@@ -106,19 +106,21 @@ class ModelKeeper:
                 lambda: encode_model(create_initial_state(self._layout))
             )
             self._changes.notify_waiters()
+        served_statement = None
         while True:
             latest = self._mirror.latest_model
-            if latest is None or latest[1] == self._statement:
+            if latest is None or latest[1] == served_statement:
                 await self._mirror.changes.wait_for_change()
                 continue
             certificate, statement = latest
             try:
-                model = await self._obtain_model(statement)
-                self._model, self._statement = model, statement
-                self._changes.notify_waiters()
-                await serve_model(certificate, model.inference_data)
+                if self._model is None or statement != self._statement:
+                    self._model, self._statement = await self._obtain_model(statement), statement
+                    self._changes.notify_waiters()
+                await serve_model(certificate, self._model.inference_data)
+                served_statement = statement
                 # Without fsync: the file only saves a download, and is verified when it is read.
-                await asyncio.to_thread(self._path.write_bytes, model.training_data)
+                await asyncio.to_thread(self._path.write_bytes, self._model.training_data)
             except (CeriseError, OSError) as error:
                 _logger.warning("cannot update the model", reason=str(error))
                 await asyncio.sleep(_RETRY_SECONDS)

@@ -11,7 +11,7 @@ from cerise.crypto.precompile import compile_kernels
 from cerise.errors import CeriseError
 from cerise.learning.model import ModelLayout
 from cerise.rounds import protocol
-from cerise.rounds.concurrency import run_until_first
+from cerise.rounds.concurrency import limit_worker_threads, run_until_first
 from cerise.rounds.distribution.server import ModelServer
 from cerise.rounds.keys import KeyManager
 from cerise.rounds.links import AggregatorLinks
@@ -29,6 +29,7 @@ from cerise.runtime.context import NodeContext
 
 _RETRY_SECONDS = 1.0
 _POLL_SECONDS = 0.1
+_WORKER_THREAD_COUNT = 4
 # Lets the nonces of operators that start together share one attestation.
 _ATTESTATION_INTERVAL_SECONDS = 0.05
 
@@ -125,6 +126,7 @@ class Operator:
         services = self._services
         mirror = services.mirror
         while True:
+            services.restart_rule.observe_clock(self._get_clock_round())
             services.restart_rule.collect_attestations(mirror.view, mirror.roster)
             contributed_round = services.record.get_latest_round("contribution")
             command = services.restart_rule.find_command(mirror.view, contributed_round)
@@ -186,5 +188,6 @@ class Operator:
 
 async def run_operator(context: NodeContext) -> None:
     """Serve until `context.stop_event` is set."""
+    limit_worker_threads(_WORKER_THREAD_COUNT)
     await asyncio.to_thread(compile_kernels)
     await Operator(context).run_tasks()

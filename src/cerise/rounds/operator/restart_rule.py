@@ -40,6 +40,10 @@ class RestartRule:
         attested_count = sum(attested_round < round_number for attested_round in attested_rounds)
         return round_number > self._start_round and attested_count >= required_count
 
+    def observe_clock(self, clock_round: int) -> None:
+        """Follow a clock that was ahead at the start and has been set back since."""
+        self._start_round = min(self._start_round, clock_round)
+
     def collect_attestations(self, view: View, roster: Roster) -> None:
         """Remember the valid attestations over this start's nonce."""
         for signed in view.attestations.values():
