@@ -123,7 +123,7 @@ class History:
 
 
 class Gateway:
-    """Repeats each request until its answer is final, and acknowledges revocations after a delay."""
+    """Repeats each request until its answer is final, and acknowledges revocations late."""
 
     def __init__(self, grid, region, index):
         self._grid = grid

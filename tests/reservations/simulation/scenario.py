@@ -57,7 +57,6 @@ def _run_with_forced_recovery(grid):
     simulation.run_for(generator.uniform(0, 0.5))
     grid.force_recovery(region, survivor, old_disk)
     grid.history.excuse_lost_answers(region)
-    simulation.run_for(_FAULT_SECONDS - 0.5)
     return Counter(forced_recovery=1)
 
 
@@ -87,11 +86,10 @@ def run_random_scenario(seed):
             replica_count=5 if seed % 7 == 0 else 3,
             snapshot_interval_seconds=0.4,
         )
-        _generate_requests(
-            grid, grid.simulation.now + _FAULT_SECONDS, changes_limits=not has_forced_recovery
-        )
+        end_seconds = grid.simulation.now + _FAULT_SECONDS
+        _generate_requests(grid, end_seconds, changes_limits=not has_forced_recovery)
         counts = _run_with_forced_recovery(grid) if has_forced_recovery else _run_with_faults(grid)
-        grid.simulation.run_for(0.06)
+        grid.simulation.run_for(end_seconds + 0.06 - grid.simulation.now)
         grid.check_final_state()
     counts.update(
         f"{shift.last_status.name.lower()}_shifts" for shift in grid.history.shifts.values()
