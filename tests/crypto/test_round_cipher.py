@@ -210,3 +210,11 @@ def test_representations_hold_no_secret() -> None:
     assert "seeds=" not in text
     assert "tag_seed=" not in text
     assert "values=" not in text
+
+
+def test_documented_example_runs() -> None:
+    page = (Path(__file__).parents[2] / "docs" / "cryptography.md").read_text()
+    namespace: dict[str, object] = {}
+    exec(page.split("```python\n")[1].split("```")[0], namespace)
+
+    assert "opened" in namespace
