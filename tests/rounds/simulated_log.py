@@ -174,7 +174,7 @@ class SimulatedOperators:
         return [create_command() for create_command in pending[:1]]
 
 
-def simulate_rounds(seed: int, fault_seconds: float = 2.5) -> Counter[str]:
+def run_random_scenario(seed: int, fault_seconds: float = 2.5) -> Counter[str]:
     """Run one seed with 3 or 5 aggregators. Return the count of rounds by outcome."""
     simulation = Simulation(seed)
     checker = RoundChecker(simulation)

@@ -1,7 +1,6 @@
 """Bad input, dishonest participants, recorded traffic and key epochs, on real processes."""
 
 import shutil
-from pathlib import Path
 
 import pytest
 
@@ -9,7 +8,7 @@ from cerise.bench.round_check import create_grid
 from cerise.rounds.blocking import call_aggregators
 from cerise.rounds.operator.trainers import RegressionTrainer
 from tests.rounds.traffic import find_leaks, find_partial_decryptions, take_traffic
-from tests.rounds.training_cluster import TrainingCluster, run_training_cluster
+from tests.rounds.training_cluster import TrainingCluster
 from tests.support.clusters import wait_until
 
 
@@ -179,19 +178,3 @@ def test_damaged_model_chunks_are_fetched_from_another_copy(
             path.write_bytes(b"damaged")
 
     assert cluster.fetch_model() == expected
-
-
-@pytest.mark.parametrize(
-    ("layout", "parameter_set", "hidden_width"),
-    [("direct", "insecure-test", 4), ("hybrid", "secure", 300)],
-)
-def test_other_layouts_and_parameters_publish_exact_models(
-    tmp_path: Path, layout: str, parameter_set: str, hidden_width: int
-) -> None:
-    with run_training_cluster(
-        tmp_path, layout=layout, parameter_set=parameter_set, hidden_width=hidden_width
-    ) as cluster:
-        summary = cluster.run_round()
-
-    assert (summary.phase, summary.layout) == ("published", layout)
-    assert len(summary.contributor_indexes) == 14

@@ -7,13 +7,13 @@ import pytest
 
 from cerise.rounds.log import transitions
 from cerise.rounds.log.application import RoundLog
-from tests.rounds.simulated_log import simulate_rounds
+from tests.rounds.simulated_log import run_random_scenario
 from tests.simulation.events import InvariantError
 
 
 @pytest.mark.parametrize("seed", range(8))
 def test_rounds_are_safe_under_faults_and_publish_after_healing(seed: int) -> None:
-    assert simulate_rounds(seed)["published"] >= 1
+    assert run_random_scenario(seed)["published"] >= 1
 
 
 def plant_small_manifest(monkeypatch: pytest.MonkeyPatch) -> None:
@@ -59,4 +59,4 @@ def test_planted_bug_is_caught(
 
     with pytest.raises(InvariantError):
         for seed in range(300):
-            simulate_rounds(seed)
+            run_random_scenario(seed)

@@ -58,8 +58,11 @@ class TrainingCluster(LocalCluster):
         write_scenario(path, Scenario())
         self.settings = settings
         self.expected_state = create_initial_state(ModelLayout(settings.hidden_width))
-        self.operator_names = [node.name for node in self.list_nodes([Role.OPERATOR])]
         self.aggregator_names = [node.name for node in self.list_nodes([Role.AGGREGATOR])]
+
+    @property
+    def operator_names(self) -> list[str]:
+        return [node.name for node in self.list_nodes([Role.OPERATOR])]
 
     def _spawn_node(self, name: str) -> None:
         process = _fork_context.Process(
@@ -150,3 +153,5 @@ def run_training_cluster(path: Path, **setting_changes: Any) -> Iterator[Trainin
         cluster.start(TRAINING_ROLES)
         cluster.restore_nodes()
         yield cluster
+        # Faster than a graceful stop, which the cluster's own tests cover.
+        cluster.kill_node(*cluster.aggregator_names, *cluster.operator_names)
