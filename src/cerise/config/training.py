@@ -31,70 +31,15 @@ class TrainingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, 
     # False runs no aggregator or operator process. A topology without operators implies it.
     enabled: bool = True
     # Round r is the r-th period since the alliance's start time.
-    period_seconds: # What a running alliance may change. Only the aggregators' leader reads these, at each use.
-ADJUSTABLE_FIELDS = frozenset(
-    {
-        "collection_timeout_seconds",
-        "grace_seconds",
-        "completion_timeout_seconds",
-        "key_grace_seconds",
-        "key_rotation_round_count",
-    }
-)
-
-_Seconds = 300.0
+    period_seconds: _Seconds = 300.0
     # From the opening of a round until it is sealed or aborted at the latest.
-    collection_timeout_seconds: # What a running alliance may change. Only the aggregators' leader reads these, at each use.
-ADJUSTABLE_FIELDS = frozenset(
-    {
-        "collection_timeout_seconds",
-        "grace_seconds",
-        "completion_timeout_seconds",
-        "key_grace_seconds",
-        "key_rotation_round_count",
-    }
-)
-
-_Seconds = 120.0
+    collection_timeout_seconds: _Seconds = 120.0
     # How long the seal waits for the remaining operators after the tenth contribution.
-    grace_seconds: # What a running alliance may change. Only the aggregators' leader reads these, at each use.
-ADJUSTABLE_FIELDS = frozenset(
-    {
-        "collection_timeout_seconds",
-        "grace_seconds",
-        "completion_timeout_seconds",
-        "key_grace_seconds",
-        "key_rotation_round_count",
-    }
-)
-
-_Seconds = 10.0
+    grace_seconds: _Seconds = 10.0
     # From the seal until an unpublished round aborts.
-    completion_timeout_seconds: # What a running alliance may change. Only the aggregators' leader reads these, at each use.
-ADJUSTABLE_FIELDS = frozenset(
-    {
-        "collection_timeout_seconds",
-        "grace_seconds",
-        "completion_timeout_seconds",
-        "key_grace_seconds",
-        "key_rotation_round_count",
-    }
-)
-
-_Seconds = 120.0
+    completion_timeout_seconds: _Seconds = 120.0
     # How long key generation waits for the remaining operators once 10 are present.
-    key_grace_seconds: # What a running alliance may change. Only the aggregators' leader reads these, at each use.
-ADJUSTABLE_FIELDS = frozenset(
-    {
-        "collection_timeout_seconds",
-        "grace_seconds",
-        "completion_timeout_seconds",
-        "key_grace_seconds",
-        "key_rotation_round_count",
-    }
-)
-
-_Seconds = 30.0
+    key_grace_seconds: _Seconds = 30.0
     key_rotation_round_count: Annotated[int, msgspec.Meta(ge=2, le=1 << 19)] = 2016
     # "direct" puts every coordinate under the threshold layer and so avoids the Hint-RLWE
     # assumption of "hybrid". It is off because its upload and computation are many times larger;
