@@ -63,3 +63,10 @@ set of entries signed by the token's operator, which any node may relay.
 Model certificates are verified against the manifest's keys, so replacing one would invalidate
 published history. A lost or stolen signing key means that the operator leaves and joins under a new
 name. Keys with validity ranges were only considered.
+
+## Fuzzing
+
+`tests/identity/fuzz.py` covers the topology, manifest (with the authority's certificate), token,
+join request, power and time parsers. One run of the same targets with atheris made 4,592,526
+executions in 601 s under a 512 MiB limit and found nothing. It does not recompute signatures, so it
+reaches only the code that runs before a signature check. Node certificates are parsed by OpenSSL.

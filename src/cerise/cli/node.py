@@ -5,15 +5,20 @@ import time
 from pathlib import Path
 
 import click
+import msgspec
 
 from cerise.cli.common import format_option, format_table, print_result
 from cerise.cluster.admin_client import fetch_node_status
+from cerise.cluster.backup import BackupIndex, create_backup, restore_backup, verify_backup
 from cerise.cluster.preflight import run_preflight
+from cerise.cluster.recovery import recover_group
 from cerise.cluster.roles import load_role
 from cerise.config.layout import NodeDirectory
-from cerise.config.units import parse_duration_seconds
+from cerise.config.units import format_time, parse_duration_seconds
 from cerise.errors import CeriseError, UnavailableError
 from cerise.runtime.process import run_node
+
+_PATH = click.Path(file_okay=False, resolve_path=True, path_type=Path)
 
 node_argument = click.argument(
     "directory",
@@ -65,3 +70,68 @@ def check_machine(directory: NodeDirectory) -> None:
         lambda: format_table(("CHECK", "RESULT", "DETAIL"), rows),
     )
     sys.exit(0 if has_passed else CeriseError.exit_code)
+
+
+def _print_backup(index: BackupIndex, action: str) -> None:
+    created = format_time(index.time_seconds)
+    print_result(
+        {
+            "node": index.node_name,
+            "cluster_id": index.cluster_id,
+            "created": created,
+            "file_count": len(index.digests),
+        },
+        lambda: f"{action} the backup of {index.node_name} from {created}.",
+    )
+
+
+@command.command("backup")
+@node_argument
+@click.argument("backup", type=_PATH)
+@format_option
+def back_up_node(directory: NodeDirectory, backup: Path) -> None:
+    """Copy the node in DIRECTORY, with its private keys, to the new directory BACKUP."""
+    _print_backup(create_backup(directory, backup), "Created")
+
+
+@command.command("verify-backup")
+@click.argument("backup", type=_PATH)
+@format_option
+def check_backup(backup: Path) -> None:
+    """Check every file of BACKUP."""
+    _print_backup(verify_backup(backup), "Verified")
+
+
+@command.command("restore")
+@click.argument("backup", type=_PATH)
+@click.argument("directory", type=_PATH)
+@format_option
+def restore_node(backup: Path, directory: Path) -> None:
+    """Verify BACKUP and restore it to DIRECTORY, which is new or has no data."""
+    _print_backup(restore_backup(backup, NodeDirectory(directory)), "Verified and restored")
+
+
+@command.command("force-recover")
+@node_argument
+@click.option("--confirm", is_flag=True, help="Accept the loss. Without it, nothing is changed.")
+@format_option
+def force_recovery(directory: NodeDirectory, confirm: bool) -> None:
+    """Restart a Raft group from this stopped node, after a majority of its disks were lost."""
+    report, peer_names = recover_group(directory, is_confirmed=confirm)
+    last_time = format_time(report.last_time_ms / 1000)
+    loss = (
+        f"This disk ends at term {report.last_term}, index {report.last_index}, written at "
+        f"{last_time}. Whatever the group acknowledged later is lost, except for the shifts that "
+        "other regions recorded. Later changes of limits, closures and quotas must be repeated."
+    )
+    next_step = (
+        f"The group now has epoch {report.epoch}. Move the data directories of "
+        f"{', '.join(peer_names)} away, then start every member."
+        if confirm
+        else "Nothing was changed. Of the surviving disks, choose the one with the highest term "
+        "and then index, and repeat the command there with --confirm."
+    )
+    print_result(
+        {"recovered": confirm, "peers": peer_names, **msgspec.structs.asdict(report)},
+        lambda: f"{loss}\n{next_step}",
+    )

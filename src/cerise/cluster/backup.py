@@ -1,0 +1,158 @@
+"""Backups of a node directory. A backup has the same layout, plus an index of checksums."""
+
+import fnmatch
+import hashlib
+import sqlite3
+import time
+from contextlib import closing, suppress
+from pathlib import Path
+
+import msgspec
+
+from cerise.config.alliance import decode_versioned_json
+from cerise.config.layout import NodeDirectory
+from cerise.errors import InputError, StorageError
+from cerise.files import write_file_atomically
+from cerise.raft import backup as raft_backup
+from cerise.runtime.copying import copy_file, create_directory_atomically
+from cerise.runtime.lock import check_data_owner, lock_node_directory
+
+FORMAT_VERSION = 1
+INDEX_FILE_NAME = "backup.json"
+_EXCLUDED_PATTERNS = (
+    "node.lock",
+    "node.log*",
+    "data/new-group",
+    # Raft makes its own consistent copy.
+    "data/raft",
+    # Key shares and ciphertexts are erased when their epoch or round ends. A copy would undo that.
+    "data/keys",
+    "data/rounds",
+    "data/chunks/ciphertext-*",
+    # Unfinished writes.
+    "*.tmp",
+    "*.sqlite3-*",
+)
+
+
+class BackupIndex(msgspec.Struct, frozen=True):
+    """The contents of `backup.json`."""
+
+    format_version: int
+    cluster_id: str
+    node_name: str
+    time_seconds: int
+    # Relative path -> SHA-256 in hexadecimal.
+    digests: dict[str, str]
+
+
+def create_backup(directory: NodeDirectory, output_path: Path) -> BackupIndex:
+    """Copy a running or stopped node to the new directory `output_path`, which holds its keys."""
+    settings = directory.load_settings()
+    check_data_owner(directory)
+    if output_path.resolve().is_relative_to(directory.path.resolve()):
+        raise InputError(f"{output_path} is inside the node directory; choose a path outside it")
+    with create_directory_atomically(output_path) as path:
+        # The log goes first, so that the chunks that it names are copied after it.
+        if directory.raft_directory.exists():
+            group = _format_group(settings.cluster_id, settings.name)
+            raft_backup.create_backup(
+                directory.raft_directory, NodeDirectory(path).raft_directory, group=group
+            )
+        for name in _list_files(directory.path, _EXCLUDED_PATTERNS):
+            _copy_live_file(directory.path / name, path / name)
+        digests = {name: _hash_file(path / name) for name in _list_files(path)}
+        index = BackupIndex(
+            FORMAT_VERSION, settings.cluster_id, settings.name, int(time.time()), digests
+        )
+        write_file_atomically(path / INDEX_FILE_NAME, msgspec.json.encode(index))
+    return index
+
+
+def verify_backup(path: Path) -> BackupIndex:
+    """Return the index of the backup at `path`, or raise StorageError that names a damaged file."""
+    index_path = path / INDEX_FILE_NAME
+    if not index_path.is_file():
+        raise InputError(f"{index_path} is missing; pass the output of `cerise node backup`")
+    index = decode_versioned_json(index_path.read_bytes(), index_path, BackupIndex, FORMAT_VERSION)
+    names = set(_list_files(path, (INDEX_FILE_NAME,)))
+    for name in sorted(names | index.digests.keys()):
+        if name not in names or _hash_file(path / name) != index.digests.get(name):
+            raise StorageError(f"{path / name} is missing, added or damaged; use another backup")
+    if NodeDirectory(path).raft_directory.exists():
+        raft_backup.verify_backup(NodeDirectory(path).raft_directory)
+    return index
+
+
+def restore_backup(backup_path: Path, directory: NodeDirectory) -> BackupIndex:
+    """Verify a backup, then recreate a whole node directory, or only the data of an existing one.
+
+    Existing data is never overwritten.
+    """
+    index = verify_backup(backup_path)
+    if not directory.settings_path.exists():
+        _restore_subdirectory(backup_path, index, "", directory.path)
+        return index
+    settings = directory.load_settings()
+    if (settings.cluster_id, settings.name) != (index.cluster_id, index.node_name):
+        raise InputError(
+            f"the backup is of node {index.node_name} in cluster {index.cluster_id}, but "
+            f"{directory.path} is {settings.name} in {settings.cluster_id}; use that node's backup"
+        )
+    with lock_node_directory(directory):
+        if list(directory.data_directory.glob("*")) == [directory.data_owner_path]:
+            directory.data_owner_path.unlink()
+        _restore_subdirectory(backup_path, index, "data/", directory.data_directory)
+    return index
+
+
+def _restore_subdirectory(backup_path: Path, index: BackupIndex, prefix: str, target: Path) -> None:
+    raft_name = NodeDirectory(Path()).raft_directory.as_posix()
+    with create_directory_atomically(target) as path:
+        for name in index.digests:
+            if name.startswith(prefix) and not name.startswith(f"{raft_name}/"):
+                copy_path = path / name.removeprefix(prefix)
+                copy_path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+                copy_file(backup_path / name, copy_path)
+        if (backup_path / raft_name).exists():
+            group = _format_group(index.cluster_id, index.node_name)
+            raft_backup.restore_backup(
+                backup_path / raft_name, path / raft_name.removeprefix(prefix), group=group
+            )
+
+
+def _list_files(root: Path, excluded_patterns: tuple[str, ...] = (), prefix: str = "") -> list[str]:
+    names: list[str] = []
+    with suppress(FileNotFoundError):
+        for path in sorted((root / prefix).iterdir()):
+            name = prefix + path.name
+            if not any(fnmatch.fnmatchcase(name, pattern) for pattern in excluded_patterns):
+                names += (
+                    _list_files(root, excluded_patterns, f"{name}/") if path.is_dir() else [name]
+                )
+    return names
+
+
+def _copy_live_file(source: Path, target: Path) -> None:
+    target.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+    if source.suffix != ".sqlite3":
+        # A running node deletes what it no longer needs.
+        with suppress(FileNotFoundError):
+            copy_file(source, target)
+        return
+    target.touch(mode=0o600)
+    try:
+        with closing(sqlite3.connect(source)) as old, closing(sqlite3.connect(target)) as new:
+            old.backup(new)
+    except sqlite3.Error as error:
+        raise StorageError(f"cannot copy {source}: {error}") from None
+
+
+def _format_group(cluster_id: str, node_name: str) -> str:
+    """Name the Raft group of a replica or aggregator: its name without the slot."""
+    return f"{cluster_id}/{node_name.rpartition('-')[0]}"
+
+
+def _hash_file(path: Path) -> str:
+    with path.open("rb") as file:
+        return hashlib.file_digest(file, "sha256").hexdigest()

@@ -1,0 +1,42 @@
+"""Forced recovery of a Raft group from one node's disk."""
+
+import asyncio
+
+from cerise.cluster.roles import RAFT_ROLES, get_group_key
+from cerise.config.alliance import Node
+from cerise.config.layout import NodeDirectory
+from cerise.errors import InputError, UnavailableError
+from cerise.raft.force_recovery import force_recover
+from cerise.raft.inspection import StorageReport
+from cerise.runtime.context import NodeContext
+from cerise.runtime.gossip import pull_update
+from cerise.runtime.lock import check_data_owner, lock_node_directory
+
+
+def recover_group(
+    directory: NodeDirectory, *, is_confirmed: bool
+) -> tuple[StorageReport, list[str]]:
+    """Return what the stopped node holds and its peers' names, after a recovery if `is_confirmed`.
+
+    A confirmed recovery is refused while a peer runs, because the old group could still commit.
+    """
+    context = NodeContext(directory)
+    node = context.node
+    if node.role not in RAFT_ROLES:
+        raise InputError(f"{node.name} has no Raft log; pass a replica or an aggregator")
+    peers = [peer for peer in context.alliance.list_nodes(*get_group_key(node)) if peer != node]
+    with lock_node_directory(directory):
+        check_data_owner(directory)
+        if is_confirmed:
+            asyncio.run(_check_peers_are_stopped(context, peers))
+        report = force_recover(directory.raft_directory, is_dry_run=not is_confirmed)
+    return report, [peer.name for peer in peers]
+
+
+async def _check_peers_are_stopped(context: NodeContext, peers: list[Node]) -> None:
+    for peer in peers:
+        try:
+            await pull_update(context.alliance, peer, context.tls.peer_client)
+        except UnavailableError:
+            continue
+        raise InputError(f"{peer.name} is running; stop every member of the group first")

@@ -1,0 +1,68 @@
+import sqlite3
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+
+from cerise.cluster.backup import create_backup, restore_backup, verify_backup
+from cerise.config.layout import NodeDirectory
+from cerise.errors import InputError, StorageError
+from cerise.runtime.context import NodeContext
+from tests.cluster.shifts import TWO_REGIONS
+from tests.support.clusters import create_cluster, format_topology
+
+
+@pytest.fixture
+def operator(tmp_path: Path) -> NodeDirectory:
+    topology = format_topology(TWO_REGIONS, operator_count=10, settings="")
+    return create_cluster(tmp_path / "cluster", topology).get_node_directory("operator-op3")
+
+
+def test_operator_is_restored_with_its_history_and_without_its_key_share(
+    operator: NodeDirectory, tmp_path: Path
+) -> None:
+    for name in ("keys", "history"):
+        (operator.data_directory / name).mkdir()
+    (operator.data_directory / "keys/epoch.share").write_bytes(b"secret share")
+    history_name = "history/history.sqlite3"
+    # The connection stays open, so the row is only in the write-ahead log.
+    with closing(sqlite3.connect(operator.data_directory / history_name)) as connection:
+        connection.executescript("PRAGMA journal_mode = WAL; CREATE TABLE t AS SELECT 42")
+        create_backup(operator, tmp_path / "backup")
+    restored = NodeDirectory(tmp_path / "restored")
+
+    restore_backup(tmp_path / "backup", restored)
+
+    assert NodeContext(restored).node.name == "operator-op3"
+    assert restored.signing_key_path.read_bytes() == operator.signing_key_path.read_bytes()
+    with closing(sqlite3.connect(restored.data_directory / history_name)) as connection:
+        assert connection.execute("SELECT * FROM t").fetchall() == [(42,)]
+    paths = [path for path in (tmp_path / "backup").rglob("*") if path.is_file()]
+    assert not [path for path in paths if b"secret share" in path.read_bytes()]
+    assert {path.stat().st_mode & 0o777 for path in paths} == {0o600}
+
+
+@pytest.mark.parametrize(
+    ("name", "content"), [("node.key", b"x"), ("node.key", None), ("new", b"")]
+)
+def test_damaged_backup_restores_nothing(
+    operator: NodeDirectory, tmp_path: Path, name: str, content: bytes | None
+) -> None:
+    path = tmp_path / "backup"
+    create_backup(operator, path)
+    verify_backup(path)
+    if content is None:
+        (path / name).unlink()
+    else:
+        (path / name).write_bytes(content)
+
+    with pytest.raises(StorageError, match=f"{name} is missing, added or damaged"):
+        restore_backup(path, NodeDirectory(tmp_path / "restored"))
+    assert not (tmp_path / "restored").exists()
+
+
+def test_backup_of_another_node_is_refused(operator: NodeDirectory, tmp_path: Path) -> None:
+    create_backup(operator, tmp_path / "backup")
+
+    with pytest.raises(InputError, match="use that node's backup"):
+        restore_backup(tmp_path / "backup", NodeDirectory(operator.path.with_name("operator-op4")))
