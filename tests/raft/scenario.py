@@ -2,7 +2,6 @@
 
 import functools
 from collections import Counter
-from collections.abc import Callable
 
 from cerise.raft.messages import CHUNK_BYTES
 from cerise.raft.timing import RaftOptions
@@ -68,11 +67,6 @@ class Scenario:
 
     def stop_load(self) -> None:
         self._is_load_running = False
-
-    def measure_seconds_until(self, is_done: Callable[[], object]) -> float:
-        start_time = self.simulation.now
-        self.run_until(is_done)
-        return self.simulation.now - start_time
 
     def check_progress(self) -> None:
         """Require new commits, and then the same state everywhere as a replay of the log gives."""

@@ -33,7 +33,6 @@ def check_log_exists(directory: MemberDirectory) -> None:
 def inspect_storage(path: Path) -> tuple[StorageReport, HardState]:
     """Verify every checksum under `path`, which no member may be writing, or raise StorageError."""
     directory = MemberDirectory(path)
-    check_log_exists(directory)
     hard_state = HardState()
     log = RaftLog()
     for _, frames in replay_segments(directory.log_directory):

@@ -237,7 +237,7 @@ class RaftMember:
             self._random_source,
             self._host.get_monotonic_seconds(),
         )
-        if stored.is_damaged:
+        if not stored.is_hard_state_durable:
             self.state.durable_hard_state = HardState()
         self.applied_index = 0
         self.core = RaftCore(self.state)

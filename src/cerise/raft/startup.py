@@ -18,15 +18,16 @@ class StoredState(NamedTuple):
     hard_state: HardState
     log: RaftLog
     manifest: Manifest | None
-    # If true, `hard_state` differs from the stored one and must be written.
-    is_damaged: bool
+    # Whether the log's last write has this `hard_state`.
+    is_hard_state_durable: bool
 
 
 def load_state(
     log_store: LogStore, snapshot_store: SnapshotStore, max_cached_bytes: int
 ) -> StoredState:
     """Read and verify the log and the snapshot. Raise only if their version is unsupported."""
-    hard_state, log, damage = log_store.load_log(max_cached_bytes)
+    logged_state, log, damage = log_store.load_log(max_cached_bytes)
+    hard_state = logged_state
     try:
         manifest = snapshot_store.read_manifest()
         if manifest is not None:
@@ -37,19 +38,17 @@ def load_state(
         raise
     except StorageError as error:
         return discard_state(log_store, snapshot_store, hard_state, error)
-    if manifest is not None and (
-        hard_state.term < position.term or hard_state.epoch < manifest.epoch
-    ):
-        damage = damage or f"the log ends in term {hard_state.term}, before the snapshot's term"
-        hard_state = HardState(
-            max(hard_state.epoch, manifest.epoch), max(hard_state.term, position.term)
-        )
+    # A follower may apply and snapshot committed entries before its own log write is durable.
+    if hard_state.term < position.term:
+        hard_state = replace(hard_state, term=position.term, vote=None)
+    if manifest is not None and hard_state.epoch < manifest.epoch:
+        hard_state = replace(hard_state, epoch=manifest.epoch)
     log.attach_snapshot(position)
     snapshot_store.delete_unnamed_files(manifest)
     if damage is not None:
         _logger.error("log damaged; the rest will be fetched from a peer", reason=damage)
         hard_state = replace(hard_state, disk_state=DiskState.UNVERIFIED)
-    return StoredState(hard_state, log, manifest, damage is not None)
+    return StoredState(hard_state, log, manifest, hard_state is logged_state)
 
 
 def check_continuity(log: RaftLog, snapshot_position: LogPosition) -> None:
@@ -68,4 +67,4 @@ def discard_state(
     _logger.error("snapshot damaged; the state will be fetched from a peer", reason=str(error))
     log_store.quarantine_log()
     snapshot_store.files.quarantine_files()
-    return StoredState(replace(hard_state, disk_state=DiskState.UNVERIFIED), RaftLog(), None, True)
+    return StoredState(replace(hard_state, disk_state=DiskState.UNVERIFIED), RaftLog(), None, False)

@@ -1,0 +1,124 @@
+"""Deliberate faults in the Raft code. Each shows that a check of the simulator can fail."""
+
+import inspect
+import sys
+import textwrap
+from collections.abc import Callable
+from typing import Any
+
+import pytest
+
+from cerise.raft import election, quorum
+from cerise.raft.core import RaftCore
+from cerise.raft.election import Campaign
+from cerise.raft.follower import Follower
+from cerise.raft.leader import Leader
+from cerise.raft.log import RaftLog
+from cerise.raft.member import RaftMember
+from cerise.raft.state import MemberState
+
+Bug = Callable[[pytest.MonkeyPatch], None]
+
+# Matches every InvariantError except a lack of progress.
+SAFETY_VIOLATION = r"^(?!seed=\d+: no progress)"
+
+
+def mutate_function(monkeypatch: pytest.MonkeyPatch, function: Any, old: str, new: str) -> None:
+    """Replace `old`, which must occur once in the source of `function`, by `new`."""
+    source = textwrap.dedent(inspect.getsource(function))
+    assert source.count(old) == 1, f"{old!r} must occur once in {function.__qualname__}"
+    namespace: dict[str, Any] = {}
+    exec(source.replace(old, new), vars(sys.modules[function.__module__]), namespace)
+    monkeypatch.setattr(function, "__code__", namespace[function.__name__].__code__)
+
+
+def acknowledge_before_sync(monkeypatch: pytest.MonkeyPatch) -> None:
+    mutate_function(monkeypatch, Follower._get_match_index, "durable_index", "last_index")
+
+
+def count_unsynced_leader(monkeypatch: pytest.MonkeyPatch) -> None:
+    mutate_function(monkeypatch, Leader.advance_commit_index, "durable_index", "last_index")
+
+
+def commit_earlier_term_by_count(monkeypatch: pytest.MonkeyPatch) -> None:
+    mutate_function(monkeypatch, Leader.advance_commit_index, ">= self.first_index", ">= 0")
+
+
+def commit_unverified_entries(monkeypatch: pytest.MonkeyPatch) -> None:
+    old = "min(message.commit_index, self._verified_index)"
+    new = "min(message.commit_index, log.last_index)"
+    mutate_function(monkeypatch, Follower.handle_append, old, new)
+
+
+def skip_previous_term_check(monkeypatch: pytest.MonkeyPatch) -> None:
+    old = "log.get_term(log_index) != message.previous_term"
+    mutate_function(monkeypatch, Follower.handle_append, old, "log_index > log.last_index")
+
+
+def vote_for_shorter_log(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(election, "is_log_current", lambda _state, _request: True)
+
+
+def skip_recovery(monkeypatch: pytest.MonkeyPatch) -> None:
+    mutate_function(
+        monkeypatch, Follower.send_response, " and self._holds_admission(match_index)", ""
+    )
+    mutate_function(
+        monkeypatch, MemberState.begin_recovery, "= True", "= self.hard_state.term == 0"
+    )
+    mutate_function(
+        monkeypatch, quorum.tally_votes, "log.is_admitted(vote.slot, vote.nonce)", "True"
+    )
+
+
+def count_recovering_acknowledgements(monkeypatch: pytest.MonkeyPatch) -> None:
+    mutate_function(monkeypatch, Leader.handle_response, "not message.is_recovering", "True")
+
+
+def count_recovering_votes(monkeypatch: pytest.MonkeyPatch) -> None:
+    def tally_votes(votes: Any, slot: int, member_count: int, log: RaftLog) -> Any:
+        victory = quorum.tally_votes(votes, slot, member_count, log)
+        is_majority = 2 * len(votes) > member_count and log.last_index > 0
+        return victory or (quorum.Victory.MAJORITY if is_majority else None)
+
+    monkeypatch.setattr(election, "tally_votes", tally_votes)
+
+
+def ignore_candidate_nonce(monkeypatch: pytest.MonkeyPatch) -> None:
+    old = "response.candidate_nonce == state.nonce"
+    mutate_function(monkeypatch, Campaign.handle_response, old, "True")
+
+
+def ignore_voter_nonce(monkeypatch: pytest.MonkeyPatch) -> None:
+    old = "request.voter_nonce != state.nonce"
+    mutate_function(monkeypatch, election.may_grant_vote, old, "False")
+
+
+def trust_unverified_disks(monkeypatch: pytest.MonkeyPatch) -> None:
+    mutate_function(monkeypatch, quorum.tally_votes, "DiskState.FORCED in disk_states", "True")
+
+
+def read_without_quorum(monkeypatch: pytest.MonkeyPatch) -> None:
+    old = "read_sequence > confirmed_sequence or "
+    mutate_function(monkeypatch, RaftMember._answer_reads, old, "")
+
+
+def use_leader_clock(monkeypatch: pytest.MonkeyPatch) -> None:
+    old = "self._compute_majority_time_ms()"
+    mutate_function(monkeypatch, Leader.append_entry, old, "state.wall_time_ms")
+
+
+def let_log_time_decrease(monkeypatch: pytest.MonkeyPatch) -> None:
+    mutate_function(monkeypatch, Leader.append_entry, "state.log.last_time_ms", "0")
+
+
+def ignore_term_of_append(monkeypatch: pytest.MonkeyPatch) -> None:
+    old = "elif type(message) is Append:\n        if is_current:"
+    new = "elif type(message) is Append:\n        if self.leader is None:"
+    mutate_function(monkeypatch, RaftCore.handle_message, old, new)
+
+
+def keep_overwritten_entries_on_replay(monkeypatch: pytest.MonkeyPatch) -> None:
+    mutate_function(
+        monkeypatch, RaftLog.replay_write, "self.truncate(write.previous_index)", "pass"
+    )

@@ -1,0 +1,91 @@
+"""Drives a real `SegmentedLog` without an event loop."""
+
+import os
+from collections import deque
+from collections.abc import Callable
+from concurrent.futures import Future
+from pathlib import Path
+from typing import Any
+
+from cerise.raft.directory import MemberDirectory, write_fully
+from cerise.raft.log import HardState, LogWrite
+from cerise.raft.messages import DiskState, Record
+from cerise.raft.segmented_log import SegmentedLog
+from cerise.raft.syncer import SyncCallback
+
+HARD_STATE = HardState(term=9, vote=(1, 7), disk_state=DiskState.ESTABLISHED)
+
+
+class SynchronousLog:
+    """An opened log. It serves as its own `Syncer` and `Scheduler`."""
+
+    def __init__(self, path: Path) -> None:
+        self.directory = MemberDirectory(path)
+        self.directory.acquire()
+        self.directory.release()
+        self.sync_error: OSError | None = None
+        self.failure: Exception | None = None
+        self.timers: list[Callable[[], None]] = []
+        self.last_write = 0, 0
+        self._calls: deque[Callable[[], None]] = deque()
+        self._is_closed = False
+        self.store = SegmentedLog(self.directory, self, self)
+        self.stored = self.store.load_log(max_cached_bytes=1000)
+
+    def write_records(self, previous: tuple[int, int], records: list[Record]) -> bool:
+        """Write after the entry `previous` (index, term). Return whether that became durable."""
+        self.results: list[None] = []
+        write = LogWrite(HARD_STATE, *previous, records)
+        self.store.write_log(write, lambda: self.results.append(None))
+        self.run_calls()
+        return bool(self.results)
+
+    def read_records(self, first_index: int, last_index: int, max_bytes: int) -> list[Record]:
+        records: list[Record] = []
+        while first_index + len(records) <= last_index:
+            records += self.store.prepare_read(first_index + len(records), max_bytes)()
+        return records
+
+    def run_calls(self) -> None:
+        while self._calls:
+            self._calls.popleft()()
+
+    def write_durably(
+        self, descriptor: int, data: bytearray, offset: int, callback: SyncCallback
+    ) -> None:
+        write_fully(descriptor, data, offset)
+        self.last_write = offset, len(data)
+        self.last_path = Path(os.readlink(f"/proc/self/fd/{descriptor}"))  # noqa: PTH115
+        self._calls.append(lambda: callback(self.sync_error))
+
+    def close(self) -> None:
+        if not self._is_closed:
+            self._is_closed = True
+            self.store.close()
+
+    def run_in_background(self, function: Callable[[], Any], callback: Callable[..., None]) -> None:
+        def run_function() -> None:
+            future: Future[Any] = Future()
+            try:
+                future.set_result(function())
+            except OSError as error:
+                future.set_exception(error)
+            callback(future.result)
+
+        self._calls.append(run_function)
+
+    def call_later(self, _delay_seconds: float, callback: Callable[[], None]) -> None:
+        self.timers.append(callback)
+
+    def report_failure(self, error: Exception) -> None:
+        self.failure = error
+
+
+def overwrite_bytes(path: Path, offset: int, data: bytes) -> None:
+    with path.open("r+b") as file:
+        file.seek(offset)
+        file.write(data)
+
+
+def flip_bit(path: Path, offset: int) -> None:
+    overwrite_bytes(path, offset, bytes([path.read_bytes()[offset] ^ 1]))

@@ -1,0 +1,181 @@
+"""Real drivers: TLS, files, restarts, repair, backup and forced recovery."""
+
+import asyncio
+import errno
+import os
+import shutil
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+
+import pytest
+import uvloop
+
+from cerise.errors import InputError, StorageError
+from cerise.raft import messages
+from cerise.raft.backup import create_backup, restore_backup, verify_backup
+from cerise.raft.force_recovery import force_recover
+from cerise.raft.segment_format import HEADER_BYTES
+from cerise.raft.segments import list_segment_paths
+from cerise.transport import open_connection
+from tests.raft.real_group import RealGroup, wait_until
+from tests.raft.storage import flip_bit
+
+
+def run_with_group(test: Callable[[RealGroup, Path], Awaitable[None]]) -> Callable[[Path], None]:
+    def run_test(tmp_path: Path) -> None:
+        async def run_group() -> None:
+            group = RealGroup(tmp_path / "cluster")
+            group.start_members(0, 1, 2)
+            try:
+                await group.commit_payloads(5)
+                await group.wait_converged()
+                await test(group, tmp_path)
+            finally:
+                await group.kill_members()
+
+        uvloop.run(run_group())
+
+    return run_test
+
+
+async def save_snapshots(group: RealGroup) -> None:
+    for _ in range(2):
+        await group.commit_payloads(5, size=200_000)
+        await group.wait_converged()
+        for member in group.list_running():
+            await member.save_snapshot()
+
+
+@run_with_group
+async def test_commits_survive_failover_and_a_restart_of_all(group: RealGroup, _: Path) -> None:
+    for action in ("kill", "stop"):
+        leader = await group.get_leader()
+        await getattr(leader, action)()
+        # More than the cache holds, so the returning member is served from the log files.
+        await group.commit_payloads(4, size=1_500_000)
+        group.start_members(leader.slot)
+        await group.wait_converged()
+    await group.kill_members()
+    group.start_members(0, 1, 2)
+    await group.wait_converged()
+    await group.commit_payloads(1, size=messages.MAX_ENTRY_BYTES)
+    await group.wait_converged()
+
+
+@run_with_group
+async def test_wiped_or_damaged_member_is_rebuilt(group: RealGroup, _: Path) -> None:
+    await save_snapshots(group)
+    path = group.paths[1]
+    for damage in (
+        lambda: shutil.rmtree(path),
+        lambda: flip_bit(next((path / "files").glob("raft-data-*")), 1),
+        lambda: next((path / "files").glob("part-*")).write_bytes(b"short"),
+        lambda: flip_bit(list_segment_paths(path / "log")[0], HEADER_BYTES + 30),
+    ):
+        await group.members[1].kill()
+        damage()
+        group.start_members(1)
+        assert group.members[1].raft.get_status().disk_state == "unverified"
+        await group.wait_converged()
+        await group.commit_payloads(3)
+        await group.wait_converged()
+    await wait_until(lambda: not (path / "damaged").exists())
+    assert len(list((path / "files").glob("part-*"))) == 2
+
+
+@run_with_group
+async def test_failed_sync_stops_the_member(group: RealGroup, _: Path) -> None:
+    leader = await group.get_leader()
+    failing = group.members[(leader.slot + 1) % 3]
+    # A pipe in place of the segment makes the next write fail.
+    read_end, write_end = os.pipe()
+    os.dup2(write_end, failing.driver._log._descriptor)
+    await group.commit_payloads(2)
+    with pytest.raises(StorageError, match=os.strerror(errno.ESPIPE)):
+        await failing.task
+    os.close(read_end)
+    os.close(write_end)
+
+
+@run_with_group
+async def test_invalid_frames_close_only_their_connection(group: RealGroup, _: Path) -> None:
+    def encode_heartbeat(slot: int) -> bytes:
+        return messages.encode_message(messages.Append(0, 10**6, slot, 1, 0, 0, 0, 0, 0, []))
+
+    for sender, kind, payload in [
+        (3, 1, encode_heartbeat(1)),
+        (2, 1, encode_heartbeat(1)),
+        (2, 1, encode_heartbeat(7)),
+        (2, 1, b"\xc1"),
+        (2, 2, encode_heartbeat(2)),
+    ]:
+        connection = await open_connection(*group.peers[0], group.tls[sender].peer_client)
+        connection.send(kind, payload)
+        await wait_until(lambda connection=connection: connection.is_closed)
+    await group.commit_payloads(1)
+    assert group.members[0].raft.term < 10**6
+
+
+@run_with_group
+async def test_backup_under_load_restores_a_member(group: RealGroup, tmp_path: Path) -> None:
+    await save_snapshots(group)
+    path, backup_path = group.paths[0], tmp_path / "backup"
+    durable_index = group.members[0].raft.get_status().durable_index
+    load_task = asyncio.create_task(save_snapshots(group))
+    report = await asyncio.to_thread(create_backup, path, backup_path, group="north")
+    await load_task
+    assert report.storage.last_index >= durable_index
+    assert verify_backup(backup_path) == report
+
+    await group.members[0].kill()
+    with pytest.raises(InputError, match="is not empty"):
+        restore_backup(backup_path, path, group="north")
+    shutil.rmtree(path)
+    with pytest.raises(InputError, match="group='south'"):
+        restore_backup(backup_path, path, group="south")
+    restore_backup(backup_path, path, group="north")
+    group.start_members(0)
+    assert group.members[0].raft.get_status().disk_state == "unverified"
+    await group.wait_converged()
+
+
+@run_with_group
+async def test_damaged_backup_is_refused(group: RealGroup, tmp_path: Path) -> None:
+    await save_snapshots(group)
+    await group.commit_payloads(1)
+    await group.wait_converged()
+    create_backup(group.paths[0], tmp_path / "backup", group="north")
+    path = tmp_path / "copy"
+    for damage in (
+        lambda: flip_bit(next((path / "files").glob("part-*")), 300_000),
+        lambda: next((path / "files").glob("part-*")).unlink(),
+        lambda: (path / "files" / "raft-manifest").unlink(),
+        lambda: flip_bit(list_segment_paths(path / "log")[-1], HEADER_BYTES + 30),
+        lambda: list_segment_paths(path / "log")[-1].unlink(),
+    ):
+        shutil.copytree(tmp_path / "backup", path)
+        damage()
+        with pytest.raises(StorageError):
+            restore_backup(path, tmp_path / "restored", group="north")
+        assert not (tmp_path / "restored").exists()
+        shutil.rmtree(path)
+
+
+@run_with_group
+async def test_forced_recovery_continues_from_one_disk(group: RealGroup, tmp_path: Path) -> None:
+    await save_snapshots(group)
+    with pytest.raises(InputError, match="in use by a running node"):
+        force_recover(group.paths[0])
+    await group.kill_members()
+    assert force_recover(group.paths[0], is_dry_run=True).epoch == 0
+    epoch = force_recover(group.paths[0]).epoch
+    shutil.rmtree(group.paths[1])
+    group.start_members(0, 1, 2)
+    with pytest.raises(StorageError, match=f"epoch={epoch}; move the data directory aside"):
+        await group.members[2].task
+
+    group.paths[2].rename(tmp_path / "old")
+    group.start_members(2)
+    await group.commit_payloads(2)
+    await group.wait_converged()
+    assert [member.raft.epoch for member in group.list_running()] == [epoch] * 3

@@ -1,0 +1,192 @@
+"""Log segments on a real file system."""
+
+import errno
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from cerise.errors import StorageError
+from cerise.raft import segment_format, segmented_log, segments
+from cerise.raft.messages import Record
+from cerise.raft.segment_format import HEADER_BYTES
+from cerise.raft.snapshots import UnsupportedVersionError
+from tests.raft.storage import HARD_STATE, SynchronousLog, flip_bit, overwrite_bytes
+
+SEGMENT_BYTES = 2 * HEADER_BYTES
+RECORD_COUNT = 30
+
+
+@pytest.fixture(autouse=True, scope="module")
+def use_small_segments() -> Iterator[None]:
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        monkeypatch.setattr(segmented_log, "MIN_SEGMENT_BYTES", SEGMENT_BYTES)
+        monkeypatch.setattr(segmented_log, "MAX_SEGMENT_BYTES", SEGMENT_BYTES)
+        yield
+
+
+def append_records(log: SynchronousLog, first_index: int, last_index: int) -> None:
+    for log_index in range(first_index, last_index + 1):
+        previous = log_index - 1, min(1, log_index - 1)
+        assert log.write_records(previous, [Record(1, log_index, bytes([log_index % 256]) * 400)])
+
+
+def create_log(path: Path) -> SynchronousLog:
+    log = SynchronousLog(path)
+    append_records(log, 1, RECORD_COUNT)
+    log.close()
+    return log
+
+
+operations = st.lists(
+    st.tuples(
+        st.sampled_from(["append", "append", "append", "overwrite", "compact", "reopen"]),
+        st.floats(0, 1),
+        st.lists(st.sampled_from([0, 10, 900, 9000]), min_size=1, max_size=3),
+    ),
+    max_size=25,
+)
+
+
+@settings(max_examples=60, deadline=None, derandomize=True)
+@given(operations, st.sampled_from([1, 3000, 10**6]))
+def test_log_equals_a_list_after_any_operations(
+    steps: list[tuple[str, float, list[int]]], max_bytes: int
+) -> None:
+    with tempfile.TemporaryDirectory() as name:
+        log = SynchronousLog(Path(name))
+        expected = [Record(0, 0)]
+        compacted_index = 0
+        for term, (action, fraction, sizes) in enumerate([*steps, ("reopen", 0, [])], 1):
+            chosen_index = compacted_index + int(fraction * (len(expected) - 1 - compacted_index))
+            if action == "compact":
+                compacted_index = chosen_index
+                log.store.compact_log(compacted_index)
+                log.run_calls()
+            elif action == "reopen":
+                log.close()
+                log = SynchronousLog(Path(name))
+                assert log.stored.damage is None
+                if compacted_index < len(expected) - 1:
+                    assert log.stored.hard_state == HARD_STATE
+                    assert log.stored.log.base.log_index <= compacted_index
+                    assert log.stored.log.last_index == len(expected) - 1
+            else:
+                if action == "overwrite":
+                    del expected[chosen_index + 1 :]
+                records = [Record(term, term, bytes([term]) * size) for size in sizes]
+                assert log.write_records((len(expected) - 1, expected[-1].term), records)
+                expected += records
+            actual = log.read_records(compacted_index + 1, len(expected) - 1, max_bytes)
+            assert actual == expected[compacted_index + 1 :]
+        log.close()
+
+
+@pytest.mark.parametrize(("start", "end"), [(0, 1), (0, 200), (10, 14), (200, 300), (300, 9999)])
+def test_torn_last_write_is_dropped_and_is_no_damage(tmp_path: Path, start: int, end: int) -> None:
+    log = create_log(tmp_path)
+    offset, size = log.last_write
+    torn_bytes = log.last_path.read_bytes()[offset + start : offset + min(end, size)]
+    overwrite_bytes(log.last_path, offset + start, bytes(byte ^ 255 for byte in torn_bytes))
+
+    log = SynchronousLog(tmp_path)
+    assert (log.stored.damage, log.stored.log.last_index) == (None, RECORD_COUNT - 1)
+    append_records(log, RECORD_COUNT, RECORD_COUNT + 1)
+    log.close()
+    stored = SynchronousLog(tmp_path).stored
+    assert (stored.damage, stored.log.last_index) == (None, RECORD_COUNT + 1)
+
+
+@pytest.mark.parametrize(
+    "damage", ["header", "first frame", "last frame", "truncated", "empty", "missing", "replaced"]
+)
+def test_damage_before_the_tail_is_reported_and_set_aside(tmp_path: Path, damage: str) -> None:
+    create_log(tmp_path)
+    first_path, path, *_ = segments.list_segment_paths(tmp_path / "log")
+    (_, first_frames), (_, frames), *_ = segments.replay_segments(tmp_path / "log")
+    if damage == "missing":
+        path.unlink()
+    elif damage == "replaced":
+        path.write_bytes(first_path.read_bytes())
+    elif damage in ("truncated", "empty"):
+        path.write_bytes(path.read_bytes()[: frames[2].end_offset if damage == "truncated" else 0])
+    else:
+        offsets = {"header": 13, "first frame": HEADER_BYTES + 50}
+        flip_bit(path, offsets.get(damage, frames[-1].end_offset - 50))
+
+    log = SynchronousLog(tmp_path)
+    last_index = log.stored.log.last_index
+    assert log.stored.damage is not None
+    assert len(first_frames) <= last_index < len(first_frames) + len(frames)
+    assert list(log.directory.quarantine_directory.glob("*/*.log"))
+    append_records(log, last_index + 1, RECORD_COUNT)
+    log.close()
+    stored = SynchronousLog(tmp_path).stored
+    assert (stored.damage, stored.log.last_index) == (None, RECORD_COUNT)
+
+
+def test_damage_that_appears_while_running_fails_the_read(tmp_path: Path) -> None:
+    log = create_log(tmp_path)
+    flip_bit(segments.list_segment_paths(tmp_path / "log")[0], HEADER_BYTES + 50)
+    with pytest.raises(StorageError, match="is damaged"):
+        log.read_records(1, 1, 1)
+
+
+def test_newer_version_is_refused_and_left_alone(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with monkeypatch.context() as patch:
+        patch.setattr(segment_format, "_VERSION", 2)
+        create_log(tmp_path)
+    paths = sorted(tmp_path.rglob("*"))
+    with pytest.raises(UnsupportedVersionError, match="version=2"):
+        SynchronousLog(tmp_path)
+    assert sorted(tmp_path.rglob("*")) == paths
+
+
+def test_recycled_segments_bound_the_files_and_revive_no_entry(tmp_path: Path) -> None:
+    log = SynchronousLog(tmp_path)
+    inodes = set()
+    for first_index in range(1, 400, 20):
+        append_records(log, first_index, first_index + 19)
+        log.store.compact_log(first_index + 15)
+        log.run_calls()
+        inodes |= {path.stat().st_ino for path in (tmp_path / "log").iterdir()}
+    log.close()
+
+    assert len(inodes) <= 6
+    stored = SynchronousLog(tmp_path).stored
+    assert (stored.damage, stored.log.last_index) == (None, 400)
+
+
+def test_failed_sync_is_never_reported_as_durable(tmp_path: Path) -> None:
+    log = SynchronousLog(tmp_path)
+    log.sync_error = OSError(errno.EIO, "input/output error")
+    assert not log.write_records((0, 0), [Record(1, 1)])
+    assert isinstance(log.failure, StorageError)
+
+
+def test_write_waits_while_the_disk_is_full(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def fail_write(*_arguments: object) -> None:
+        raise OSError(errno.ENOSPC, "no space left on device")
+
+    log = SynchronousLog(tmp_path)
+    append_records(log, 1, 1)
+    log_index = 1
+    with monkeypatch.context() as patch:
+        patch.setattr(segments, "write_fully", fail_write)
+        while log.write_records((log_index, 1), [Record(1, 1, bytes(400))]):
+            log_index += 1
+    assert log.failure is None
+
+    log.timers.pop()()
+    log.run_calls()
+    assert log.results
+    log.close()
+    stored = SynchronousLog(tmp_path).stored
+    assert (stored.damage, stored.log.last_index) == (None, log_index + 1)
