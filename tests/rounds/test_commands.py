@@ -2,6 +2,10 @@
 
 import asyncio
 import json
+import os
+import re
+import subprocess
+import sys
 from pathlib import Path
 from typing import Any
 
@@ -171,3 +175,18 @@ def test_operator_and_aggregator_files_are_private(training_cluster: TrainingClu
 
     assert any(path.suffix == ".share" for path in paths)
     assert [path for path in paths if path.exists() and path.stat().st_mode & 0o077] == []
+
+
+def test_documented_examples_run(training_cluster: TrainingCluster, tmp_path: Path) -> None:
+    text = (Path(__file__).parents[2] / "docs" / "rounds.md").read_text()
+    (tmp_path / "grid").symlink_to(training_cluster.path)
+    environment = os.environ | {"PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}"}
+    outputs = [
+        subprocess.check_output([*command, code], cwd=tmp_path, env=environment, text=True)
+        for language, command in (("sh", ["bash", "-ec"]), ("python", [sys.executable, "-c"]))
+        for code in re.findall(rf"^```{language}\n(.*?)^```", text, re.MULTILINE | re.DOTALL)
+    ]
+
+    assert "is the certified training file" in outputs[0]
+    assert "Key epoch 2: 14 holders" in outputs[0]
+    assert "price.layer0.weight" in outputs[1]
