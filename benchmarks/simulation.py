@@ -1,6 +1,11 @@
-"""Runs the Raft simulator over many seeds: `python -m benchmarks.raft_simulation --count 10000`."""
+"""Run a deterministic simulation over many seeds, and print what happened as JSON.
+
+Usage: python -m benchmarks.simulation --scenario raft --count 100000
+"""
 
 import argparse
+import functools
+import importlib
 import json
 import logging
 import os
@@ -12,13 +17,19 @@ from concurrent.futures import ProcessPoolExecutor
 
 import structlog
 
-from tests.raft.scenario import run_random_scenario
+# Each module has `run_random_scenario(seed) -> Counter`, which raises on a violation.
+MODULE_BY_SCENARIO = {
+    "raft": "tests.raft.scenario",
+    "reservations": "tests.reservations.simulation.scenario",
+    "rounds": "tests.rounds.simulated_log",
+}
 
 
-def run_seed(seed: int) -> Counter[str]:
+def run_seed(scenario: str, seed: int) -> Counter[str]:
     structlog.configure(wrapper_class=structlog.make_filtering_bound_logger(logging.CRITICAL))
+    module = importlib.import_module(MODULE_BY_SCENARIO[scenario])
     try:
-        return run_random_scenario(seed)
+        return module.run_random_scenario(seed)
     except Exception:
         print(f"seed {seed} failed:\n{traceback.format_exc(limit=-3)}", file=sys.stderr)
         return Counter(failed_seeds=1)
@@ -26,6 +37,7 @@ def run_seed(seed: int) -> Counter[str]:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--scenario", choices=MODULE_BY_SCENARIO, required=True)
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--count", type=int, default=1000)
     parser.add_argument("--processes", type=int, default=os.cpu_count())
@@ -33,8 +45,9 @@ def main() -> None:
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)
     start_time = time.monotonic()
     totals = Counter(seeds=len(seeds), failed_seeds=0)
+    run_scenario_seed = functools.partial(run_seed, arguments.scenario)
     with ProcessPoolExecutor(arguments.processes) as executor:
-        for counts in executor.map(run_seed, seeds, chunksize=20):
+        for counts in executor.map(run_scenario_seed, seeds, chunksize=20):
             totals.update(counts)
     print(json.dumps({**totals, "seconds": round(time.monotonic() - start_time)}))
     sys.exit(1 if totals["failed_seeds"] else 0)
