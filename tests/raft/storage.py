@@ -21,8 +21,7 @@ class SynchronousLog:
 
     def __init__(self, path: Path) -> None:
         self.directory = MemberDirectory(path)
-        self.directory.acquire()
-        self.directory.release()
+        self.directory.create()
         self.sync_error: OSError | None = None
         self.failure: Exception | None = None
         self.timers: list[Callable[[], None]] = []

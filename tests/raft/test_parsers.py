@@ -106,3 +106,12 @@ def test_newer_manifest_version_is_refused(monkeypatch: pytest.MonkeyPatch) -> N
         data = snapshots.encode_manifest(MANIFEST)
     with pytest.raises(snapshots.UnsupportedVersionError, match="upgrade this node"):
         snapshots.decode_manifest(data)
+
+
+def test_invalid_body_with_a_valid_checksum_is_damage() -> None:
+    with pytest.raises(StorageError, match="is invalid"):
+        snapshots.decode_manifest(snapshots.encode_manifest(MANIFEST)[:16] + bytes(4))
+    frame = encode_frame(LogWrite(HardState()))[:-1]
+    seal_frame(frame, SALT, 0)
+    with pytest.raises(StorageError, match="is invalid"):
+        decode_frame(bytes(frame), 0, SALT)

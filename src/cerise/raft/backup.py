@@ -1,8 +1,5 @@
 """Online backup of a member's directory, and verified restore."""
 
-import os
-import shutil
-import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -12,18 +9,18 @@ from msgspec.structs import replace
 
 from cerise.config.alliance import decode_versioned_json
 from cerise.errors import InputError, StorageError
-from cerise.files import sync_directory, write_file_atomically
+from cerise.files import write_file_atomically
 from cerise.raft.directory import MemberDirectory
 from cerise.raft.inspection import StorageReport, check_log_exists, inspect_storage
 from cerise.raft.log import HardState
 from cerise.raft.messages import DiskState
 from cerise.raft.segments import append_hard_state, has_frames, list_segment_paths
 from cerise.raft.snapshots import MANIFEST_NAME, SnapshotStore, encode_manifest
+from cerise.runtime.copying import copy_file, create_directory_atomically
 
 BACKUP_FILE_NAME = "backup.json"
 _FORMAT_VERSION = 1
 _MAX_ATTEMPT_COUNT = 8
-_COPY_STEP_BYTES = 1 << 20
 
 
 class BackupReport(msgspec.Struct, frozen=True, kw_only=True):
@@ -39,7 +36,7 @@ def create_backup(path: Path, output_directory: Path, *, group: str) -> BackupRe
     """Copy the member directory `path`, which may be in use, to a new verified directory."""
     source = MemberDirectory(path)
     check_log_exists(source)
-    with _create_directory_atomically(output_directory) as copy:
+    with _create_member_directory(output_directory) as copy:
         for attempt in range(1, _MAX_ATTEMPT_COUNT + 1):
             # A running member can retire a file during the copy. Snapshot files are copied once.
             try:
@@ -80,7 +77,7 @@ def restore_backup(backup_directory: Path, path: Path, *, group: str) -> BackupR
             f"{backup_directory} is a backup of group={report.group!r}, but the node belongs to "
             f"group={group!r}; pass a backup of that group"
         )
-    with _create_directory_atomically(path) as copy:
+    with _create_member_directory(path) as copy:
         _copy_storage(MemberDirectory(backup_directory), copy)
         hard_state = _check_storage(copy.path, report)
         append_hard_state(copy.log_directory, replace(hard_state, disk_state=DiskState.UNVERIFIED))
@@ -95,24 +92,11 @@ def _check_storage(path: Path, report: BackupReport) -> HardState:
 
 
 @contextmanager
-def _create_directory_atomically(path: Path) -> Iterator[MemberDirectory]:
-    if path.exists() and (not path.is_dir() or any(path.iterdir())):
-        raise InputError(f"{path} exists and is not empty; move it aside or pass another path")
-    try:
-        path.parent.mkdir(parents=True, exist_ok=True)
-        directory = MemberDirectory(
-            Path(tempfile.mkdtemp(prefix=f".{path.name}.", dir=path.parent))
-        )
-        try:
-            directory.acquire()
-            yield directory
-            directory.path.replace(path)
-            sync_directory(path.parent)
-        finally:
-            directory.release()
-            shutil.rmtree(directory.path, ignore_errors=True)
-    except OSError as error:
-        raise StorageError(f"cannot create {path}: {error}") from error
+def _create_member_directory(path: Path) -> Iterator[MemberDirectory]:
+    with create_directory_atomically(path) as temporary_path:
+        directory = MemberDirectory(temporary_path)
+        directory.create()
+        yield directory
 
 
 def _copy_storage(source: MemberDirectory, copy: MemberDirectory) -> None:
@@ -120,7 +104,7 @@ def _copy_storage(source: MemberDirectory, copy: MemberDirectory) -> None:
     if manifest is not None:
         for file in manifest.files:
             if not (copy.files_directory / file.name).exists():
-                _copy_file(source.files_directory / file.name, copy.files_directory / file.name)
+                copy_file(source.files_directory / file.name, copy.files_directory / file.name)
         write_file_atomically(copy.files_directory / MANIFEST_NAME, encode_manifest(manifest))
     SnapshotStore(copy).delete_unnamed_files(manifest)
     for path in list_segment_paths(copy.log_directory):
@@ -130,13 +114,4 @@ def _copy_storage(source: MemberDirectory, copy: MemberDirectory) -> None:
     while paths and not has_frames(paths[-1]):
         paths.pop()
     for path in paths:
-        _copy_file(path, copy.log_directory / path.name)
-    sync_directory(copy.log_directory)
-
-
-def _copy_file(source_path: Path, copy_path: Path) -> None:
-    with source_path.open("rb") as source_file:
-        # Synchronous steps keep a backup on the log's disk from delaying its group commits.
-        descriptor = os.open(copy_path, os.O_WRONLY | os.O_CREAT | os.O_DSYNC, 0o600)
-        with os.fdopen(descriptor, "wb") as copy_file:
-            shutil.copyfileobj(source_file, copy_file, _COPY_STEP_BYTES)
+        copy_file(path, copy.log_directory / path.name)

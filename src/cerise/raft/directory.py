@@ -21,12 +21,16 @@ class MemberDirectory:
         self.quarantine_directory = path / "damaged"
         self._lock_descriptor: int | None = None
 
-    def acquire(self) -> None:
-        """Create the directory if necessary and lock it, or raise InputError if it is in use."""
+    def create(self) -> None:
+        """Create the directories that are missing."""
         for directory in (self.path, self.log_directory, self.files_directory):
             if not directory.is_dir():
                 directory.mkdir(mode=0o700, parents=True)
                 sync_directory(directory.parent)
+
+    def acquire(self) -> None:
+        """Create the directory if necessary and lock it, or raise InputError if it is in use."""
+        self.create()
         descriptor = os.open(self.path, os.O_RDONLY | os.O_DIRECTORY)
         try:
             fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)

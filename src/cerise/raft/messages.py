@@ -10,6 +10,7 @@ from cerise.errors import InputError
 MAX_ENTRY_BYTES = 16 << 20
 CHUNK_BYTES = 256 << 10
 FILE_NAME_PATTERN = r"\A[A-Za-z0-9_][A-Za-z0-9._-]{0,199}\Z"
+DECODE_ERRORS = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)
 
 Count = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
 FileName = Annotated[str, msgspec.Meta(pattern=FILE_NAME_PATTERN)]
@@ -170,5 +171,5 @@ def decode_message(data: bytes) -> Message:
     """Decode and validate one message, or raise InputError."""
     try:
         return _decoder.decode(data)
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+    except DECODE_ERRORS as error:
         raise InputError(f"invalid Raft message: {error}") from None

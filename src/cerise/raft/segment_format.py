@@ -8,6 +8,7 @@ import msgspec
 
 from cerise.errors import StorageError
 from cerise.raft.log import LogWrite
+from cerise.raft.messages import DECODE_ERRORS
 from cerise.raft.snapshots import UnsupportedVersionError
 
 # The header has a block of its own, so no torn frame can damage it.
@@ -87,7 +88,10 @@ def decode_frame(data: bytes, offset: int, salt: bytes) -> Frame | None:
         or checksum != zlib.crc32(view[offset + _CHECKED_OFFSET : end_offset])
     ):
         return None
-    return Frame(number, _decoder.decode(view[body_offset:end_offset]), end_offset)
+    try:
+        return Frame(number, _decoder.decode(view[body_offset:end_offset]), end_offset)
+    except DECODE_ERRORS as error:
+        raise StorageError(f"the frame at offset {offset} is invalid: {error}") from None
 
 
 def decode_frames(data: bytes, header: SegmentHeader) -> list[Frame]:

@@ -11,7 +11,14 @@ import msgspec
 from cerise.errors import StorageError
 from cerise.raft.host import FileStore
 from cerise.raft.interface import Snapshot
-from cerise.raft.messages import CHUNK_BYTES, FILE_NAME_PATTERN, FileInfo, LogPosition, Manifest
+from cerise.raft.messages import (
+    CHUNK_BYTES,
+    DECODE_ERRORS,
+    FILE_NAME_PATTERN,
+    FileInfo,
+    LogPosition,
+    Manifest,
+)
 
 RESERVED_PREFIX = "raft-"
 MANIFEST_NAME = "raft-manifest"
@@ -68,7 +75,10 @@ def decode_manifest(data: bytes) -> Manifest:
         )
     if body_checksum != zlib.crc32(data[_HEADER.size :]):
         raise StorageError(f"{MANIFEST_NAME} fails its checksum")
-    return msgspec.msgpack.decode(data[_HEADER.size :], type=Manifest)
+    try:
+        return msgspec.msgpack.decode(data[_HEADER.size :], type=Manifest)
+    except DECODE_ERRORS as error:
+        raise StorageError(f"{MANIFEST_NAME} is invalid: {error}") from None
 
 
 class SnapshotStore:
