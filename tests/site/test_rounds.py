@@ -4,6 +4,7 @@ import asyncio
 from pathlib import Path
 
 from cerise.config.alliance import Role
+from cerise.rounds.blocking import call_aggregators
 from cerise.site.controller import Decision
 from cerise.site.simulator import SiteSimulator
 from tests.site.support import get_current_round, run_in_loop, wait_until_true
@@ -12,11 +13,17 @@ from tests.support.clusters import format_topology, run_cluster
 TRAINING = """[training]
 period_seconds = 2
 grace_seconds = 0.2
-collection_timeout_seconds = 5
+collection_timeout_seconds = 4
 parameter_set = "insecure-test"
 hidden_width = 8
 trainer = "regression"
 """
+
+
+def list_phases(directory: Path) -> list[str]:
+    """Return the outcomes of the last two finished rounds."""
+    report = call_aggregators(directory, lambda client: client.list_rounds(3), 60)
+    return [summary.phase for summary in report.rounds if summary.finished_ms][:2]
 
 
 @run_in_loop
@@ -29,7 +36,7 @@ async def test_all_sites_fall_back_after_consecutive_aborts_and_recover(tmp_path
             10,
             power_cap_kw=1,
             interval_minutes=5,
-            step_seconds=0.2,
+            step_seconds=0.5,
             on_decision=latest.__setitem__,
         )
 
@@ -44,6 +51,9 @@ async def test_all_sites_fall_back_after_consecutive_aborts_and_recover(tmp_path
         cluster.pause_node(names[-1])
         await wait_until_true(lambda: list_reasons() == ["stale"] * 10)
         assert cluster.get_node_status(names[0])["fallback_site_count"] == 1
+        while await asyncio.to_thread(list_phases, tmp_path) != ["aborted"] * 2:
+            await asyncio.sleep(0.2)
+        assert list_reasons() == ["stale"] * 10
         resumed_round = get_current_round(cluster)
         cluster.resume_node(names[-1])
         await wait_until_true(lambda: list_reasons() == [None] * 10)

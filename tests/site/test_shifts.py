@@ -17,11 +17,13 @@ from cerise.cluster.local import LocalCluster
 from cerise.config.alliance import Role
 from cerise.identity.principal import TokenRole
 from cerise.learning.history.series import Series, SeriesKind
-from cerise.site.controller import Setpoint, Site
+from cerise.site.controller import Decision, RemoteLoad, Setpoint, Site
 from cerise.site.daemon import SiteDaemon
 from cerise.site.directory import SiteDirectory
 from cerise.site.forecasts import ForecastSource
 from cerise.site.settings import Job, SiteSettings
+from cerise.site.simulated_site import Audit, Market, SimulatedSite, create_settings
+from cerise.site.simulator import SiteSimulator
 from cerise.site.view import AllianceView
 from tests.site.support import AdjustableClocks, run_in_loop, wait_until_true
 from tests.support.clusters import issue_test_token, run_cerise, run_cerise_json
@@ -100,7 +102,7 @@ class Harness:
                     convert_time(self.start), 1, line.partition("-")[0]
                 )
                 (status,) = (each for each in listing.lines if each.line == line)
-                if status.intervals[0].reserved_kw == expected_kw:
+                if status.intervals[0].booked_kw + status.intervals[0].held_kw == expected_kw:
                     return
                 await asyncio.sleep(0.05)
 
@@ -272,9 +274,42 @@ async def test_daemon_survives_a_broken_job_file_and_a_failing_command(
     assert [round(each.setpoint.job_power_kw["batch"]) for each in decisions] == [12_000, 12_000]
 
 
-def test_simulator_saves_money_and_keeps_the_promises(cluster: LocalCluster) -> None:
-    options = ("--sites", 8, "--power-cap", "900MW", "--step-seconds", 0, "--duration", "3s")
+def test_simulate_command_reports_every_decision(cluster: LocalCluster) -> None:
+    options = ("--sites", 8, "--step-seconds", 0, "--duration", "1s")
     report = run_cerise_json("site", "simulate", "--cluster", cluster.path, *options)
-    assert report["decision_count"] == 8 * report["simulated_hours"] > 0
-    assert report["fallback_site_count"] == 8
+    assert report["decision_count"] == 8 * report["simulated_hours"]
     assert report["violation_count"] == 0
+
+
+@run_in_loop
+async def test_simulated_day_saves_money_and_keeps_the_promises(cluster: LocalCluster) -> None:
+    stop_event = asyncio.Event()
+
+    def stop_after_one_day(_name: str, _decision: Decision) -> None:
+        if simulator.get_report().decision_count == 16 * 24:
+            stop_event.set()
+
+    simulator = SiteSimulator(
+        cluster.path, 16, power_cap_kw=500_000, step_seconds=0, on_decision=stop_after_one_day
+    )
+    await simulator.run(stop_event)
+    report = simulator.get_report()
+    assert (report.simulated_hours, report.fallback_site_count) == (24, 16)
+    assert report.saving > 0
+    assert report.violation_count == 0
+
+
+@run_in_loop
+async def test_simulator_detects_broken_promises(cluster: LocalCluster) -> None:
+    audit, market = Audit(), Market(int(time.time()) // 3600 * 3600, 3600, tuple(PRICES))
+    view, token = AllianceView(cluster.alliance), issue_test_token(cluster)
+    site = SimulatedSite("site", view, token, create_settings(0, 100, 60), market, audit)
+    for start in range(market.start, market.start + 86_400, 3600):
+        is_first = start == market.start
+        remote_loads = [RemoteLoad("never requested", "south", 101)] * is_first
+        setpoint = Setpoint(convert_time(start), convert_time(start + 3600), 0, remote_loads, {})
+        await site.apply_setpoints([setpoint])
+        site.settle_interval()
+    for version, round_number in ((10, 13), (9, 12), (10, 14)):
+        site.check_version(version, round_number)
+    assert audit.violations == dict.fromkeys(audit.violations, 1)

@@ -103,7 +103,7 @@ class SimulatedSite:
             settings,
             prices=market.forecast_source,
             meter=ForecastSource(self._read_past_load, settings.interval_seconds, is_meter=True),
-            apply_setpoints=self._apply_setpoints,
+            apply_setpoints=self.apply_setpoints,
             on_shift=self._record_shift,
         )
         self._job = None if settings.kind == "battery_bank" else self._generate_job()
@@ -115,12 +115,30 @@ class SimulatedSite:
         """Decide the interval at `start`, and check the model against the machine's own clock."""
         earliest_round = self._schedule.get_round_number(time.time())
         decision = await self.site.decide_interval(start)
-        if (version := decision.model_version) is not None:
-            violations, highest_versions = self._audit.violations, self._audit.highest_versions
-            violations["stale_model"] += earliest_round - version > MAX_MODEL_AGE_ROUNDS
-            violations["lower_version"] += version < highest_versions.get(self.name, 0)
-            highest_versions[self.name] = version
+        if decision.model_version is not None:
+            self.check_version(decision.model_version, earliest_round)
         return decision
+
+    def check_version(self, version: int, current_round: int) -> None:
+        """Audit the use of model `version` in `current_round`."""
+        violations, highest_versions = self._audit.violations, self._audit.highest_versions
+        violations["stale_model"] += current_round - version > MAX_MODEL_AGE_ROUNDS
+        violations["lower_version"] += version < highest_versions.get(self.name, 0)
+        highest_versions[self.name] = max(version, highest_versions.get(self.name, 0))
+
+    async def apply_setpoints(self, setpoints: list[Setpoint]) -> None:
+        """Audit each remote load against the answers that the cluster gave."""
+        self._setpoint = setpoints[-1] if setpoints else None
+        for setpoint in setpoints:
+            for load in setpoint.remote_loads:
+                shift = self._accepted.get(load.shift_id)
+                self._audit.violations["unaccepted_remote_load"] += not (
+                    shift is not None
+                    and shift.destination == load.region
+                    and (shift.start or setpoint.end) <= setpoint.start
+                    and setpoint.end <= (shift.end or setpoint.start)
+                    and load.power_kw <= (shift.power_kw or 0)
+                )
 
     def settle_interval(self) -> None:
         """Charge the last applied setpoint at the actual prices. Call it once per decision."""
@@ -209,16 +227,3 @@ class SimulatedSite:
             self._accepted[shift.id] = shift
         else:
             self._accepted.pop(shift.id, None)
-
-    async def _apply_setpoints(self, setpoints: list[Setpoint]) -> None:
-        self._setpoint = setpoints[-1] if setpoints else None
-        for setpoint in setpoints:
-            for load in setpoint.remote_loads:
-                shift = self._accepted.get(load.shift_id)
-                self._audit.violations["unaccepted_remote_load"] += not (
-                    shift is not None
-                    and shift.destination == load.region
-                    and (shift.start or setpoint.end) <= setpoint.start
-                    and setpoint.end <= (shift.end or setpoint.start)
-                    and load.power_kw <= (shift.power_kw or 0)
-                )
