@@ -5,7 +5,7 @@ import pytest
 
 from cerise.config.changes import check_topology_change
 from cerise.config.topology import Direction
-from cerise.config.topology_file import load_topology, parse_topology
+from cerise.config.topology_file import DEFAULT_TOPOLOGY_PATH, load_topology, parse_topology
 from cerise.errors import InputError
 
 SMALLEST = """
@@ -126,3 +126,13 @@ def test_change_that_would_reinterpret_stored_state_is_refused(
 ) -> None:
     with pytest.raises(InputError, match=re.escape(expected_message)):
         check_topology_change(parse_topology(SMALLEST), parse_topology(text))
+
+
+def test_running_training_can_change_its_timeouts_but_not_its_period() -> None:
+    text = DEFAULT_TOPOLOGY_PATH.read_text() + "[training]\n"
+
+    changes = check_topology_change(load_topology(), parse_topology(text + "grace_seconds = 3"))
+
+    assert changes == ["change [training] grace_seconds to 3.0"]
+    with pytest.raises(InputError, match="restore period_seconds=300"):
+        check_topology_change(load_topology(), parse_topology(text + "period_seconds = 200"))

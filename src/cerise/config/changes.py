@@ -5,6 +5,7 @@ from collections.abc import Sequence
 import msgspec
 
 from cerise.config.topology import Line, Operator, Region, Topology
+from cerise.config.training import ADJUSTABLE_FIELDS
 from cerise.errors import InputError
 
 # (table, field) -> why the field is fixed, and what to do instead.
@@ -30,6 +31,9 @@ def check_topology_change(old: Topology, new: Topology) -> list[str]:
     for table in fixed_tables:
         old_settings, new_settings = getattr(old, table), getattr(new, table)
         for field in _list_changed_fields(old_settings, new_settings):
+            if table == "training" and field in ADJUSTABLE_FIELDS:
+                changes.append(f"change [training] {field} to {getattr(new_settings, field)}")
+                continue
             raise InputError(
                 f"[{table}] {field}={getattr(new_settings, field)} cannot change in an existing "
                 f"alliance; restore {field}={getattr(old_settings, field)}"
