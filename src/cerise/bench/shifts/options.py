@@ -15,10 +15,11 @@ from cerise.config.topology_file import MAX_GATEWAY_COUNT
 from cerise.errors import InputError
 from cerise.runtime.process import raise_file_limit
 
-# About half of what one process can handle, so that bursts do not queue.
+# What one process handles with thousands of connections (journal/shift-benchmark.md).
 _MESSAGES_PER_PROCESS_SECOND = 25_000
 _REQUESTS_PER_PROCESS_SECOND = 500_000
 _MAX_CONNECTIONS_PER_PROCESS = 15_000
+_MAX_IDLE_GENERATOR_COUNT = 6
 _RESERVED_FILE_COUNT = 200
 # Checking a partition takes about 200 bytes of memory for each of its rows.
 _ROWS_PER_PARTITION = 4_000_000
@@ -85,9 +86,11 @@ def count_generators(demand: Demand, options: RunOptions) -> int:
     if options.generator_count is not None:
         return options.generator_count
     connection_count = int(demand.connection_counts.sum())
-    # A generator's delays count as latency, so it gets more headroom than a gateway.
+    rate = demand.peak_rates.sum()
     count = max(
-        count_processes(1.25 * demand.peak_rates.sum(), demand.batch_size, connection_count),
+        count_processes(rate, demand.batch_size, connection_count),
+        # A generator's queueing counts as latency, so it stays mostly idle while cores are free.
+        min(count_processes(4 * rate, demand.batch_size, 0), _MAX_IDLE_GENERATOR_COUNT),
         min(math.ceil(demand.request_count / _ROWS_PER_PARTITION), _MAX_PARTITION_COUNT_FOR_ROWS),
     )
     return math.ceil(count / options.shard_count)

@@ -1,10 +1,11 @@
 """Sends a partition on its schedule, whether or not earlier requests have been answered."""
 
 import time
-from collections.abc import Mapping
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Mapping, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
 from itertools import pairwise
 from pathlib import Path
+from typing import BinaryIO
 
 import numpy as np
 from numpy.typing import NDArray
@@ -35,6 +36,8 @@ _MAX_BLOCK_MESSAGE_COUNT = 128
 _MAX_BLOCK_ROW_COUNT = 2048
 # A sender that is behind its schedule still reads answers this often.
 _POLL_INTERVAL_SECONDS = 0.0005
+# Each write hands the GIL to the spool thread and back, so writes are large and rare.
+_SPOOL_WRITE_SIZE = 4 << 20
 
 
 def find_message_starts(rows: Records, batch_size: int) -> NDArray[np.int64]:
@@ -49,6 +52,11 @@ def find_message_starts(rows: Records, batch_size: int) -> NDArray[np.int64]:
     is_start[1:-1] = (np.diff(rows["send_us"]) != 0) | (np.diff(compute_connection_keys(rows)) != 0)
     is_start |= (positions - np.maximum.accumulate(positions * is_start)) % batch_size == 0
     return positions[is_start]
+
+
+def _write_chunks(file: BinaryIO, chunks: Sequence[bytes]) -> None:
+    file.write(b"".join(chunks))
+    file.flush()
 
 
 class Sender:
@@ -68,9 +76,12 @@ class Sender:
         self._start_time = time.monotonic() + start.unix_us / MICROSECONDS_PER_SECOND - time.time()
         self._unanswered_count = 0
         self._spool_paths = (spool_path, spool_path.with_suffix(".times"))
-        self._spool_files = [path.open("wb", buffering=1 << 20) for path in self._spool_paths]
+        self._spool_files = [path.open("wb") for path in self._spool_paths]
         # A write can wait for the file system's journal, which the replicas keep busy.
         self._spool_writer = ThreadPoolExecutor(1)
+        self._spool_writes: list[Future[None]] = []
+        self._unwritten_chunks: list[tuple[bytes, bytes]] = []
+        self._unwritten_size = 0
 
     def get_elapsed_us(self) -> int:
         return int((time.monotonic() - self._start_time) * MICROSECONDS_PER_SECOND)
@@ -117,8 +128,9 @@ class Sender:
 
     def collect_answers(self, rows: Records, first_tag: int) -> None:
         """Record in `rows` the answers received since the last call."""
-        for file in self._spool_files:
-            self._spool_writer.submit(file.flush).result()
+        self._start_spool_write()
+        while self._spool_writes:
+            self._spool_writes.pop().result()
         answers = map_rows(self._spool_paths[0], ANSWER_DTYPE)
         answer_times_us = map_rows(self._spool_paths[1], np.dtype(np.int64))
         if first_tag:
@@ -155,17 +167,24 @@ class Sender:
         return [encode_frame(kind, data[start:end]) for start, end in pairwise(offsets)]
 
     def _spool_answers(self) -> bool:
+        """Move the pool's answers to the spool. Return whether there were any."""
         payloads, times = self._pool.answer_payloads, self._pool.answer_times
         if not payloads:
             return False
         counts = np.fromiter(map(len, payloads), np.int64) // ANSWER_DTYPE.itemsize
         times_us = ((np.array(times) - self._start_time) * MICROSECONDS_PER_SECOND).astype(np.int64)
-        self._unanswered_count -= int(counts.sum())
-        self._spool_writer.submit(self._write_spool, b"".join(payloads), times_us.repeat(counts))
+        answers = b"".join(payloads)
         payloads.clear()
         times.clear()
+        self._unanswered_count -= len(answers) // ANSWER_DTYPE.itemsize
+        self._unwritten_chunks.append((answers, times_us.repeat(counts).tobytes()))
+        self._unwritten_size += len(answers)
+        if self._unwritten_size >= _SPOOL_WRITE_SIZE:
+            self._start_spool_write()
         return True
 
-    def _write_spool(self, answers: bytes, times_us: NDArray[np.int64]) -> None:
-        self._spool_files[0].write(answers)
-        self._spool_files[1].write(times_us.data)
+    def _start_spool_write(self) -> None:
+        columns = zip(*self._unwritten_chunks, strict=True)
+        for file, chunks in zip(self._spool_files, columns, strict=False):
+            self._spool_writes.append(self._spool_writer.submit(_write_chunks, file, chunks))
+        self._unwritten_chunks, self._unwritten_size = [], 0
