@@ -39,6 +39,7 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> LocalCluster:
 class ScriptedConnection:
     def __init__(self, stream: TlsStream, steps: list[Step], received: list[bytes]) -> None:
         self._stream, self._steps, self._received = stream, steps, received
+        self._is_used = False
 
     def handle_data(self, data: bytes) -> None:
         _, kind, _ = wire.FRAME_HEADER.unpack_from(data)
@@ -50,6 +51,11 @@ class ScriptedConnection:
         step = self._steps.pop(0) if len(self._steps) > 1 else self._steps[0]
         if step == "disconnect":
             self._stream.abort()
+        elif step == "accept on a new connection":
+            fields = {"reason": Reason.NO_LEADER} if self._is_used else ACCEPTED
+            self._stream.write(
+                encode_frame(SiteFrame.ANSWERS, self._create_answer(request, fields))
+            )
         elif step == "accept and revoke":
             self._stream.write(
                 encode_frame(SiteFrame.REVOCATIONS, self._create_answer(request, REVOKED) * 2)
@@ -57,6 +63,7 @@ class ScriptedConnection:
             )
         elif isinstance(step, dict):
             self._stream.write(encode_frame(SiteFrame.ANSWERS, self._create_answer(request, step)))
+        self._is_used = True
 
     def handle_close(self) -> None:
         pass
@@ -132,6 +139,14 @@ def test_retries_repeat_the_request_and_never_hide_an_earlier_copy(
     shift = run_script(cluster, steps, request_shift, timeout_seconds=timeout_seconds)
 
     assert (shift.status, shift.reason) == expected
+
+
+def test_gateway_without_a_leader_is_left_for_another(cluster: LocalCluster) -> None:
+    steps = [{"reason": Reason.NO_LEADER}, "accept on a new connection"]
+
+    shift = run_script(cluster, steps, lambda client, _: client.request_shift(create_request()))
+
+    assert shift.status == "accepted"
 
 
 def test_unreachable_region_is_not_mistaken_for_a_missing_shift(cluster: LocalCluster) -> None:

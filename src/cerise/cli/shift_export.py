@@ -106,10 +106,12 @@ def _open_writer(path: Path | None, schema: pa.Schema) -> Iterator[Callable[[pa.
     def write_table(table: pa.Table) -> None:
         nonlocal row_count
         row_count += len(table)
-        writer.write_table(table)
+        writer.write_table(table if is_parquet else export.format_timestamps(table))
 
     is_parquet = path is not None and path.suffix.lower() == ".parquet"
     writer_type = pyarrow.parquet.ParquetWriter if is_parquet else pyarrow.csv.CSVWriter
+    if not is_parquet:
+        schema = export.format_timestamps(schema.empty_table()).schema
     with _open_output(path) as file, writer_type(file, schema) as writer:
         yield write_table
     if path is not None:

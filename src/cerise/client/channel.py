@@ -27,6 +27,8 @@ _MIN_CONNECT_TIMEOUT_SECONDS = 1.0
 _MAX_CONNECT_TIMEOUT_SECONDS = 8.0
 _MIN_RETRY_SECONDS = 0.005
 _MAX_RETRY_SECONDS = 0.5
+# Bounds the handshakes that a region without a leader gets.
+_LEAVE_INTERVAL_SECONDS = 2.0
 _MAX_CONCURRENT_CALL_COUNT = 4
 _PING_INTERVAL_SECONDS = 5.0
 _PING_TIMEOUT_SECONDS = 3.0
@@ -88,6 +90,7 @@ class RegionChannel:
         self._token = token
         self._handle_revocation = handle_revocation
         self._connection: GatewayConnection | None = None
+        self._leave_time = float("-inf")
         self._connect_lock = asyncio.Lock()
         self._call_slots = asyncio.Semaphore(_MAX_CONCURRENT_CALL_COUNT)
         self._connect_timeout_seconds = _MIN_CONNECT_TIMEOUT_SECONDS
@@ -117,6 +120,8 @@ class RegionChannel:
             else:
                 attempt = [requests[index] for index in open_indexes]
                 new_answers = await connection.exchange_requests(attempt, self._attempt_seconds)
+                if any(answer and answer.reason == Reason.NO_LEADER for answer in new_answers):
+                    self._leave_gateway(connection)
                 open_indexes = [
                     index
                     for index, answer in zip(open_indexes, new_answers, strict=True)
@@ -167,6 +172,13 @@ class RegionChannel:
     def close(self) -> None:
         if self._connection is not None:
             self._connection.close()
+
+    def _leave_gateway(self, connection: GatewayConnection) -> None:
+        """Try another gateway, in case only this one is cut off from the leader."""
+        now = time.monotonic()
+        if len(self._gateways) > 1 and now - self._leave_time > _LEAVE_INTERVAL_SECONDS:
+            self._leave_time = now
+            connection.close()
 
     @staticmethod
     def _record_answer(

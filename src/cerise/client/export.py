@@ -186,6 +186,22 @@ def create_shift_table(
     return pa.Table.from_arrays(columns, schema=SHIFT_SCHEMA)
 
 
+def format_timestamps(table: pa.Table) -> pa.Table:
+    """Replace each timestamp column by RFC 3339 text.
+
+    Arrow's CSV writer resolves the time zone for every value, which takes ten times as long as
+    the rest of a row.
+    """
+    for index, field in enumerate(table.schema):
+        if pa.types.is_timestamp(field.type):
+            values = pc.dictionary_encode(table[index].combine_chunks())
+            text = values.dictionary.cast(pa.timestamp(field.type.unit)).cast(pa.string())
+            text = pc.binary_join_element_wise(pc.replace_substring(text, " ", "T"), "Z", "")
+            column = pa.DictionaryArray.from_arrays(values.indices, text)
+            table = table.set_column(index, field.name, column)
+    return table
+
+
 class EnergySummary:
     """Shift counts and MWh by operator, source and destination."""
 

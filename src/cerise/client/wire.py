@@ -56,7 +56,7 @@ class SiteFrame(IntEnum):
     RESULT = 8
     # Gateway: CALL_HEADER and Failure in JSON. The connection stays open.
     CALL_ERROR = 9
-    # Client: empty. The gateway returns it.
+    # Client: empty. The gateway returns it, unless it has no leader.
     PING = 10
 
 

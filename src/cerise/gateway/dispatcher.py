@@ -5,9 +5,10 @@ API both submit to it. Python runs once per frame and per batch, never per recor
 """
 
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 import numpy as np
+from numpy.typing import NDArray
 
 from cerise.client.wire import ANSWER_RECORD, REQUEST_RECORD
 from cerise.gateway.admission import AdmissionControl
@@ -27,6 +28,8 @@ from cerise.reservations.records import ANSWER_DTYPE, Records
 TICK_SECONDS = 0.005
 # Covers one tick and the time that an answer spends in sockets.
 _DEADLINE_MARGIN_SECONDS = 0.015
+# Up to this size, finding that all senders differ is cheaper than sorting by sender.
+_SMALL_BATCH_SIZE = 128
 _SITE_KEY_MASK = (1 << 32) - 1
 _MAX_SENDER_NUMBER = (1 << 31) - 1
 _REQUEST_SIZE = REQUEST_RECORD.size
@@ -36,6 +39,25 @@ _STATUS_OFFSET = ANSWER_DTYPE.fields["status"][1]  # type: ignore[index]
 _DECISIONS = bytes(set(Status) - {Status.PENDING, Status.CANCELLING, Status.REJECTED})
 
 SendOperations = Callable[[memoryview], object]
+
+
+def _group_answers(
+    answers: Records, sender_ids: Slots, arrival_times: NDArray[np.float64]
+) -> tuple[Records, Iterable[tuple[int, int, float]]]:
+    """Make each sender's answers adjacent, so that it gets one write.
+
+    A group is the sender ID, the index after its last answer, and that request's arrival time.
+    """
+    count = len(answers)
+    if count <= _SMALL_BATCH_SIZE and len(set(id_list := sender_ids.tolist())) == count:
+        return answers, zip(id_list, range(1, count + 1), arrival_times.tolist(), strict=True)
+    order = sender_ids.argsort(kind="stable")
+    sender_ids = sender_ids[order]
+    is_last = np.ones(count, bool)
+    np.not_equal(sender_ids[1:], sender_ids[:-1], is_last[:-1])
+    lasts = is_last.nonzero()[0]
+    columns = (sender_ids[lasts], lasts + 1, arrival_times[order[lasts]])
+    return answers.take(order), zip(*(column.tolist() for column in columns), strict=True)
 
 
 class Dispatcher:
@@ -210,19 +232,9 @@ class Dispatcher:
         table = self._table
         table.release_slots(slots)
         answers["tag"] = table.client_tags[slots]
-        sender_ids = table.sender_ids[slots]
-        # Each sender gets one write. `ends` holds the index after each sender's last answer.
-        if len(slots) == 1:
-            groups = [(sender_ids.item(), 1, table.arrival_times.item(slots.item()))]
-        else:
-            order = sender_ids.argsort(kind="stable")
-            answers, sender_ids = answers.take(order), sender_ids[order]
-            is_last = np.ones(len(slots), bool)
-            np.not_equal(sender_ids[1:], sender_ids[:-1], is_last[:-1])
-            lasts = is_last.nonzero()[0]
-            arrival_times = table.arrival_times[slots[order[lasts]]].tolist()
-            ends = (lasts + 1).tolist()
-            groups = list(zip(sender_ids[lasts].tolist(), ends, arrival_times, strict=True))
+        answers, groups = _group_answers(
+            answers, table.sender_ids[slots], table.arrival_times[slots]
+        )
         records = answers.tobytes()
         self.statistics.statuses += records[_STATUS_OFFSET::_ANSWER_SIZE]
         start = 0

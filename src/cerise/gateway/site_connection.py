@@ -154,7 +154,9 @@ class SiteConnection:
         if self._principal is None:
             self._handle_hello(payload)
         elif kind == SiteFrame.PING:
-            self._stream.write(encode_frame(SiteFrame.PING))
+            # Without a leader no revocation arrives, so the site should try another gateway.
+            if self._services.replicas.has_leader:
+                self._stream.write(encode_frame(SiteFrame.PING))
         elif kind == SiteFrame.CALL:
             self._handle_call(self._principal, payload)
         else:
