@@ -82,6 +82,16 @@ def test_reader_never_sees_part_of_an_append(store: HistoryStore) -> None:
     assert store.read_series("a").values.tolist() == [1, 2, 3]
 
 
+def test_removal_erases_the_values_from_the_file(store: HistoryStore) -> None:
+    store.append_series([create_load([1234.5678])])
+    with pytest.raises(InputError, match="no stored series is named 'b'"):
+        store.remove_series(["a", "b"])
+    assert np.float64(1234.5678).tobytes() in store.path.read_bytes()
+    store.remove_series(["a"])
+    assert store.list_series() == []
+    assert np.float64(1234.5678).tobytes() not in store.path.read_bytes()
+
+
 def test_newer_or_damaged_store_is_refused(store: HistoryStore) -> None:
     store.append_series([create_load([1])])
     with closing(sqlite3.connect(store.path)) as connection:

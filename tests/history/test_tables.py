@@ -12,7 +12,7 @@ import pyarrow.parquet
 import pytest
 
 from cerise.errors import InputError
-from cerise.learning.history.formats import buffer, csv_table, source
+from cerise.learning.history.formats import csv_table, source
 from cerise.learning.history.readers import ReadOptions, read_file
 from tests.history.support import describe_series, parse_time, read_text, write_text
 
@@ -132,10 +132,9 @@ def test_change_of_resolution_gives_two_series(tmp_path: Path, header: str) -> N
 
 
 @pytest.mark.parametrize("file_format", ["csv", "parquet"])
-def test_interleaved_sites_survive_batching_and_spilling(
+def test_interleaved_sites_survive_batching(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, file_format: str
 ) -> None:
-    monkeypatch.setattr(buffer, "SPILL_THRESHOLD_BYTES", 1000)
     monkeypatch.setattr(csv_table, "BATCH_CELL_COUNT", 1000)
     monkeypatch.setattr(csv_table, "MAX_LINE_BYTES", 4096)
     values = np.random.default_rng(0).uniform(0, 9, (300, 20)).round(2)

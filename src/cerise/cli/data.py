@@ -176,3 +176,13 @@ def list_history(directory: NodeDirectory) -> None:
         for summary in HistoryStore(directory.data_directory / DIRECTORY_NAME).list_series()
     ]
     _print_series(rows, "" if rows else "No history is stored; add some with `cerise data import`.")
+
+
+@command.command("remove")
+@click.argument("names", nargs=-1, required=True)
+@add_store_options
+@format_option
+def remove_history(names: tuple[str, ...], directory: NodeDirectory) -> None:
+    """Erase the stored series NAMES. Privacy budget that they have spent stays spent."""
+    HistoryStore(directory.data_directory / DIRECTORY_NAME).remove_series(names)
+    print_result({"removed_names": names}, lambda: f"Removed {len(names)} series.")

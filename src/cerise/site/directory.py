@@ -94,7 +94,7 @@ class SiteDirectory(NodeDirectory):
             if len(set(keys)) < len(keys) or len({summary.unit for summary in summaries}) > 1:
                 raise InputError(
                     f"{store.path} must hold one price per region, all in one currency; "
-                    "see `cerise data list`"
+                    "erase the others with `cerise data remove`"
                 )
         return {
             key: store.read_series(

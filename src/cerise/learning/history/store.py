@@ -2,7 +2,7 @@
 
 import math
 import sqlite3
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from contextlib import closing, contextmanager
 from dataclasses import dataclass, replace
 from pathlib import Path
@@ -129,6 +129,17 @@ class HistoryStore:
                 for series in trimmed
                 if len(series.values)
             ]
+
+    def remove_series(self, names: Collection[str]) -> None:
+        """Erase the series in `names`, or raise InputError and erase none if one is not stored."""
+        if unknown_names := set(names) - {summary.name for summary in self.list_series()}:
+            raise InputError(
+                f"no stored series is named {min(unknown_names)!r}; see `cerise data list`"
+            )
+        with self._open_transaction("IMMEDIATE") as connection:
+            connection.execute("PRAGMA secure_delete = ON")
+            for table in ("series", "chunks"):
+                connection.executemany(f"DELETE FROM {table} WHERE name = ?", zip(names))
 
     @contextmanager
     def _open_transaction(self, mode: str) -> Iterator[sqlite3.Connection]:

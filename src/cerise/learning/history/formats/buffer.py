@@ -1,5 +1,6 @@
 """Groups readings by series in bounded memory, whatever their order in the file."""
 
+import os
 import tempfile
 from array import array
 from collections.abc import Iterator
@@ -11,7 +12,7 @@ from cerise.errors import InputError
 from cerise.learning.history.options import MAX_NAME_LENGTH, MAX_SERIES_COUNT
 from cerise.learning.history.series import SeriesKind, Timestamps, Values
 
-SPILL_THRESHOLD_BYTES = 32 * 2**20
+_WRITE_BUFFER_BYTES = 2**20
 
 
 class SeriesKey(NamedTuple):
@@ -26,14 +27,14 @@ class SeriesKey(NamedTuple):
 
 
 class ReadingBuffer:
-    """Readings by series. Past a threshold they move to an unlinked, owner-only temporary file.
+    """Readings by series, in an unlinked, owner-only temporary file.
 
     If `series_names` is not empty, other series are discarded.
     """
 
     def __init__(self, series_names: tuple[str, ...] = ()) -> None:
         self._series_names = frozenset(series_names)
-        self._file = tempfile.SpooledTemporaryFile(SPILL_THRESHOLD_BYTES)  # noqa: SIM115
+        self._file = tempfile.TemporaryFile(buffering=_WRITE_BUFFER_BYTES)  # noqa: SIM115
         # Triples of timestamp offset, value offset and byte count.
         self._extents: dict[SeriesKey, array[int]] = {}
         self._last_timestamps: Timestamps | None = None
@@ -71,9 +72,10 @@ class ReadingBuffer:
         )
 
     def _read_extents(self, offsets: "array[int]", sizes: "array[int]") -> Iterator[bytes]:
+        self._file.flush()
+        descriptor = self._file.fileno()
         for offset, size in zip(offsets, sizes, strict=True):
-            self._file.seek(offset)
-            yield self._file.read(size)
+            yield os.pread(descriptor, size, offset)
 
     def _add_series(self, key: SeriesKey) -> None:
         if len(self._extents) == MAX_SERIES_COUNT:

@@ -28,6 +28,7 @@ from cerise.learning.history.units import parse_unit
 SEPARATORS = ",;\t|"
 MAX_HEADER_LINE_NUMBER = 50
 SAMPLE_ROW_COUNT = 30
+_BLOCK_BYTES_PER_COLUMN = 1000
 
 
 @dataclass(frozen=True)
@@ -120,7 +121,8 @@ def _read_batches(
                 pa.csv.ReadOptions(
                     # Arrow reports row numbers only when it parses on one thread.
                     use_threads=False,
-                    block_size=2 * MAX_LINE_BYTES,
+                    # Each block costs one array per column, so wide tables get larger blocks.
+                    block_size=max(2 * MAX_LINE_BYTES, _BLOCK_BYTES_PER_COLUMN * column_count),
                     skip_rows=header.line_number,
                     column_names=[str(index) for index in range(column_count)],
                 ),

@@ -81,7 +81,10 @@ class NumberParser:
                 for character in (separator, "'", " "):
                     texts = pc.replace_substring(texts, character, "")
                 column = _convert_plain_numbers(texts, decimal)
-        return np.asarray(column.cast(pa.float64(), safe=False), np.float64)
+        if not pa.types.is_float64(column.type):
+            column = column.cast(pa.float64(), safe=False)
+        values: Values = column.to_numpy(zero_copy_only=False)
+        return values
 
 
 def _convert_plain_numbers(texts: pa.Array, decimal: str) -> pa.Array:

@@ -1,5 +1,6 @@
 """Turns the batches of a CSV or Parquet table into series."""
 
+import itertools
 import unicodedata
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
@@ -15,7 +16,7 @@ from cerise.learning.history.formats.grid import infer_series
 from cerise.learning.history.formats.layout import Layout, ValueColumn
 from cerise.learning.history.formats.numbers import NumberParser
 from cerise.learning.history.formats.timestamps import parse_timestamps
-from cerise.learning.history.options import MAX_TIMESTAMP_COUNT, ReadOptions
+from cerise.learning.history.options import MAX_SERIES_COUNT, MAX_TIMESTAMP_COUNT, ReadOptions
 from cerise.learning.history.series import Series, SeriesKind, Timestamps
 from cerise.learning.history.units import classify_unit, parse_unit
 
@@ -51,9 +52,10 @@ def read_table(layout: Layout, batches: Iterable[Batch], options: ReadOptions) -
             raise InputError(f"{count} columns are named {label!r}; give each its own name")
     timestamp_table = _TimestampTable(layout)
     number_parser = NumberParser(options.decimal, layout.default_decimal)
+    key_cache: dict[tuple[str, ...], list[SeriesKey]] = {}
     with ReadingBuffer(options.series_names) as buffer:
         for batch in batches:
-            _add_batch(buffer, layout, batch, timestamp_table, number_parser, options)
+            _add_batch(buffer, layout, batch, timestamp_table, number_parser, key_cache, options)
         parsed = parse_timestamps(
             timestamp_table.line_numbers,
             timezone=layout.timezone or options.timezone,
@@ -125,6 +127,7 @@ def _add_batch(
     batch: Batch,
     timestamp_table: _TimestampTable,
     number_parser: NumberParser,
+    key_cache: dict[tuple[str, ...], list[SeriesKey]],
     options: ReadOptions,
 ) -> None:
     timestamp_indices = timestamp_table.index_rows(batch)
@@ -136,29 +139,26 @@ def _add_batch(
         columns = {index: column.take(rows) for index, column in batch.columns.items()}
         batch, timestamp_indices = Batch(columns, batch.line_numbers[rows]), timestamp_indices[rows]
     number_parser.infer_decimal(batch.columns[column.index] for column in layout.value_columns)
-    key_indices = layout.get_key_indices()
-    codes, first_rows, cells = _encode_rows(batch, key_indices)
+    codes, first_rows, cells = _encode_rows(batch, layout.get_key_indices())
     # NumPy sorts 16-bit keys by radix, several times faster than wider ones.
     order = np.argsort(codes.astype(np.min_scalar_type(len(first_rows))), kind="stable")
-    boundaries = np.cumsum(np.bincount(codes))[:-1]
-    timestamp_groups = np.split(timestamp_indices[order], boundaries)
-    key_cells = [
-        {index: clean_text(texts[code]) for index, texts in zip(key_indices, cells, strict=True)}
-        for code in range(len(first_rows))
-    ]
-    for row, row_cells in zip(first_rows, key_cells, strict=True):
-        if layout.name_indices and not row_cells[layout.name_indices[0]]:
-            header = layout.headers[layout.name_indices[0]]
-            raise InputError(f"line {batch.line_numbers[row]}: column {header!r} is empty")
-    for column in layout.value_columns:
+    ends = np.cumsum(np.bincount(codes)).tolist()
+    timestamp_indices = timestamp_indices[order]
+    groups = []
+    for code, (start, end) in enumerate(itertools.pairwise([0, *ends])):
+        row_cells = tuple(texts[code] for texts in cells)
+        if row_cells not in key_cache:
+            line_number = int(batch.line_numbers[first_rows[code]])
+            key_cache[row_cells] = _build_keys(layout, row_cells, line_number, options)
+            if len(key_cache) * len(layout.value_columns) > MAX_SERIES_COUNT:
+                raise InputError(f"the file has more than {MAX_SERIES_COUNT} series; split it")
+        groups.append((key_cache[row_cells], timestamp_indices[start:end], slice(start, end)))
+    for position, column in enumerate(layout.value_columns):
         values = number_parser.parse_column(
             layout.headers[column.index], batch.columns[column.index], batch.line_numbers
-        )
-        value_groups = np.split(values[order], boundaries) if len(boundaries) else [values]
-        for row_cells, timestamps, group in zip(
-            key_cells, timestamp_groups, value_groups, strict=True
-        ):
-            buffer.add_readings(_build_key(layout, column, row_cells, options), timestamps, group)
+        )[order]
+        for keys, timestamps, rows_slice in groups:
+            buffer.add_readings(keys[position], timestamps, values[rows_slice])
 
 
 def _require_empty_rows(layout: Layout, batch: Batch, is_selected: pa.Array) -> None:
@@ -171,6 +171,18 @@ def _require_empty_rows(layout: Layout, batch: Batch, is_selected: pa.Array) -> 
                 f"line {batch.line_numbers[rows[index]]} has a value but no time; "
                 "add the time or remove the line"
             )
+
+
+def _build_keys(
+    layout: Layout, row_cells: tuple[str, ...], line_number: int, options: ReadOptions
+) -> list[SeriesKey]:
+    """Return the series of each value column in a row with `row_cells` in its key columns."""
+    cells = dict(zip(layout.get_key_indices(), map(clean_text, row_cells), strict=True))
+    if layout.name_indices and not cells[layout.name_indices[0]]:
+        raise InputError(
+            f"line {line_number}: column {layout.headers[layout.name_indices[0]]!r} is empty"
+        )
+    return [_build_key(layout, column, cells, options) for column in layout.value_columns]
 
 
 def _build_key(
