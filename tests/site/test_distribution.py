@@ -196,15 +196,21 @@ async def test_damaged_model_file_is_fetched_again(
 async def test_only_the_operators_own_sites_are_served(idle_cluster: LocalCluster) -> None:
     async with serve_models(idle_cluster) as server:
         digest = compute_digest(await publish_model(idle_cluster, server, 100)).hex()
-        for token in (
-            "invalid",
-            issue_test_token(idle_cluster, operator_index=1),
-            issue_test_token(idle_cluster, TokenRole.VIEWER),
-            issue_test_token(idle_cluster, lifetime_seconds=-1),
+        viewer_token = issue_test_token(idle_cluster, TokenRole.VIEWER, 1)
+        for token, status in (
+            ("invalid", 401),
+            (issue_test_token(idle_cluster, operator_index=1), 401),
+            (issue_test_token(idle_cluster, lifetime_seconds=-1), 401),
+            (viewer_token, 403),
         ):
             for path in (f"/v1/models/{digest}", f"/v1/announcement?nonce={'0' * 32}"):
-                assert (await fetch_path(idle_cluster, path, token)).status == 401
-        assert server.get_status()["site_count"] == 0
+                assert (await fetch_path(idle_cluster, path, token)).status == status
+        response = await fetch_path(idle_cluster, "/v1/sites", issue_test_token(idle_cluster))
+        assert response.status == 403
+        counts = msgspec.json.decode(
+            (await fetch_path(idle_cluster, "/v1/sites", viewer_token)).body
+        )
+        assert (counts["served_version"], counts["site_count"]) == (100, 0)
 
 
 @run_in_loop

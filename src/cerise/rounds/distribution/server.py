@@ -84,6 +84,7 @@ class ModelServer:
             Route("GET", protocol.ANNOUNCEMENT_PATH, self._handle_announcement),
             Route("GET", protocol.MANIFEST_PATH, self._handle_manifest),
             Route("GET", protocol.MODEL_PATH, self._handle_model),
+            Route("GET", protocol.SITES_PATH, self._handle_sites),
         ]
         application = HttpApplication(routes, self._authenticate)
         context = self._context
@@ -144,14 +145,20 @@ class ModelServer:
     def _authenticate(self, token: bytes) -> Principal:
         principal = self._verifier.verify(token.decode("latin-1"))
         operator_index = self._context.node.index
-        if principal.role is not TokenRole.SITE or principal.operator_index != operator_index:
+        if principal.role is TokenRole.SITE and principal.operator_index != operator_index:
             raise AuthorizationError(
-                f"this server needs a site token of operator {operator_index}, not a "
-                f"{principal.role} token of operator {principal.operator_index}"
+                f"this server serves the sites of operator {operator_index}, not those of "
+                f"operator {principal.operator_index}"
             )
         return principal
 
+    def _handle_sites(self, request: Request[Principal]) -> Response:
+        if request.principal.role is TokenRole.SITE:
+            raise AuthorizationError("a site token cannot read the site counts; use a viewer token")
+        return Response(msgspec.json.encode(self.get_status()))
+
     async def _handle_announcement(self, request: Request[Principal]) -> Response:
+        _require_site(request.principal)
         query = request.parse_query(protocol.AnnouncementQuery)
         request_time_ms, request_seconds = math.ceil(time.time() * 1000), time.monotonic()
         self._reports[request.principal.site_index] = _SiteReport(
@@ -187,6 +194,7 @@ class ModelServer:
         return Response(read_manifest(self._context.directory.path))
 
     async def _handle_model(self, request: Request[Principal]) -> Response | StreamingResponse:
+        _require_site(request.principal)
         digest_hex = request.path_parameters["digest"]
         model = next((each for each in self._models if each.digest_hex == digest_hex), None)
         if model is None:
@@ -217,6 +225,11 @@ class ModelServer:
     async def _stream_part(self, part: bytes | memoryview) -> AsyncIterator[bytes | memoryview]:
         yield part
         self._sent_bytes.inc(len(part))
+
+
+def _require_site(principal: Principal) -> None:
+    if principal.role is not TokenRole.SITE:
+        raise AuthorizationError(f"this path needs a site token, not a {principal.role} token")
 
 
 def _parse_range(header: bytes, size: int) -> range | None:
