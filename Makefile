@@ -11,6 +11,8 @@ demo: $(INSTALLED)
 	$(BIN)/cerise demo
 
 test: lint
+	$(BIN)/python -m cerise.reservations.precompile
+	$(BIN)/python -m cerise.crypto.precompile
 	$(BIN)/pytest --numprocesses $(TEST_PROCESS_COUNT) --dist loadfile --durations 15
 
 lint: $(INSTALLED)-dev

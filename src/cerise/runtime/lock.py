@@ -25,7 +25,15 @@ def get_lock_holder(directory: NodeDirectory) -> int | None:
             lock_type, *_, pid = _FLOCK.unpack(fcntl.fcntl(file, fcntl.F_GETLK, query))
     except FileNotFoundError:
         return None
-    return None if lock_type == fcntl.F_UNLCK else int(pid)
+    if lock_type == fcntl.F_UNLCK:
+        return None
+    if pid <= 0:
+        # Such a value would make `os.kill` signal a whole process group.
+        raise InputError(
+            f"{directory.path} is in use by a process in another container or on another machine; "
+            "run the command there"
+        )
+    return int(pid)
 
 
 @contextmanager

@@ -46,6 +46,8 @@ def run_node(
     os.umask(0o077)
     signal.signal(signal.SIGHUP, signal.SIG_IGN)
     raise_file_limit()
+    # A core dump would contain keys, key shares and readings.
+    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
     configure_logging(directory.load_settings().name)
     with lock_node_directory(directory):
         context = NodeContext(directory)
