@@ -16,7 +16,7 @@ from cerise.transport import Listener, Router
 from tests.raft.ledger import chain_digest
 from tests.support.clusters import create_cluster, format_topology
 
-OPTIONS = RaftOptions(max_cached_bytes=1 << 18, retained_entry_count=2)
+OPTIONS = RaftOptions(max_cached_bytes=1 << 18)
 TIMEOUT_SECONDS = 60
 
 

@@ -199,3 +199,18 @@ def test_snapshot_ahead_of_the_log_is_no_damage() -> None:
     assert slow.raft.state.log.last_term > slow.disk.image.writes[-1].hard_state.term
     assert slow.raft.get_status().disk_state == "established"
     scenario.check_progress()
+
+
+def test_member_that_returns_soon_needs_no_snapshot_even_from_another_leader() -> None:
+    scenario = Scenario(member_count=5, snapshot_interval=2)
+    old_leader, absent, *_ = scenario.list_nodes_leader_first()
+    absent.crash()
+    for number in range(6):
+        scenario.commit_payload(b"%d." % number)
+    scenario.run_for(0.05)
+    old_leader.crash()
+    assert scenario.get_leader().raft.get_status().snapshot_index > absent.raft.state.log.last_index
+    absent.start()
+    scenario.run_until(lambda: not absent.raft.is_recovering)
+
+    assert absent.raft.get_status().installed_snapshot_count == 0

@@ -11,10 +11,10 @@ from tests.simulation.node import SimulatedNode
 
 # Production timers, with limits so small that short runs read from disk and transfer snapshots.
 SIMULATION_OPTIONS = RaftOptions(
-    max_message_bytes=2048,
-    max_inflight_bytes=16_384,
-    max_cached_bytes=4096,
-    retained_entry_count=4,
+    max_message_bytes=4096,
+    max_inflight_bytes=32_768,
+    max_cached_bytes=8192,
+    max_retained_bytes=12_000,
     transfer_retry_seconds=0.05,
     disk_stall_seconds=0.3,
 )

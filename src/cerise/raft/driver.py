@@ -83,7 +83,7 @@ class RaftDriver:
         self._links: dict[int, Link] = {}
         self._inbound_connections: dict[int, Connection] = {}
         self._timer: asyncio.TimerHandle | None = None
-        self._is_started = False
+        self._is_started = self._is_closed = False
         self._outcome: asyncio.Future[None] = self._loop.create_future()
         # A long snapshot must not delay the preparation of the next log segment.
         self._scheduler = LoopScheduler("raft-snapshots", self._outcome)
@@ -132,6 +132,9 @@ class RaftDriver:
 
     def close(self) -> None:
         """Stop at once, as a crash would."""
+        if self._is_closed:
+            return
+        self._is_closed = True
         if not self._outcome.done():
             self._outcome.set_result(None)
         for link in self._links.values():

@@ -33,6 +33,7 @@ class Follower:
         ):
             self._is_response_due = True
         self._generation = message.generation
+        state.replicated_index = message.replicated_index
         self._read_sequence = max(self._read_sequence, message.read_sequence)
 
         log_index = message.previous_index

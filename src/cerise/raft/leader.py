@@ -118,9 +118,11 @@ class Leader:
 
     def advance_commit_index(self) -> None:
         state = self._state
-        match_indexes = [p.match_index if p.is_voter else 0 for p in self._followers]
-        match_indexes.append(state.log.durable_index)
+        match_indexes = [state.log.durable_index]
+        for progress in self._followers:
+            match_indexes.append(progress.match_index if progress.is_voter else 0)
         majority_index = compute_majority_value(match_indexes)
+        state.replicated_index = min(match_indexes)
         # Entries of earlier terms commit only together with one of this term.
         if majority_index >= self.first_index:
             state.advance_commit_index(majority_index)
@@ -159,6 +161,19 @@ class Leader:
         if self._resignation_deadline is not None and not self._is_transfer_sent:
             self._continue_transfer()
         return deadline
+
+    def check_idle(self) -> bool:
+        """Advance the commit index. Return True if it stayed, and there is nothing to send."""
+        state = self._state
+        last_index = state.log.last_index
+        commit_index = state.commit_index
+        self.advance_commit_index()
+        for progress in self._followers:
+            if progress.send_time < 0 or (
+                progress.next_index <= last_index and not progress.is_probing
+            ):
+                return False
+        return state.commit_index == commit_index and self._resignation_deadline is None
 
     def has_capacity(self) -> bool:
         """Whether every entry so far is on its way to a majority, so that another can follow."""
@@ -245,6 +260,7 @@ class Leader:
             state.commit_index,
             self.read_sequence,
             records,
+            state.replicated_index,
         )
         state.outbox.append((progress.slot, message))
         progress.send_time = state.now

@@ -1,7 +1,7 @@
 """The in-memory view of the log: terms of all entries, and the payloads of the most recent."""
 
 from array import array
-from bisect import bisect_right
+from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
@@ -9,8 +9,8 @@ import msgspec
 
 from cerise.raft.messages import Count, DiskState, LogPosition, Record
 
-# Memory and wire cost of an entry besides its payload; keeps byte limits finite for empty ones.
-RECORD_OVERHEAD_BYTES = 128
+# Counted for each entry besides its payload, so that limits in bytes also bound the entry count.
+RECORD_OVERHEAD_BYTES = 1024
 
 
 class HardState(msgspec.Struct, array_like=True, frozen=True):
@@ -72,6 +72,8 @@ class RaftLog:
         self._submitted_index = base.log_index
         self._terms = array("q", [base.term])
         self._times_ms = array("q", [base.time_ms])
+        # Running total of the entries' sizes.
+        self._end_offsets = array("q", [0])
         self._cache: list[Record] = []
         self.first_cached_index = base.log_index + 1
         self.cached_bytes = 0
@@ -95,6 +97,11 @@ class RaftLog:
     def find_possible_match(self, max_index: int, max_term: int) -> int:
         """Return the highest index within both bounds; below `base` if there is none."""
         return min(max_index, self.base.log_index + bisect_right(self._terms, max_term) - 1)
+
+    def find_index_before(self, log_index: int, max_bytes: int) -> int:
+        """Return the lowest index after which the entries up to `log_index` fit in `max_bytes`."""
+        end_offset = self._end_offsets[log_index - self.base.log_index]
+        return self.base.log_index + bisect_left(self._end_offsets, end_offset - max_bytes)
 
     def get_position(self, log_index: int) -> LogPosition:
         """Summarize the log up to `log_index`, which must be between `base` and `last_index`."""
@@ -124,6 +131,7 @@ class RaftLog:
         self._times_ms.append(record.time_ms)
         self._cache.append(record)
         size = len(record.payload) + RECORD_OVERHEAD_BYTES
+        self._end_offsets.append(self._end_offsets[-1] + size)
         self.cached_bytes += size
         self.unwritten_bytes += size
         if record.nonces:
@@ -140,8 +148,8 @@ class RaftLog:
         self.last_index = last_index
         self.durable_index = min(self.durable_index, last_index)
         self._submitted_index = min(self._submitted_index, last_index)
-        del self._terms[last_index - self.base.log_index + 1 :]
-        del self._times_ms[last_index - self.base.log_index + 1 :]
+        for column in (self._terms, self._times_ms, self._end_offsets):
+            del column[last_index - self.base.log_index + 1 :]
         self.first_cached_index = min(self.first_cached_index, last_index + 1)
         kept_count = last_index + 1 - self.first_cached_index
         self.cached_bytes -= sum(map(get_record_size, self._cache[kept_count:]))
@@ -154,8 +162,8 @@ class RaftLog:
         if log_index <= self.base.log_index:
             return
         base = self.get_position(log_index)
-        del self._terms[: log_index - self.base.log_index]
-        del self._times_ms[: log_index - self.base.log_index]
+        for column in (self._terms, self._times_ms, self._end_offsets):
+            del column[: log_index - self.base.log_index]
         self.base = base
         self.durable_index = max(self.durable_index, log_index)
         self._submitted_index = max(self._submitted_index, log_index)

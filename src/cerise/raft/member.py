@@ -15,6 +15,7 @@ from cerise.raft.leader import Leader, Progress
 from cerise.raft.log import HardState, LogWrite
 from cerise.raft.messages import (
     MAX_ENTRY_BYTES,
+    AppendResponse,
     ChunkRequest,
     ChunkResponse,
     Message,
@@ -172,7 +173,10 @@ class RaftMember:
         self._read_clocks()
         if self.core.handle_message(message) and isinstance(message, _SNAPSHOT_MESSAGE_TYPES):
             self._snapshots.handle_message(message)
-        self._wake()
+        if type(message) is AppendResponse:
+            self._wake_unless_idle_leader()
+        else:
+            self._wake()
 
     def handle_disconnect(self, slot: int) -> None:
         self._read_clocks()
@@ -198,12 +202,12 @@ class RaftMember:
             core.check_timeouts()
         elif core.leader is None:
             core.check_timeouts()
-        if core.leader is None:
-            # A follower's acknowledgement and write are on the leader's critical path.
+        if core.leader is not None:
+            core.leader.advance_commit_index()
+        elif self.applied_index < self.state.commit_index:
+            # A follower's acknowledgement and write are on the critical path; its applying is not.
             core.advance()
             self._perform_io()
-        else:
-            core.leader.advance_commit_index()
         self._publish_leadership()
         self._apply_committed_entries()
         self._is_step_scheduled = False
@@ -216,8 +220,10 @@ class RaftMember:
         self._perform_io()
         if core.leader is not None:
             self._read_entries_for_followers(core.leader)
-        if core.leader_slot != self.leader_slot or (
-            self.applied_index < self.state.commit_index and self._can_apply()
+        if (
+            core.leader_slot != self.leader_slot
+            or self.state.hard_state.term != self.term
+            or (self.applied_index < self.state.commit_index and self._can_apply())
         ):
             self._wake()
         # Frequent timers reveal a stall of this process before it is taken for a silent leader.
@@ -255,6 +261,18 @@ class RaftMember:
         if not self._is_step_scheduled:
             self._is_step_scheduled = True
             self._host.schedule_step()
+
+    def _wake_unless_idle_leader(self) -> None:
+        """Save the step after an acknowledgement that neither commits nor unblocks anything."""
+        leader = self.core.leader
+        if not self._is_step_scheduled and not (
+            leader is not None
+            and not (self._is_proposal_requested or self._reads or self.state.outbox)
+            and not self._log.has_unwritten_records
+            and self.state.is_hard_state_durable
+            and leader.check_idle()
+        ):
+            self._wake()
 
     def _read_clocks(self) -> None:
         state = self.state
@@ -296,7 +314,7 @@ class RaftMember:
         self.state.durable_hard_state = write.hard_state
         self._log.finish_write()
         self._log.evict(self._options.max_cached_bytes)
-        self._wake()
+        self._wake_unless_idle_leader()
 
     def _publish_leadership(self) -> None:
         core = self.core

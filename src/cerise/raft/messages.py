@@ -111,6 +111,8 @@ class Append(BaseMessage, tag=3, frozen=True):
     commit_index: Count
     read_sequence: Count
     records: list[Record]
+    # Every member has the entries up to here, so nobody needs to retain them past a snapshot.
+    replicated_index: Count = 0
 
 
 class AppendResponse(BaseMessage, tag=4, frozen=True):

@@ -1,6 +1,5 @@
 """Saves, offers, serves and installs one member's snapshots, and compacts its log."""
 
-from collections import deque
 from collections.abc import Callable
 from functools import partial
 
@@ -24,8 +23,8 @@ from cerise.raft.snapshots import SnapshotStore, check_file_names
 _ACTIVE_RETRY_COUNT = 8
 # A slow transfer must not let the leader's log grow without bound.
 _MAX_SAVE_DELAY_SECONDS = 120.0
-# The log reaches back at most this many snapshots for a follower that is catching up.
-_MAX_RETAINED_SNAPSHOT_COUNT = 4
+# For a follower that is catching up, the leader retains this many times the usual limit.
+_CATCH_UP_FACTOR = 16
 
 _logger = structlog.get_logger(__name__)
 
@@ -62,13 +61,9 @@ class SnapshotManager:
         self._download: Download | None = None
         self._offer_time = 0.0
         self._transfer_time = float("-inf")
-        self._snapshot_indexes: deque[int] = deque([0], maxlen=_MAX_RETAINED_SNAPSHOT_COUNT)
+        self.snapshot_index = 0
         if manifest is not None:
             self._adopt_manifest(manifest)
-
-    @property
-    def snapshot_index(self) -> int:
-        return self._snapshot_indexes[-1]
 
     def request_save(self, snapshot: Snapshot) -> None:
         check_file_names(snapshot.file_names)
@@ -146,19 +141,28 @@ class SnapshotManager:
         if manifest is None:
             return
         self._adopt_manifest(manifest)
-        log_index = self.snapshot_index - self._state.options.retained_entry_count
+        self._compact_log()
+
+    def _compact_log(self) -> None:
+        state = self._state
+        log = state.log
+        max_bytes = state.options.max_retained_bytes
+        log_index = max(
+            min(state.replicated_index, self.snapshot_index),
+            log.find_index_before(self.snapshot_index, max_bytes),
+        )
         if self._core.leader is not None:
+            min_index = log.find_index_before(self.snapshot_index, _CATCH_UP_FACTOR * max_bytes)
             for progress in self._core.leader.progress_by_slot.values():
                 if self._is_recent(progress.contact_time) and not progress.needs_snapshot:
-                    log_index = min(log_index, progress.match_index)
-        log_index = max(log_index, self._snapshot_indexes[0])
-        self._state.log.compact(log_index)
-        self._log_store.compact_log(self._state.log.base.log_index)
+                    log_index = min(log_index, max(progress.match_index, min_index))
+        log.compact(log_index)
+        self._log_store.compact_log(log.base.log_index)
 
     def _adopt_manifest(self, manifest: Manifest) -> None:
         self.manifest = manifest
         self._file_by_name = {file.name: file for file in manifest.files}
-        self._snapshot_indexes.append(manifest.position.log_index)
+        self.snapshot_index = manifest.position.log_index
         kept_names = {*self._file_by_name, *(self._pending.file_names if self._pending else ())}
         obsolete_names = sorted(self._named_files - kept_names)
         self._named_files = kept_names

@@ -34,6 +34,8 @@ class MemberState:
         self.hard_state = hard_state
         self.durable_hard_state = hard_state
         self.commit_index = log.base.log_index
+        # The last entry that every member is known to hold.
+        self.replicated_index = 0
         # (destination slot, message) pairs that may be sent at once.
         self.outbox: list[tuple[int, Message]] = []
         self.begin_recovery()

@@ -1,5 +1,6 @@
 """Timers and size limits of a group, and the failure detector that adapts its election timeout."""
 
+import math
 from dataclasses import dataclass
 
 # A follower that heard its leader within this share of the election timeout refuses pre-votes.
@@ -26,9 +27,10 @@ class RaftOptions:
     # Per follower: entries sent and not yet acknowledged as durable.
     max_inflight_bytes: int = 8 << 20
     # Older entries leave memory and are read back from the log files.
-    max_cached_bytes: int = 32 << 20
-    # Entries kept before a snapshot, so that a slightly lagging member needs no transfer.
-    retained_entry_count: int = 4096
+    max_cached_bytes: int = 16 << 20
+    # Entries that a snapshot covers stay, up to this size, until every member has them. A member
+    # that returns in time then needs no snapshot transfer.
+    max_retained_bytes: int = 1 << 30
 
 
 WIDE_AREA_OPTIONS = RaftOptions(
@@ -38,7 +40,7 @@ WIDE_AREA_OPTIONS = RaftOptions(
     commit_delay_seconds=0.0,
     disk_stall_seconds=5.0,
     transfer_retry_seconds=1.0,
-    retained_entry_count=256,
+    max_retained_bytes=64 << 20,
 )
 
 
@@ -67,5 +69,4 @@ class FailureDetector:
         )
 
     def _get_stall_seconds(self, now: float) -> float:
-        half_life_count = (now - self._stall_time) / _STALL_HALF_LIFE_SECONDS
-        return self._stall_seconds * float(0.5**half_life_count)
+        return self._stall_seconds * math.exp2((self._stall_time - now) / _STALL_HALF_LIFE_SECONDS)
