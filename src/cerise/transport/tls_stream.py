@@ -7,6 +7,7 @@ returns, which asyncio transports under uvloop do not guarantee (journal/transpo
 import asyncio
 import socket
 import ssl
+import threading
 from collections import deque
 from collections.abc import Callable
 
@@ -14,6 +15,16 @@ RECEIVE_SIZE = 256 * 1024
 _MAX_RECORD_SIZE = 16_384
 # A peer that sends more than this without completing the handshake is disconnected.
 _MAX_HANDSHAKE_BYTES = 64 * 1024
+
+
+class _ThreadBuffers(threading.local):
+    """Shared by a thread's streams. A new 256 KiB object for each read costs three system calls."""
+
+    def __init__(self) -> None:
+        self.receive_buffer = memoryview(bytearray(RECEIVE_SIZE))
+
+
+_thread_buffers = _ThreadBuffers()
 
 
 class TlsStream:
@@ -24,6 +35,7 @@ class TlsStream:
         tcp_socket.setblocking(False)
         tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.socket = tcp_socket
+        self._receive_buffer = _thread_buffers.receive_buffer
         self._incoming = ssl.MemoryBIO()
         self._outgoing = ssl.MemoryBIO()
         self.tls = context.wrap_bio(
@@ -59,12 +71,12 @@ class TlsStream:
     def receive_ciphertext(self, max_size: int = RECEIVE_SIZE) -> int:
         """Read from the socket once and return the number of bytes read."""
         try:
-            ciphertext = self.socket.recv(max_size)
+            size = self.socket.recv_into(self._receive_buffer, max_size)
         except BlockingIOError:
             return 0
-        if not ciphertext:
+        if not size:
             raise EOFError("the peer closed the connection")
-        return self._incoming.write(ciphertext)
+        return self._incoming.write(self._receive_buffer[:size])
 
     def decrypt_received(self) -> bytes:
         """Return the plaintext of all complete records received so far."""

@@ -144,8 +144,9 @@ def _prepare_partition(plan: GeneratorPlan, alliance: Alliance) -> tuple[Records
 def _look_up_shifts(sender: Sender, partition: Records) -> Records:
     """Return answered LOOKUP rows for the unresolved shifts, and for a sample of the others."""
     is_selected = find_unresolved_shifts(partition)
-    sample = np.random.default_rng().integers(0, len(partition), _LOOKUP_SAMPLE_SIZE)
-    is_selected[partition["shift_row"][sample[: len(partition)]]] = True
+    sample_size = min(len(partition), _LOOKUP_SAMPLE_SIZE)
+    sample = np.random.default_rng().choice(len(partition), sample_size, replace=False)
+    is_selected[partition["shift_row"][sample]] = True
     lookups = take_rows(partition, np.flatnonzero(is_selected))
     lookups = take_rows(lookups, np.argsort(compute_connection_keys(lookups), kind="stable"))
     answered_parts = []

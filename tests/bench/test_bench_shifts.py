@@ -1,0 +1,113 @@
+"""`cerise bench shifts` on real clusters."""
+
+import csv
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+import pyarrow.parquet
+import pytest
+
+from cerise.cluster.local import LocalCluster
+from cerise.config.units import format_time
+from tests.bench.histories import TRACE_HEADER
+from tests.support.clusters import format_topology, run_cerise, run_cerise_json
+
+OUTCOMES = ("accepted", "refused", "cancelled", "retried", "rejected", "unknown")
+
+
+def run_benchmark(*options: object) -> dict[str, Any]:
+    report: dict[str, Any] = run_cerise_json("bench", "shifts", *options)
+    assert report["violation_count"] == report["unresolved_count"] == 0
+    assert sum(report[f"{outcome}_count"] for outcome in OUTCOMES) == report["request_count"]
+    return report
+
+
+def test_own_cluster_with_delay_and_killed_leader(tmp_path: Path) -> None:
+    topology_path = tmp_path / "topology.toml"
+    topology_path.write_text(format_topology(("north", "south"), operator_count=0))
+
+    report = run_benchmark(
+        *("--topology", topology_path, "--rate", 200, "--sites", 20, "--duration", 3),
+        *("--round-trip-ms", 20, "--fault", "kill-leader", "--reconnect-storm", 10),
+        *("--history", tmp_path / "history.parquet"),
+    )
+
+    assert report["request_count"] == 600
+    assert report["connection_count"] == 30
+    assert report["accepted_p50_ms"] >= 20
+    assert report["election_count"] >= 1
+    assert report["reconnect_seconds"] > 0
+    assert report["line_totals_checked"]
+    assert report["usage_by_role"]["replica"]["process_count"] == 6
+    history = pyarrow.parquet.read_table(tmp_path / "history.parquet").to_pylist()
+    counts = Counter((row["action"], row["status"]) for row in history)
+    assert counts["reserve", "accepted"] == report["accepted_count"] > 0
+    assert counts["lookup", "accepted"] > 0
+
+
+def test_trace_replays_on_a_running_cluster(cluster: LocalCluster, tmp_path: Path) -> None:
+    (tmp_path / "trace.csv").write_text(
+        f"""{TRACE_HEADER}
+0.0,1,1,cancel,0,1,,,,,
+1.0,1,1,reserve,1,,north,south,300000,400,2
+1.1,1,1,reserve,2,,north,south,300000,400,2
+1.2,1,1,reserve,3,,south,south,1,400,2
+2.0,1,1,reserve,4,,central,south,300000,401,2
+2.1,1,1,retry,5,2,,,,,
+"""
+    )
+
+    report = run_benchmark(
+        *("--cluster", cluster.path, "--trace", tmp_path / "trace.csv"),
+        *("--history", tmp_path / "history.csv"),
+    )
+
+    with (tmp_path / "history.csv").open() as file:
+        # A lookup gives the final state even if an answer missed its deadline.
+        rows = {
+            row["request_index"]: row for row in csv.DictReader(file) if row["action"] == "lookup"
+        }
+    assert rows["1"]["status"] == "cancelled"
+    assert (rows["2"]["status"], rows["2"]["route"]) == ("accepted", "north>central>south")
+    refusal = [rows["4"][name] for name in ("limiting_line", "limiting_interval", "free_kw")]
+    assert refusal == ["central-south", "401", "100000"]
+    assert report["count_by_reason"]["invalid"] == 1
+    assert report["connection_count"] == 3
+    assert report["accepted_energy_ratio"] == 1
+
+
+def test_shards_merge_into_one_report(cluster: LocalCluster, tmp_path: Path) -> None:
+    start_time = format_time(time.time() + 15)
+
+    def run_shard(index: int) -> dict[str, Any]:
+        return run_benchmark(
+            *("--cluster", cluster.path, "--rate", 1000, "--sites", 30, "--duration", 1),
+            *("--mix", "refused", "--batch-size", 10, "--shard", f"{index}/2"),
+            *("--start-at", start_time, "--keep", tmp_path / str(index)),
+        )
+
+    with ThreadPoolExecutor() as executor:
+        shards = list(executor.map(run_shard, (1, 2)))
+    report = run_benchmark("--merge", tmp_path / "1", "--merge", tmp_path / "2")
+
+    assert [shard["request_count"] for shard in shards] == [500, 500]
+    assert report["refused_count"] == sum(shard["refused_count"] for shard in shards) > 0
+    assert report["connection_count"] == 30
+    assert shards[0]["accepted_energy_ratio"] is None
+    assert report["accepted_energy_ratio"] > 0
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        ("--duration 0", "--duration 0 is out of range"),
+        ("--rate 1 --duration 1 --batch-size 500", "gives 1 requests"),
+        ("--cluster . --round-trip-ms 30", "omit them or --cluster"),
+        ("--shard 1/2", "--shard needs --cluster"),
+    ],
+)
+def test_invalid_options_name_the_correction(options: str, message: str) -> None:
+    assert message in run_cerise("bench", "shifts", *options.split(), exit_code=2).stderr
