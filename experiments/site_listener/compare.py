@@ -144,7 +144,7 @@ def main() -> None:
         "epoll, MemoryBIO (TlsServer)": serve_tls_server,
     }
     fork = multiprocessing.get_context("fork")
-    for name, serve in list(servers.items()) * 3:
+    for name, serve in servers.items():
         (port,) = allocate_ports(1)
         barrier, counts = fork.Barrier(CLIENT_COUNT + 1), fork.Queue()
         server = fork.Process(target=serve, args=(port, tls.public_server))

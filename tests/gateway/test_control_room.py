@@ -108,7 +108,7 @@ def test_feed_resumes_and_shows_each_token_only_its_own(cluster: LocalCluster) -
         ):
             with create_client(cluster, TokenRole.SITE, operator_index, site_index) as site:
                 shift = site.request_shift(create_request(start, 1, source))
-                ids[operator_index, site_index] = site.cancel_shift(shift.id, source).id
+                ids[operator_index, site_index] = site.cancel_shift(shift.id).id
 
         cursor, seen = first_cursor, []
         while events := operator.read_events(cursor, limit=1).events:

@@ -5,6 +5,7 @@ import ssl
 import urllib.request
 from pathlib import Path
 
+from cerise.cluster.local import LocalCluster
 from cerise.gateway.services import format_gateway_url
 from cerise.identity.tokens import TokenRole
 from tests.gateway.support import TIMEOUT_SECONDS, call_api
@@ -13,9 +14,12 @@ from tests.support.clusters import issue_test_token, run_cerise, wait_until
 
 
 def test_downloaded_model_passes_verification(tmp_path: Path) -> None:
-    with run_training_cluster(tmp_path / "cluster") as cluster:
+    with run_training_cluster(tmp_path / "cluster") as cluster, contextlib.ExitStack() as stack:
+        # A TrainingCluster can start only aggregators and operators.
+        supervisor = LocalCluster(cluster.path)
         # Without replicas the gateway never becomes ready, but it serves rounds.
-        cluster.start_node("north-gateway-0", wait=False)
+        supervisor.start_node("north-gateway-0", wait=False)
+        stack.callback(supervisor.stop_node, "north-gateway-0")
         version = cluster.run_round().round_number
         token = issue_test_token(cluster, TokenRole.OPERATOR)
 

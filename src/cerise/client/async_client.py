@@ -271,6 +271,9 @@ class AsyncClient:
 
     async def _resolve_reference(self, kind: Kind, shift_id: str, source: str | None) -> Shift:
         request = encode_reference(kind, shift_id)
+        if source is None and kind is Kind.CANCEL:
+            # A cancellation leaves a tombstone in every region that does not have the shift.
+            source = (await self.get_shift(shift_id)).source
         if source is not None:
             (shift,) = await self._resolve_requests(
                 [(self._codec.get_region_index(source), request)]
