@@ -4,7 +4,7 @@ The aggregator stands for all five colluding: it shows any view and keeps whatev
 """
 
 import asyncio
-from collections.abc import Callable, Collection, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import cache
 from pathlib import Path
@@ -98,14 +98,18 @@ class ScriptedAggregator:
             upload_path=directory / "upload",
         )
 
-    def exchange_attestations(self) -> None:
+    def exchange_attestations(self, clock_rounds: Sequence[int] = (0,) * 14) -> None:
         """Relay the restart rule's messages until nobody has one to send."""
         for _ in range(2):
-            for services in self.services.values():
+            for services, clock_round in zip(self.services.values(), clock_rounds, strict=True):
                 contributed_round = services.record.get_latest_round("contribution")
-                command = services.restart_rule.find_command(self._create_view(), contributed_round)
+                command = services.restart_rule.find_command(
+                    self._create_view(), clock_round, contributed_round
+                )
                 if command is not None:
                     self._record_command(command)
+        for services in self.services.values():
+            services.restart_rule.collect_attestations(self._create_view(), ROSTER)
 
     def create_cipher(self, round_number: int) -> RoundCipher:
         return RoundCipher(

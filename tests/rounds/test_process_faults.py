@@ -4,7 +4,6 @@ import signal
 
 import pytest
 
-from cerise.rounds.blocking import call_aggregators
 from cerise.rounds.records import RoundSummary
 from tests.rounds.scenario import STEPS
 from tests.rounds.traffic import find_partial_decryptions, take_traffic
@@ -15,13 +14,9 @@ SHORT_GRACE = {"grace_seconds": 0.05}
 LEADER_STEPS = ("train", "upload", "seal", "endorse", "decrypt", "certify", "publish")
 
 
-def retry_round(cluster: TrainingCluster, round_number: int) -> RoundSummary:
-    return call_aggregators(cluster.path, lambda client: client.retry_round(round_number), 60)
-
-
 def assert_retry_changes_nothing(cluster: TrainingCluster, summary: RoundSummary) -> None:
     model = cluster.fetch_model()
-    assert retry_round(cluster, summary.round_number) == summary
+    assert cluster.retry_round(summary.round_number) == summary
     assert cluster.fetch_model() == model
 
 
@@ -89,7 +84,7 @@ def test_round_publishes_after_the_leader_is_killed(
     round_number = cluster.open_round(signals={cluster.get_leader_name(): (step, signal.SIGKILL)})
     cluster.wait_for_signals()
 
-    retried = retry_round(cluster, round_number)
+    retried = cluster.retry_round(round_number)
 
     assert retried.phase == "published"
     assert cluster.finish_round() == retried
@@ -127,7 +122,7 @@ def test_round_resumes_after_the_aggregators_that_add_are_killed(
 
     cluster.restore_nodes()
 
-    assert retry_round(cluster, round_number).phase == "published"
+    assert cluster.retry_round(round_number).phase == "published"
     assert len(cluster.finish_round().contributor_indexes) == 14
 
 
@@ -161,7 +156,7 @@ def test_restarted_operators_finish_an_endorsed_round(
 
     cluster.restore_nodes()
 
-    assert retry_round(cluster, round_number).phase == "published"
+    assert cluster.retry_round(round_number).phase == "published"
     assert len(cluster.finish_round().contributor_indexes) == 14
 
 

@@ -63,14 +63,10 @@ def get_certified_digest(active: ActiveRound) -> bytes | None:
     return certificate and verify_model_certificate(certificate, ROSTER).training_file.digest
 
 
-async def assert_difference_reveals_victim(
-    aggregator: ScriptedAggregator, first: ActiveRound, second: ActiveRound, is_defended: bool
+def assert_difference_is_victim(
+    aggregator: ScriptedAggregator, larger: ActiveRound, smaller: ActiveRound
 ) -> None:
-    assert len(first.partial_decryptions) >= 10
-    if is_defended:
-        assert not second.partial_decryptions
-        return
-    difference = aggregator.open_manifest(first) - aggregator.open_manifest(second)
+    difference = aggregator.open_manifest(larger) - aggregator.open_manifest(smaller)
     assert np.array_equal(difference, aggregator.get_quantized_update(VICTIM, ROUND))
 
 
@@ -85,7 +81,11 @@ def test_second_manifest_of_a_round_is_not_decrypted(
         headers = await aggregator.collect_headers(ROUND)
         first = await aggregator.show_manifest(ROUND, select_headers(headers, range(11)))
         second = await aggregator.show_manifest(ROUND, select_headers(headers, range(1, 11)))
-        await assert_difference_reveals_victim(aggregator, first, second, is_defended)
+        assert len(first.partial_decryptions) == 14
+        if is_defended:
+            assert not second.partial_decryptions
+        else:
+            assert_difference_is_victim(aggregator, first, second)
         # The search of recorded traffic must notice the same thing.
         quantized = [aggregator.get_quantized_update(index, ROUND) for index in OPERATORS]
         updates = [values.astype(np.float32) for values in quantized]
@@ -95,30 +95,42 @@ def test_second_manifest_of_a_round_is_not_decrypted(
     run_script(tmp_path, script)
 
 
-@with_and_without_defence
-def test_old_disk_and_slow_clock_do_not_allow_a_second_endorsement(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_defended: bool
+@pytest.mark.parametrize("defence", ["whole rule", "no clocks in attestations", "no rule"])
+def test_old_disks_and_slow_clocks_do_not_allow_a_second_endorsement(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, defence: str
 ) -> None:
-    if not is_defended:
+    if defence == "no rule":
         monkeypatch.setattr(RestartRule, "is_round_permitted", lambda *_: True)
+    # Two quorums of 10 share six holders: here two that are restored, and four dishonest ones.
+    restored, dishonest = (8, 9), (10, 11, 12, 13)
+    clock_rounds = [
+        ROUND if index < 8 and defence != "no clocks in attestations" else 0 for index in OPERATORS
+    ]
 
     async def script(aggregator: ScriptedAggregator) -> None:
-        headers = await aggregator.collect_headers(ROUND)
-        # Two quorums of 10 share six holders: four dishonest ones, and two that are restored.
-        first = await aggregator.show_manifest(ROUND, select_headers(headers, range(11)), range(10))
-        for operator_index in range(4, 10):
-            (tmp_path / str(operator_index) / "signed.json").unlink()
-        for operator_index in (4, 5):
-            aggregator.start_operator(operator_index, clock_round=ROUND - 2)
-        for operator_index in range(6, 10):
-            record = SigningRecord(tmp_path / str(operator_index) / "signed.json")
-            services = dataclasses.replace(aggregator.services[operator_index], record=record)
-            aggregator.services[operator_index] = services
-        aggregator.exchange_attestations()
-        second_headers = select_headers(headers, range(1, 11))
-        second = await aggregator.show_manifest(ROUND, second_headers, range(4, 14))
-        assert len(second.endorsements) == (8 if is_defended else 10)
-        await assert_difference_reveals_victim(aggregator, first, second, is_defended)
+        # Operators 0 to 3 are kept out at first, so that they have contributed nothing.
+        headers = await aggregator.collect_headers(ROUND, range(4, 14))
+        first = await aggregator.show_manifest(ROUND, headers, range(4, 14))
+        for index in (*restored, *dishonest):
+            (tmp_path / str(index) / "signed.json").unlink()
+            restart_rule = aggregator.services[index].restart_rule
+            aggregator.start_operator(index, clock_round=0)
+            if index in dishonest:
+                services = dataclasses.replace(
+                    aggregator.services[index], restart_rule=restart_rule
+                )
+                aggregator.services[index] = services
+        aggregator.exchange_attestations(clock_rounds)
+        headers = headers | await aggregator.collect_headers(ROUND, [VICTIM])
+
+        second = await aggregator.show_manifest(ROUND, headers, [*range(4), *restored, *dishonest])
+
+        assert len(first.partial_decryptions) == 10
+        if defence == "whole rule":
+            assert len(second.endorsements) == 8
+            assert not second.partial_decryptions
+        else:
+            assert_difference_is_victim(aggregator, second, first)
 
     run_script(tmp_path, script)
 

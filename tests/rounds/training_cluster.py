@@ -1,5 +1,6 @@
 """14 operator and 5 aggregator processes that run one round at a time, as a test directs."""
 
+import asyncio
 import multiprocessing
 import os
 import time
@@ -18,9 +19,10 @@ from cerise.cluster.roles import TRAINING_ROLES
 from cerise.config.alliance import Role
 from cerise.config.topology_file import load_topology
 from cerise.config.training import TrainingSettings
+from cerise.identity.tls import create_admin_context
 from cerise.learning.model import ModelLayout
 from cerise.learning.optimizer import create_initial_state, encode_state
-from cerise.rounds.blocking import call_aggregators
+from cerise.rounds.client import RoundClient
 from cerise.rounds.records import RoundReport, RoundSummary
 from cerise.rounds.schedule import create_schedule
 from tests.rounds.scenario import Scenario, read_scenario, write_scenario
@@ -57,12 +59,23 @@ class TrainingCluster(LocalCluster):
         initialize_cluster(path, msgspec.structs.replace(load_topology(), training=settings))
         write_scenario(path, Scenario())
         self.settings = settings
+        self._runner = asyncio.Runner()
+        self._client = self._runner.run(self._create_client())
         self.expected_state = create_initial_state(ModelLayout(settings.hidden_width))
         self.aggregator_names = [node.name for node in self.list_nodes([Role.AGGREGATOR])]
 
     @property
     def operator_names(self) -> list[str]:
         return [node.name for node in self.list_nodes([Role.OPERATOR])]
+
+    def __exit__(self, *exception: object) -> None:
+        self._client.close()
+        self._runner.close()
+        super().__exit__(*exception)
+
+    async def _create_client(self) -> RoundClient:
+        alliance = self.alliance
+        return RoundClient(alliance, create_admin_context(alliance, self.path), timeout_seconds=60)
 
     def _spawn_node(self, name: str) -> None:
         process = _fork_context.Process(
@@ -74,13 +87,17 @@ class TrainingCluster(LocalCluster):
         wait_until(lambda: self.get_pid(name) == process.pid or process.exitcode is not None)
 
     def get_report(self, limit: int = 1) -> RoundReport:
-        return call_aggregators(self.path, lambda client: client.list_rounds(limit), 60)
+        return self._runner.run(self._client.list_rounds(limit))
 
     def get_latest_round(self) -> RoundSummary:
         return self.get_report().rounds[0]
 
     def fetch_model(self, round_number: int | None = None) -> bytes:
-        return call_aggregators(self.path, lambda client: client.fetch_model(round_number), 60)[2]
+        self._client.update_alliance(self.alliance)
+        return self._runner.run(self._client.fetch_model(round_number))[2]
+
+    def retry_round(self, round_number: int) -> RoundSummary:
+        return self._runner.run(self._client.retry_round(round_number))
 
     def get_leader_name(self) -> str:
         return self.wait_for_leader(None, Role.AGGREGATOR)

@@ -40,10 +40,10 @@ class PartialDecryption(Statement, frozen=True, kw_only=True):
 
 
 class Attestation(Statement, frozen=True, kw_only=True):
-    """After it saw `nonces`, the signer had contributed to no round after `contributed_round`."""
+    """After it saw `nonces`, neither the signer's clock nor its disk was past `latest_round`."""
 
     nonces: Annotated[tuple[Nonce, ...], msgspec.Meta(max_length=64)]
-    contributed_round: Annotated[int, msgspec.Meta(ge=-1, lt=1 << 62)]
+    latest_round: Count
 
 
 def compute_manifest_digest(headers: Mapping[int, Signed]) -> bytes:

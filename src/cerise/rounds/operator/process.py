@@ -126,10 +126,11 @@ class Operator:
         services = self._services
         mirror = services.mirror
         while True:
-            services.restart_rule.observe_clock(self._get_clock_round())
             services.restart_rule.collect_attestations(mirror.view, mirror.roster)
             contributed_round = services.record.get_latest_round("contribution")
-            command = services.restart_rule.find_command(mirror.view, contributed_round)
+            command = services.restart_rule.find_command(
+                mirror.view, self._get_clock_round(), contributed_round
+            )
             if command is None:
                 await mirror.changes.wait_for_change()
                 continue

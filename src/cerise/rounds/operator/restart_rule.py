@@ -1,9 +1,11 @@
 """The restart rule, which keeps an operator with an old disk and a slow clock from signing twice.
 
 After a start, an operator encrypts for and endorses round r only if r is after the round that its
-clock showed at the start, and enough other operators have signed over its fresh nonce that they
-have contributed to no round from r on. A round that it endorsed earlier had 9 other contributors,
-and at least one honest one is among those signers.
+clock showed at the start, and enough other operators have signed over its fresh nonce that neither
+their clock nor their contributions have reached r.
+
+Contributions alone would not do. Aggregators can keep four honest operators out of a round, and
+those, four dishonest ones and a second restored one are nine. See journal/round-protocol.md.
 """
 
 import os
@@ -31,7 +33,7 @@ class RestartRule:
         # The lowest round that each other operator has attested over the nonce.
         self._attested_round_by_operator: dict[int, int] = {}
         self._last_seen_by_operator: dict[int, Signed] = {}
-        self._own_attestation: tuple[Signed, frozenset[bytes]] | None = None
+        self._own_attestation: tuple[Signed, Attestation] | None = None
 
     def is_round_permitted(self, round_number: int, roster: Roster) -> bool:
         """Return whether this operator may encrypt for and endorse the round."""
@@ -39,10 +41,6 @@ class RestartRule:
         attested_rounds = self._attested_round_by_operator.values()
         attested_count = sum(attested_round < round_number for attested_round in attested_rounds)
         return round_number > self._start_round and attested_count >= required_count
-
-    def observe_clock(self, clock_round: int) -> None:
-        """Follow a clock that was ahead at the start and has been set back since."""
-        self._start_round = min(self._start_round, clock_round)
 
     def collect_attestations(self, view: View, roster: Roster) -> None:
         """Remember the valid attestations over this start's nonce."""
@@ -59,22 +57,27 @@ class RestartRule:
             self._last_seen_by_operator[operator_index] = signed
             if self._nonce in attestation.nonces:
                 attested = self._attested_round_by_operator
-                known_round = attested.get(operator_index, attestation.contributed_round)
-                attested[operator_index] = min(known_round, attestation.contributed_round)
+                known_round = attested.get(operator_index, attestation.latest_round)
+                attested[operator_index] = min(known_round, attestation.latest_round)
 
     def find_command(
-        self, view: View, contributed_round: int
+        self, view: View, clock_round: int, contributed_round: int
     ) -> AddChallenge | AddAttestation | None:
         """Return what the log lacks of this operator: its nonce, or its answer to all nonces."""
+        # A clock that was ahead at the start may have been corrected since.
+        self._start_round = min(self._start_round, clock_round)
         operator_index = self._signer.operator_index
         if view.challenges.get(operator_index) != self._nonce:
             return AddChallenge(operator_index, self._nonce)
-        nonces = frozenset(view.challenges.values())
-        if self._own_attestation == (view.attestations.get(operator_index), nonces):
-            return None
-        if self._own_attestation is None or self._own_attestation[1] != nonces:
-            statement = Attestation(
-                nonces=tuple(sorted(nonces)), contributed_round=contributed_round
-            )
-            self._own_attestation = (self._signer.sign_statement(statement), nonces)
-        return AddAttestation(self._own_attestation[0])
+        statement = Attestation(
+            nonces=tuple(sorted(view.challenges.values())),
+            latest_round=max(clock_round, contributed_round),
+        )
+        own = self._own_attestation
+        if (
+            own is None
+            or own[1].nonces != statement.nonces
+            or own[1].latest_round > statement.latest_round
+        ):
+            own = self._own_attestation = (self._signer.sign_statement(statement), statement)
+        return None if view.attestations.get(operator_index) == own[0] else AddAttestation(own[0])
