@@ -29,7 +29,7 @@ from cerise.raft.state import MemberState
 from cerise.raft.timing import RaftOptions
 
 # One step applies at most about this much, so that a long replay does not starve heartbeats.
-_MAX_APPLY_BYTES = 128 << 10
+_MAX_APPLY_BYTES = 48 << 10
 _SNAPSHOT_MESSAGE_TYPES = (SnapshotOffer, ChunkRequest, ChunkResponse)
 
 

@@ -5,6 +5,7 @@ from dataclasses import replace
 from cerise.config.alliance import Alliance, Role
 from cerise.identity.tls import get_node_identity
 from cerise.raft.driver import RaftDriver, RaftPeer, initialize_storage
+from cerise.raft.exit_order import start_exit_threads
 from cerise.raft.metrics import RaftCollector
 from cerise.raft.timing import WIDE_AREA_OPTIONS, RaftOptions
 from cerise.runtime.context import NodeContext
@@ -18,6 +19,7 @@ def create_driver(context: NodeContext, router: Router) -> RaftDriver:
         nodes = context.alliance.list_nodes(Role.AGGREGATOR)
         options = WIDE_AREA_OPTIONS
     else:
+        start_exit_threads()
         nodes = context.alliance.list_nodes(Role.REPLICA, context.node.region_index)
         options = replace(
             RaftOptions(),
