@@ -1,0 +1,139 @@
+"""Reads what the dashboard shows, with the token of the person who looks at it."""
+
+import asyncio
+import time
+from collections.abc import Awaitable
+from typing import TypeVar
+
+import msgspec
+
+from cerise.client import AsyncClient
+from cerise.client.health import LATENCY_BOUNDS_SECONDS, RegionHealth
+from cerise.client.lines import LineListing
+from cerise.config.alliance import Alliance, Node, Role
+from cerise.errors import UnavailableError
+from cerise.identity.tls import create_site_context, get_server_name
+from cerise.rounds.distribution.protocol import SITES_PATH
+from cerise.rounds.records import RoundReport
+from cerise.transport.http.client import HttpsConnection
+
+SHOWN_INTERVAL_COUNT = 72
+_TIMEOUT_SECONDS = 1.0
+_MAX_DOCUMENT_BYTES = 1 << 20
+
+Result = TypeVar("Result")
+
+
+class SiteCounts(msgspec.Struct, frozen=True):
+    """What one operator's sites last reported."""
+
+    current_site_count: int
+    behind_site_count: int
+    fallback_site_count: int
+    silent_site_count: int
+
+
+class DashboardState(msgspec.Struct, frozen=True):
+    """One refresh. A part that did not answer in time is None."""
+
+    time_ms: int
+    region_names: list[str]
+    operator_names: list[str]
+    # [line name, first region, second region], also for lines whose regions do not answer.
+    line_ends: list[tuple[str, str, str]]
+    latency_bounds_seconds: tuple[float, ...]
+    lines: LineListing | None
+    health: list[RegionHealth | None]
+    is_training_enabled: bool
+    rounds: RoundReport | None
+    sites: list[SiteCounts | None]
+
+
+async def _await_if_available(result: Awaitable[Result]) -> Result | None:
+    try:
+        return await result
+    except UnavailableError:
+        return None
+
+
+class StateReader:
+    """Keeps one token's connections. The cluster authorizes every read."""
+
+    def __init__(self, alliance: Alliance, token: str) -> None:
+        self._alliance = alliance
+        self._headers = {"authorization": f"Bearer {token}"}
+        self._client = AsyncClient(alliance, token, timeout_seconds=_TIMEOUT_SECONDS)
+        self._tls_context = create_site_context(alliance)
+        self._connections: dict[str, HttpsConnection] = {}
+        self._gateway_index = 0
+        self._lock = asyncio.Lock()
+
+    async def read_state(self) -> DashboardState:
+        """Return the current state, or raise AuthorizationError."""
+        topology = self._alliance.topology
+        names = [region.name for region in topology.regions]
+        operators = self._alliance.list_nodes(Role.OPERATOR)
+        async with self._lock:
+            lines, health, rounds, sites = await asyncio.gather(
+                _await_if_available(self._client.list_lines(interval_count=SHOWN_INTERVAL_COUNT)),
+                asyncio.gather(
+                    *(_await_if_available(self._client.get_health(name)) for name in names)
+                ),
+                self._read_rounds(),
+                asyncio.gather(
+                    *(self._fetch_document(node, SITES_PATH, SiteCounts) for node in operators)
+                ),
+            )
+        return DashboardState(
+            time_ms=time.time_ns() // 1_000_000,
+            region_names=names,
+            operator_names=[operator.name for operator in topology.operators],
+            line_ends=[
+                (line.name, names[line.region_indexes[0]], names[line.region_indexes[1]])
+                for line in topology.lines
+            ],
+            latency_bounds_seconds=LATENCY_BOUNDS_SECONDS,
+            lines=lines,
+            health=health,
+            is_training_enabled=bool(topology.aggregators),
+            rounds=rounds,
+            sites=sites,
+        )
+
+    async def close(self) -> None:
+        await self._client.close()
+        for connection in self._connections.values():
+            connection.close()
+
+    async def _read_rounds(self) -> RoundReport | None:
+        if not self._alliance.topology.aggregators:
+            return None
+        gateways = self._alliance.list_nodes(Role.GATEWAY)
+        gateway = gateways[self._gateway_index % len(gateways)]
+        report = await self._fetch_document(gateway, "/v1/rounds?limit=8", RoundReport)
+        self._gateway_index += report is None
+        return report
+
+    async def _fetch_document(
+        self, node: Node, target: str, document_type: type[Result]
+    ) -> Result | None:
+        connection = self._connections.get(node.name)
+        if connection is None or connection.is_closed:
+            connection = await _await_if_available(
+                HttpsConnection.open(
+                    node.host,
+                    node.http_port,
+                    self._tls_context,
+                    get_server_name(node),
+                    _TIMEOUT_SECONDS,
+                )
+            )
+            if connection is None:
+                return None
+            self._connections[node.name] = connection
+        response = await connection.fetch(
+            target, self._headers, _MAX_DOCUMENT_BYTES, _TIMEOUT_SECONDS
+        )
+        if response.error is not None or response.status != 200:
+            return None
+        return msgspec.json.decode(response.body, type=document_type)

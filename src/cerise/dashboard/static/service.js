@@ -1,0 +1,93 @@
+// Decision rate, latency and replica health. Rates are differences between two refreshes.
+
+import { addValues, createChart, createLabel, createSvg, createTable, formatNumber, replaceContent } from "./elements.js";
+
+const HISTORY_LENGTH = 60;
+const samples = [];
+
+export function getLeader(health) {
+  return health?.replicas.find((replica) => replica?.is_leader);
+}
+
+// Returns the upper bound of the bucket that holds the 99th percentile, or null without answers.
+function computeP99Ms(counts, boundsSeconds) {
+  let remaining = 0.99 * addValues(counts);
+  if (remaining === 0) return null;
+  const index = counts.findIndex((count) => (remaining -= count) <= 0);
+  return 1000 * (boundsSeconds[index] ?? Infinity);
+}
+
+function measureRegion(health, previous, elapsedSeconds) {
+  const [leader, previousLeader] = [getLeader(health), getLeader(previous)];
+  const computeRate = (name) =>
+    leader && previousLeader ? Math.max(0, leader[name] - previousLeader[name]) / elapsedSeconds : null;
+  const isSameGateway = health && health.gateway_name === previous?.gateway_name;
+  return {
+    acceptedRate: computeRate("accepted_count"),
+    refusedRate: computeRate("refused_count"),
+    latencyCounts: isSameGateway
+      ? health.latency_counts.map((count, index) => Math.max(0, count - previous.latency_counts[index]))
+      : [],
+  };
+}
+
+function describeReplica(replica) {
+  if (!replica) return createLabel("bad", "down");
+  if (replica.is_recovering) return createLabel("warning", "recovering");
+  return replica.is_leader ? createLabel("good", "leader") : createLabel("muted", "follower");
+}
+
+function describeStreams(health, names) {
+  const problems = (getLeader(health)?.streams ?? [])
+    .filter((stream) => !stream.reachable)
+    .map((stream) => createLabel("bad", `${names[stream.peer_region]} ${stream.halted ? "halted" : "unreachable"}`));
+  return problems.length || !getLeader(health) ? problems : "all";
+}
+
+function drawHistory(title, values, unit) {
+  const top = Math.max(1, ...values.filter(Number.isFinite));
+  const offset = HISTORY_LENGTH - values.length;
+  const points = values.flatMap((value, index) =>
+    value == null ? [] : [`${(288 * (offset + index)) / (HISTORY_LENGTH - 1)},${62 - 60 * Math.min(value / top, 1)}`],
+  );
+  return createChart(
+    title,
+    createLabel("muted", `0 to ${formatNumber(top)}${unit}`),
+    64,
+    createSvg("path", { class: "axis", d: "M0 62H288" }),
+    createSvg("polyline", { class: "curve load", points: points.join(" ") }),
+  );
+}
+
+// Returns the alliance's totals.
+export function renderService(state, previous) {
+  const elapsedSeconds = (state.time_ms - previous?.time_ms) / 1000;
+  const bounds = state.latency_bounds_seconds;
+  const regions = state.health.map((health, index) => measureRegion(health, previous?.health[index], elapsedSeconds));
+  const counts = [...bounds, Infinity].map((_, index) => addValues(regions.map((each) => each.latencyCounts[index] ?? 0)));
+  const totals = {
+    acceptedRate: addValues(regions.map((each) => each.acceptedRate)),
+    refusedRate: addValues(regions.map((each) => each.refusedRate)),
+    p99Ms: computeP99Ms(counts, bounds),
+  };
+  if (previous) samples.push(totals);
+  samples.splice(0, samples.length - HISTORY_LENGTH);
+  replaceContent(
+    "history",
+    drawHistory("Decisions a second", samples.map((each) => each.acceptedRate + each.refusedRate), ""),
+    drawHistory("Answer time, p99", samples.map((each) => each.p99Ms), " ms"),
+  );
+  const rows = state.region_names.map((name, index) => {
+    const [health, region] = [state.health[index], regions[index]];
+    return [
+      name,
+      health ? health.replicas.map(describeReplica) : createLabel("bad", "no gateway answers"),
+      describeStreams(health, state.region_names),
+      formatNumber(region.acceptedRate),
+      formatNumber(region.refusedRate),
+      formatNumber(computeP99Ms(region.latencyCounts, bounds), 1),
+    ];
+  });
+  replaceContent("regions", createTable(["Region", "Replicas", "Peers", "Accepted/s", "Refused/s", "p99 ms"], rows));
+  return totals;
+}

@@ -1,0 +1,74 @@
+"""Runs an HttpApplication without TLS, on loopback, for a browser on the same machine."""
+
+import asyncio
+from typing import Any, cast
+
+from cerise.config.alliance import LOOPBACK_HOST
+from cerise.transport.http.server import HttpApplication
+from cerise.transport.tls_server import TlsStream
+
+_MAX_CONNECTION_COUNT = 128
+_AUTHENTICATION_TIMEOUT_SECONDS = 10.0
+
+
+class _PlainStream(asyncio.Protocol):
+    """Offers the methods of TlsStream that HttpConnection calls."""
+
+    _transport: asyncio.Transport
+
+    def __init__(self, application: HttpApplication[Any], streams: set["_PlainStream"]) -> None:
+        self._handler = application.create_connection(cast(TlsStream, self))
+        self._streams = streams
+        self._writable = asyncio.Event()
+        self._writable.set()
+        self._timer = asyncio.get_running_loop().call_later(
+            _AUTHENTICATION_TIMEOUT_SECONDS, self.abort
+        )
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self._streams.add(self)
+        if len(self._streams) > _MAX_CONNECTION_COUNT:
+            self.abort()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._streams.discard(self)
+        self._timer.cancel()
+        self._writable.set()
+        self._handler.handle_close()
+
+    def data_received(self, data: bytes) -> None:
+        self._handler.handle_data(data)
+
+    def pause_writing(self) -> None:
+        self._writable.clear()
+        self._transport.pause_reading()
+
+    def resume_writing(self) -> None:
+        self._writable.set()
+        self._transport.resume_reading()
+
+    def mark_authenticated(self) -> None:
+        self._timer.cancel()
+
+    def set_reading_paused(self, is_paused: bool) -> None:
+        (self._transport.pause_reading if is_paused else self._transport.resume_reading)()
+
+    def write(self, data: bytes | memoryview) -> None:
+        if not self._transport.is_closing():
+            self._transport.write(data)
+
+    async def drain(self) -> None:
+        await self._writable.wait()
+
+    def close(self) -> None:
+        self._transport.close()
+
+    def abort(self) -> None:
+        self._transport.abort()
+
+
+async def start_plain_server(application: HttpApplication[Any], port: int) -> asyncio.Server:
+    streams: set[_PlainStream] = set()
+    loop = asyncio.get_running_loop()
+    return await loop.create_server(lambda: _PlainStream(application, streams), LOOPBACK_HOST, port)
