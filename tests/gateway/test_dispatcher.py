@@ -193,6 +193,17 @@ def test_flooding_operator_does_not_starve_another() -> None:
     assert harness.sent[-1]["site_key"].tolist() == [5 << 24] * 500
 
 
+@pytest.mark.parametrize(("latency_seconds", "is_lowered"), [(0.05, False), (0.15, True)])
+def test_slow_answer_lowers_the_admission_limit(latency_seconds: float, is_lowered: bool) -> None:
+    harness = Harness()
+    harness.submit_requests(range(1))
+    harness.advance_time(latency_seconds)
+
+    harness.send_answers(harness.sent[0], Status.ACCEPTED)
+
+    assert harness.dispatcher.admission.limit == (MIN_LIMIT if is_lowered else MAX_LIMIT)
+
+
 def test_admission_limit_follows_congestion_and_bounds_the_total() -> None:
     admission = AdmissionControl()
     assert admission.admit_requests(0, 1000)

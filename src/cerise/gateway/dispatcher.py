@@ -28,6 +28,8 @@ from cerise.reservations.records import ANSWER_DTYPE, Records
 TICK_SECONDS = 0.005
 # Covers one tick and the time that an answer spends in sockets.
 _DEADLINE_MARGIN_SECONDS = 0.015
+# A slower answer lowers the admission limit before any request misses the deadline.
+_CONGESTED_DEADLINE_SHARE = 0.6
 # Up to this size, finding that all senders differ is cheaper than sorting by sender.
 _SMALL_BATCH_SIZE = 128
 _SITE_KEY_MASK = (1 << 32) - 1
@@ -70,6 +72,7 @@ class Dispatcher:
         self._timeout_seconds = max(
             deadline_seconds - _DEADLINE_MARGIN_SECONDS, deadline_seconds / 2
         )
+        self._congested_seconds = deadline_seconds * _CONGESTED_DEADLINE_SHARE
         self._table = RequestTable()
         self._receivers: dict[int, Callable[[bytes], None]] = {}
         self._sender_number = 0
@@ -152,6 +155,8 @@ class Dispatcher:
         if len(slots) > 1:
             answers, slots = self._table.drop_duplicates(answers, slots)
         if len(slots):
+            if now - self._table.arrival_times.item(slots.item(0)) > self._congested_seconds:
+                self.admission.decrease_limit(now)
             self._deliver_answers(answers, slots, now)
             # A receiver may have submitted its next request.
             self.flush_requests(now)
