@@ -28,3 +28,17 @@ ports after the cursor wraps around, and `cluster start` then names the port.
 A cold Numba cache costs each replica about half a minute of CPU, and 18 would compile the same
 kernels at once. The first start compiles in one child process under a lock. Every later start pays
 for one import of Numba to find the cache warm.
+
+## Bugs found
+
+- `F_GETLK` returns process ID 0 for a holder in another PID namespace, and `os.kill(0, ...)` signals
+  the caller's own process group. Found by reading; such a holder is now an error.
+- A revoked token kept working on an open connection until the gateway's next periodic check,
+  although the command had reported it in force. The gateway now also checks on every change.
+
+## A full disk
+
+On a 1.5 GB tmpfs with two regions, batches of 2,000 shifts were all accepted, all rejected as
+`overloaded` with 400 MiB free, and all accepted again a second after the space was freed. With no
+byte free, none was accepted and no process exited. After freeing the space and killing every node,
+a sample of 300 of the 6,000 accepted shifts was still accepted.

@@ -1,6 +1,7 @@
 """`cerise cluster`."""
 
 import signal
+import sys
 from pathlib import Path
 
 import click
@@ -70,6 +71,8 @@ def start_cluster(directory: Path, roles: list[Role] | None, timeout_seconds: fl
     for signal_number in (signal.SIGTERM, signal.SIGHUP):
         signal.signal(signal_number, signal.default_int_handler)
     cluster = LocalCluster(directory, detached=True)
+    if sys.stderr.isatty():
+        click.echo("Starting. The first start after an installation compiles kernels.", err=True)
     cluster.start(roles, timeout_seconds)
     print_status(cluster)
 

@@ -1,5 +1,7 @@
 """`cerise node`."""
 
+import os
+import stat
 import sys
 import time
 from pathlib import Path
@@ -15,7 +17,7 @@ from cerise.cluster.recovery import recover_group
 from cerise.cluster.roles import load_role
 from cerise.config.layout import NodeDirectory
 from cerise.config.units import format_time, parse_duration_seconds
-from cerise.errors import CeriseError, UnavailableError
+from cerise.errors import CeriseError, InputError, UnavailableError
 from cerise.runtime.process import run_node
 
 _PATH = click.Path(file_okay=False, resolve_path=True, path_type=Path)
@@ -38,6 +40,8 @@ def command() -> None:
 @format_option
 def run_in_foreground(directory: NodeDirectory, stop_on_eof: bool) -> None:
     """Run the node in DIRECTORY until SIGTERM or Ctrl-C. Logs go to standard error."""
+    if stop_on_eof and not stat.S_ISFIFO(os.fstat(sys.stdin.fileno()).st_mode):
+        raise InputError("--stop-on-eof needs a pipe as standard input; omit the option")
     run_node(directory, load_role, sys.stdin.fileno() if stop_on_eof else None)
 
 

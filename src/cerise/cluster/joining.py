@@ -8,7 +8,11 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
-from cerise.cluster.provisioning import create_initial_data, write_default_tokens
+from cerise.cluster.provisioning import (
+    create_initial_data,
+    create_private_directory,
+    write_default_tokens,
+)
 from cerise.config.alliance import Alliance, Role, decode_versioned_json, load_alliance
 from cerise.config.layout import NodeDirectory, NodeSettings
 from cerise.errors import AuthorizationError, InputError
@@ -90,7 +94,7 @@ def create_request(
                 f"{settings.cluster_id}; choose a new directory"
             )
     else:
-        directory.path.mkdir(mode=0o700, parents=True, exist_ok=True)
+        create_private_directory(directory.path)
         # An operator that replaces its machine brings its signing key.
         if any(path != directory.signing_key_path for path in directory.path.iterdir()):
             raise InputError(f"{directory.path} is not empty; choose a new directory")

@@ -1,5 +1,6 @@
 """Creation of a cluster directory, and of the keys of nodes that live inside it."""
 
+import os
 import shutil
 import time
 from datetime import timedelta
@@ -47,12 +48,9 @@ def initialize_cluster(
     Local nodes get their directories and keys here. Nodes on other machines join with their own
     keys, unless `generate_remote_keys` is set. A failure leaves `path` empty.
     """
-    try:
-        path.mkdir(mode=0o700, parents=True, exist_ok=True)
-        if any(path.iterdir()):
-            raise InputError(f"{path} is not empty; choose a new directory, or delete this one")
-    except OSError as error:
-        raise InputError(f"cannot create {path} ({error.strerror}); choose another path") from None
+    create_private_directory(path)
+    if any(path.iterdir()):
+        raise InputError(f"{path} is not empty; choose a new directory, or delete this one")
     directory = ClusterDirectory(path)
     authority = create_authority()
     alliance = Alliance(
@@ -74,6 +72,16 @@ def initialize_cluster(
             shutil.rmtree(child) if child.is_dir() else child.unlink()
         raise
     return alliance
+
+
+def create_private_directory(path: Path) -> None:
+    """Create `path` for its owner alone, unless it exists. Raise InputError if it is unusable."""
+    try:
+        path.mkdir(mode=0o700, parents=True, exist_ok=True)
+    except OSError as error:
+        raise InputError(f"cannot create {path} ({error.strerror}); choose another path") from None
+    if not os.access(path, os.R_OK | os.W_OK | os.X_OK):
+        raise InputError(f"{path} is not writable; choose another path")
 
 
 def generate_missing_keys(

@@ -48,6 +48,8 @@ def issue_token(
     """Return a token of operator `operator_index`. The region defaults to the operator's own."""
     if not 0 <= site_index <= MAX_SITE_INDEX:
         raise InputError(f"site_index={site_index} is out of range; use 0 to {MAX_SITE_INDEX}")
+    if subject is not None and not subject.isprintable():
+        raise InputError(f"subject={subject[:128]!r} is not printable text; use a plain name")
     operator = alliance.topology.operators[operator_index]
     default_subject = f"site-{site_index}" if role is TokenRole.SITE else str(role)
     principal = Principal(
