@@ -6,6 +6,7 @@ the target recomputes it, as a damaged writer or a dishonest signer would.
 
 import copy
 import tempfile
+import zlib
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -62,7 +63,14 @@ def create_transport_frame_target() -> Target:
 
 def _create_manifest() -> messages.Manifest:
     file = messages.FileInfo("state", 10, bytes(4))
-    return messages.Manifest(messages.LogPosition(5, 2, 1000, ((0, 1),)), (file,))
+    return messages.Manifest(
+        epoch=1, position=messages.LogPosition(5, 2, 1000, ((0, 1),)), files=(file,)
+    )
+
+
+def _assert_checksum(data: bytes) -> None:
+    """Check a leading CRC-32. The fuzzer can forge one, so accepted input may be new."""
+    assert int.from_bytes(data[:4], "little") == zlib.crc32(data[4:])
 
 
 def create_raft_message_target() -> Target:
@@ -87,15 +95,18 @@ def create_raft_segment_target() -> Target:
     def parse(data: bytes) -> None:
         # The input leaves out the zeros that pad the header to its block.
         segment = data[:64].ljust(len(block), b"\0") + data[64:]
+        start = len(block)
         for frame in segment_format.decode_frames(segment, segment_format.decode_header(segment)):
-            assert frame.write.previous_index == frame.number
+            _assert_checksum(segment[start + len(header.salt) : frame.end_offset])
+            start = frame.end_offset
 
     return Target(parse, [block[:64] + b"".join(sealed)], (StorageError,))
 
 
 def create_raft_manifest_target() -> Target:
     def parse(data: bytes) -> None:
-        assert snapshots.decode_manifest(data) == _create_manifest()
+        snapshots.decode_manifest(data)
+        _assert_checksum(data[16:])
 
     return Target(parse, [snapshots.encode_manifest(_create_manifest())], (StorageError,))
 
