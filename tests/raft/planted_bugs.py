@@ -14,7 +14,7 @@ from cerise.raft.election import Campaign
 from cerise.raft.follower import Follower
 from cerise.raft.leader import Leader
 from cerise.raft.log import RaftLog
-from cerise.raft.member import RaftMember
+from cerise.raft.reads import ReadQueue
 from cerise.raft.state import MemberState
 
 Bug = Callable[[pytest.MonkeyPatch], None]
@@ -100,7 +100,7 @@ def trust_unverified_disks(monkeypatch: pytest.MonkeyPatch) -> None:
 
 def read_without_quorum(monkeypatch: pytest.MonkeyPatch) -> None:
     old = "read_sequence > confirmed_sequence or "
-    mutate_function(monkeypatch, RaftMember._answer_reads, old, "")
+    mutate_function(monkeypatch, ReadQueue.answer_reads, old, "")
 
 
 def use_leader_clock(monkeypatch: pytest.MonkeyPatch) -> None:

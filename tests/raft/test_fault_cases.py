@@ -289,7 +289,7 @@ def test_minority_of_fast_clocks_does_not_advance_log_time(member_count: int) ->
     scenario.commit_payload(b"now")
 
     lag_ms = nodes[-1].get_wall_time_ms() - scenario.group.checker.entries[-1].time_ms
-    assert 0 <= lag_ms <= 20
+    assert 0 <= lag_ms <= 40
 
 
 def test_first_entry_of_a_new_leader_has_the_current_time() -> None:

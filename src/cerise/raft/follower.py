@@ -3,6 +3,9 @@
 from cerise.raft.messages import Append, AppendResponse
 from cerise.raft.state import MemberState
 
+# Check-quorum needs fewer signs of life than the election timer, so most heartbeats get no answer.
+_HEARTBEATS_PER_RESPONSE = 2.5
+
 
 class Follower:
     """Appends the leader's entries and acknowledges them once they are durable."""
@@ -17,7 +20,8 @@ class Follower:
         self._read_sequence = 0
         self._conflict: tuple[int, int] | None = None
         self._is_response_due = False
-        self._response_time = 0.0
+        self._response_time = float("-inf")
+        self._response_interval_seconds = _HEARTBEATS_PER_RESPONSE * state.options.heartbeat_seconds
         self._reported_index = -1
 
     def handle_append(self, message: Append) -> None:
@@ -26,10 +30,9 @@ class Follower:
         if message.generation < self._generation:
             return
         if (
-            not message.records
-            or message.generation > self._generation
+            message.generation > self._generation
             or message.read_sequence > self._read_sequence
-            or state.now - self._response_time > state.options.heartbeat_seconds
+            or state.now - self._response_time > self._response_interval_seconds
         ):
             self._is_response_due = True
         self._generation = message.generation

@@ -1,17 +1,15 @@
 """One member of a group: joins the core to its application, its storage and its host."""
 
 import random
-from collections import deque
 from collections.abc import Callable
 from functools import partial
 
-import msgspec
-
 from cerise.errors import StorageError
 from cerise.raft.core import RaftCore
+from cerise.raft.entry_reader import EntryReader
 from cerise.raft.host import FileStore, Host, LogStore
 from cerise.raft.interface import Application, Entry, Snapshot
-from cerise.raft.leader import Leader, Progress
+from cerise.raft.leader import Leader
 from cerise.raft.log import HardState, LogWrite
 from cerise.raft.messages import (
     MAX_ENTRY_BYTES,
@@ -22,37 +20,17 @@ from cerise.raft.messages import (
     Record,
     SnapshotOffer,
 )
+from cerise.raft.reads import ReadQueue
 from cerise.raft.snapshot_manager import SnapshotManager
 from cerise.raft.snapshots import SnapshotStore
 from cerise.raft.startup import StoredState, discard_state, load_state
 from cerise.raft.state import MemberState
+from cerise.raft.status import MemberStatus
 from cerise.raft.timing import RaftOptions
 
 # One step applies at most about this much, so that a long replay does not starve heartbeats.
 _MAX_APPLY_BYTES = 48 << 10
 _SNAPSHOT_MESSAGE_TYPES = (SnapshotOffer, ChunkRequest, ChunkResponse)
-
-
-class MemberStatus(msgspec.Struct, frozen=True):
-    """A member's state for monitoring."""
-
-    is_leader: bool
-    leader_slot: int | None
-    is_recovering: bool
-    is_disk_stalled: bool
-    disk_state: str
-    epoch: int
-    term: int
-    last_index: int
-    durable_index: int
-    commit_index: int
-    applied_index: int
-    snapshot_index: int
-    election_count: int
-    election_timeout_seconds: float
-    installed_snapshot_count: int
-    write_count: int
-    write_seconds: float
 
 
 class RaftMember:
@@ -91,10 +69,7 @@ class RaftMember:
         self._write_start_time: float | None = None
         self._write_count = 0
         self._write_seconds = 0.0
-        # (read sequence, commit index, callback) of each read that awaits confirmation.
-        self._reads: deque[tuple[int, int, Callable[[bool], None]]] = deque()
-        # Slots for which entries are being read from storage; the own slot stands for applying.
-        self._reading_slots: set[int] = set()
+        self._reads = ReadQueue()
         self._adopt_state(load_state(log_store, self._snapshot_store, options.max_cached_bytes))
 
     def start(self, application: Application) -> None:
@@ -128,9 +103,7 @@ class RaftMember:
                 self._wake()
 
     def request_read(self, callback: Callable[[bool], None]) -> None:
-        leader = self.core.leader
-        read_sequence = leader.read_sequence + 1 if leader is not None else 0
-        self._reads.append((read_sequence, self.state.commit_index, callback))
+        self._reads.add_read(self.core.leader, self.state.commit_index, callback)
         self._wake()
 
     def save_snapshot(self, snapshot: Snapshot) -> None:
@@ -196,11 +169,9 @@ class RaftMember:
         # The application's calls during this step need no further step unless they come late.
         self._is_step_scheduled = True
         self._read_clocks()
-        if self._is_timer_due:
+        if self._is_timer_due or core.leader is None:
             self._is_timer_due = False
             self._check_eligibility()
-            core.check_timeouts()
-        elif core.leader is None:
             core.check_timeouts()
         if core.leader is not None:
             core.leader.advance_commit_index()
@@ -211,7 +182,7 @@ class RaftMember:
         self._publish_leadership()
         self._apply_committed_entries()
         self._is_step_scheduled = False
-        if self._reads:
+        if self._reads.pending:
             self._answer_reads()
         if self._is_proposal_requested and self.is_leader and core.leader is not None:
             self._take_proposal(core.leader)
@@ -219,18 +190,26 @@ class RaftMember:
         deadline = core.advance()
         self._perform_io()
         if core.leader is not None:
-            self._read_entries_for_followers(core.leader)
+            self._reader.serve_followers(core.leader)
         if (
             core.leader_slot != self.leader_slot
             or self.state.hard_state.term != self.term
             or (self.applied_index < self.state.commit_index and self._can_apply())
         ):
             self._wake()
-        # Frequent timers reveal a stall of this process before it is taken for a silent leader.
-        deadline = min(deadline, self.state.now + self._options.election_timeout_seconds / 2)
-        if deadline < self._timer_deadline:
-            self._timer_deadline = max(deadline, self.state.now)
-            self._host.set_timer(self._timer_deadline)
+        self._update_timer(deadline)
+
+    def _update_timer(self, deadline: float) -> None:
+        now = self.state.now
+        # A near timer reveals a stall of this process before it is taken for a silent leader.
+        horizon_seconds = self._options.election_timeout_seconds / 2
+        deadline = max(now, min(deadline, now + horizon_seconds))
+        # Postponing a follower's timer costs less than letting it wake the process.
+        if deadline < self._timer_deadline or (
+            self.core.leader is None and deadline > self._timer_deadline + horizon_seconds / 2
+        ):
+            self._timer_deadline = deadline
+            self._host.set_timer(deadline)
 
     def _adopt_state(self, stored: StoredState) -> None:
         self._log = stored.log
@@ -247,6 +226,7 @@ class RaftMember:
             self.state.durable_hard_state = HardState()
         self.applied_index = 0
         self.core = RaftCore(self.state)
+        self._reader = EntryReader(self.core, self._host, self._log_store, self._wake)
         self._snapshots = SnapshotManager(
             self.core,
             self._host,
@@ -267,7 +247,7 @@ class RaftMember:
         leader = self.core.leader
         if not self._is_step_scheduled and not (
             leader is not None
-            and not (self._is_proposal_requested or self._reads or self.state.outbox)
+            and not (self._is_proposal_requested or self._reads.pending or self.state.outbox)
             and not self._log.has_unwritten_records
             and self.state.is_hard_state_durable
             and leader.check_idle()
@@ -322,10 +302,9 @@ class RaftMember:
         leadership = is_leader, core.leader_slot, self.state.hard_state.term
         if leadership != (self.is_leader, self.leader_slot, self.term):
             self.is_leader, self.leader_slot, self.term = leadership
-            reads, self._reads = self._reads, deque()
+            old_read_count = len(self._reads.pending)
             self._application.handle_leadership_change()
-            for _, _, callback in reads:
-                callback(False)
+            self._reads.fail_reads(old_read_count)
 
     def _take_proposal(self, leader: Leader) -> None:
         log = self._log
@@ -346,33 +325,22 @@ class RaftMember:
         leader.append_entry(payload)
 
     def _answer_reads(self) -> None:
-        leader = self.core.leader
-        if leader is None or not self.is_leader:
-            for _ in range(len(self._reads)):
-                self._reads.popleft()[2](False)
-            return
-        confirmed_sequence = leader.get_confirmed_read_sequence()
-        while self._reads:
-            read_sequence, commit_index, callback = self._reads[0]
-            if read_sequence > confirmed_sequence or commit_index > self.applied_index:
-                break
-            self._reads.popleft()
-            callback(True)
-        # One confirmation round is in flight at a time, and serves all reads that precede it.
-        if self._reads and self._reads[-1][0] > leader.read_sequence == confirmed_sequence:
-            leader.read_sequence += 1
-            if self._member_count == 1:
-                self._wake()
+        if self.core.leader is None or not self.is_leader:
+            self._reads.fail_reads(len(self._reads.pending))
+        else:
+            self._reads.answer_reads(self.core.leader, self.applied_index)
 
     def _can_apply(self) -> bool:
-        return not (self._snapshots.is_installing or self._slot in self._reading_slots)
+        return not (self._snapshots.is_installing or self._slot in self._reader.busy_slots)
 
     def _apply_committed_entries(self) -> None:
         first_index = self.applied_index + 1
         if first_index > self.state.commit_index or not self._can_apply():
             return
         if first_index < self._log.first_cached_index:
-            self._read_entries(self._slot, first_index, _MAX_APPLY_BYTES, self._apply_records)
+            self._reader.read_entries(
+                self._slot, first_index, _MAX_APPLY_BYTES, self._apply_records
+            )
         else:
             self._apply_records(
                 first_index, self._log.get_records(first_index, _MAX_APPLY_BYTES)[0]
@@ -395,44 +363,3 @@ class RaftMember:
     def _restore_snapshot(self, snapshot: Snapshot) -> None:
         self.applied_index = snapshot.log_index
         self._application.restore_snapshot(snapshot)
-
-    def _read_entries_for_followers(self, leader: Leader) -> None:
-        for progress in leader.progress_by_slot.values():
-            if (
-                progress.next_index < self._log.first_cached_index
-                and progress.slot not in self._reading_slots
-                and leader.has_window(progress)
-            ):
-                self._read_entries(
-                    progress.slot,
-                    progress.next_index,
-                    self._options.max_message_bytes,
-                    partial(self._send_stored_records, leader, progress),
-                )
-
-    def _send_stored_records(
-        self, leader: Leader, progress: Progress, first_index: int, records: list[Record]
-    ) -> None:
-        if leader is self.core.leader:
-            leader.send_stored_records(progress, first_index, records)
-
-    def _read_entries(
-        self,
-        slot: int,
-        first_index: int,
-        max_bytes: int,
-        consume: Callable[[int, list[Record]], None],
-    ) -> None:
-        def finish_read(get_records: Callable[[], list[Record]]) -> None:
-            self._reading_slots.remove(slot)
-            self._wake()
-            # Compaction or truncation may have overtaken the read.
-            if first_index > self._log.base.log_index:
-                records = get_records()
-                if self._log.get_term(first_index + len(records) - 1) == records[-1].term:
-                    consume(first_index, records)
-
-        self._reading_slots.add(slot)
-        self._host.run_in_background(
-            self._log_store.prepare_read(first_index, max_bytes), finish_read
-        )

@@ -1,0 +1,25 @@
+"""What a member reports about itself."""
+
+import msgspec
+
+
+class MemberStatus(msgspec.Struct, frozen=True):
+    """A member's state for monitoring."""
+
+    is_leader: bool
+    leader_slot: int | None
+    is_recovering: bool
+    is_disk_stalled: bool
+    disk_state: str
+    epoch: int
+    term: int
+    last_index: int
+    durable_index: int
+    commit_index: int
+    applied_index: int
+    snapshot_index: int
+    election_count: int
+    election_timeout_seconds: float
+    installed_snapshot_count: int
+    write_count: int
+    write_seconds: float
