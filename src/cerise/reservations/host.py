@@ -9,6 +9,9 @@ Result = TypeVar("Result")
 Payload = bytes | memoryview
 # Jobs of one queue run in order. A long query must not delay sealing, so each has its own.
 JobQueue = Literal["sealing", "leader", "queries"]
+# What a request waits for on the leader: its batch to close, that batch to commit, and a peer to
+# commit a message and acknowledge it.
+Stage = Literal["batch", "commit", "peer"]
 
 
 class OpenFile(Protocol):
@@ -47,6 +50,8 @@ class Host(Protocol):
     def has_free_disk(self) -> bool: ...
 
     def get_monotonic_seconds(self) -> float: ...
+
+    def record_latency(self, stage: Stage, seconds: float) -> None: ...
 
     def schedule_tick(self) -> None:
         """Call `Replica.handle_tick` once after TICK_SECONDS, in place of any earlier request."""

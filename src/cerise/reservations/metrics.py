@@ -1,13 +1,29 @@
-"""A replica's /status fields and Prometheus metrics. They are read on demand, off the fast path."""
+"""A replica's /status fields and Prometheus metrics."""
 
 from collections.abc import Iterator
+from typing import get_args
 
 import msgspec
+from prometheus_client import CollectorRegistry, Histogram
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
 from cerise.reservations.control_service import get_status
+from cerise.reservations.host import Stage
 from cerise.reservations.replica import Replica
+
+_STAGE_BOUNDS_MS = (0.25, 0.5, 1, 1.5, 2, 3, 4, 6, 8, 12, 16, 24, 32, 34, 36, 40, 48, 64, 100, 200)
+
+
+def create_stage_histograms(registry: CollectorRegistry) -> dict[Stage, Histogram]:
+    histogram = Histogram(
+        "cerise_stage_seconds",
+        "On the leader, for each batch: time to close, to commit, and until a peer acknowledges",
+        ["stage"],
+        registry=registry,
+        buckets=[bound_ms / 1000 for bound_ms in _STAGE_BOUNDS_MS],
+    )
+    return {stage: histogram.labels(stage) for stage in get_args(Stage)}
 
 
 def describe_replica(replica: Replica) -> dict[str, object]:

@@ -17,9 +17,9 @@ from cerise.reservations.batch import STREAM_FRAME_KIND, encode_message
 from cerise.reservations.control import ControlCall
 from cerise.reservations.control_service import handle_call
 from cerise.reservations.gateway_protocol import CONTROL_CALL_METHOD, FrameKind
-from cerise.reservations.host import JobQueue, Payload, Result
+from cerise.reservations.host import JobQueue, Payload, Result, Stage
 from cerise.reservations.leader.leader import TICK_SECONDS
-from cerise.reservations.metrics import ReplicaCollector, describe_replica
+from cerise.reservations.metrics import ReplicaCollector, create_stage_histograms, describe_replica
 from cerise.reservations.precompile import load_kernels
 from cerise.reservations.replica import Replica
 from cerise.reservations.store.directory import DirectoryStorage
@@ -51,6 +51,7 @@ class ReplicaServer:
         self._executors = {name: ThreadPoolExecutor(1, name) for name in get_args(JobQueue)}
         self._gateways: dict[int, Connection] = {}
         self._peer_links: dict[tuple[int, int], Link] = {}
+        self._stage_histograms = create_stage_histograms(context.registry)
         self._call_count = 0
         self._tick_timer: asyncio.TimerHandle | None = None
         self._failure: Exception | None = None
@@ -90,6 +91,9 @@ class ReplicaServer:
 
     def get_monotonic_seconds(self) -> float:
         return time.monotonic()
+
+    def record_latency(self, stage: Stage, seconds: float) -> None:
+        self._stage_histograms[stage].observe(seconds)
 
     def schedule_tick(self) -> None:
         if self._tick_timer is not None:

@@ -27,6 +27,9 @@ class SimulatedHost:
     def get_monotonic_seconds(self):
         return self._node.get_monotonic_seconds()
 
+    def record_latency(self, stage, seconds):
+        assert seconds >= 0, stage
+
     def schedule_tick(self):
         self._tick_number = number = self._tick_number + 1
         self._node.call_later(

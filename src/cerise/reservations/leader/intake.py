@@ -6,6 +6,7 @@ import numpy as np
 
 from cerise.reservations.codes import NO_DIRECTION, Reason, Status
 from cerise.reservations.gateway_protocol import MAX_REQUESTS_PER_FRAME
+from cerise.reservations.host import Host
 from cerise.reservations.records import ANSWER_DTYPE, OPERATION_DTYPE, Records, view_operations
 
 _RECORD_SIZE = OPERATION_DTYPE.itemsize
@@ -32,11 +33,13 @@ def create_rejections(payload: bytes, region: int) -> Records:
 class Intake:
     """Tracks requests from their arrival until their entry is applied."""
 
-    def __init__(self, max_delay_seconds: float) -> None:
+    def __init__(self, host: Host, max_delay_seconds: float) -> None:
+        self._host = host
         self._max_delay_seconds = max_delay_seconds
         # (arrival time of the oldest request, requests). Each becomes one entry.
         self._open: deque[tuple[float, bytearray]] = deque()
-        self._proposed: deque[float] = deque()
+        # (arrival time, closing time) of each batch in the log.
+        self._proposed: deque[tuple[float, float]] = deque()
         self._byte_count = 0
 
     def has_requests(self) -> bool:
@@ -45,7 +48,7 @@ class Intake:
     def is_overloaded(self, now: float) -> bool:
         if self._byte_count == 0:
             return False
-        oldest_seconds = self._proposed[0] if self._proposed else self._open[0][0]
+        oldest_seconds = (self._proposed or self._open)[0][0]
         return (
             self._byte_count > _MAX_UNAPPLIED_BYTE_COUNT
             or now - oldest_seconds > self._max_delay_seconds
@@ -67,10 +70,13 @@ class Intake:
         if not self._open:
             return bytearray()
         arrival_seconds, requests = self._open.popleft()
-        self._proposed.append(arrival_seconds)
+        self._proposed.append((arrival_seconds, self._host.get_monotonic_seconds()))
         return requests
 
     def finish_requests(self, byte_count: int) -> float:
         """Note that the oldest closed batch has been applied, and return its arrival time."""
         self._byte_count -= byte_count
-        return self._proposed.popleft()
+        arrival_seconds, closing_seconds = self._proposed.popleft()
+        self._host.record_latency("batch", closing_seconds - arrival_seconds)
+        self._host.record_latency("commit", self._host.get_monotonic_seconds() - closing_seconds)
+        return arrival_seconds

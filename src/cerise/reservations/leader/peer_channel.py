@@ -51,6 +51,8 @@ class PeerChannel:
         now = host.get_monotonic_seconds()
         self._start_seconds = self._progress_seconds = self._rewind_seconds = now
         self._send_seconds = float("-inf")
+        # (sequence, send time) of the one message whose acknowledgement is being timed.
+        self._sample: tuple[int, float] | None = None
 
     @property
     def backlog_count(self) -> int:
@@ -71,6 +73,9 @@ class PeerChannel:
             next_sequence = self._streams.get_positions(self._peer)[1]
             self._acknowledged_sequence = min(chunk.received_sequence, next_sequence)
             self._progress_seconds = now
+            if self._sample is not None and self._sample[0] <= self._acknowledged_sequence:
+                self._host.record_latency("peer", now - self._sample[1])
+                self._sample = None
         if self._inbox.leadership != self._known_leadership:
             self._known_leadership = self._inbox.leadership
             self.rewind(self._inbox.leader_slot)
@@ -147,6 +152,7 @@ class PeerChannel:
             self._sent_sequences[slot] = start
             if slot == self._inbox.leader_slot:
                 self._send_seconds = now
+                self._sample = self._sample or (start, now)
 
     def _send_chunk(
         self,
