@@ -1,0 +1,66 @@
+"""The listener's limits on clients that do not authenticate."""
+
+import asyncio
+from pathlib import Path
+
+import pytest
+
+from cerise.identity.tls import NodeTls, create_site_context, get_server_name
+from cerise.transport import tls_server
+from cerise.transport.tls_server import TlsServer, TlsStream
+from tests.support.clusters import create_cluster
+
+
+class EchoHandler:
+    def __init__(self, stream: TlsStream) -> None:
+        self._stream = stream
+
+    def handle_data(self, data: bytes) -> None:
+        self._stream.mark_authenticated()
+        self._stream.write(data)
+
+    def handle_close(self) -> None:
+        pass
+
+
+def test_silent_clients_are_bounded_and_cannot_lock_others_out(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(tls_server, "MAX_UNAUTHENTICATED_COUNT", 8)
+    monkeypatch.setattr(tls_server, "CONGESTED_AUTHENTICATION_TIMEOUT_SECONDS", 0.3)
+    monkeypatch.setattr(tls_server, "AUTHENTICATION_TIMEOUT_SECONDS", 3600)
+    cluster = create_cluster(tmp_path)
+    node = cluster.alliance.get_node("north-gateway-0")
+    tls = NodeTls(cluster.alliance, cluster.get_node_directory(node.name))
+    options = {
+        "ssl": create_site_context(cluster.alliance),
+        "server_hostname": get_server_name(node),
+    }
+    unauthenticated_counts = []
+
+    async def echo(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> bytes:
+        writer.write(b"token")
+        return await reader.read(5)
+
+    async def run() -> None:
+        def create_handler(stream: TlsStream) -> EchoHandler:
+            unauthenticated_counts.append(len(server.accept_times) + 1)
+            return EchoHandler(stream)
+
+        server = TlsServer(node.host, 0, tls.public_server, create_handler)
+        try:
+            early = await asyncio.open_connection(node.host, server.port, **options)
+            assert await echo(*early) == b"token"
+            silent = [await asyncio.open_connection(node.host, server.port) for _ in range(20)]
+            late = await asyncio.open_connection(node.host, server.port, **options)
+
+            assert [await echo(*late), await echo(*early)] == [b"token"] * 2
+            assert await silent[0][0].read() == b""
+            for _, writer in (early, late, *silent):
+                writer.close()
+        finally:
+            server.close()
+
+    asyncio.run(run())
+
+    assert max(unauthenticated_counts) == 8
