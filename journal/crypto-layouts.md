@@ -28,8 +28,8 @@ expands 715 seeds per coefficient. That is the price of answers that don't depen
   exactly modulo the sixth, and the tag reveals only a function of the sum.
 - **The saturated count is encrypted** beside the tag. In a header it would describe one update.
 - **31-bit primes, not the design's 30.** Residues take 4 bytes either way. The derived budget gives
-  146 bits of flooding and 40 bits of security up to 5,661 blocks per round. A first bound through
-  infinity norms gave only 32 bits for a 30M direct model; L2 and operator norms gained about 3.
+  146 bits of flooding and 40 bits of security up to 5,661 blocks per round. My first estimate, with 144
+  bits and infinity norms, fell short of 40 for a 30M direct model. L2 and operator norms gain 3 bits.
 - **One proof per 8 blocks.** A proof per block would add 240 MB to the direct upload (computed). One
   challenge per repetition and block keeps the proof at 0.66 MB per chunk, for 30 MB. The cost is
   more aborts: an attempt succeeds 32% of the time against 87% (computed). One proof for the whole
