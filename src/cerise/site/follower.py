@@ -54,7 +54,7 @@ class ModelFollower:
         self._polled = asyncio.Event()
         self._connection: HttpsConnection | None = None
         # The digest and first bytes of an interrupted download.
-        self._partial_download = (b"", bytearray())
+        self._partial_download = (b"", b"")
         if model_path is not None and model_path.exists():
             self._load_model(model_path)
 
@@ -127,7 +127,7 @@ class ModelFollower:
             )
             self._view.adopt_manifest(_get_body(response))
         if document.certificate is not None:
-            async with self._view.download_limits[self._operator_index]:
+            async with self._view.download_locks[self._operator_index]:
                 await self._install_model(document.certificate)
 
     async def _get_connection(self) -> HttpsConnection:
@@ -155,7 +155,7 @@ class ModelFollower:
                 f"the operator offered version {statement.round_number}, which is not above "
                 f"version {self.guard.highest_version}"
             )
-        data = memoryview(await self._download_file(statement.inference_file))
+        data = await self._download_file(statement.inference_file)
         model = self._view.verify_model(statement, data)
         if self._model_path is not None:
             header = b"%b%d\n" % (_MODEL_FILE_PREFIX, MODEL_FILE_VERSION)
@@ -168,10 +168,10 @@ class ModelFollower:
         self.guard.install_model(model)
         self._on_model(model)
 
-    async def _download_file(self, file: certificates.FileReference) -> bytearray:
+    async def _download_file(self, file: certificates.FileReference) -> bytes:
         connection = await self._get_connection()
         digest, data = self._partial_download
-        self._partial_download = (b"", bytearray())
+        self._partial_download = (b"", b"")
         headers = self._headers
         if digest == file.digest and 0 < len(data) < file.size:
             headers = headers | {"range": f"bytes={len(data)}-"}
@@ -216,4 +216,4 @@ def _check_response(response: ClientResponse) -> None:
 
 def _get_body(response: ClientResponse) -> bytes:
     _check_response(response)
-    return bytes(response.body)
+    return response.body

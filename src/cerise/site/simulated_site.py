@@ -119,6 +119,11 @@ class SimulatedSite:
             self.check_version(decision.model_version, earliest_round)
         return decision
 
+    async def shut_down(self) -> None:
+        """Cancel the site's shifts and close it."""
+        await self.site.release_shifts()
+        await self.site.close()
+
     def check_version(self, version: int, current_round: int) -> None:
         """Audit the use of model `version` in `current_round`."""
         violations, highest_versions = self._audit.violations, self._audit.highest_versions

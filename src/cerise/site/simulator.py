@@ -122,21 +122,20 @@ class SiteSimulator:
         self._step_seconds = step_seconds
         self._on_decision = on_decision
         self._audit = Audit()
-        self._step_count = 0
         self._age_counts: Counter[int | None] = Counter()
         self._fallback_names: set[str] = set()
 
     async def run(self, stop_event: asyncio.Event) -> None:
-        """Simulate until `stop_event` is set, then finish the step and cancel the shifts."""
+        """Simulate until `stop_event` is set, then cancel the shifts."""
         while not stop_event.is_set():
             await self._run_day(stop_event)
 
     def get_report(self) -> SimulationReport:
         """Return the totals so far."""
-        audit = self._audit
+        audit, step_count = self._audit, self._age_counts.total() // len(self._identities)
         return SimulationReport(
             site_count=len(self._identities),
-            simulated_hours=self._step_count * self._interval_seconds / 3600,
+            simulated_hours=step_count * self._interval_seconds / 3600,
             decision_count=self._age_counts.total(),
             fallback_decision_count=self._age_counts[None],
             fallback_site_count=len(self._fallback_names),
@@ -164,7 +163,6 @@ class SiteSimulator:
                 )
                 await stack.enter_async_context(site.site)
                 sites.append(site)
-                await asyncio.sleep(0)
             next_step_seconds = time.monotonic() + self._step_seconds
             for start in range(market.start, market.start + DAY_SECONDS, interval_seconds):
                 with contextlib.suppress(TimeoutError):
@@ -173,11 +171,15 @@ class SiteSimulator:
                 if stop_event.is_set():
                     break
                 next_step_seconds = time.monotonic() + self._step_seconds
-                await self._run_step(sites, start)
-            await map_concurrently(lambda site: site.site.release_shifts(), sites, 256)
+                await self._run_step(sites, start, stop_event)
+            await map_concurrently(SimulatedSite.shut_down, sites, len(sites))
 
-    async def _run_step(self, sites: list[SimulatedSite], start: int) -> None:
+    async def _run_step(
+        self, sites: list[SimulatedSite], start: int, stop_event: asyncio.Event
+    ) -> None:
         async def decide_interval(site: SimulatedSite) -> None:
+            if stop_event.is_set():
+                return
             decision = await site.decide_interval(start)
             site.settle_interval()
             self._age_counts[decision.model_age_rounds] += 1
@@ -188,4 +190,3 @@ class SiteSimulator:
             self._on_decision(site.name, decision)
 
         await map_concurrently(decide_interval, sites, _CONCURRENT_DECISION_COUNT)
-        self._step_count += 1

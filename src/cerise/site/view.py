@@ -14,9 +14,6 @@ from cerise.rounds import certificates
 from cerise.rounds.roster import create_roster
 from cerise.site.freshness import Model
 
-# Downloads that the sites of one process run at once from each operator.
-MAX_DOWNLOAD_COUNT = 4
-
 
 class AllianceView:
     """What the sites of one process share: the manifest, TLS state and decoded models.
@@ -30,9 +27,8 @@ class AllianceView:
         self.alliance = alliance
         self.roster = create_roster(alliance)
         self.tls_context = create_site_context(alliance)
-        self.download_limits: dict[int, asyncio.Semaphore] = defaultdict(
-            lambda: asyncio.Semaphore(MAX_DOWNLOAD_COUNT)
-        )
+        # One download per operator at a time keeps a turn of the event loop short.
+        self.download_locks: dict[int, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._on_manifest = on_manifest
         self._destinations: dict[str, list[str]] = {}
         self._policies: WeakValueDictionary[bytes, Policy] = WeakValueDictionary()

@@ -3,7 +3,7 @@
 import asyncio
 import ssl
 from collections.abc import Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import Any, cast
 
 import httptools
@@ -17,7 +17,7 @@ class ClientResponse:
     """A response. `error` says why it is incomplete; `status` is 0 if not even its head arrived."""
 
     status: int = 0
-    body: bytearray = field(default_factory=bytearray)
+    body: bytes = b""
     error: str | None = None
 
 
@@ -31,6 +31,8 @@ class HttpsConnection(asyncio.Protocol):
         self._server_name = server_name
         self._parser: Any = httptools.HttpResponseParser(self)
         self._response = ClientResponse()
+        # Joined at the end: growing one buffer cost more in page faults than the decryption.
+        self._body_parts: list[bytes] = []
         self._finished = asyncio.Event()
         self._remaining_bytes = 0
 
@@ -76,6 +78,8 @@ class HttpsConnection(asyncio.Protocol):
         finally:
             if not self._finished.is_set():
                 self.close()
+            response.body = b"".join(self._body_parts)
+            self._body_parts.clear()
             self._response, self._remaining_bytes = ClientResponse(), 0
         return response
 
@@ -104,7 +108,7 @@ class HttpsConnection(asyncio.Protocol):
         self._response.status = self._parser.get_status_code()
 
     def on_body(self, body: bytes) -> None:
-        self._response.body += body
+        self._body_parts.append(body)
 
     def on_message_complete(self) -> None:
         self._finished.set()
