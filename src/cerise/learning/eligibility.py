@@ -65,6 +65,11 @@ class PrivacySchedule(msgspec.Struct, frozen=True):
         round_start = self.start_seconds + round_number * self.period_seconds
         return math.floor(round_start / 3600) - self.settings.import_delay_hours
 
+    def get_first_live_round(self, end_hour: int) -> int:
+        """Return the round in which a block that ends after the start becomes eligible."""
+        release_seconds = 3600 * (end_hour + self.settings.import_delay_hours)
+        return math.ceil((release_seconds - self.start_seconds) / self.period_seconds)
+
     def list_cohorts(self, round_number: int) -> list[Cohort]:
         """Return the disjoint cohorts that are eligible in `round_number`."""
         cohorts = []

@@ -46,6 +46,11 @@ class Policy:
     meter: Forecaster = NetworkForecaster()
 
 
+def is_rule(forecaster: Forecaster) -> bool:
+    """Return whether `forecaster` is the rule with no correction."""
+    return isinstance(forecaster, NetworkForecaster) and forecaster.parameters is None
+
+
 def create_policy(layout: ModelLayout, parameters: FloatArray) -> Policy:
     """Return the policy of a flat parameter vector."""
     return Policy(

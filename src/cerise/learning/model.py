@@ -129,4 +129,6 @@ def create_initial_parameters(layout: ModelLayout, seed: bytes = b"") -> FloatAr
             integers = np.frombuffer(hashlib.shake_128(label).digest(2 * weight.size), "<i2")
             step = np.float32(math.sqrt(6 / weight.shape[1]) / 2**15)
             np.multiply(integers.reshape(weight.shape), step, out=weight)
+        # Only 2 of the 31 calendar inputs are set, so they start with larger weights.
+        arrays["layer0.weight"][:, HISTORY_HOURS:] *= 4
     return parameters

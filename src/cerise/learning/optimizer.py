@@ -22,20 +22,25 @@ _BLOCK_LENGTH = 32_768
 FIRST_MOMENT_DECAY = 0.9
 SECOND_MOMENT_DECAY = 0.99
 ADAM_EPSILON = 1e-9
+AVERAGE_DECAY = 0.95
+# Smaller magnitudes become zero. Decay would otherwise reach subnormal numbers, which are slow
+# and which a process in flush-to-zero mode rounds differently.
+_SMALLEST_MAGNITUDE = np.float32(1e-18)
 
 
 @dataclass(frozen=True)
 class StepSettings:
-    """Optimizer settings of one network. All key holders must use the same values."""
+    """Optimizer settings of one network. They are constants, as all key holders must agree."""
 
     learning_rate: float
     weight_decay: float
-    average_decay: float
 
 
-DEFAULT_STEP_SETTINGS = {
-    Network.PRICE: StepSettings(learning_rate=3e-4, weight_decay=0.0, average_decay=0.95),
-    Network.METER: StepSettings(learning_rate=3e-4, weight_decay=0.0, average_decay=0.95),
+# An operator has few price series, and rounds never end. Without weight decay the price network
+# memorises them and falls below the rule within 16 days (journal/policy-training.md).
+STEP_SETTINGS = {
+    Network.PRICE: StepSettings(learning_rate=1e-4, weight_decay=20.0),
+    Network.METER: StepSettings(learning_rate=1e-3, weight_decay=0.0),
 }
 
 
@@ -62,7 +67,6 @@ def apply_update_sum(
     state: ModelState,
     update_sum: NDArray[np.floating],
     contributor_count: int,
-    settings: dict[Network, StepSettings] = DEFAULT_STEP_SETTINGS,
 ) -> ModelState:
     """Return the state after one Adam step on the mean update and one step of the average.
 
@@ -81,7 +85,8 @@ def apply_update_sum(
         if weight_sum <= 0:
             continue
         step_fraction = min(1.0, weight_sum / contributor_count / layout.full_step_weight)
-        learning_rate = step_fraction * settings[network].learning_rate
+        settings = STEP_SETTINGS[network]
+        settings = replace(settings, learning_rate=step_fraction * settings.learning_rate)
         step_counts[index] += 1
         span = layout.get_network_slice(network)
         for start in range(span.start, span.stop, _BLOCK_LENGTH):
@@ -91,7 +96,7 @@ def apply_update_sum(
                 [vector[block] for vector in vectors],
                 gradient,
                 step_counts[index],
-                replace(settings[network], learning_rate=learning_rate),
+                settings,
             )
     return ModelState(layout, tuple(step_counts), *vectors)
 
@@ -111,8 +116,10 @@ def _step_block(
     denominator = np.sqrt(second_moment) + np.float32(ADAM_EPSILON)
     parameters -= np.float32(step_size) * first_moment / denominator
     # Early steps weigh more, so that the average does not stay at the initial parameters.
-    average_weight = max(1 - settings.average_decay, 4 / (step_count + 3))
+    average_weight = max(1 - AVERAGE_DECAY, 4 / (step_count + 3))
     average += np.float32(average_weight) * (parameters - average)
+    for vector in vectors:
+        vector *= np.abs(vector) >= _SMALLEST_MAGNITUDE
 
 
 def _raise_to_power(base: float, exponent: int) -> float:

@@ -83,7 +83,8 @@ def compute_home_segments(
 
 
 def _bound_values(values: Values, limit: float) -> Values:
-    return np.nan_to_num(np.asarray(values, np.float64)).clip(-limit, limit)
+    bounded: Values = np.clip(np.nan_to_num(np.asarray(values, np.float64)), -limit, limit)
+    return bounded
 
 
 def _schedule_jobs(
@@ -102,7 +103,8 @@ def _schedule_jobs(
 
 
 def _truncate_segments(capacities: Values, limits_kw: Values) -> Values:
-    return np.diff(np.minimum(capacities.cumsum(axis=1), limits_kw), prepend=0, axis=1)
+    totals_kw: Values = np.minimum(capacities.cumsum(axis=1), limits_kw)
+    return np.asarray(np.diff(totals_kw, prepend=0, axis=1))
 
 
 def _plan_data_center(

@@ -1,12 +1,12 @@
 """Tuning on one site's own history: a ridge regression on the errors of a parent forecaster."""
 
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from cerise.learning.features import EXAMPLE_HOURS, compute_features, fill_missing_hours
-from cerise.learning.forecast import Forecaster, Policy
+from cerise.learning.forecast import Forecaster, Policy, is_rule
 from cerise.learning.model import HISTORY_HOURS, HORIZON_HOURS, FloatArray
 from cerise.learning.series import HourlySeries
 
@@ -37,9 +37,12 @@ def tune_policy(policy: Policy, meter: HourlySeries, prices: HourlySeries | None
     """Return `policy` tuned on a site's history. Tuning `Policy()` gives the local policy.
 
     Tune again at least weekly, because the weekly habit is read from the history given here.
+    A published price network is left as it is: it has seen more prices than the site has.
     """
-    policy = replace(policy, meter=tune_forecaster(policy.meter, meter))
-    return replace(policy, price=tune_forecaster(policy.price, prices)) if prices else policy
+    price = policy.price
+    if prices is not None and is_rule(price):
+        price = tune_forecaster(price, prices)
+    return Policy(price, tune_forecaster(policy.meter, meter))
 
 
 def tune_forecaster(parent: Forecaster, history: HourlySeries) -> Forecaster:

@@ -8,7 +8,7 @@ from cerise.learning.custom_trainer import load_trainer
 from cerise.learning.eligibility import BLOCK_HOURS, PrivacySchedule
 from cerise.learning.gradient import compute_update
 from cerise.learning.history.series import SeriesKind
-from cerise.learning.history.store import HistoryStore
+from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
 from cerise.learning.ledger import charge_round
 from cerise.learning.model import FloatArray
 from cerise.learning.noise import SecureRandom
@@ -29,7 +29,7 @@ class UpdateProducer:
         self._data_directory = data_directory
         self._schedule = PrivacySchedule(privacy, alliance_start_seconds, period_seconds)
         self._trainer = load_trainer(data_directory)
-        self._store = HistoryStore(data_directory / "history")
+        self._store = HistoryStore(data_directory / DIRECTORY_NAME)
         self._history = TrainingHistory()
         self._history_key: object = None
 

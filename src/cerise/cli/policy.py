@@ -1,0 +1,246 @@
+"""`cerise policy`: evaluate the scheduling policy and show the privacy budget."""
+
+import os
+import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+import click
+import msgspec
+
+from cerise.cli.common import format_option, format_table, print_result
+from cerise.cli.data import add_read_options, add_store_options
+from cerise.config.alliance import load_alliance
+from cerise.config.layout import NodeDirectory
+from cerise.config.privacy import PrivacySettings
+from cerise.config.units import parse_time_seconds
+from cerise.errors import InputError
+from cerise.learning.history.options import ReadOptions
+
+if TYPE_CHECKING:
+    from cerise.learning.evaluation.training import Quantizer
+    from cerise.learning.model import ModelLayout
+
+_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
+_PLOT_SUFFIXES = (".png", ".svg", ".pdf")
+_DEFAULTS = PrivacySettings()
+
+
+@click.group("policy")
+def command() -> None:
+    """Evaluate the scheduling policy and show the privacy budget."""
+
+
+def create_quantizer(layout: "ModelLayout", operator_count: int) -> "Quantizer":
+    """Return the fixed-point encoding that a real round uses."""
+    from cerise.crypto import PARAMETER_SETS, UpdateFormat
+    from cerise.crypto.encoding import FixedPointGrid
+    from cerise.learning.evaluation.training import Quantizer
+    from cerise.learning.model import UPDATE_NORM_BOUND
+
+    update_format = UpdateFormat(layout.update_length, UPDATE_NORM_BOUND, layout.coordinate_bound)
+    grid = FixedPointGrid(update_format, PARAMETER_SETS["secure"].sum_bound, operator_count)
+    return Quantizer(lambda update: grid.quantize_values(update).values, grid.step)
+
+
+def _check_plot_path(_context: click.Context, _option: click.Option, path: Path | None) -> Any:
+    if path and (path.suffix.lower() not in _PLOT_SUFFIXES or not path.parent.is_dir()):
+        raise InputError(
+            f"plot={str(path)!r} must end in one of {', '.join(_PLOT_SUFFIXES)} and be in an "
+            "existing directory"
+        )
+    return path
+
+
+@command.command("evaluate", context_settings={"show_default": True})
+@click.option("--prices", "prices_path", type=_FILE, required=True, help="One series per zone.")
+@click.option("--loads", "loads_path", type=_FILE, required=True, help="One series per profile.")
+@click.option(
+    "--plot",
+    "plot_path",
+    type=click.Path(dir_okay=False, path_type=Path),
+    callback=_check_plot_path,
+    help="Write a plot of the scores to this PNG, SVG or PDF file.",
+)
+@click.option("--until", help="Ignore prices from this RFC 3339 time on, to test another season.")
+@click.option(
+    "--site-kind", type=click.Choice(["data-center", "depot", "battery"]), default="data-center"
+)
+@click.option(
+    "--overrun-ratio",
+    type=click.FloatRange(0, 100),
+    default=2.0,
+    help="Surcharge above the subscribed power, in mean prices. With 0, only prices matter.",
+)
+@click.option("--real-time", is_flag=True, help="Plan again every interval, knowing its price.")
+@click.option("--epsilon", type=float, default=_DEFAULTS.epsilon)
+@click.option("--privacy-unit", type=click.Choice(["block", "site"]), default=_DEFAULTS.unit)
+@click.option(
+    "--rounds",
+    "round_count",
+    type=click.IntRange(1, 100_000),
+    default=_DEFAULTS.backlog_round_count,
+)
+@click.option(
+    "--sites", "site_count", type=click.IntRange(1, 5000), default=643, help="Per operator."
+)
+@click.option("--hidden-width", type=int, default=1120, help="The default gives 3M parameters.")
+@click.option(
+    "--seed",
+    "seeds",
+    type=click.IntRange(0),
+    multiple=True,
+    default=[0],
+    help="Repeat it to average several runs.",
+)
+@click.option("--threads", "thread_count", type=click.IntRange(1), help="Default: one per core.")
+@add_read_options
+@format_option
+def evaluate_policy(
+    prices_path: Path,
+    loads_path: Path,
+    plot_path: Path | None,
+    until: str | None,
+    site_kind: Any,
+    overrun_ratio: float,
+    real_time: bool,
+    epsilon: float,
+    privacy_unit: str,
+    round_count: int,
+    site_count: int,
+    hidden_width: int,
+    seeds: tuple[int, ...],
+    thread_count: int | None,
+    options: ReadOptions,
+) -> None:
+    """Train a simulated alliance on the earlier part of the data and score it on the later part.
+
+    A score is the percentage of the perfect-foresight saving that a policy captures.
+    --series selects price zones, and --unit describes the loads.
+    """
+    from threadpoolctl import threadpool_limits
+
+    from cerise.learning.evaluation import report
+    from cerise.learning.evaluation.comparison import Comparison
+    from cerise.learning.evaluation.inputs import read_series
+    from cerise.learning.evaluation.scenario import OPERATOR_COUNT, create_scenario
+    from cerise.learning.evaluation.scoring import Task
+    from cerise.learning.history.series import SeriesKind
+    from cerise.learning.model import ModelLayout
+
+    task, layout = Task(site_kind, overrun_ratio, real_time), ModelLayout(hidden_width)
+    fields = {"unit": privacy_unit, "epsilon": epsilon, "backlog_round_count": round_count}
+    try:
+        privacy = msgspec.convert(fields, PrivacySettings)
+    except msgspec.ValidationError as error:
+        raise InputError(f"epsilon={epsilon} is out of range: {error}") from None
+    until_seconds = None if until is None else int(parse_time_seconds(until))
+    prices = read_series(prices_path, SeriesKind.PRICE, replace(options, unit=None), until_seconds)
+    loads = read_series(loads_path, SeriesKind.LOAD, replace(options, series_names=()))
+    quantizer = create_quantizer(layout, OPERATOR_COUNT)
+
+    runs = []
+    thread_count = thread_count or min(os.cpu_count() or 1, OPERATOR_COUNT)
+    # Operators already run in parallel, so BLAS threads would only contend with them.
+    with threadpool_limits(1), ThreadPoolExecutor(thread_count) as executor:
+        for seed in seeds:
+            scenario = create_scenario(prices, loads, site_count, seed)
+            comparison = Comparison(
+                scenario, layout, privacy, quantizer, seed, executor, _print_progress
+            )
+            savings = comparison.score_policies(comparison.train_policies(task), task)
+            runs.append(report.convert_to_scores(savings))
+    mean = report.average_scores(runs)
+    spans = {
+        name: getattr(scenario, name).format_range() for name in ("training", "validation", "test")
+    }
+    if plot_path:
+        report.save_plot(runs, f"{prices_path.name}, {site_kind}, test {spans['test']}", plot_path)
+
+    def render_text() -> str:
+        rows = [
+            (label, f"{mean.scores[name]:.1f}", f"{mean.known_price_scores[name]:.1f}")
+            for name, label in report.METHOD_LABELS.items()
+        ]
+        table = format_table(("METHOD", "PRICES HIDDEN", "PRICES KNOWN"), rows)
+        return f"Percent of the perfect-foresight saving in {spans['test']}\n{table}"
+
+    document = msgspec.structs.asdict(mean) | {
+        "runs": [
+            {"seed": seed, **msgspec.structs.asdict(run)}
+            for seed, run in zip(seeds, runs, strict=True)
+        ],
+        "spans": spans,
+        "task": task,
+        "privacy": privacy,
+        "parameter_count": layout.parameter_count,
+    }
+    print_result(document, render_text)
+
+
+def _print_progress(message: str) -> None:
+    click.echo(message, err=True)
+
+
+@command.command("budget")
+@add_store_options
+@format_option
+def show_budget(directory: NodeDirectory) -> None:
+    """Show how much of their privacy budget an operator's meter readings have used."""
+    from cerise.learning.budget import compute_budget
+    from cerise.learning.eligibility import PrivacySchedule
+    from cerise.learning.history.series import SeriesKind
+    from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
+    from cerise.learning.ledger import load_ledger
+    from cerise.rounds.schedule import create_schedule
+
+    alliance = load_alliance(directory.path)
+    rounds = create_schedule(alliance)
+    ledger = load_ledger(directory.data_directory)
+    schedule = (
+        ledger.schedule
+        if ledger
+        else PrivacySchedule(
+            alliance.topology.privacy, rounds.start_time_seconds, rounds.period_seconds
+        )
+    )
+    settings, last_round = schedule.settings, ledger.last_round if ledger else None
+    round_number = max(rounds.get_round_number(time.time()), last_round or 0)
+    meters = HistoryStore(directory.data_directory / DIRECTORY_NAME).list_series(SeriesKind.LOAD)
+    cohorts = compute_budget(meters, schedule, round_number)
+    is_private = settings.unit != "none"
+    epsilon_spent = max((c.epsilon_spent for c in cohorts), default=0.0) if is_private else None
+
+    def render_text() -> str:
+        if epsilon_spent is None:
+            return 'Differential privacy is off (unit = "none"): no budget limits the updates.'
+        rows = [
+            (
+                cohort.origin,
+                cohort.state,
+                cohort.unit_count,
+                f"{cohort.charged_round_count} of {cohort.lifetime_round_count}",
+                f"{cohort.epsilon_spent:.2f}",
+            )
+            for cohort in cohorts
+        ]
+        header = ("ORIGIN", "STATE", f"{settings.unit.upper()}S", "ROUNDS", "EPSILON")
+        return (
+            f"By round {round_number}, no {settings.unit} has spent more than epsilon "
+            f"{epsilon_spent:.2f} of {settings.epsilon:g} (delta {settings.delta:g}).\n"
+            + (format_table(header, rows) if rows else "The history has no complete 8-day block.")
+        )
+
+    document = {
+        "unit": settings.unit,
+        "epsilon": settings.epsilon if is_private else None,
+        "delta": settings.delta if is_private else None,
+        "epsilon_spent": epsilon_spent,
+        "round": round_number,
+        "last_charged_round": last_round,
+        "site_count": len(meters),
+        "cohorts": cohorts,
+    }
+    print_result(document, render_text)

@@ -1,0 +1,45 @@
+"""Small models and histories that the tests share."""
+
+from dataclasses import replace
+
+import numpy as np
+
+from cerise.config.privacy import PrivacySettings
+from cerise.learning.eligibility import PrivacySchedule
+from cerise.learning.features import Examples
+from cerise.learning.model import HORIZON_HOURS, INPUT_COUNT, ModelLayout
+from cerise.learning.optimizer import ModelState, create_initial_state
+from cerise.learning.series import TrainingHistory, convert_to_hourly
+from cerise.learning.synthetic import generate_history
+
+START_SECONDS = 1_800_000_000
+START_HOUR = START_SECONDS // 3600
+LAYOUT = ModelLayout(8)
+
+
+def create_schedule(period_seconds: float = 300, **settings) -> PrivacySchedule:
+    return PrivacySchedule(PrivacySettings(**settings), START_SECONDS, period_seconds)
+
+
+def create_history(site_count: int = 5, day_count: int = 40, name: str = "a") -> TrainingHistory:
+    series_list = generate_history(name, "north", START_SECONDS, site_count, day_count)
+    prices, *meters = map(convert_to_hourly, series_list)
+    return TrainingHistory(meters, [prices])
+
+
+def create_random_state(layout: ModelLayout = LAYOUT) -> ModelState:
+    """Return a state in which no layer is zero, so that every parameter has a gradient."""
+    values = np.random.default_rng(1).normal(0, 0.2, layout.parameter_count).astype(np.float32)
+    return replace(create_initial_state(layout), parameters=values, average_parameters=values)
+
+
+def create_random_examples(count: int) -> Examples:
+    random = np.random.default_rng(2)
+    return Examples(
+        random.standard_normal((count, INPUT_COUNT), np.float32),
+        random.standard_normal((count, HORIZON_HOURS), np.float32),
+    )
+
+
+def flatten_arrays(arrays) -> np.ndarray:
+    return np.concatenate([np.ravel(arrays[name]) for name in sorted(arrays)])

@@ -1,0 +1,266 @@
+"""Noise, accounting, eligibility and the operator's durable budget."""
+
+import shutil
+from collections import Counter
+from dataclasses import replace
+from pathlib import Path
+
+import numpy as np
+import pytest
+from scipy import optimize, stats
+
+from cerise.config.privacy import PrivacySettings
+from cerise.errors import InputError, StorageError
+from cerise.learning import update as update_module
+from cerise.learning.accounting import calibrate_sampling_rate, compute_epsilon
+from cerise.learning.budget import compute_budget
+from cerise.learning.eligibility import BLOCK_HOURS
+from cerise.learning.gradient import CLIP_NORM, compute_update
+from cerise.learning.history.series import SeriesKind
+from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore, SeriesSummary
+from cerise.learning.ledger import get_ledger_path, load_ledger
+from cerise.learning.model import UPDATE_NORM_BOUND, ModelLayout, Network
+from cerise.learning.noise import SecureRandom
+from cerise.learning.sampling import sample_private_examples
+from cerise.learning.series import TrainingHistory
+from cerise.learning.synthetic import generate_history
+from cerise.learning.trainer import compute_gradient_sum
+from cerise.learning.update import UpdateProducer
+from tests.learning.builders import (
+    LAYOUT,
+    START_HOUR,
+    START_SECONDS,
+    create_history,
+    create_random_state,
+    create_schedule,
+    flatten_arrays,
+)
+
+KEY = bytes(range(32))
+STATE = create_random_state()
+METER_SLICE = LAYOUT.get_network_slice(Network.METER)
+METER_WEIGHT_INDEX = LAYOUT.get_weight_index(Network.METER)
+# With this budget every eligible unit is sampled in the single backlog round.
+FULL_SAMPLING = {"backlog_round_count": 1, "epsilon": 5.0}
+
+
+def test_noise_is_gaussian_and_never_repeats() -> None:
+    keyed, first, second = (np.zeros(100_000, np.float32) for _ in range(3))
+    for values, random in ((keyed, SecureRandom(KEY)), (first, SecureRandom())):
+        random.add_gaussian_noise(values, 2.0)
+    SecureRandom().add_gaussian_noise(second, 2.0)
+
+    assert stats.kstest(keyed, "norm", (0, 2)).pvalue > 0.01
+    assert abs(np.corrcoef(first, second)[0, 1]) < 0.03
+    assert len(np.unique(keyed)) > 99_000
+
+
+def test_accountant_matches_the_analytic_gaussian_mechanism() -> None:
+    settings = PrivacySettings(noise_multiplier=4)
+    mu = np.sqrt(9) / 4
+
+    def compute_delta_excess(epsilon: float) -> float:
+        lower_tail = np.exp(epsilon) * stats.norm.cdf(-epsilon / mu - mu / 2)
+        return stats.norm.cdf(-epsilon / mu + mu / 2) - lower_tail - settings.delta
+
+    expected = optimize.brentq(compute_delta_excess, 0, 20)
+    assert expected <= compute_epsilon(settings, 1.0, 9) <= expected + 0.01
+
+
+@pytest.mark.parametrize("round_count", [288, 2304])
+def test_calibrated_rate_spends_nearly_all_of_the_budget(round_count: int) -> None:
+    settings = PrivacySettings()
+    rate = calibrate_sampling_rate(settings, round_count)
+
+    assert 2.9 < compute_epsilon(settings, rate, round_count) <= 3.0
+
+
+@pytest.mark.parametrize("period_seconds", [3600, 5000, 1234.5])
+def test_blocks_are_disjoint_and_retire_within_their_round_count(period_seconds: float) -> None:
+    schedule = create_schedule(period_seconds, backlog_first_round=7, backlog_round_count=30)
+    round_counts, lifetimes = Counter(), {}
+    for round_number in range(6 * schedule.live_round_count):
+        for cohort in schedule.list_cohorts(round_number):
+            ends = cohort.list_block_ends("a", START_HOUR - 700, START_HOUR + 700)
+            round_counts.update(ends)
+            lifetimes |= dict.fromkeys(ends, cohort.round_count)
+
+    assert set(np.diff(sorted(round_counts))) == {BLOCK_HOURS}
+    assert round_counts == lifetimes
+    assert set(lifetimes.values()) == {30, schedule.live_round_count}
+
+
+def test_importing_older_history_does_not_move_the_blocks() -> None:
+    (cohort,) = create_schedule().list_cohorts(0)
+    short, long = (
+        set(cohort.list_block_ends("a", START_HOUR - hours, START_HOUR)) for hours in (500, 2001)
+    )
+
+    assert short and short < long
+
+
+def test_units_are_sampled_independently_at_the_calibrated_rate() -> None:
+    schedule, meters, random = create_schedule(), create_history(50).meters, SecureRandom(KEY)
+    samples = [sample_private_examples(meters, schedule, n, random) for n in range(200)]
+    counts = [len(sample.examples.inputs) for sample in samples]
+
+    rate = calibrate_sampling_rate(schedule.settings, 288)
+    assert 200 * rate <= samples[0].expected_count <= 250 * rate
+    assert np.mean(counts) == pytest.approx(samples[0].expected_count, rel=0.06)
+    assert np.var(counts) == pytest.approx(samples[0].expected_count * (1 - rate), rel=0.3)
+
+
+@pytest.mark.parametrize("unit", ["block", "site"])
+@pytest.mark.parametrize("replacement", [1e11, np.nan])
+def test_one_unit_changes_one_example_and_moves_the_sum_by_the_clip_norm(
+    unit: str, replacement: float
+) -> None:
+    schedule, meters = create_schedule(unit=unit, **FULL_SAMPLING), create_history().meters
+    (cohort,) = schedule.list_cohorts(0)
+    end_hour = cohort.list_block_ends(meters[0].name, meters[0].start_hour, START_HOUR)[1]
+    end_index = end_hour - meters[0].start_hour
+    span = slice(None) if unit == "site" else slice(end_index - BLOCK_HOURS, end_index)
+
+    def compute_sum(factor: float) -> np.ndarray:
+        values = meters[0].values.copy()
+        values[span] = factor * np.random.default_rng(0).random(len(values[span]))
+        changed = [replace(meters[0], values=values), *meters[1:]]
+        sample = sample_private_examples(changed, schedule, 0, SecureRandom(KEY))
+        parameters = LAYOUT.get_arrays(STATE.parameters, Network.METER)
+        return flatten_arrays(compute_gradient_sum(parameters, sample.examples, CLIP_NORM))
+
+    reference = compute_sum(np.nan if np.isfinite(replacement) else 1.0)
+    assert 0.5 < np.linalg.norm(compute_sum(replacement) - reference) <= 1.0001 * CLIP_NORM
+
+
+def test_update_carries_noise_of_the_stated_size() -> None:
+    layout = ModelLayout(64)
+    schedule = create_schedule(**FULL_SAMPLING)
+
+    def return_constant(parameters, _examples, _clip_norm):
+        return {name: np.ones_like(array) for name, array in parameters.items()}
+
+    update = compute_update(
+        create_random_state(layout),
+        create_history(),
+        schedule,
+        0,
+        SecureRandom(KEY),
+        return_constant,
+    )
+
+    gradient = update[layout.get_network_slice(Network.METER)]
+    assert gradient.std() / gradient.mean() == pytest.approx(2.0 * CLIP_NORM, rel=0.04)
+
+
+def test_price_gradient_and_step_weights_do_not_depend_on_readings() -> None:
+    history = create_history()
+    emptied = [replace(meter, values=meter.values * np.nan) for meter in history.meters]
+    first, second = (
+        compute_update(STATE, h, create_schedule(**FULL_SAMPLING), 0, SecureRandom(KEY))
+        for h in (history, replace(history, meters=emptied))
+    )
+
+    assert not np.array_equal(first[METER_SLICE], second[METER_SLICE])
+    first[METER_SLICE] = second[METER_SLICE]
+    np.testing.assert_array_equal(first, second)
+
+
+@pytest.mark.parametrize("unit", ["block", "site", "none"])
+@pytest.mark.parametrize("history", [TrainingHistory(), create_history()])
+def test_update_is_within_the_public_bounds(unit: str, history: TrainingHistory) -> None:
+    update = compute_update(STATE, history, create_schedule(unit=unit), 0, SecureRandom())
+
+    assert np.linalg.norm(update) <= UPDATE_NORM_BOUND
+    assert np.abs(update).max() <= LAYOUT.coordinate_bound
+    assert (update[METER_WEIGHT_INDEX] > 0) == bool(history.meters)
+
+
+def import_history(directory: Path, end: int = START_SECONDS) -> None:
+    history = generate_history("a", "north", end, 30, 40)
+    HistoryStore(directory / DIRECTORY_NAME).append_series(history)
+
+
+def start_producer(directory: Path, **settings) -> UpdateProducer:
+    return UpdateProducer(directory, PrivacySettings(**settings), START_SECONDS, 300)
+
+
+def is_meter_data_used(producer: UpdateProducer, round_number: int) -> bool:
+    update = producer.compute_update(STATE, round_number)
+    assert update[METER_SLICE].all()
+    return update[METER_WEIGHT_INDEX] > 0
+
+
+def test_round_is_charged_once_even_across_a_restart(tmp_path: Path) -> None:
+    import_history(tmp_path)
+
+    assert is_meter_data_used(start_producer(tmp_path), 5)
+
+    restarted = start_producer(tmp_path)
+    assert [is_meter_data_used(restarted, n) for n in (5, 4, 6)] == [False, False, True]
+    assert get_ledger_path(tmp_path).stat().st_mode & 0o777 == 0o600
+
+
+def test_charge_is_on_disk_before_the_update_is_computed(tmp_path: Path, monkeypatch) -> None:
+    import_history(tmp_path)
+    monkeypatch.setattr(update_module, "compute_update", lambda *_: load_ledger(tmp_path))
+
+    assert start_producer(tmp_path).compute_update(STATE, 9).last_round == 9
+
+
+def test_old_disk_empty_disk_and_second_import_refund_nothing(tmp_path: Path) -> None:
+    current, backup, empty = (tmp_path / name for name in ("current", "backup", "empty"))
+    import_history(current)
+    shutil.copytree(current, backup)
+    assert is_meter_data_used(start_producer(current), 287)
+
+    for directory in (current, backup, empty):
+        import_history(directory)
+        assert not is_meter_data_used(start_producer(directory), 288)
+
+
+def test_running_producer_uses_newly_imported_blocks(tmp_path: Path) -> None:
+    import_history(tmp_path)
+    producer = start_producer(tmp_path)
+    assert not is_meter_data_used(producer, 2000)
+
+    import_history(tmp_path, START_SECONDS + 5 * 86_400)
+
+    assert is_meter_data_used(producer, 2001)
+    assert not is_meter_data_used(producer, 288 * 15)
+
+
+def test_changed_schedule_is_refused(tmp_path: Path) -> None:
+    import_history(tmp_path)
+    start_producer(tmp_path).compute_update(STATE, 0)
+
+    with pytest.raises(InputError, match="restore those values"):
+        start_producer(tmp_path, backlog_first_round=288).compute_update(STATE, 288)
+
+
+def test_damaged_ledger_is_not_taken_for_an_empty_one(tmp_path: Path) -> None:
+    import_history(tmp_path)
+    start_producer(tmp_path).compute_update(STATE, 0)
+    get_ledger_path(tmp_path).write_bytes(b"{")
+
+    with pytest.raises(StorageError, match=r"ledger\.json"):
+        start_producer(tmp_path).compute_update(STATE, 1)
+
+
+@pytest.mark.parametrize("round_number", [0, 20, 100, 260, 500])
+def test_budget_report_matches_the_rounds_in_which_blocks_were_eligible(round_number: int) -> None:
+    schedule = create_schedule(3600, backlog_round_count=30)
+    span = (START_HOUR - 700, START_HOUR + 700)
+    meter = SeriesSummary("a", SeriesKind.LOAD, "kW", "", 3600, 3600 * span[0], 3600 * span[1])
+    charges = Counter(
+        end_hour
+        for number in range(round_number + 1)
+        for cohort in schedule.list_cohorts(number)
+        for end_hour in cohort.list_block_ends("a", *span)
+    )
+
+    budgets = [b for b in compute_budget([meter], schedule, round_number) if b.state != "waiting"]
+
+    reported = [b.charged_round_count for b in budgets for _ in range(b.unit_count)]
+    assert sorted(reported) == sorted(charges.values())
+    assert all(0 < budget.epsilon_spent <= 3 for budget in budgets)

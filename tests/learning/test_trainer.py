@@ -1,0 +1,131 @@
+"""The default trainer, custom trainers and the PyTorch example."""
+
+import importlib
+import sys
+import types
+from pathlib import Path
+
+import numpy as np
+import pytest
+from scipy.special import huber
+
+from cerise.errors import InputError
+from cerise.learning.custom_trainer import load_trainer
+from cerise.learning.model import Network
+from cerise.learning.trainer import HUBER_THRESHOLD, compute_activations, compute_gradient_sum
+from tests.learning.builders import (
+    LAYOUT,
+    create_random_examples,
+    create_random_state,
+    flatten_arrays,
+)
+
+PARAMETERS = LAYOUT.get_arrays(create_random_state().parameters, Network.METER)
+EXAMPLES = create_random_examples(20)
+
+
+def test_gradient_matches_finite_differences() -> None:
+    parameters = {name: array.astype(np.float64) for name, array in PARAMETERS.items()}
+
+    def compute_loss() -> float:
+        output = compute_activations(parameters, EXAMPLES.inputs)[-1]
+        return huber(HUBER_THRESHOLD, output - EXAMPLES.targets).sum()
+
+    for name, gradient in compute_gradient_sum(PARAMETERS, EXAMPLES, None).items():
+        expected = np.empty(gradient.shape)
+        for index in np.ndindex(gradient.shape):
+            parameters[name][index] += 1e-6
+            upper_loss = compute_loss()
+            parameters[name][index] -= 2e-6
+            expected[index] = (upper_loss - compute_loss()) / 2e-6
+            parameters[name][index] += 1e-6
+        assert np.abs(expected).max() > 0.1
+        np.testing.assert_allclose(gradient, expected, atol=1e-4)
+
+
+@pytest.mark.parametrize("clip_norm", [0.01, 6.0, 1e6])
+def test_ghost_clipping_matches_clipping_each_example(clip_norm: float) -> None:
+    gradients = [
+        flatten_arrays(compute_gradient_sum(PARAMETERS, EXAMPLES.select_rows(i, i + 1), None))
+        for i in range(20)
+    ]
+    expected = sum(g * min(1, clip_norm / np.linalg.norm(g)) for g in gradients)
+
+    actual = flatten_arrays(compute_gradient_sum(PARAMETERS, EXAMPLES, clip_norm))
+
+    np.testing.assert_allclose(actual, expected, atol=1e-5 * np.abs(expected).max())
+
+
+@pytest.fixture
+def install_trainer(tmp_path: Path, monkeypatch: pytest.MonkeyPatch):
+    def install(function, clipping: str):
+        module = types.ModuleType("own_trainer")
+        module.train = function
+        monkeypatch.setitem(sys.modules, "own_trainer", module)
+        text = f'function = "own_trainer:train"\nclipping = "{clipping}"\n'
+        (tmp_path / "trainer.toml").write_text(text)
+        return load_trainer(tmp_path)
+
+    return install
+
+
+def compute_unclipped_gradient(parameters, examples, _clip_norm):
+    return compute_gradient_sum(parameters, examples, None)
+
+
+def test_cerise_clips_for_a_trainer_that_does_not(install_trainer) -> None:
+    trainer = install_trainer(compute_unclipped_gradient, "cerise")
+
+    np.testing.assert_allclose(
+        flatten_arrays(trainer(PARAMETERS, EXAMPLES, 0.1)),
+        flatten_arrays(compute_gradient_sum(PARAMETERS, EXAMPLES, 0.1)),
+        atol=1e-6,
+    )
+
+
+def test_trainer_that_claims_to_clip_and_does_not_is_refused(install_trainer) -> None:
+    trainer = install_trainer(compute_unclipped_gradient, "trainer")
+
+    with pytest.raises(InputError, match="did not clip each example"):
+        trainer(PARAMETERS, EXAMPLES, 0.1)
+
+
+def test_wrong_array_shape_is_refused(install_trainer) -> None:
+    trainer = install_trainer(lambda arrays, *_: {n: a.T for n, a in arrays.items()}, "trainer")
+
+    with pytest.raises(InputError, match=r"expected .*\(8, 199\)"):
+        trainer(PARAMETERS, EXAMPLES, None)
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        ('function = "math:sqrt"', "missing required field `clipping`"),
+        ('function = "absent_module:f"\nclipping = "cerise"', "PYTHONPATH"),
+        ('function = "math:pi"\nclipping = "cerise"', "not callable"),
+        ('function = "math:sqrt"\nclipping = "cerise"\nformat_version = 2', "format_version"),
+        ("function =", "trainer.toml"),
+    ],
+)
+def test_invalid_trainer_file_is_refused(tmp_path: Path, text: str, message: str) -> None:
+    (tmp_path / "trainer.toml").write_text(text)
+
+    with pytest.raises(InputError, match=message):
+        load_trainer(tmp_path)
+
+
+@pytest.mark.parametrize("clipping", ["trainer", "cerise"])
+@pytest.mark.parametrize("clip_norm", [None, 1.0])
+def test_pytorch_example_matches_default_trainer(
+    install_trainer, monkeypatch: pytest.MonkeyPatch, clipping: str, clip_norm: float | None
+) -> None:
+    pytest.importorskip("torch")
+    monkeypatch.syspath_prepend(Path(__file__).parents[2] / "examples")
+    example = importlib.import_module("pytorch_trainer")
+    trainer = install_trainer(example.compute_gradient_sum, clipping)
+
+    np.testing.assert_allclose(
+        flatten_arrays(trainer(PARAMETERS, EXAMPLES, clip_norm)),
+        flatten_arrays(compute_gradient_sum(PARAMETERS, EXAMPLES, clip_norm)),
+        atol=1e-4,
+    )
