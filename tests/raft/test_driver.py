@@ -102,18 +102,21 @@ async def test_invalid_frames_close_only_their_connection(group: RealGroup, _: P
     def encode_heartbeat(slot: int) -> bytes:
         return messages.encode_message(messages.Append(0, 10**6, slot, 1, 0, 0, 0, 0, 0, []))
 
+    # The test speaks for slot 0, whose own link would displace these connections.
+    await group.members[0].kill()
     for sender, kind, payload in [
         (3, 1, encode_heartbeat(1)),
-        (2, 1, encode_heartbeat(1)),
-        (2, 1, encode_heartbeat(7)),
-        (2, 1, b"\xc1"),
-        (2, 2, encode_heartbeat(2)),
+        (0, 1, encode_heartbeat(1)),
+        (0, 1, encode_heartbeat(7)),
+        (0, 1, b"\xc1"),
+        (0, 2, encode_heartbeat(0)),
     ]:
-        connection = await open_connection(*group.peers[0], group.tls[sender].peer_client)
+        connection = await open_connection(*group.peers[2], group.tls[sender].peer_client)
+        connection.send(1)
         connection.send(kind, payload)
         await wait_until(lambda connection=connection: connection.is_closed)
     await group.commit_payloads(1)
-    assert group.members[0].raft.term < 10**6
+    assert group.members[2].raft.term < 10**6
 
 
 @run_with_group

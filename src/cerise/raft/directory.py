@@ -84,10 +84,12 @@ class MemberDirectory:
         self.quarantine_paths(sorted(self.files_directory.iterdir()))
 
 
-def write_fully(descriptor: int, data: bytes | bytearray | memoryview, offset: int) -> None:
-    """Write all of `data` at `offset`."""
+def write_fully(
+    descriptor: int, data: bytes | bytearray | memoryview, offset: int, flags: int = 0
+) -> None:
+    """Write all of `data` at `offset`. `flags` are those of pwritev2."""
     view = memoryview(data)
     while view:
-        written_size = os.pwrite(descriptor, view, offset)
+        written_size = os.pwritev(descriptor, [view], offset, flags)
         view = view[written_size:]
         offset += written_size

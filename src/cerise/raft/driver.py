@@ -61,7 +61,8 @@ class RaftDriver:
     """Implements `Host`. Construct it in the running loop; that loads and verifies the storage.
 
     `peers` has one item for each slot, including this member's. `router` belongs to the node's
-    listener. Each member sends over its own links and receives through its listener.
+    listener. Two members share one connection, so that TCP's acknowledgements travel with Raft's.
+    The lower slot opens it and marks it as Raft's with an empty frame.
     """
 
     def __init__(
@@ -81,7 +82,7 @@ class RaftDriver:
         self._get_tls_context = get_tls_context
         self._options = options
         self._links: dict[int, Link] = {}
-        self._inbound_connections: dict[int, Connection] = {}
+        self._connections: dict[int, Connection] = {}
         self._timer: asyncio.TimerHandle | None = None
         self._is_started = self._is_closed = False
         self._outcome: asyncio.Future[None] = self._loop.create_future()
@@ -100,20 +101,18 @@ class RaftDriver:
         except BaseException:
             self.close()
             raise
-        router.add_frame_handler(_FRAME_KIND, self._handle_frame)
-        router.add_frame_handler(_RESERVED_FRAME_KINDS, _refuse_newer_version)
-        router.add_close_handler(self._handle_inbound_close)
+        self._register_handlers(router)
 
     def start(self, application: Application) -> None:
         """Restore the stored snapshot into `application`, and connect to the other members."""
         self.member.start(application)
         self._is_started = True
         router = Router()
-        router.add_close_handler(self._handle_link_close)
+        self._register_handlers(router)
+        router.add_connect_handler(self._greet_peer)
         for slot, peer in self._peers.items():
-            self._links[slot] = Link(
-                peer.host, peer.port, peer.identity, self._get_tls_context, router, _LINK_LIMITS
-            )
+            if slot > self.member.state.slot:
+                self._links[slot] = Link(*peer, self._get_tls_context, router, _LINK_LIMITS)
 
     def set_peer_address(self, slot: int, host: str, port: int) -> None:
         """Use a new address for `slot` from the next connection attempt on."""
@@ -139,6 +138,8 @@ class RaftDriver:
             self._outcome.set_result(None)
         for link in self._links.values():
             link.close()
+        for connection in self._connections.values():
+            connection.close()
         self._log.close()
         self._scheduler.close()
         self._log_scheduler.close()
@@ -150,7 +151,7 @@ class RaftDriver:
         return time.time_ns() // 1_000_000
 
     def send_message(self, slot: int, message: Message) -> None:
-        connection = self._links[slot].connection
+        connection = self._connections.get(slot)
         if connection is not None and connection.buffered_byte_count < _MAX_QUEUED_BYTES:
             connection.send(_FRAME_KIND, encode_message(message))
 
@@ -198,33 +199,48 @@ class RaftDriver:
         while (
             was_leader
             and member.leader_slot in (own_slot, None)
-            and sum(link.is_connected for link in self._links.values()) >= len(self._links) / 2 > 0
+            and len(self._connections) >= len(self._peers) / 2 > 0
             and time.monotonic() < deadline
         ):
             await asyncio.sleep(_STOP_POLL_SECONDS)
 
+    def _register_handlers(self, router: Router) -> None:
+        router.add_frame_handler(_FRAME_KIND, self._handle_frame)
+        router.add_frame_handler(_RESERVED_FRAME_KINDS, _refuse_newer_version)
+        router.add_close_handler(self._handle_close)
+
+    def _greet_peer(self, connection: Connection) -> None:
+        self._adopt_connection(connection)
+        connection.send(_FRAME_KIND)
+
+    def _adopt_connection(self, connection: Connection) -> None:
+        slot = self._slot_by_identity.get(connection.peer)
+        if slot is None:
+            raise ProtocolError(f"{connection.peer} is not a member of this group")
+        previous = self._connections.get(slot)
+        self._connections[slot] = connection
+        if previous is not None and previous is not connection:
+            previous.close("replaced by a new connection")
+
     def _handle_frame(self, connection: Connection, _kind: int, payload: bytes) -> None:
+        if not payload:
+            self._adopt_connection(connection)
+            return
         try:
             message = decode_message(payload)
         except InputError as error:
             raise ProtocolError(str(error)) from None
-        slot = message.slot
-        if self._inbound_connections.get(slot) is not connection:
-            if self._slot_by_identity.get(connection.peer) != slot:
-                raise ProtocolError(f"{connection.peer} does not hold slot={slot} of this group")
-            self._inbound_connections[slot] = connection
+        if self._connections.get(message.slot) is not connection:
+            raise ProtocolError(f"{connection.peer} is not connected as slot={message.slot}")
         if self._is_started:
             self._run_guarded(self.member.handle_message, message)
 
-    def _handle_inbound_close(self, connection: Connection) -> None:
+    def _handle_close(self, connection: Connection) -> None:
         slot = self._slot_by_identity.get(connection.peer)
-        if slot is not None and self._inbound_connections.get(slot) is connection:
-            del self._inbound_connections[slot]
+        if slot is not None and self._connections.get(slot) is connection:
+            del self._connections[slot]
             if self._is_started:
                 self._run_guarded(self.member.handle_disconnect, slot)
-
-    def _handle_link_close(self, connection: Connection) -> None:
-        self._run_guarded(self.member.handle_disconnect, self._slot_by_identity[connection.peer])
 
 
 def _refuse_newer_version(_connection: Connection, kind: int, _payload: bytes) -> None:

@@ -48,8 +48,7 @@ class ThreadSyncer:
         while (request := self._requests.get()) is not None:
             descriptor, data, offset, callback = request
             try:
-                write_fully(descriptor, data, offset)
-                os.fdatasync(descriptor)
+                write_fully(descriptor, data, offset, os.RWF_DSYNC)
             except OSError as error:
                 self._loop.call_soon_threadsafe(callback, error)
             else:
