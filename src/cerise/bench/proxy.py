@@ -16,6 +16,7 @@ import msgspec
 from cerise.bench.polling import PrecisePoller
 from cerise.bench.workers import receive_from_parent, send_to_parent
 from cerise.config.alliance import LOOPBACK_HOST
+from cerise.transport.sockets import configure_tcp_socket
 
 RegionPair = tuple[int, int]
 
@@ -46,7 +47,7 @@ class _Endpoint:
 
     def __init__(self, tcp_socket: socket.socket, pair: RegionPair) -> None:
         tcp_socket.setblocking(False)
-        tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        configure_tcp_socket(tcp_socket)
         self.socket = tcp_socket
         self.pair = pair
         # An empty chunk closes the connection.

@@ -11,6 +11,8 @@ import threading
 from collections import deque
 from collections.abc import Callable
 
+from cerise.transport.sockets import configure_tcp_socket
+
 RECEIVE_SIZE = 256 * 1024
 _MAX_RECORD_SIZE = 16_384
 # A peer that sends more than this without completing the handshake is disconnected.
@@ -33,7 +35,7 @@ class TlsStream:
     def __init__(self, tcp_socket: socket.socket, context: ssl.SSLContext, server_name: str | None):
         """Wrap `tcp_socket` as a client of `server_name`, or as a server if that is None."""
         tcp_socket.setblocking(False)
-        tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        configure_tcp_socket(tcp_socket)
         self.socket = tcp_socket
         self._receive_buffer = _thread_buffers.receive_buffer
         self._incoming = ssl.MemoryBIO()

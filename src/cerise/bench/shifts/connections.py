@@ -13,6 +13,7 @@ from typing import NamedTuple
 from cerise.bench.polling import PrecisePoller
 from cerise.client.wire import FRAME_HEADER, PROTOCOL_VERSION, SiteFrame, encode_frame
 from cerise.errors import AuthorizationError, UnavailableError
+from cerise.transport.sockets import configure_tcp_socket
 
 _RECEIVE_SIZE = 16_384
 _RETRY_SECONDS = 0.1
@@ -136,7 +137,7 @@ class ConnectionPool:
         host, port, _ = connection.get_gateway()
         connection.socket = socket.socket(socket.AF_INET6 if ":" in host else socket.AF_INET)
         connection.socket.setblocking(False)
-        connection.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        configure_tcp_socket(connection.socket)
         # The source port may be that of a killed node, which must be able to bind it again.
         connection.socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         connection.socket.connect_ex((host, port))
