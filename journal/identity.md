@@ -66,7 +66,14 @@ name. Keys with validity ranges were only considered.
 
 ## Fuzzing
 
-`tests/identity/fuzz.py` covers the topology, manifest (with the authority's certificate), token,
-join request, power and time parsers. One run of the same targets with atheris made 4,592,526
-executions in 601 s under a 512 MiB limit and found nothing. It does not recompute signatures, so it
-reaches only the code that runs before a signature check. Node certificates are parsed by OpenSSL.
+Each target ran for 121 s under a 1 GiB limit (`python -m tests.fuzz.run_fuzzer TARGET`), and none
+found anything. Node certificates are parsed by OpenSSL, which was not fuzzed.
+
+| Target | Executions, millions |
+| --- | --- |
+| `topology` | 3.8 |
+| `manifest` | 6.8 |
+| `authority-certificate` | 3.2 |
+| `token` | 11.7 |
+| `signed-token-claims`, signed again after each mutation | 2.1 |
+| `join-request` | 17.0 |

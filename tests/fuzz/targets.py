@@ -9,6 +9,7 @@ import tempfile
 import zlib
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -28,6 +29,7 @@ from cerise.rounds.log.transitions import apply_command
 from cerise.rounds.signing import Certificate, VerificationError, decode_statement
 from cerise.transport import frames
 from tests.crypto.harness import LocalRound, get_key_shares
+from tests.fuzz.identity_targets import create_identity_parsers
 from tests.rounds import log_commands
 from tests.rounds.keys.network import KeyNetwork
 
@@ -267,6 +269,19 @@ def create_model_certificate_target() -> Target:
     return Target(parse, [example], (VerificationError,))
 
 
+def create_identity_target(name: str) -> Target:
+    parse, example = create_identity_parsers()[name]
+    return Target(parse, [example], (CeriseError,))
+
+
+IDENTITY_TARGET_NAMES = (
+    "topology",
+    "manifest",
+    "authority-certificate",
+    "token",
+    "signed-token-claims",
+    "join-request",
+)
 TARGET_FACTORIES: dict[str, Callable[[], Target]] = {
     "transport-frame": create_transport_frame_target,
     "raft-message": create_raft_message_target,
@@ -283,4 +298,5 @@ TARGET_FACTORIES: dict[str, Callable[[], Target]] = {
     "key-request": create_key_request_target,
     "key-reply": create_key_reply_target,
     "model-certificate": create_model_certificate_target,
+    **{name: partial(create_identity_target, name) for name in IDENTITY_TARGET_NAMES},
 }
