@@ -13,6 +13,7 @@ from cerise.config.alliance import Alliance, Role
 from cerise.errors import AuthorizationError, CeriseError, InputError, UnavailableError
 from cerise.identity.tls import get_node_identity
 from cerise.raft.node import create_driver
+from cerise.reservations.allocator import retain_freed_memory
 from cerise.reservations.batch import STREAM_FRAME_KIND, encode_message
 from cerise.reservations.control import ControlCall
 from cerise.reservations.control_service import handle_call
@@ -33,6 +34,7 @@ _MAX_CONCURRENT_CALL_COUNT = 64
 
 async def run_replica(context: NodeContext) -> None:
     """Serve one slot of a region's reservation log until the node is stopped."""
+    retain_freed_memory()
     load_kernels()
     # A full collection of Numba's object graph would pause the loop for tens of milliseconds.
     gc.freeze()
