@@ -84,6 +84,16 @@ def test_site_key_comes_from_the_token_and_the_tag_returns() -> None:
     ]
 
 
+def test_requests_in_quick_succession_share_a_frame() -> None:
+    harness = Harness()
+
+    for step in range(7):
+        harness.dispatcher.submit_requests(harness.sender_id, bytes(REQUEST_RECORD.size))
+        harness.dispatcher.flush_if_due(now=step * 0.0002)
+
+    assert [len(frame) for frame in harness.sent] == [1, 3, 3]
+
+
 def test_sent_request_is_unknown_at_the_deadline() -> None:
     harness = Harness()
     harness.submit_requests(range(1))

@@ -28,6 +28,9 @@ from cerise.reservations.records import ANSWER_DTYPE, Records
 TICK_SECONDS = 0.005
 # Covers one tick and the time that an answer spends in sockets.
 _DEADLINE_MARGIN_SECONDS = 0.015
+# The leader pays for every frame, so small batches are spaced. A lone request leaves at once.
+_MIN_FLUSH_INTERVAL_SECONDS = 0.0005
+_FULL_BATCH_SIZE = 64
 # A slower answer lowers the admission limit before any request misses the deadline.
 _CONGESTED_DEADLINE_SHARE = 0.6
 # Up to this size, finding that all senders differ is cheaper than sorting by sender.
@@ -85,6 +88,7 @@ class Dispatcher:
         self._queued_requests: list[bytes] = []
         self._queued_sender_ids: list[int] = []
         self._queued_count = 0
+        self._flush_time = float("-inf")
 
     def add_sender(self, site_key: int, receive_answers: Callable[[bytes], None]) -> int:
         """Return a sender ID whose requests act as `site_key`."""
@@ -121,11 +125,22 @@ class Dispatcher:
                 create_rejections(requests, site_key, self._region_index, Reason.OVERLOADED)
             )
 
+    def flush_if_due(self, now: float) -> bool:
+        """Flush, unless the batch is small and the last one recent. Return False if it waits."""
+        if (
+            now - self._flush_time < _MIN_FLUSH_INTERVAL_SECONDS
+            and 0 < self._queued_count < _FULL_BATCH_SIZE
+        ):
+            return False
+        self.flush_requests(now)
+        return True
+
     def flush_requests(self, now: float) -> None:
         """Start the deadline of the queued requests, and send them if there is a leader."""
         frames = self._queued_requests
         if not frames:
             return
+        self._flush_time = now
         sender_ids: list[int] | Slots = self._queued_sender_ids
         if self._queued_count > len(frames):
             sender_ids = np.repeat(sender_ids, [len(frame) // _REQUEST_SIZE for frame in frames])
@@ -159,7 +174,7 @@ class Dispatcher:
                 self.admission.decrease_limit(now)
             self._deliver_answers(answers, slots, now)
             # A receiver may have submitted its next request.
-            self.flush_requests(now)
+            self.flush_if_due(now)
 
     def handle_tick(self, now: float) -> None:
         """Answer the requests whose deadline has come, and repeat those that must be repeated."""

@@ -16,6 +16,8 @@ from cerise.gateway.site_connection import SiteConnection
 from cerise.runtime.context import NodeContext
 from cerise.transport.tls_server import TlsServer
 
+# The loop's timer resolution. On a busy gateway the next read flushes a held batch sooner.
+_FLUSH_DELAY_SECONDS = 0.001
 _TOKEN_CHECK_SECONDS = 1.0
 _TOKEN_CHECKS_PER_SLICE = 200
 _RELEASE_SECONDS = 4.0
@@ -49,6 +51,7 @@ class Gateway:
         self._servers = [site_server, http_server]
         self._loop = asyncio.get_running_loop()
         self._timer = self._loop.call_later(TICK_SECONDS, self._handle_tick)
+        self._flush_timer: asyncio.TimerHandle | None = None
         context.registry.register(CallbackCollector(self._collect_metrics))
         context.on_alliance_change(self._apply_token_revocations)
         context.set_readiness(lambda: services.replicas.has_leader)
@@ -99,6 +102,17 @@ class Gateway:
             connection.check_token()
 
     def _flush_requests(self) -> None:
+        is_flushed = self._services.dispatcher.flush_if_due(time.monotonic())
+        if is_flushed and self._flush_timer is not None:
+            self._flush_timer.cancel()
+            self._flush_timer = None
+        elif not is_flushed and self._flush_timer is None:
+            self._flush_timer = self._loop.call_later(
+                _FLUSH_DELAY_SECONDS, self._flush_held_requests
+            )
+
+    def _flush_held_requests(self) -> None:
+        self._flush_timer = None
         self._services.dispatcher.flush_requests(time.monotonic())
 
     def _handle_tick(self) -> None:
