@@ -2,6 +2,7 @@
 
 import itertools
 from dataclasses import replace
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -187,3 +188,12 @@ def test_generated_series_continues_in_a_later_call() -> None:
     part = generate_meter("a", "north", START_SECONDS + 11 * 86_400, START_SECONDS + 12 * 86_400)
 
     np.testing.assert_allclose(part.values, whole.values[11 * 24 : 12 * 24])
+
+
+def test_documented_planning_example_runs() -> None:
+    text = (Path(__file__).parents[2] / "docs" / "policy.md").read_text()
+    namespace: dict = {}
+
+    exec(text.split("```python\n")[1].split("```")[0], namespace)
+
+    assert namespace["plan"].shifts[0].region == "south"

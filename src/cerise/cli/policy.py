@@ -26,6 +26,8 @@ if TYPE_CHECKING:
 _FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 _PLOT_SUFFIXES = (".png", ".svg", ".pdf")
 _DEFAULTS = PrivacySettings()
+# A third of an alliance's backlog rounds, which takes less than half of the time.
+DEFAULT_ROUND_COUNT = 96
 
 
 @click.group("policy")
@@ -81,7 +83,7 @@ def _check_plot_path(_context: click.Context, _option: click.Option, path: Path 
     "--rounds",
     "round_count",
     type=click.IntRange(1, 100_000),
-    default=_DEFAULTS.backlog_round_count,
+    default=DEFAULT_ROUND_COUNT,
 )
 @click.option(
     "--sites", "site_count", type=click.IntRange(1, 5000), default=643, help="Per operator."

@@ -65,9 +65,9 @@ class Comparison:
             lambda run: self._train_alone(run[0], run[1], task), solo_runs
         )
         self.report_progress("training the federated model")
-        federated = self._train_federated(msgspec.structs.replace(self.privacy, unit="none"))
+        federated = self.train_federated(msgspec.structs.replace(self.privacy, unit="none"))
         self.report_progress("training the private model")
-        private = self._train_federated(self.privacy)
+        private = self.train_federated(self.privacy)
         return TrainedPolicies(federated, private, local, newcomer_local, newcomer_public_prices)
 
     def score_policies(self, policies: TrainedPolicies, task: Task) -> dict[str, Savings]:
@@ -118,7 +118,8 @@ class Comparison:
     def _create_schedule(self, privacy: PrivacySettings) -> PrivacySchedule:
         return PrivacySchedule(privacy, 3600 * self.scenario.training.end_hour, _PERIOD_SECONDS)
 
-    def _train_federated(self, privacy: PrivacySettings) -> Policy:
+    def train_federated(self, privacy: PrivacySettings) -> Policy:
+        """Return the model that the alliance publishes after its last backlog round."""
         histories = list(map(self.scenario.get_training_history, self.scenario.operators))
         schedule = self._create_schedule(privacy)
         states = run_rounds(
