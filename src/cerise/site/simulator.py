@@ -14,6 +14,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
+from threadpoolctl import threadpool_limits
 
 from cerise.config.alliance import Alliance, load_alliance
 from cerise.errors import InputError
@@ -53,6 +54,8 @@ class SimulationReport(msgspec.Struct, frozen=True):
     highest_model_version: int | None
     # By status. A revoked shift also counts as accepted.
     shift_counts: dict[str, int]
+    # The latest refusal for lack of capacity: its line, interval and free capacity.
+    last_refusal: str | None
     remote_kwh: float
     cost: float
     saving: float
@@ -95,6 +98,7 @@ class SiteSimulator:
     """Runs `site_count` sites. Every `step_seconds`, each decides one interval.
 
     `on_decision` gets each site's name and decision. `get_report` may be called at any time.
+    `lead_hours`, at most 23, moves each simulated day further into the future.
     """
 
     def __init__(
@@ -105,6 +109,7 @@ class SiteSimulator:
         power_cap_kw: float = 2000.0,
         interval_minutes: int = 60,
         step_seconds: float = 2.0,
+        lead_hours: int = 0,
         on_decision: Callable[[str, Decision], None] = lambda _name, _decision: None,
     ) -> None:
         if not 1 <= site_count <= MAX_SITE_COUNT:
@@ -120,6 +125,7 @@ class SiteSimulator:
         ]
         self._interval_seconds = 60 * interval_minutes
         self._step_seconds = step_seconds
+        self._lead_hours = lead_hours
         self._on_decision = on_decision
         self._audit = Audit()
         self._age_counts: Counter[int | None] = Counter()
@@ -127,8 +133,10 @@ class SiteSimulator:
 
     async def run(self, stop_event: asyncio.Event) -> None:
         """Simulate until `stop_event` is set, then cancel the shifts."""
-        while not stop_event.is_set():
-            await self._run_day(stop_event)
+        # The products are small, and idle BLAS threads would spin on the cluster's cores.
+        with threadpool_limits(1):
+            while not stop_event.is_set():
+                await self._run_day(stop_event)
 
     def get_report(self) -> SimulationReport:
         """Return the totals so far."""
@@ -144,6 +152,7 @@ class SiteSimulator:
             ),
             highest_model_version=max(audit.highest_versions.values(), default=None),
             shift_counts=dict(audit.shift_counts),
+            last_refusal=audit.last_refusal,
             remote_kwh=round(audit.remote_kwh, 1),
             cost=round(audit.cost, 2),
             saving=round(audit.baseline_cost - audit.cost, 2),
@@ -154,7 +163,9 @@ class SiteSimulator:
     async def _run_day(self, stop_event: asyncio.Event) -> None:
         interval_seconds = self._interval_seconds
         regions = tuple(region.name for region in self._view.alliance.topology.regions)
-        market = Market(math.ceil(time.time() / 3600) * 3600, interval_seconds, regions)
+        market = Market(
+            (math.ceil(time.time() / 3600) + self._lead_hours) * 3600, interval_seconds, regions
+        )
         async with contextlib.AsyncExitStack() as stack:
             sites = []
             for identity, settings in zip(self._identities, self._settings, strict=True):
