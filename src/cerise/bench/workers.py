@@ -1,8 +1,10 @@
 """Child processes of a benchmark, which exchange JSON lines over standard input and output."""
 
 import os
+import select
 import subprocess
 import sys
+import threading
 from typing import TypeVar
 
 import msgspec
@@ -48,6 +50,18 @@ class WorkerProcess:
                 f"{self._module_name} exited with code {self._process.wait()}; see its error above"
             )
         return msgspec.json.decode(line, type=message_type)
+
+
+def exit_with_parent() -> None:
+    """In a worker: exit as soon as the parent does, even if it was killed."""
+
+    def wait_for_hang_up() -> None:
+        poller = select.poll()
+        poller.register(sys.stdin, select.POLLHUP)
+        poller.poll()
+        os._exit(0)
+
+    threading.Thread(target=wait_for_hang_up, daemon=True).start()
 
 
 def receive_from_parent(message_type: type[Message]) -> Message:

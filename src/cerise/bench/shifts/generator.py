@@ -34,7 +34,7 @@ from cerise.bench.shifts.history import (
 )
 from cerise.bench.shifts.sender import Sender, find_message_starts
 from cerise.bench.shifts.workload import Workload, generate_partition, list_partition_sites
-from cerise.bench.workers import receive_from_parent, send_to_parent
+from cerise.bench.workers import exit_with_parent, receive_from_parent, send_to_parent
 from cerise.config.alliance import Alliance, Role, load_alliance
 from cerise.errors import CeriseError
 from cerise.identity.credentials import find_signing_key_path
@@ -214,10 +214,10 @@ def run_generator(plan: GeneratorPlan) -> None:
             lookups.tofile(file)
     sender.close()
     send_to_parent(True)
-    receive_from_parent(bool)
 
 
 if __name__ == "__main__":
+    exit_with_parent()
     try:
         run_generator(receive_from_parent(GeneratorPlan))
     except CeriseError as error:
