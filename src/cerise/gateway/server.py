@@ -22,7 +22,7 @@ _TOKEN_CHECK_SECONDS = 1.0
 _TOKEN_CHECKS_PER_SLICE = 200
 _RELEASE_SECONDS = 4.0
 _RELEASE_STEP_SECONDS = 0.02
-_MIN_RELEASES_PER_STEP = 10
+_MIN_RELEASES_PER_STEP = 3
 # How long a stopping gateway waits for the answers to its unanswered requests.
 _DRAIN_SECONDS = 0.5
 

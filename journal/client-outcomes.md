@@ -1,0 +1,37 @@
+# What a client may report
+
+**Problem.** A request can be in the log although its sender saw no answer. If a later attempt is
+then rejected and the library reports that, the site believes that nothing is booked while a line
+holds its power.
+
+**Rule.** The gateway and the client each remember whether an earlier copy may exist. From then on a
+rejection ends the retries only if every copy must get it too: a malformed field, or `not_found` for
+a lookup. The first draft of this rule accepted every `invalid`. That is wrong for a window beyond
+the horizon, because time moves it inside, and a delayed copy is then accepted. The case was found
+by reasoning and has a test at both layers.
+
+**Revocations.** Acknowledging frees capacity, so the client does it only after the site's callback
+has returned. A batch can still be waiting for other answers when one of its shifts is revoked and
+acknowledged. Returning `accepted` for it afterwards would start a load that has no capacity, so the
+batch returns the revocation instead. Delaying the callback until the batch returns was considered,
+and would hold a curtailment behind an unrelated outage.
+
+**Cancelling without a source.** The first version sent the cancellation to every region. Running
+the manual's examples showed five `cancelled` events for one shift, from the tombstones in the other
+regions. The client now looks the shift up first, and cancels everywhere only if nobody has it.
+
+**A gateway without a leader.** The first version stayed with any gateway that answered, including
+one cut off from its replicas, which also delivers no revocations. The client now leaves after
+`no_leader`, at most every 2 s, and such a gateway does not return pings.
+
+**HTTP.** `unknown` is 202 and not 504. `curl --retry` and most HTTP libraries repeat a 5xx by
+themselves, which books twice when the gateway chose the ID. Cancellation was `DELETE` until
+Schemathesis objected that the shift could still be read. It was right, so it is now a POST. Its
+other checks found nothing in about 4,300 cases for each of the four roles. The check that every
+schema-valid request succeeds is off, because a schema cannot say that a window is in the future.
+Having a gateway fetch other regions' lines was considered and dropped: it would spend handshakes on
+the loop that serves shifts.
+
+**Windows.** Rounding the start down and keeping the duration would leave the end of a load from
+14:02 to 14:17 unreserved. Absolute windows are therefore widened. Relative times are aligned first,
+so that `+10m` for `15m` is always three intervals.
