@@ -32,6 +32,7 @@ from cerise.reservations.streams import StreamImage
 # A restore verifies the newest files, up to this many rows, so that restart time stays bounded.
 # Every other row is verified when it is read.
 _VERIFIED_ROW_COUNT = 4_000_000
+_MAX_COMPRESSED_ROW_BYTE_COUNT = 256 << 10
 
 
 class Image(msgspec.Struct, frozen=True, array_like=True):
@@ -118,7 +119,9 @@ def _seal_state(
         _delete_new_files(storage, files, previous_files)
         return None
     image = msgspec.structs.replace(state.image, files=[file.info for file in files])
-    data = zlib.compress(msgspec.msgpack.encode(image), level=1)
+    # The ledger is mostly zeros. Open shifts are mostly random IDs, and many mean high load.
+    level = 1 if len(image.open_rows) < _MAX_COMPRESSED_ROW_BYTE_COUNT else 0
+    data = zlib.compress(msgspec.msgpack.encode(image), level)
     return Snapshot(state.log_index, data, tuple(file.info.name for file in files)), files
 
 
