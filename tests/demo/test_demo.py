@@ -1,15 +1,26 @@
 """The demonstration from start to end, and that its checks can fail."""
 
-import tempfile
 from pathlib import Path
 
 import numpy as np
 import pytest
 
+from cerise.config.topology_file import parse_topology
 from cerise.crypto.chunks import HEADER, ChunkKind
 from cerise.demo.monitors import is_chunk_confidential
-from cerise.demo.provisioning import REDUCED_SCALE
+from cerise.demo.provisioning import Scale
 from cerise.demo.scenario import run_demo
+from tests.support.clusters import format_topology
+
+SETTINGS = """[raft]
+heartbeat_ms = 100
+election_timeout_ms = 1000
+[training]
+period_seconds = 4
+grace_seconds = 1
+parameter_set = "insecure-test"
+hidden_width = 8
+"""
 
 
 def list_command_lines() -> list[bytes]:
@@ -22,17 +33,19 @@ def list_command_lines() -> list[bytes]:
     return command_lines
 
 
-def test_demo_keeps_the_promises_and_leaves_nothing(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    monkeypatch.setattr(tempfile, "tempdir", str(tmp_path))
+def test_demo_keeps_the_promises_and_leaves_nothing() -> None:
     narration: list[str] = []
-    report = run_demo(8, REDUCED_SCALE, narration.append)
+    topology = parse_topology(
+        format_topology(("north", "south"), operator_count=12, settings=SETTINGS)
+    )
+    report = run_demo(8, Scale(topology, 5, 12, 60), narration.append)
+    assert any("refused, line north-south has 100 MW free" in line for line in narration)
     assert [check.status for check in report.promises] == ["held"] * 5
     assert "replica" in report.killed_leader
     assert sum(line.startswith("FAULT") for line in narration) == 2
-    assert list(tmp_path.iterdir()) == []
-    assert not any(bytes(tmp_path) in command_line for command_line in list_command_lines())
+    (path,) = (Path(line.rpartition(", in ")[2]) for line in narration if "processes" in line)
+    assert not path.parent.exists()
+    assert not any(bytes(path) in command_line for command_line in list_command_lines())
 
 
 @pytest.mark.parametrize(

@@ -17,7 +17,9 @@ from cerise.rounds.records import RoundSummary
 from cerise.rounds.signing import VerificationError
 
 _POLL_SECONDS = 0.25
-_LINE_POLL_SECONDS = 2.0
+_LINE_POLL_SECONDS = 5.0
+# The load generator's first booking falls within these.
+_NEAR_INTERVAL_COUNT = 24
 # Of the chi-squared statistic over 256 byte values. Uniform bytes exceed it with a probability
 # below 1e-25, and a plaintext update exceeds it many times over.
 _MAX_CHI_SQUARED = 600
@@ -121,7 +123,10 @@ class LineMonitor:
         """Poll until cancelled."""
         while True:
             with contextlib.suppress(UnavailableError):
-                listing = await self._client.list_lines(interval_count=HORIZON_INTERVAL_COUNT)
+                count = (
+                    HORIZON_INTERVAL_COUNT if self.has_booking.is_set() else _NEAR_INTERVAL_COUNT
+                )
+                listing = await self._client.list_lines(interval_count=count)
                 intervals = [interval for line in listing.lines for interval in line.intervals]
                 self.violation_count += sum(
                     each.booked_kw + each.held_kw > each.limit_kw for each in intervals

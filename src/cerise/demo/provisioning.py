@@ -5,12 +5,14 @@ import os
 from dataclasses import dataclass
 from pathlib import Path
 
-import msgspec
+from msgspec.structs import replace
 
 from cerise.cluster.provisioning import initialize_cluster
 from cerise.config.alliance import Role
 from cerise.config.layout import ClusterDirectory
 from cerise.config.privacy import PrivacySettings
+from cerise.config.raft import RaftSettings
+from cerise.config.topology import Topology
 from cerise.config.topology_file import load_topology
 from cerise.config.training import TrainingSettings
 from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
@@ -24,35 +26,42 @@ _START_ALLOWANCE_SECONDS = 60
 
 @dataclass(frozen=True)
 class Scale:
-    """The sizes that depend on the machine. Encryption always uses the secure parameters."""
+    """The sizes that depend on the machine. `note` says what was reduced."""
 
-    hidden_width: int
-    period_seconds: float
+    topology: Topology
     history_site_count: int
     site_count: int
     request_rate: int
-
-
-FULL_SCALE = Scale(TrainingSettings().hidden_width, 4.0, 643, 84, 300)
-REDUCED_SCALE = Scale(64, 5.0, 100, 28, 60)
+    note: str = ""
 
 
 def choose_scale() -> Scale:
-    """Return the full scale if this process may use FULL_SIZE_CORE_COUNT cores."""
-    return FULL_SCALE if len(os.sched_getaffinity(0)) >= FULL_SIZE_CORE_COUNT else REDUCED_SCALE
+    """Return the default alliance with secure parameters, at a size that the cores can carry."""
+    topology = load_topology()
+    core_count = len(os.sched_getaffinity(0))
+    if core_count >= FULL_SIZE_CORE_COUNT:
+        training = TrainingSettings(period_seconds=4.0, grace_seconds=1.0)
+        return Scale(replace(topology, training=training), 643, 84, 300)
+    topology = replace(
+        topology,
+        regions=tuple(replace(region, gateway_count=1) for region in topology.regions),
+        raft=RaftSettings(heartbeat_ms=100, election_timeout_ms=1000),
+        training=TrainingSettings(period_seconds=6.0, grace_seconds=2.0, hidden_width=64),
+    )
+    note = (
+        f"{core_count} cores are fewer than {FULL_SIZE_CORE_COUNT}, so the model, the histories "
+        "and the load are smaller, and a failed leader is detected after 1 s"
+    )
+    return Scale(topology, 100, 28, 40, note)
 
 
 def create_demo_cluster(path: Path, scale: Scale, duration_seconds: float) -> None:
     """Create the cluster directory, and fill each operator's private history."""
-    training = TrainingSettings(
-        period_seconds=scale.period_seconds,
-        grace_seconds=scale.period_seconds / 4,
-        hidden_width=scale.hidden_width,
-    )
+    period_seconds = scale.topology.training.period_seconds
     # The history's whole privacy budget is spent over the demonstration's few rounds.
-    round_count = math.ceil((duration_seconds + _START_ALLOWANCE_SECONDS) / scale.period_seconds)
+    round_count = math.ceil((duration_seconds + _START_ALLOWANCE_SECONDS) / period_seconds)
     privacy = PrivacySettings(backlog_round_count=round_count)
-    topology = msgspec.structs.replace(load_topology(), training=training, privacy=privacy)
+    topology = replace(scale.topology, privacy=privacy)
     alliance = initialize_cluster(path, topology)
     for node in alliance.list_nodes(Role.OPERATOR):
         history = generate_history(

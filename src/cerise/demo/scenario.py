@@ -4,7 +4,9 @@ import asyncio
 import contextlib
 import sys
 import tempfile
+import time
 from collections.abc import Callable, Coroutine
+from datetime import timedelta
 from pathlib import Path
 from typing import Any
 
@@ -12,16 +14,16 @@ import msgspec
 import uvloop
 
 from cerise.bench.shifts.workload import compute_pair_shares
-from cerise.client import AsyncClient
+from cerise.client import AsyncClient, ShiftRequest
+from cerise.client.shifts import get_interval_start
 from cerise.cluster.local import LocalCluster
 from cerise.cluster.precompile import precompile_kernels
 from cerise.config.alliance import Role
+from cerise.config.units import format_power
 from cerise.dashboard.server import Dashboard
 from cerise.demo import report
 from cerise.demo.monitors import CiphertextMonitor, LineMonitor, ModelMonitor
 from cerise.demo.provisioning import (
-    FULL_SCALE,
-    FULL_SIZE_CORE_COUNT,
     Scale,
     create_demo_cluster,
 )
@@ -30,9 +32,10 @@ from cerise.identity.credentials import load_default_token
 from cerise.identity.principal import TokenRole
 from cerise.identity.tls import create_admin_context
 from cerise.learning.model import ModelLayout
+from cerise.reservations.codes import INTERVAL_SECONDS
 from cerise.rounds.client import RoundClient
 from cerise.rounds.concurrency import run_all, run_until_first
-from cerise.site.simulator import SiteSimulator
+from cerise.site.simulator import SiteIdentity, SiteSimulator, issue_identities
 
 FIRST_MODEL_TIMEOUT_SECONDS = 300.0
 # The share of the duration after which the faults begin. They last until the end.
@@ -46,13 +49,17 @@ _SITE_LEAD_HOURS = 4
 # Enough flexible load, over all planning sites, to fill the default lines.
 _TOTAL_SITE_POWER_KW = 14_000_000
 _MAX_STEP_SECONDS = 2.0
+# 40 hours ahead, which nothing else in the demonstration books.
+_COMPETITION_INTERVAL = 480
 
 Narrate = Callable[[str], None]
 
 
 def run_demo(duration_seconds: float, scale: Scale, narrate: Narrate) -> report.DemoReport:
     """Run a temporary cluster under load for `duration_seconds`. No process or file outlives it."""
-    parameter_count = ModelLayout(scale.hidden_width).parameter_count
+    training = scale.topology.training
+    if scale.note:
+        narrate(scale.note)
     narrate("compiling kernels (about half a minute on the first run)")
     precompile_kernels(Role)
     with tempfile.TemporaryDirectory(prefix="cerise-demo-") as directory:
@@ -67,13 +74,8 @@ def run_demo(duration_seconds: float, scale: Scale, narrate: Narrate) -> report.
             )
             cluster.start()
             narrate(
-                f"training {parameter_count:,} parameters under secure encryption parameters, one "
-                f"round every {scale.period_seconds:g} s"
-                + (
-                    f" (reduced: the full model needs {FULL_SIZE_CORE_COUNT} cores at this pace)"
-                    if scale != FULL_SCALE
-                    else ""
-                )
+                f"training {ModelLayout(training.hidden_width).parameter_count:,} parameters "
+                f"with {training.parameter_set} encryption, a round every {training.period_seconds:g} s"
             )
             return uvloop.run(_Scenario(cluster, duration_seconds, scale, narrate).run())
 
@@ -120,7 +122,7 @@ class _Scenario:
         promises = report.check_promises(self._history, sites, models, ciphertexts, lines)
         self._narrate("stopping every process")
         return report.DemoReport(
-            parameter_count=ModelLayout(self._scale.hidden_width).parameter_count,
+            parameter_count=ModelLayout(alliance.topology.training.hidden_width).parameter_count,
             requests=report.summarize_requests(self._history),
             sites=sites,
             contributor_count_by_model=models.contributor_counts,
@@ -138,6 +140,7 @@ class _Scenario:
             raise UnavailableError(
                 f"no model was published in {FIRST_MODEL_TIMEOUT_SECONDS:g} s; free some CPU"
             ) from None
+        await self._compete_for_line()
         stop_event = asyncio.Event()
 
         async def generate_requests() -> None:
@@ -201,7 +204,6 @@ class _Scenario:
         self._narrate(f"{leader_name} now leads {topology.regions[region_index].name}")
 
     async def _narrate_sites(self) -> None:
-        has_shown_refusal = False
         while True:
             await asyncio.sleep(_NARRATION_SECONDS)
             sites = self._simulator.get_report()
@@ -211,6 +213,31 @@ class _Scenario:
                 f"{sites.shift_counts.get('refused', 0)} refused, saving so far "
                 f"{sites.saving:,.0f} EUR, {sites.fallback_site_count} on the local policy"
             )
-            if sites.last_refusal and not has_shown_refusal:
-                has_shown_refusal = True
-                self._narrate(f"refused {sites.last_refusal}")
+
+    async def _compete_for_line(self) -> None:
+        """Let two operators' sites each ask for three quarters of one line."""
+        topology = self._alliance.topology
+        direction = topology.get_direction(0)
+        source, destination = (
+            topology.regions[i].name for i in (direction.source, direction.destination)
+        )
+        power_kw = 3 * direction.limit_kw // 4
+        start = get_interval_start(int(time.time()) // INTERVAL_SECONDS + _COMPETITION_INTERVAL)
+
+        async def request_shift(identity: SiteIdentity) -> None:
+            request = ShiftRequest(
+                source=source,
+                destination=destination,
+                power_kw=power_kw,
+                start=start,
+                end=start + timedelta(minutes=15),
+            )
+            async with AsyncClient(self._alliance, identity.token) as client:
+                shift = await client.request_shift(request)
+            self._narrate(
+                f"{identity.name} asks for {format_power(power_kw)} from {source} to "
+                f"{destination}: {shift.status}, {shift.detail or 'over ' + ' and '.join(shift.route)}"
+            )
+
+        for identity in issue_identities(self._cluster.path, self._alliance, range(2)):
+            await request_shift(identity)

@@ -11,7 +11,6 @@ from datetime import UTC, datetime
 import numpy as np
 
 from cerise.client import Shift
-from cerise.config.units import format_power
 from cerise.learning.history.series import Series, Values
 from cerise.learning.synthetic import generate_meter, generate_prices
 from cerise.rounds.distribution.protocol import MAX_MODEL_AGE_ROUNDS
@@ -59,7 +58,6 @@ class Audit:
     baseline_cost: float = 0.0
     remote_kwh: float = 0.0
     shift_counts: Counter[str] = field(default_factory=Counter)
-    last_refusal: str | None = None
     highest_versions: dict[str, int] = field(default_factory=dict)
     violations: dict[str, int] = field(
         default_factory=lambda: dict.fromkeys(
@@ -230,11 +228,6 @@ class SimulatedSite:
 
     def _record_shift(self, shift: Shift) -> None:
         self._audit.shift_counts[shift.status] += 1
-        if shift.reason == "capacity":
-            self._audit.last_refusal = (
-                f"{format_power(shift.power_kw or 0)} from {shift.source} to {shift.destination}: "
-                f"{shift.detail}"
-            )
         if shift.status == "accepted":
             self._accepted[shift.id] = shift
         else:

@@ -54,8 +54,6 @@ class SimulationReport(msgspec.Struct, frozen=True):
     highest_model_version: int | None
     # By status. A revoked shift also counts as accepted.
     shift_counts: dict[str, int]
-    # The latest refusal for lack of capacity: its line, interval and free capacity.
-    last_refusal: str | None
     remote_kwh: float
     cost: float
     saving: float
@@ -152,7 +150,6 @@ class SiteSimulator:
             ),
             highest_model_version=max(audit.highest_versions.values(), default=None),
             shift_counts=dict(audit.shift_counts),
-            last_refusal=audit.last_refusal,
             remote_kwh=round(audit.remote_kwh, 1),
             cost=round(audit.cost, 2),
             saving=round(audit.baseline_cost - audit.cost, 2),
