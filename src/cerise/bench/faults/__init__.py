@@ -1,0 +1,1 @@
+"""Fault injection under load, and a checker that shares no logic with the servers."""

@@ -1,0 +1,156 @@
+"""The kinds of fault, and how a seed chooses each one's target and strength."""
+
+import random
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager
+from dataclasses import dataclass
+
+from cerise.bench.faults.actions import FaultActions
+from cerise.bench.faults.hooks import Switch
+from cerise.cluster.local import LocalCluster
+from cerise.config.alliance import Node, Role
+
+FAULT_KINDS = (
+    "kill",
+    "pause",
+    "restart",
+    "isolate-node",
+    "partial-partition",
+    "one-way-partition",
+    "isolate-region",
+    "cut-regions",
+    "one-way-regions",
+    "slow-disk",
+    "full-disk",
+    "corrupt-disk",
+    "old-disk",
+    "wipe-disk",
+    "clock-jump",
+    "retry-storm",
+    "kill-gateway",
+    "pause-gateway",
+    "kill-region",
+    "kill-operators",
+    "kill-all",
+)
+DISK_LOSS_KINDS = ("corrupt-disk", "old-disk", "wipe-disk")
+
+
+@dataclass(frozen=True)
+class PlannedFault:
+    """`action` may start once no other fault holds one of `claims`: node names and budgets."""
+
+    nodes: list[Node]
+    action: AbstractContextManager[None]
+    claims: frozenset[str] = frozenset()
+    target: str = ""
+
+
+def iterate_kinds(kinds: tuple[str, ...], generator: random.Random) -> Iterator[str]:
+    """Yield shuffled passes over `kinds`, so that a short run has each of them."""
+    while True:
+        yield from generator.sample(kinds, len(kinds))
+
+
+class FaultCatalog:
+    def __init__(self, cluster: LocalCluster, actions: FaultActions) -> None:
+        self._cluster = cluster
+        self._alliance = cluster.alliance
+        self._actions = actions
+
+    def plan_fault(self, kind: str, generator: random.Random) -> PlannedFault:
+        """Choose the target of a fault of `kind`. Leaders are those of this moment."""
+        if kind == "retry-storm":
+            nodes = self._alliance.list_nodes(Role.GATEWAY)
+            return PlannedFault(nodes, self._actions.repeat_requests(), frozenset([kind]), "sites")
+        if kind in ("isolate-region", "cut-regions", "one-way-regions", "kill-region"):
+            return self._plan_region_fault(kind, generator)
+        if kind in ("kill-gateway", "pause-gateway", "kill-operators", "kill-all"):
+            return self._plan_role_fault(kind, generator)
+        return self._plan_member_fault(kind, generator)
+
+    def _plan_region_fault(self, kind: str, generator: random.Random) -> PlannedFault:
+        regions = self._alliance.topology.regions
+        indexes = generator.sample(range(len(regions)), 2)
+        first, second = (
+            [node for node in self._alliance.nodes if node.region_index == index]
+            for index in indexes
+        )
+        name = regions[indexes[0]].name
+        if kind == "kill-region":
+            return PlannedFault(first, self._actions.kill_nodes(first), _get_names(first), name)
+        if kind == "isolate-region":
+            others = [node for node in self._alliance.nodes if node not in first]
+            return PlannedFault(first, self._actions.block_links(first, others), target=name)
+        action = self._actions.block_links(first, second, is_one_way=kind == "one-way-regions")
+        return PlannedFault(first + second, action, target=f"{name} to {regions[indexes[1]].name}")
+
+    def _plan_role_fault(self, kind: str, generator: random.Random) -> PlannedFault:
+        if kind == "kill-all":
+            nodes = list(self._alliance.nodes)
+            return PlannedFault(nodes, self._actions.kill_and_audit(), _get_names(nodes), "all")
+        if kind == "kill-operators":
+            operators = self._alliance.list_nodes(Role.OPERATOR)
+            nodes = generator.sample(operators, min(len(operators), generator.randint(1, 5)))
+        else:
+            nodes = [generator.choice(self._alliance.list_nodes(Role.GATEWAY))]
+        inject = self._actions.pause_nodes if kind == "pause-gateway" else self._actions.kill_nodes
+        return PlannedFault(nodes, inject(nodes), _get_names(nodes))
+
+    def _choose_group(self, kind: str, generator: random.Random) -> list[Node]:
+        """Return the members of a Raft group or the operators. The first is usually the leader."""
+        roles = [Role.REPLICA] * 6
+        if self._alliance.topology.training.enabled:
+            roles += [Role.AGGREGATOR] * 2 + [Role.OPERATOR] * (kind != "corrupt-disk")
+        role = generator.choice(roles)
+        region = generator.randrange(len(self._alliance.topology.regions))
+        group = self._alliance.list_nodes(role, region if role is Role.REPLICA else None)
+        generator.shuffle(group)
+        if generator.random() < 0.7 and role is not Role.OPERATOR:
+            leaders = {each.name for each in self._cluster.get_status([role]) if each.leader}
+            group.sort(key=lambda node: node.name not in leaders)
+        return group
+
+    def _plan_member_fault(self, kind: str, generator: random.Random) -> PlannedFault:
+        actions = self._actions
+        group = self._choose_group(kind, generator)
+        node = group[0]
+        others = [each for each in self._alliance.nodes if each != node]
+        if kind == "isolate-node":
+            return PlannedFault([node], actions.block_links([node], others))
+        if kind == "partial-partition":
+            peers = group[1 : generator.randint(2, len(group) - 1)]
+            return PlannedFault([node, *peers], actions.block_links([node], peers))
+        if kind == "one-way-partition":
+            senders, receivers = generator.sample([[node], others], 2)
+            return PlannedFault([node], actions.block_links(senders, receivers, is_one_way=True))
+        if kind in ("kill", "pause", "slow-disk", "full-disk"):
+            # These lose no data, so they may take a majority.
+            nodes = group[: generator.choice((1, 1, 1, 2, 3))]
+        else:
+            nodes = [node]
+        clock_offset = generator.choice((-1, 1)) * generator.choice((2, 90, 3600, 3 * 86_400))
+        write_delay = generator.choice((0.02, 0.2, 2))
+        create_actions: dict[str, Callable[[], AbstractContextManager[None]]] = {
+            "kill": lambda: actions.kill_nodes(nodes),
+            "pause": lambda: actions.pause_nodes(nodes),
+            "restart": lambda: actions.stop_node(node),
+            "slow-disk": lambda: actions.set_switch(nodes, Switch.WRITE_DELAY_SECONDS, write_delay),
+            "full-disk": lambda: actions.set_switch(nodes, Switch.IS_DISK_FULL, 1),
+            "clock-jump": lambda: actions.set_switch(
+                nodes, Switch.CLOCK_OFFSET_SECONDS, clock_offset
+            ),
+            "corrupt-disk": lambda: actions.corrupt_disk(node, generator),
+            "old-disk": lambda: actions.restore_old_disk(node),
+            "wipe-disk": lambda: actions.wipe_disk(node),
+        }
+        claims = _get_names(nodes)
+        if kind in (*DISK_LOSS_KINDS, "clock-jump"):
+            # The promises assume that a majority of each group's disks and clocks is right.
+            budget = "clock" if kind == "clock-jump" else "disk"
+            claims |= {f"{budget} of the group of {min(_get_names(group))}"}
+        return PlannedFault(nodes, create_actions[kind](), claims)
+
+
+def _get_names(nodes: list[Node]) -> frozenset[str]:
+    return frozenset(node.name for node in nodes)

@@ -1,0 +1,84 @@
+"""Disk and clock faults inside a node's process, installed from outside the server's code.
+
+The runner puts `startup/` on the nodes' PYTHONPATH. Its `sitecustomize` wraps the functions of the
+standard library through which a node reaches the disk and the wall clock.
+"""
+
+import enum
+import errno
+import mmap
+import os
+import shutil
+import sys
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+STARTUP_DIRECTORY = Path(__file__).with_name("startup")
+
+
+class Switch(enum.IntEnum):
+    CLOCK_OFFSET_SECONDS = 0
+    WRITE_DELAY_SECONDS = 1
+    IS_DISK_FULL = 2
+
+
+def map_switches(node_directory: Path) -> "memoryview[float]":
+    """Return the node's switches, in memory that the runner and the node share."""
+    with (node_directory / "fault-switches").open("a+b") as file:
+        file.truncate(8 * len(Switch))
+        return memoryview(mmap.mmap(file.fileno(), 0)).cast("d")
+
+
+def install_hooks() -> None:
+    """Wrap the clock and the disk, if this process runs a node."""
+    arguments = sys.orig_argv
+    if "node" not in arguments or arguments[arguments.index("node") + 1] != "run":
+        return
+    node_directory = Path(arguments[arguments.index("node") + 2])
+    switches = map_switches(node_directory)
+    _wrap_clock(switches)
+    _wrap_disk(switches, str(node_directory / "data"))
+
+
+def _wrap_clock(switches: "memoryview[float]") -> None:
+    get_time_ns = time.time_ns
+    time.time_ns = lambda: get_time_ns() + int(switches[Switch.CLOCK_OFFSET_SECONDS] * 1e9)
+    time.time = lambda: time.time_ns() / 1e9
+
+
+def _wrap_disk(switches: "memoryview[float]", data_directory: str) -> None:
+    write_buffers, get_disk_usage = os.pwritev, shutil.disk_usage
+
+    def delay_calls(function: Callable[..., Any]) -> Callable[..., Any]:
+        def call_after_delay(*arguments: Any) -> Any:
+            if delay_seconds := switches[Switch.WRITE_DELAY_SECONDS]:
+                time.sleep(delay_seconds)
+            return function(*arguments)
+
+        return call_after_delay
+
+    def write_unless_full(descriptor: int, buffers: Any, offset: int, flags: int = 0) -> int:
+        if (
+            switches[Switch.IS_DISK_FULL]
+            and offset + sum(map(len, buffers)) > os.fstat(descriptor).st_size
+        ):
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        return write_buffers(descriptor, buffers, offset, flags)
+
+    def refuse_new_files(event: str, arguments: tuple[Any, ...]) -> None:
+        if event == "open" and switches[Switch.IS_DISK_FULL] and arguments[2] & os.O_CREAT:
+            path = str(arguments[0])
+            if path.startswith(data_directory) and not Path(path).exists():
+                raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC), path)
+
+    def report_disk_usage(path: Any) -> Any:
+        usage = get_disk_usage(path)
+        return usage._replace(free=0) if switches[Switch.IS_DISK_FULL] else usage
+
+    os.pwritev = delay_calls(write_unless_full)
+    os.fsync = delay_calls(os.fsync)
+    os.fdatasync = delay_calls(os.fdatasync)
+    shutil.disk_usage = report_disk_usage
+    sys.addaudithook(refuse_new_files)

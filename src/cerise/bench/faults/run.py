@@ -1,0 +1,109 @@
+"""A run with seeded faults on a local cluster, or with outside faults on a running one."""
+
+import contextlib
+import os
+import tempfile
+import time
+from contextlib import ExitStack
+from dataclasses import dataclass
+from pathlib import Path
+from unittest import mock
+
+from cerise.bench.faults.actions import FaultActions
+from cerise.bench.faults.catalog import FAULT_KINDS
+from cerise.bench.faults.disks import compute_booking_digest, read_booking_digest
+from cerise.bench.faults.hooks import STARTUP_DIRECTORY
+from cerise.bench.faults.injector import FaultInjector
+from cerise.bench.faults.network import NodeNetwork
+from cerise.bench.faults.record import Record, save_record
+from cerise.bench.faults.session import ClientSession
+from cerise.cluster.local import LocalCluster
+from cerise.cluster.provisioning import initialize_cluster
+from cerise.config.alliance import Role
+from cerise.config.topology_file import load_topology
+
+DEFAULT_TOPOLOGY_PATH = Path(__file__).with_name("topology.toml")
+_ROUND_TRIP_MS = 30.0
+
+
+@dataclass(frozen=True, kw_only=True)
+class RunOptions:
+    """With `record_directory`, the record and a local cluster's directory are kept there."""
+
+    rate: float
+    site_count: int
+    seed: int
+    record_directory: Path | None = None
+
+
+def run_local_faults(
+    options: RunOptions,
+    topology_path: Path,
+    fault_count: int,
+    gap_seconds: float,
+    kinds: tuple[str, ...] = FAULT_KINDS,
+) -> Record:
+    with ExitStack() as stack:
+        directory = options.record_directory or Path(
+            stack.enter_context(tempfile.TemporaryDirectory(prefix="cerise-faults-"))
+        )
+        initialize_cluster(directory / "cluster", load_topology(topology_path))
+        python_path = filter(None, (os.environ.get("PYTHONPATH"), str(STARTUP_DIRECTORY)))
+        stack.enter_context(mock.patch.dict(os.environ, PYTHONPATH=os.pathsep.join(python_path)))
+        cluster = LocalCluster(directory / "cluster")
+        network = NodeNetwork(stack, cluster, _ROUND_TRIP_MS)
+        stack.enter_context(cluster).start()
+        session = _start_session(stack, cluster.path, options)
+        actions = FaultActions(cluster, network, session.load, session.observations.marker)
+        injector = FaultInjector(cluster, actions, session.observations)
+        injector.inject_faults(kinds, fault_count, gap_seconds, options.seed)
+        # New requests must also work after the last repair.
+        time.sleep(2)
+        record = session.finish_run()
+        record.disk_audits = actions.disk_audits
+        _read_final_disks(cluster, record)
+    return _keep_record(record, options)
+
+
+def record_running_cluster(
+    options: RunOptions, cluster_directory: Path, duration_seconds: float
+) -> Record:
+    with ExitStack() as stack:
+        session = _start_session(stack, cluster_directory, options)
+        time.sleep(duration_seconds)
+        return _keep_record(session.finish_run(), options)
+
+
+def _start_session(stack: ExitStack, cluster_directory: Path, options: RunOptions) -> ClientSession:
+    return ClientSession(
+        stack,
+        cluster_directory,
+        rate=options.rate,
+        site_count=options.site_count,
+        seed=options.seed,
+    )
+
+
+def _keep_record(record: Record, options: RunOptions) -> Record:
+    if options.record_directory is not None:
+        save_record(record, options.record_directory)
+    return record
+
+
+def _read_final_disks(cluster: LocalCluster, record: Record) -> None:
+    """Read each replica's snapshot, allowing it time to take one after the last change."""
+    observations = record.observations
+    interval_seconds = observations.topology.reservations.snapshot_interval_seconds
+    deadline = time.monotonic() + 10 + 3 * interval_seconds
+    for node in cluster.list_nodes([Role.REPLICA]):
+        expected = compute_booking_digest(record.stored, node.region_index)
+        raft_directory = cluster.get_node_directory(node.name).raft_directory
+        while True:
+            # A new snapshot may delete a file of the one that is being read.
+            with contextlib.suppress(FileNotFoundError):
+                observations.disk_digests[node.name] = read_booking_digest(
+                    raft_directory, observations.marker, node.region_index
+                )
+            if observations.disk_digests.get(node.name) == expected or time.monotonic() > deadline:
+                break
+            time.sleep(0.5)
