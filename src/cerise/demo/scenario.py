@@ -35,7 +35,7 @@ from cerise.learning.model import ModelLayout
 from cerise.reservations.codes import INTERVAL_SECONDS
 from cerise.rounds.client import RoundClient
 from cerise.rounds.concurrency import run_all, run_until_first
-from cerise.site.simulator import SiteIdentity, SiteSimulator, issue_identities
+from cerise.site.simulator import SiteSimulator, issue_identities
 
 FIRST_MODEL_TIMEOUT_SECONDS = 300.0
 # The share of the duration after which the faults begin. They last until the end.
@@ -75,7 +75,8 @@ def run_demo(duration_seconds: float, scale: Scale, narrate: Narrate) -> report.
             cluster.start()
             narrate(
                 f"training {ModelLayout(training.hidden_width).parameter_count:,} parameters "
-                f"with {training.parameter_set} encryption, a round every {training.period_seconds:g} s"
+                f"with {training.parameter_set} encryption, a round every "
+                f"{training.period_seconds:g} s"
             )
             return uvloop.run(_Scenario(cluster, duration_seconds, scale, narrate).run())
 
@@ -224,7 +225,7 @@ class _Scenario:
         power_kw = 3 * direction.limit_kw // 4
         start = get_interval_start(int(time.time()) // INTERVAL_SECONDS + _COMPETITION_INTERVAL)
 
-        async def request_shift(identity: SiteIdentity) -> None:
+        for identity in issue_identities(self._cluster.path, self._alliance, range(2)):
             request = ShiftRequest(
                 source=source,
                 destination=destination,
@@ -234,10 +235,8 @@ class _Scenario:
             )
             async with AsyncClient(self._alliance, identity.token) as client:
                 shift = await client.request_shift(request)
+            detail = shift.detail or f"over {' and '.join(shift.route)}"
             self._narrate(
                 f"{identity.name} asks for {format_power(power_kw)} from {source} to "
-                f"{destination}: {shift.status}, {shift.detail or 'over ' + ' and '.join(shift.route)}"
+                f"{destination}: {shift.status}, {detail}"
             )
-
-        for identity in issue_identities(self._cluster.path, self._alliance, range(2)):
-            await request_shift(identity)
