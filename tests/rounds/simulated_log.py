@@ -78,8 +78,8 @@ class RoundChecker:
             headers = self._sealed_headers_by_round[model.round_number]
             require(statement.manifest_digest == compute_manifest_digest(headers), "wrong manifest")
             parent = model
-        for round_number, summary in self.outcome_by_round.items():
-            require(state.find_summary(round_number) == summary, "a finished round is lost")
+        for summary in self.outcome_by_round.values():
+            require(summary in state.finished, "a finished round is lost")
         for round_number, signed in self.acknowledged_headers:
             headers = self._sealed_headers_by_round.get(round_number)
             is_kept = headers is None or headers.get(signed.operator_index) == signed

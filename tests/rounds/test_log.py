@@ -103,7 +103,7 @@ def test_aborted_round_stays_aborted(state: LogState) -> None:
 
     apply_commands(state, commands.ExpireRound(1), commands.RetryRound(1))
 
-    assert state.find_summary(1).phase == "aborted"
+    assert state.finished[-1].phase == "aborted"
     assert_refused(state, certify(0, 1, digest), "not open")
     assert_refused(state, commands.OpenRound(1, "hybrid"), "cannot open")
 
@@ -113,7 +113,7 @@ def test_model_with_an_older_parent_aborts(state: LogState) -> None:
 
     publish_round(state, 2, certified_parent=INITIAL_DIGEST)
 
-    assert state.find_summary(2).phase == "aborted"
+    assert state.finished[-1].phase == "aborted"
     assert state.find_model().round_number == 1
 
 

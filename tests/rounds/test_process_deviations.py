@@ -169,7 +169,7 @@ def test_damaged_model_chunks_are_fetched_from_another_copy(
     cluster = training_cluster
     round_number = cluster.run_round().round_number
     expected = cluster.fetch_model()
-    pattern = f"nodes/*/data/chunks/model-{round_number}/*"
+    pattern = f"nodes/*/data/chunks/model-{round_number}/[0-9a-f]*"
     paths = list(cluster.path.glob(pattern))
     for digest in {path.name for path in paths}:
         copies = [path for path in paths if path.name == digest]

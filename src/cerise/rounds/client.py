@@ -98,9 +98,8 @@ class RoundClient:
     async def retry_round(self, round_number: int) -> RoundSummary:
         """Resume the round if it is unfinished, and return it once it is published or aborted."""
         await self._links.submit_command(RetryRound(round_number), self._timeout_seconds)
-        limit = MAX_LIST_LIMIT
         while True:
-            rounds = (await self.list_rounds(limit)).rounds
+            rounds = (await self.list_rounds(MAX_LIST_LIMIT)).rounds
             summary = next((item for item in rounds if item.round_number == round_number), None)
             if summary is None:
                 raise InputError(

@@ -91,14 +91,6 @@ class LogState(msgspec.Struct):
             return self.active
         return None
 
-    def find_summary(self, round_number: int) -> RoundSummary | None:
-        """Return the summary of an active or retained round."""
-        if (active := self.find_active(round_number)) is not None:
-            return active.summary
-        return next(
-            (item for item in reversed(self.finished) if item.round_number == round_number), None
-        )
-
     def find_model(self, round_number: int | None = None) -> PublishedModel | None:
         """Return the retained model of that round, by default the latest."""
         return next(

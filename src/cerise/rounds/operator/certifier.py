@@ -25,7 +25,7 @@ from cerise.rounds.operator.services import RoundSession
 from cerise.rounds.signing import THRESHOLD, encode_statement
 from cerise.rounds.statements import PartialDecryption
 
-# Spare partial decryptions usually arrive within this time, and expose a wrong one at once.
+# After this long, the search restarts with the partial decryptions that have arrived since.
 _QUORUM_SEARCH_SECONDS = 1.0
 _UPLOAD_POLL_SECONDS = 0.25
 _logger = structlog.get_logger(__name__)
