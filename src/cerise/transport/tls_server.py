@@ -16,6 +16,7 @@ from collections.abc import Callable
 from typing import Protocol
 
 from cerise.errors import UnavailableError
+from cerise.transport.sockets import configure_tcp_socket
 
 MAX_CONNECTION_COUNT = 50_000
 MAX_UNAUTHENTICATED_COUNT = 1024
@@ -259,7 +260,7 @@ class TlsServer:
             raise UnavailableError(f"cannot listen on {host}:{port}: {error.strerror}") from error
         self._listener.setblocking(False)
         # Accepted sockets inherit these options.
-        self._listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        configure_tcp_socket(self._listener)
         self._listener.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
         self._listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, _KEEPALIVE_IDLE_SECONDS)
         self.port: int = self._listener.getsockname()[1]

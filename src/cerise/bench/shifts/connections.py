@@ -92,10 +92,9 @@ class ConnectionPool:
             self._close_connection(connection)
 
     def send_frame(self, connection: SiteConnection, frame: bytes) -> None:
-        """Send or queue `frame`. It is dropped if the connection is not open."""
+        """Send or queue `frame`. A failure of the connection, or of its next attempt, drops it."""
         if connection.unsent is not None:
-            if connection.state is _State.OPEN:
-                connection.unsent.append(frame)
+            connection.unsent.append(frame)
             return
         try:
             sent_size = connection.socket.send(frame)
@@ -198,8 +197,9 @@ class ConnectionPool:
                 self.answer_payloads.append(payload)
                 self.answer_times.append(time.monotonic())
             elif kind == SiteFrame.WELCOME:
-                connection.state, connection.unsent = _State.OPEN, None
+                connection.state = _State.OPEN
                 self.open_count += 1
+                self._poller.epoll.modify(connection.socket, select.EPOLLIN | select.EPOLLOUT)
             elif kind == SiteFrame.ERROR:
                 message = f"the gateway answered {payload.decode(errors='replace')}"
                 if b'"unauthorized"' in payload:
@@ -209,10 +209,14 @@ class ConnectionPool:
 
     def _fail_connection(self, connection: SiteConnection, error: OSError) -> None:
         self._last_error = str(error)
-        self.disconnect_count += connection.state is _State.OPEN
+        was_open = connection.state is _State.OPEN
         self._close_connection(connection)
         connection.gateway_index += 1
-        self._retries.append((time.monotonic() + _RETRY_SECONDS, connection))
+        if was_open:
+            self.disconnect_count += 1
+            self._retries.appendleft((0.0, connection))
+        else:
+            self._retries.append((time.monotonic() + _RETRY_SECONDS, connection))
 
     def _close_connection(self, connection: SiteConnection) -> None:
         self.open_count -= connection.state is _State.OPEN
