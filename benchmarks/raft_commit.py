@@ -178,7 +178,7 @@ def main() -> None:
     parser.add_argument("--request-bytes", type=int, default=64)
     parser.add_argument("--apply-microseconds", type=float, default=0, help="busy time per entry")
     parser.add_argument("--duration", type=float, default=5)
-    parser.add_argument("--syncer", nargs="+", choices=SYNCER_BY_NAME, default=["thread"])
+    parser.add_argument("--syncer", nargs="+", choices=SYNCER_BY_NAME, default=["ring"])
     arguments = parser.parse_args()
     for syncer in arguments.syncer:
         print(json.dumps(measure_syncer(syncer, arguments)), flush=True)

@@ -5,12 +5,12 @@
 
 import asyncio
 import ctypes
-import mmap
 import os
 import socket
 import struct
 
 from cerise.raft.directory import write_fully
+from cerise.raft.ring_syncer import RingSyncer
 from cerise.raft.syncer import SyncCallback, ThreadSyncer
 
 _libc = ctypes.CDLL(None, use_errno=True)
@@ -101,40 +101,6 @@ class NativeAioSyncer:
 
     def close(self) -> None:
         asyncio.get_running_loop().remove_reader(self._event_descriptor)
-
-
-class RingSyncer:
-    """Submits fdatasync through io_uring."""
-
-    def __init__(self) -> None:
-        parameters = ctypes.create_string_buffer(120)
-        self._descriptor = _call_system(425, 1, ctypes.addressof(parameters))
-        fields = struct.unpack("<30I", parameters)
-        self._tail, self._head, self._completions = (
-            fields[11] // 4,
-            fields[20] // 4,
-            fields[25] // 4,
-        )
-        self._ring = memoryview(mmap.mmap(self._descriptor, 4096)).cast("i")
-        self._entry = mmap.mmap(self._descriptor, 64, offset=0x10000000)
-        asyncio.get_running_loop().add_reader(self._descriptor, self._finish_sync)
-
-    def write_durably(self, descriptor: int, data: bytearray, offset: int, callback: SyncCallback):
-        write_fully(descriptor, data, offset)
-        self._callback = callback
-        struct.pack_into("<B3xi20xI", self._entry, 0, 3, descriptor, 1)
-        self._ring[self._tail] += 1
-        _call_system(426, self._descriptor, 1, 0, 0, 0, 0)
-
-    def _finish_sync(self) -> None:
-        head = self._ring[self._head]
-        if head != self._ring[self._head + 1]:
-            result = self._ring[self._completions + 4 * (head & 1) + 2]
-            self._ring[self._head] = head + 1
-            self._callback(_create_error(result))
-
-    def close(self) -> None:
-        asyncio.get_running_loop().remove_reader(self._descriptor)
 
 
 SYNCER_BY_NAME = {

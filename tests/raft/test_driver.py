@@ -87,14 +87,12 @@ async def test_wiped_or_damaged_member_is_rebuilt(group: RealGroup, _: Path) -> 
 async def test_failed_sync_stops_the_member(group: RealGroup, _: Path) -> None:
     leader = await group.get_leader()
     failing = group.members[(leader.slot + 1) % 3]
-    # A pipe in place of the segment makes the next write fail.
-    read_end, write_end = os.pipe()
-    os.dup2(write_end, failing.driver._log._descriptor)
+    # A read-only descriptor in place of the segment's makes the next write fail.
+    with Path(os.devnull).open("rb") as file:
+        os.dup2(file.fileno(), failing.driver._log._descriptor)
     await group.commit_payloads(2)
-    with pytest.raises(StorageError, match=os.strerror(errno.ESPIPE)):
+    with pytest.raises(StorageError, match=os.strerror(errno.EBADF)):
         await failing.task
-    os.close(read_end)
-    os.close(write_end)
 
 
 @run_with_group

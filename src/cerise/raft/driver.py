@@ -14,6 +14,7 @@ import structlog
 
 from cerise.errors import InputError
 from cerise.identity.tls import PeerIdentity
+from cerise.raft import ring_syncer
 from cerise.raft.directory import MemberDirectory
 from cerise.raft.host import ResultT
 from cerise.raft.interface import Application
@@ -23,7 +24,7 @@ from cerise.raft.messages import DiskState, Message, decode_message, encode_mess
 from cerise.raft.scheduler import LoopScheduler
 from cerise.raft.segmented_log import SegmentedLog
 from cerise.raft.segments import append_hard_state, replay_segments
-from cerise.raft.syncer import Syncer, ThreadSyncer
+from cerise.raft.syncer import Syncer
 from cerise.raft.timing import RaftOptions
 from cerise.transport import Connection, Limits, Link, ProtocolError, Router
 
@@ -74,7 +75,7 @@ class RaftDriver:
         get_tls_context: Callable[[], ssl.SSLContext],
         router: Router,
         options: RaftOptions,
-        create_syncer: Callable[[], Syncer] = ThreadSyncer,
+        create_syncer: Callable[[], Syncer] = ring_syncer.create_syncer,
     ) -> None:
         self._loop = asyncio.get_running_loop()
         self._peers = {other: peer for other, peer in enumerate(peers) if other != slot}

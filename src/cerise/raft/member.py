@@ -67,7 +67,6 @@ class RaftMember:
         self._is_disk_stalled = False
         self._is_proposal_requested = False
         self._write_start_time: float | None = None
-        self._next_proposal_time = 0.0
         self._write_count = 0
         self._write_seconds = 0.0
         self._reads = ReadQueue()
@@ -189,8 +188,6 @@ class RaftMember:
             self._take_proposal(core.leader)
         self._snapshots.advance()
         deadline = core.advance()
-        if self._is_proposal_requested and self.state.now < self._next_proposal_time:
-            deadline = min(deadline, self._next_proposal_time)
         self._perform_io()
         if core.leader is not None:
             self._reader.serve_followers(core.leader)
@@ -317,7 +314,7 @@ class RaftMember:
             or log.unwritten_bytes >= self._options.max_inflight_bytes
         ):
             return
-        if self.state.now < self._next_proposal_time or not leader.has_capacity():
+        if not leader.has_capacity():
             return
         payload = self._application.take_proposal()
         if payload is None:
@@ -326,7 +323,6 @@ class RaftMember:
         if len(payload) > MAX_ENTRY_BYTES:
             raise ValueError(f"entry of {len(payload)} bytes exceeds {MAX_ENTRY_BYTES}")
         leader.append_entry(payload)
-        self._next_proposal_time = self.state.now + self._options.proposal_interval_seconds
 
     def _answer_reads(self) -> None:
         if self.core.leader is None or not self.is_leader:

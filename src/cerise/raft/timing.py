@@ -17,8 +17,6 @@ class RaftOptions:
     election_timeout_seconds: float = 0.060
     # Upper bound for the election timeout after observed stalls and failed elections.
     max_election_timeout_seconds: float = 1.5
-    # Least time between two proposals.
-    proposal_interval_seconds: float = 0.0
     # A new commit index waits this long for an entry to carry it before it is sent by itself.
     commit_delay_seconds: float = 0.005
     # A member whose log write takes longer gives up leadership and does not campaign.
