@@ -24,6 +24,8 @@ from cerise.raft.syncer import Syncer
 MIN_SEGMENT_BYTES = 1 << 20
 MAX_SEGMENT_BYTES = 16 << 20
 _MAX_SPARE_COUNT = 32
+# Above this mean frame size, zero-filling would double the disk traffic and could not keep up.
+_LARGE_FRAME_BYTES = 32 << 10
 _FULL_DISK_RETRY_SECONDS = 0.25
 
 # First log index, segment sequence, offset and size of a frame with entries.
@@ -58,6 +60,7 @@ class SegmentedLog:
         self._current: Segment | None = None
         self._descriptor = -1
         self._offset = 0
+        self._mean_frame_size = 0.0
         self._prepared: deque[Segment] = deque()
         self._is_preparing = False
         self._is_disk_full = False
@@ -95,7 +98,9 @@ class SegmentedLog:
         self._clear_index()
 
     def write_log(self, write: LogWrite, callback: Callable[[], None]) -> None:
-        self._write_frame(write, encode_frame(write), callback)
+        frame = encode_frame(write)
+        self._mean_frame_size += (len(frame) - self._mean_frame_size) / 8
+        self._write_frame(write, frame, callback)
 
     def prepare_read(self, first_index: int, max_bytes: int) -> Callable[[], list[Record]]:
         start = bisect_right(self._locations, first_index, key=_get_first_index) - 1
@@ -200,11 +205,13 @@ class SegmentedLog:
         if self._is_preparing:
             return
         self._is_preparing = True
+        has_large_frames = self._mean_frame_size > _LARGE_FRAME_BYTES and not self._is_disk_full
         create_segment = partial(
             segments.create_segment,
             self._directory.log_directory,
             self._next_sequence,
-            max(self._next_size, min_size),
+            max(MAX_SEGMENT_BYTES if has_large_frames else self._next_size, min_size),
+            is_zero_filled=not has_large_frames,
         )
         self._scheduler.run_in_background(create_segment, self._finish_preparation)
 

@@ -53,21 +53,27 @@ def has_frames(path: Path) -> bool:
     return data[HEADER_BYTES:] == decode_header(data).salt
 
 
-def create_segment(log_directory: Path, sequence: int, size: int) -> Segment:
+def create_segment(
+    log_directory: Path, sequence: int, size: int, is_zero_filled: bool = True
+) -> Segment:
     """Create a durable empty segment of at least `size` bytes, from a spare file if there is one.
 
-    Its blocks are allocated and written, so a later fdatasync has no metadata to commit.
+    Its blocks are allocated. If they are also zero-filled, a later sync has no metadata to commit.
     """
     path = log_directory / f"{sequence:016d}{SEGMENT_SUFFIX}"
     spare_path = next(log_directory.glob(f"*{SPARE_SUFFIX}"), path.with_suffix(SPARE_SUFFIX))
     descriptor = os.open(spare_path, os.O_WRONLY | os.O_CREAT | os.O_DSYNC, 0o600)
     try:
         existing_size = os.fstat(descriptor).st_size
-        # A partial write to a page that is not cached would first have to read it.
-        os.posix_fadvise(descriptor, 0, existing_size, os.POSIX_FADV_WILLNEED)
-        zeros = memoryview(bytes(_ZERO_FILL_STEP_BYTES))
-        for offset in range(existing_size, size, len(zeros)):
-            write_fully(descriptor, zeros[: size - offset], offset)
+        if is_zero_filled:
+            # A partial write to a page that is not cached would first have to read it.
+            os.posix_fadvise(descriptor, 0, existing_size, os.POSIX_FADV_WILLNEED)
+            zeros = memoryview(bytes(_ZERO_FILL_STEP_BYTES))
+            for offset in range(existing_size, size, len(zeros)):
+                write_fully(descriptor, zeros[: size - offset], offset)
+        elif existing_size < size:
+            os.posix_fallocate(descriptor, 0, size)
+            os.fsync(descriptor)
         header = SegmentHeader(sequence, max(size, existing_size), os.urandom(SALT_BYTES))
         write_fully(descriptor, encode_header(header), 0)
     finally:
