@@ -1,9 +1,11 @@
 """Disk and clock faults inside a node's process, installed from outside the server's code.
 
 The runner puts `startup/` on the nodes' PYTHONPATH. Its `sitecustomize` wraps the functions of the
-standard library through which a node reaches the disk and the wall clock.
+standard library through which a node reaches the disk and the wall clock, and the one class that
+bypasses them.
 """
 
+import asyncio
 import enum
 import errno
 import mmap
@@ -14,6 +16,8 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
+
+from cerise.raft.ring_syncer import RingSyncer
 
 STARTUP_DIRECTORY = Path(__file__).with_name("startup")
 
@@ -40,6 +44,7 @@ def install_hooks() -> None:
     switches = map_switches(node_directory)
     _wrap_clock(switches)
     _wrap_disk(switches, str(node_directory / "data"))
+    _wrap_ring_syncer(switches)
 
 
 def _wrap_clock(switches: "memoryview[float]") -> None:
@@ -49,7 +54,7 @@ def _wrap_clock(switches: "memoryview[float]") -> None:
 
 
 def _wrap_disk(switches: "memoryview[float]", data_directory: str) -> None:
-    write_buffers, get_disk_usage = os.pwritev, shutil.disk_usage
+    write_buffers, allocate, get_disk_usage = os.pwritev, os.posix_fallocate, shutil.disk_usage
 
     def delay_calls(function: Callable[..., Any]) -> Callable[..., Any]:
         def call_after_delay(*arguments: Any) -> Any:
@@ -59,13 +64,17 @@ def _wrap_disk(switches: "memoryview[float]", data_directory: str) -> None:
 
         return call_after_delay
 
-    def write_unless_full(descriptor: int, buffers: Any, offset: int, flags: int = 0) -> int:
-        if (
-            switches[Switch.IS_DISK_FULL]
-            and offset + sum(map(len, buffers)) > os.fstat(descriptor).st_size
-        ):
+    def refuse_growth(descriptor: int, end_offset: int) -> None:
+        if switches[Switch.IS_DISK_FULL] and end_offset > os.fstat(descriptor).st_size:
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    def write_unless_full(descriptor: int, buffers: Any, offset: int, flags: int = 0) -> int:
+        refuse_growth(descriptor, offset + sum(map(len, buffers)))
         return write_buffers(descriptor, buffers, offset, flags)
+
+    def allocate_unless_full(descriptor: int, offset: int, length: int, /) -> None:
+        refuse_growth(descriptor, offset + length)
+        allocate(descriptor, offset, length)
 
     def refuse_new_files(event: str, arguments: tuple[Any, ...]) -> None:
         if event == "open" and switches[Switch.IS_DISK_FULL] and arguments[2] & os.O_CREAT:
@@ -78,7 +87,20 @@ def _wrap_disk(switches: "memoryview[float]", data_directory: str) -> None:
         return usage._replace(free=0) if switches[Switch.IS_DISK_FULL] else usage
 
     os.pwritev = delay_calls(write_unless_full)
+    os.posix_fallocate = allocate_unless_full
     os.fsync = delay_calls(os.fsync)
     os.fdatasync = delay_calls(os.fdatasync)
     shutil.disk_usage = report_disk_usage
     sys.addaudithook(refuse_new_files)
+
+
+def _wrap_ring_syncer(switches: "memoryview[float]") -> None:
+    write_durably = RingSyncer.write_durably
+
+    def write_after_delay(*arguments: Any) -> None:
+        if delay_seconds := switches[Switch.WRITE_DELAY_SECONDS]:
+            asyncio.get_running_loop().call_later(delay_seconds, write_durably, *arguments)
+        else:
+            write_durably(*arguments)
+
+    RingSyncer.write_durably = write_after_delay  # type: ignore[method-assign, assignment]

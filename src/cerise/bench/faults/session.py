@@ -20,6 +20,7 @@ from cerise.config.alliance import load_alliance
 from cerise.errors import UnavailableError
 
 _Result = TypeVar("_Result")
+SETTLE_TIMEOUT_SECONDS = 120.0
 _SCAN_TIMEOUT_SECONDS = 900.0
 
 
@@ -94,7 +95,7 @@ class ClientSession:
     def _wait_until_settled(self) -> None:
         """Wait until every shift has a final answer and no line holds or changes anything."""
         observations = self.observations
-        deadline = time.monotonic() + RECOVERY_TIMEOUT_SECONDS
+        deadline = time.monotonic() + SETTLE_TIMEOUT_SECONDS
         while True:
             if not self.load.wait_until_quiet("drain", deadline - time.monotonic()):
                 observations.recovery_failures.append("some shifts got no final answer")

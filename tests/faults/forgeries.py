@@ -1,0 +1,246 @@
+"""Changes to a correct record. Each is named after the check that must then fail."""
+
+import numpy as np
+from msgspec.structs import replace
+
+from cerise.bench.faults.record import (
+    ANSWER_DTYPE,
+    CONTENDED_INTERVAL_COUNT,
+    REQUEST_DTYPE,
+    STORED_DTYPE,
+    LimitUpdate,
+    ModelUse,
+    concatenate_rows,
+    select_rows,
+)
+from cerise.reservations.codes import Kind, Reason, Status
+
+FORGERIES = []
+
+
+def register_forgery(function):
+    FORGERIES.append(function)
+    return function
+
+
+def find_booking(record):
+    """Return views of the first acceptance and the stored row of a small shift that stayed."""
+    answers, stored = record.answers, record.stored
+    first_small = record.observations.first_interval + CONTENDED_INTERVAL_COUNT
+    numbers = stored["number"][
+        (stored["status"] == Status.ACCEPTED) & (stored["start"] >= first_small)
+    ]
+    is_acceptance = np.isin(answers["number"], numbers) & (answers["status"] == Status.ACCEPTED)
+    index = np.flatnonzero(is_acceptance)[0]
+    stored_index = np.flatnonzero(stored["number"] == answers["number"][index])[0]
+    return answers[index : index + 1], stored[stored_index : stored_index + 1]
+
+
+def append_exchange(record, kind, status, reason=Reason.NONE, delay_seconds=0.0):
+    """Append a late request about the booking, and return a view of its answer."""
+    answer = select_rows(find_booking(record)[0], [0])
+    request = select_rows(record.requests, answer["request"])
+    request["kind"], request["is_retry"] = kind, 1
+    request["time"] = record.observations.end + 1000 + delay_seconds
+    answer["time"], answer["request"] = request["time"] + 0.1, len(record.requests)
+    answer["status"], answer["reason"] = status, reason
+    record.requests = concatenate_rows([record.requests, request], REQUEST_DTYPE)
+    record.answers = concatenate_rows([record.answers, answer], ANSWER_DTYPE)
+    return record.answers[-1:]
+
+
+def list_published_rounds(record):
+    rounds = sorted(record.observations.models.rounds.items())
+    return [each for _, each in rounds if each.parent_digests]
+
+
+@register_forgery
+def forge_answer_identity(record):
+    record.answers = concatenate_rows([record.answers, find_booking(record)[0]], ANSWER_DTYPE)
+
+
+@register_forgery
+def forge_answer_status(record):
+    append_exchange(record, Kind.LOOKUP, Status.FORGOTTEN)
+
+
+@register_forgery
+def forge_shift_fields(record):
+    find_booking(record)[0]["route"][0, 0] ^= 1
+
+
+@register_forgery
+def forge_one_decision(record):
+    append_exchange(record, Kind.RESERVE, Status.REFUSED, Reason.TIMEOUT)
+
+
+@register_forgery
+def forge_refusal_booked(record):
+    find_booking(record)[0]["status"] = Status.REFUSED
+
+
+@register_forgery
+def forge_unrequested_cancellation(record):
+    find_booking(record)[1]["status"] = Status.CANCELLED
+
+
+@register_forgery
+def forge_stale_answer(record):
+    append_exchange(record, Kind.LOOKUP, Status.REJECTED, Reason.NOT_FOUND)
+
+
+@register_forgery
+def forge_stale_answer__after_cancellation(record):
+    append_exchange(record, Kind.CANCEL, Status.CANCELLED)
+    append_exchange(record, Kind.LOOKUP, Status.ACCEPTED, delay_seconds=1)
+
+
+@register_forgery
+def forge_acceptance_lost(record):
+    number = find_booking(record)[1]["number"]
+    record.stored = select_rows(record.stored, record.stored["number"] != number)
+
+
+@register_forgery
+def forge_cancellation_lost(record):
+    append_exchange(record, Kind.CANCEL, Status.CANCELLED)
+
+
+@register_forgery
+def forge_shift_left_open(record):
+    find_booking(record)[1]["status"] = Status.PENDING
+
+
+@register_forgery
+def forge_revocation_not_delivered(record):
+    find_booking(record)[1]["status"] = Status.REVOKED
+
+
+@register_forgery
+def forge_unfounded_revocation(record):
+    find_booking(record)[1]["status"] = Status.REVOKED
+
+
+@register_forgery
+def forge_rejection_had_effect(record):
+    is_selected = record.answers["number"] == find_booking(record)[0]["number"]
+    record.answers["status"][is_selected] = Status.REJECTED
+    is_unanswered = np.ones(len(record.requests), bool)
+    is_unanswered[record.answers["request"][is_selected]] = False
+    record.requests["is_sent"][is_unanswered] = 0
+
+
+@register_forgery
+def forge_listed_twice(record):
+    record.stored = concatenate_rows([record.stored, find_booking(record)[1]], STORED_DTYPE)
+
+
+@register_forgery
+def forge_not_on_majority(record):
+    answer, _ = find_booking(record)
+    numbers = [np.unique(record.requests["number"])] * len(record.observations.topology.regions)
+    numbers[answer["destination"][0]] = np.setdiff1d(numbers[0], answer["number"])
+    record.disk_audits.append((np.inf, numbers))
+
+
+@register_forgery
+def forge_disks_differ(record):
+    record.observations.disk_digests |= {"north-replica-0": "0:0", "north-replica-2": "0:0"}
+
+
+@register_forgery
+def forge_limit_exceeded(record):
+    """A limit of zero was in force for a moment in which a site ran a large shift."""
+    answers, observations = record.answers, record.observations
+    is_large = answers["start"] < observations.first_interval + CONTENDED_INTERVAL_COUNT
+    is_large &= answers["time"] < _get_release_times(record)[answers["number"]]
+    answer = answers[np.flatnonzero(is_large & (answers["status"] == Status.ACCEPTED))[0]]
+    direction, time = int(answer["route"][0]), float(answer["time"])
+    initial_kw = observations.initial_lines[direction].limit_kw[0]
+    observations.limit_updates = [
+        LimitUpdate(direction, 0, time - 2e-6, "applied", 0, time - 1e-6),
+        LimitUpdate(direction, initial_kw, time + 1e-6, "applied", initial_kw, time + 2e-6),
+    ]
+
+
+def _get_release_times(record):
+    requests = select_rows(
+        record.requests,
+        np.isin(record.requests["kind"], (Kind.CANCEL, Kind.ACKNOWLEDGE_REVOCATION)),
+    )
+    times = np.full(record.requests["number"].max() + 1, np.inf)
+    np.minimum.at(times, requests["number"], requests["time"])
+    return times
+
+
+@register_forgery
+def forge_line_total(record):
+    record.observations.final_lines[0].booked_kw[7] -= 1
+
+
+@register_forgery
+def forge_hold_left(record):
+    record.observations.final_lines[1].held_kw[0] = 1
+
+
+@register_forgery
+def forge_limit_change_lost(record):
+    record.observations.limit_updates[0].observed_limit_kw += 1
+
+
+@register_forgery
+def forge_unfounded_refusal(record):
+    answer = append_exchange(record, Kind.RESERVE, Status.REFUSED, Reason.CAPACITY)
+    answer["limiting_interval"], answer["free_kw"] = answer["start"], 0
+
+
+@register_forgery
+def forge_contributor_count(record):
+    list_published_rounds(record)[0].contributor_lists = {(*range(9), 8)}
+
+
+@register_forgery
+def forge_signature_count(record):
+    list_published_rounds(record)[0].valid_signature_counts.add(9)
+
+
+@register_forgery
+def forge_small_sum_decrypted(record):
+    list_published_rounds(record)[0].decrypted_sum_sizes.add(9)
+
+
+@register_forgery
+def forge_round_outcome(record):
+    list_published_rounds(record)[0].outcomes.add("aborted")
+
+
+@register_forgery
+def forge_model_bytes(record):
+    list_published_rounds(record)[0].inference_digests.add("00")
+
+
+@register_forgery
+def forge_model_sum(record):
+    list_published_rounds(record)[0].recomputed_digest = "00"
+
+
+@register_forgery
+def forge_model_parent(record):
+    list_published_rounds(record)[-1].parent_digests = {"00"}
+
+
+@register_forgery
+def forge_site_version_order(record):
+    uses = record.observations.models.uses
+    use = next(use for use in uses if use.version)
+    uses.append(replace(use, version=use.version - 1))
+
+
+@register_forgery
+def forge_site_model_age(record):
+    record.observations.models.uses.append(ModelUse(0, 10_004, 10_000))
+
+
+@register_forgery
+def forge_no_recovery(record):
+    record.observations.recovery_failures.append("north-replica-0 is not ready")

@@ -1,0 +1,48 @@
+"""Plants two bugs in the nodes of a test: lost log writes, and limits above the requested ones."""
+
+import itertools
+import os
+import sys
+
+from cerise.bench.faults.hooks import install_hooks
+from cerise.raft import ring_syncer
+from cerise.raft.syncer import ThreadSyncer
+
+
+def _acknowledge_before_writing():
+    """After start-up, keep each log write in memory until 100 more have been acknowledged."""
+    write_numbers = itertools.count()
+    write_buffers, queued_writes = os.pwritev, []
+
+    def queue_write(descriptor, buffers, offset, flags=0):
+        is_log = os.path.realpath(f"/proc/self/fd/{descriptor}").endswith(".log")
+        if not is_log or next(write_numbers) < 50:
+            return write_buffers(descriptor, buffers, offset, flags)
+        data = b"".join(buffers)
+        queued_writes.append((os.dup(descriptor), data, offset))
+        if len(queued_writes) > 100:
+            oldest = queued_writes.pop(0)
+            os.pwrite(*oldest)
+            os.close(oldest[0])
+        return len(data)
+
+    os.pwritev = queue_write
+    ring_syncer.RingSyncer = ThreadSyncer
+
+
+def _inflate_limits():
+    from msgspec.structs import replace
+
+    from cerise.gateway import authorization
+
+    authorize_change = authorization.authorize_change
+    authorization.authorize_change = lambda principal, topology, change: authorize_change(
+        principal, topology, replace(change, limit_kw=change.limit_kw * 20)
+    )
+
+
+install_hooks()
+if any("-replica-" in argument for argument in sys.orig_argv):
+    _acknowledge_before_writing()
+if any("-gateway-" in argument for argument in sys.orig_argv):
+    _inflate_limits()

@@ -1,0 +1,56 @@
+"""The disk and clock faults reach the functions that the servers call."""
+
+import os
+import subprocess
+import sys
+import time
+
+import pytest
+
+from cerise.bench.faults.hooks import STARTUP_DIRECTORY, Switch, map_switches
+
+PROGRAM = """
+import asyncio, sys, time
+from pathlib import Path
+from cerise.raft.directory import MemberDirectory
+from cerise.raft.ring_syncer import create_syncer
+
+async def write_log():
+    written, syncer = asyncio.Event(), create_syncer()
+    with (directory.path / "log-file").open("wb") as file:
+        syncer.write_durably(file.fileno(), bytearray(8), 0, lambda _: written.set())
+        await written.wait()
+
+directory = MemberDirectory(Path(sys.argv[-1], "data"))
+directory.create()
+start = time.monotonic()
+directory.write_file("state", 0, b"data")
+middle = time.monotonic()
+asyncio.run(write_log())
+print(time.time(), min(middle - start, time.monotonic() - middle))
+"""
+
+
+def run_with_switch(tmp_path, switch, value):
+    map_switches(tmp_path)[switch] = value
+    paths = filter(None, (os.environ.get("PYTHONPATH"), str(STARTUP_DIRECTORY)))
+    return subprocess.run(
+        [sys.executable, "-c", PROGRAM, "node", "run", str(tmp_path)],
+        env=os.environ | {"PYTHONPATH": os.pathsep.join(paths)},
+        capture_output=True,
+        text=True,
+    )
+
+
+def test_clock_offset_moves_the_wall_clock(tmp_path):
+    result = run_with_switch(tmp_path, Switch.CLOCK_OFFSET_SECONDS, -86_400)
+    assert float(result.stdout.split()[0]) == pytest.approx(time.time() - 86_400, abs=600)
+
+
+def test_write_delay_slows_snapshots_and_the_log(tmp_path):
+    result = run_with_switch(tmp_path, Switch.WRITE_DELAY_SECONDS, 0.2)
+    assert float(result.stdout.split()[1]) >= 0.2
+
+
+def test_full_disk_fails_writes(tmp_path):
+    assert "No space left on device" in run_with_switch(tmp_path, Switch.IS_DISK_FULL, 1).stderr
