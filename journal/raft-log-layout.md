@@ -26,6 +26,11 @@ Small frames are the common case.
 Damage to the very last frame cannot be told from a torn write. That is safe, because it equals an
 old disk, which recovery handles anyway.
 
+Zero-filling pays only for small writes. With frames above 32 KiB on average, segments are merely
+allocated, since filling them doubles the disk traffic. At 96 MB/s on a shared machine the median
+commit went from 3.6 ms (one run) to 1.8, 1.9, 2.5 and 3.1 ms. The p99 was 131 ms before and 6, 11, 117
+and 149 ms after, so the tail there is the machine's and proves nothing.
+
 ## Retention
 The first rule kept 4,096 entries before the snapshot. That was wrong both ways: with batches it is
 over a gigabyte, so no segment was recycled in a short run, and with single requests it is four
@@ -33,7 +38,7 @@ seconds, so a restarted replica would download the whole state. Now the leader s
 every member holds. All members compact to it, and retain up to 1 GiB while somebody lacks entries.
 
 ## Snapshots
-The follower pulls chunks, eight at a time, which gives flow control for free and bounds what queues
+The follower pulls chunks, four at a time, which gives flow control for free and bounds what queues
 ahead of a heartbeat. The leader postpones its own snapshots during a transfer. Reference counts on
 files were the alternative (considered only); postponing needs no state that can leak. In the
 simulator a follower with a disk 14 times slower than the leader's rejoins with one transfer.

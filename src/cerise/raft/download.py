@@ -12,7 +12,7 @@ from cerise.raft.snapshots import SnapshotStore, is_chunk_valid
 from cerise.raft.state import MemberState
 
 # Chunks requested or waiting for the disk. This bounds what queues ahead of heartbeats.
-_WINDOW_CHUNK_COUNT = 8
+_WINDOW_CHUNK_COUNT = 4
 
 _logger = structlog.get_logger(__name__)
 

@@ -1,0 +1,54 @@
+# Failover
+
+## Problem
+The targets are a gap of 30 ms after a leader is killed and 100 ms after it is paused, with no
+needless election under load, and no election storm when 50 processes share two cores. Short fixed
+timeouts meet the first two and fail the others.
+
+## Killed leader
+A connection reset starts a pre-vote at once, on every follower at the same time, which would
+normally split the vote. Staggered delays by slot (considered only) add their delay whenever the first
+slot has the shorter log. Instead pre-candidates rank each other by log, recovery state and slot, and
+the lower yields. The rank applies only to the first attempt, since in a partial partition the best
+member may be unable to win. In the simulator, 90 of 90 failovers take exactly one term: within 15 ms
+after a crash or a transfer, and within 90 ms after a pause.
+
+The first real gap was still 33 ms. The reset itself was late: Linux frees a killed process's memory
+before it closes its sockets.
+
+| Process | SIGKILL to reset |
+| --- | --- |
+| Small Python process | 0.7-1.3 ms |
+| With 200 MB of heap | 28-31 ms |
+| With the replica's imports and 160 MB of heap | 26-53 ms |
+| The same, with 4 idle threads that have their own empty descriptor table | 0.2-2.8 ms in 14 of 14 kills |
+| A real replica with such threads (`exit_order.py`) | 0.4-4.1 ms in 26 of 36 kills, otherwise 26-93 ms |
+
+The last thread to exit frees the memory. If it does not share the descriptor table, the sockets have
+already closed. Which thread is last is a race, and the last three rows are from a machine with about
+twice as many runnable threads as cores, where it is lost most often. Losing costs only the gain.
+Considered only: a helper process that waits on a robust futex and shuts the sockets down, which is
+deterministic but needs every socket passed to it; and a child that shares the address space.
+
+## Paused leader, and starvation
+The timeout is 60 ms plus up to 20%. Three rules keep it from firing needlessly:
+
+1. A member whose own timer is late was not running, so it reads its sockets before it judges the leader.
+2. Late timers, and silences after which the leader turned out to be alive, raise the timeout to twice
+   their length. That decays with a half-life of 5 s. Silences above 750 ms count as failures and
+   raise nothing, so a real outage does not slow the next failover.
+3. A member refuses pre-votes by the *base* timeout, so one inflated timeout cannot block an election.
+
+The price is that a pause within seconds of a long stall is detected later.
+
+With 30 nodes and 20 busy loops on two cores for 30 s, the timeouts settled at 170-260 ms and none of
+six groups held an election. Offered 2,000,000 requests a second, far above saturation, runs had 1 to 8
+elections: applying one entry took 30-70 ms of CPU when tables first grew, before any stall was known.
+
+## Idle cost
+Eighteen idle replicas took 1.47 cores on a shared machine. Followers now answer every third heartbeat
+and postpone their timer instead of waking for it: 0.73 cores (both changes together, one run each).
+Log time may therefore lag by 30 ms after an idle period instead of 10 ms.
+
+Each member first sent over a connection of its own, so every message also cost a bare TCP
+acknowledgement. A pair now shares one connection. That gain was not measured by itself.
