@@ -48,6 +48,9 @@ The measured io_uring variant wrote to the page cache inline and submitted only 
 one submits one write with `RWF_DSYNC`, so the loop never touches the disk. On a shared machine it had
 a p50 of 1.85 ms, beside 2.31 ms for the thread and 2.19 ms inline (one run each).
 
+In a profile of a loaded leader, 16% of the samples were Raft's sends and write submissions, mostly
+inside system calls, and about 5% the rest of its step. Little is left to gain in the protocol code.
+
 ## Wrong guess: fewer entries
 A leader makes an entry whenever the previous write ends, so it is nearly saturated even at 2,000
 requests a second. A least interval of 1 ms between proposals was built (commit a492c37) and showed no

@@ -169,6 +169,7 @@ async def test_forced_recovery_continues_from_one_disk(group: RealGroup, tmp_pat
         force_recover(group.paths[0])
     await group.kill_members()
     assert force_recover(group.paths[0], is_dry_run=True).epoch == 0
+    (group.paths[0] / "damaged").mkdir()
     epoch = force_recover(group.paths[0]).epoch
     shutil.rmtree(group.paths[1])
     group.start_members(0, 1, 2)
@@ -180,3 +181,4 @@ async def test_forced_recovery_continues_from_one_disk(group: RealGroup, tmp_pat
     await group.commit_payloads(2)
     await group.wait_converged()
     assert [member.raft.epoch for member in group.list_running()] == [epoch] * 3
+    assert (group.paths[0] / f"damaged-before-{epoch}").is_dir()

@@ -5,6 +5,8 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from cerise.errors import StorageError
+from cerise.files import sync_directory
 from cerise.raft.directory import MemberDirectory
 from cerise.raft.inspection import StorageReport, check_log_exists, inspect_storage
 from cerise.raft.log import HardState
@@ -34,10 +36,20 @@ def force_recover(path: Path, *, is_dry_run: bool = False) -> StorageReport:
     check_log_exists(directory)
     directory.acquire()
     try:
-        report, hard_state = inspect_storage(path)
+        try:
+            report, hard_state = inspect_storage(path)
+        except StorageError as error:
+            raise StorageError(
+                f"{error}; choose another survivor, or start this node once so that it sets "
+                "the damaged part aside"
+            ) from error
         if is_dry_run:
             return report
         hard_state = create_forced_state(hard_state, time.time())
+        # No peer will replace what was set aside, so the end of recovery must not delete it.
+        if directory.quarantine_directory.exists():
+            directory.quarantine_directory.rename(path / f"damaged-before-{hard_state.epoch}")
+            sync_directory(path)
         append_hard_state(directory.log_directory, hard_state)
         return replace(report, epoch=hard_state.epoch)
     finally:
