@@ -31,7 +31,6 @@ class HttpsConnection(asyncio.Protocol):
         self._server_name = server_name
         self._parser: Any = httptools.HttpResponseParser(self)
         self._response = ClientResponse()
-        # Joined at the end: growing one buffer cost more in page faults than the decryption.
         self._body_parts: list[bytes] = []
         self._finished = asyncio.Event()
         self._remaining_bytes = 0

@@ -1,0 +1,59 @@
+# History import
+
+All times are from a 32-core machine that was shared with other work. Repeats differed by up to a factor of 1.7 (12.6 s and 7.3 s for the same table, plain and compressed), so small differences below mean nothing.
+
+## The problem
+
+Operators bring files from six sources, in local time, with either decimal mark. A wrong hour or a factor of 1,000 trains the model on wrong data and raises no error. A year for 1,000 sites is 35 million readings, in any row order.
+
+## The store
+
+| Option | Result |
+| --- | --- |
+| A Parquet file per site (considered only) | An import of 1,000 sites is not atomic without a manifest and a lock of our own |
+| SQLite, a row per reading (considered only) | 35 million inserts |
+| **SQLite, a float64 array per series and 28 days** | One transaction per import, readers never blocked. SQLite took 0.3 s of a 2.0 s profile at 7 million readings |
+
+A chunk's length gives its resolution. That was needed at once: AEMO went from 30 to 5 minutes, and European day-ahead prices from 60 to 15.
+
+## Tables
+
+Three facts are properties of the whole file: whether `03/04` is March, which 02:00 of October is the second, and the interval. Deciding them from the first batch fails for a wide file, whose first batch covers a week. So rows carry only an index into a table of distinct timestamp texts, readings go to a temporary file grouped by series, and times are resolved at the end. As a side effect, a long file of 35 million rows parses 35,040 timestamps, so the parser can be plain Python and accept many spellings.
+
+The reader refuses instead of guessing: a time without a zone, one row for a repeated hour, `1.234` with no other evidence. Reading hourly rows followed by quarter hours as one series with gaps would have made the hourly energy four times too much power, so twelve equal steps count as a resolution.
+
+## Libraries
+
+| Format | Choice |
+| --- | --- |
+| CSV, Parquet, time zones | Arrow |
+| NEM12 | nemreader 0.9.2 alone took 36.4 s and 2.0 GB for 200 sites, because it builds an object per reading. It also logs and skips a short 300 record, which loses a day silently. It now parses the 200 and 400 records and the dates, and NumPy takes the values: 2.8 to 5.3 s and 150 MB for the same file, including the store. A test compares the two. Its cost is a dependency on pandas |
+| ENTSO-E, Green Button | defusedxml's streaming parser. entsoe-py (an API client) and greenbutton-objects (last released in 2024) were considered, not tried |
+
+## What variants of the samples found
+
+We ran about 340 variants of seven samples: other separators, titles, date and number spellings, and damage. None was misread silently. These were refused, or refused with a misleading message, and were fixed by kind:
+
+- A row of units below the header was taken for the header.
+- A quoted line break in the first rows broke the search for the header.
+- One site name in two Unicode normal forms became two sites.
+- A column whose cells all said `12.5 kWh` was classed as text. In a wide file it would have been dropped without a message. It is now an error that names the line.
+
+One reference value did not match: a SimBench profile sums to 12,186.255 here and in `awk`, against a documented 12,186.67. The file is rounded to three decimals, which probably explains it.
+
+## Ten times the size
+
+We expected linear time. The first version took 215 s (wide CSV) and 150 s (Parquet) for 10,000 sites, 17 and 18 times its time for 1,000. The profile showed costs per series and batch, and both counts grow with the sites. CPU seconds on 30 days of 10,000 sites, one run after each change:
+
+| Change, cumulative | Wide CSV | Parquet | NEM12, 200 sites |
+| --- | --- | --- | --- |
+| Before | 20.9 | 16.7 | 5.3 |
+| CSV blocks grow with the column count | 15.2 | 15.7 | 4.2 |
+| Series keys cached; one cast less | 13.9 | 13.5 | 4.6 |
+| `pread` instead of a buffered seek and read | 15.8 | 11.3 | 2.8 |
+
+The first change cannot affect Parquet or NEM12, so those cells show the noise. The full year then took 119 s and 121 s, and the wide file's peak memory rose from 502 to 782 MiB. The remaining excess could go only with larger batches, which we declined in order to keep memory bounded.
+
+## Privacy
+
+NEM12 gives one site several consumption channels. Stored as separate series, each would get its own privacy budget, so import adds them up. The same site imported under two names has the same effect and cannot be detected; the manual warns of it.

@@ -1,0 +1,32 @@
+# When a site may use a model
+
+## The problem
+
+A site must never use a model more than 3 rounds old, nor a lower version than before. It may be cut off, suspended, restarted from an old disk, or have its clock set back, in any combination. The design's rule: take the highest round that the wall clock, the boot-time clock and signed announcements imply, and after a start wait for a confirmation over a nonce. The options below were reasoned through, not measured; the chosen one runs under 30 seeds of random faults in `tests/site/test_freshness.py`.
+
+## The nonce alone does not keep the order
+
+A site uses version 9, restarts from a disk that holds version 8, and gets a confirmation of round 10. Version 8 is fresh, and lower. So the announcement also signs the latest version, and the first one after a start sets a floor. An operator that has itself just started announces no version until it has read one from the aggregators, and that confirms nothing.
+
+This trusts the operator's view. If a site with an old disk and its operator both restart, and the operator reads from a deposed aggregator leader, the floor can be too low. The age limit still holds.
+
+## How long to remember a high time
+
+| Option | Flaw |
+| --- | --- |
+| Remember nothing | A stale model returns when the clocks are set back |
+| Remember the highest time for ever | One bad time step puts the site on its local policy until somebody restarts it; at the operator, all 643 sites. A fast oscillator does the same in months |
+| Forget at each new model | A site that was cut off accepts a stale download if both clocks went back meanwhile |
+| **Keep the maximum since the previous model but one** | A clock that was far ahead costs two models |
+
+All three sources become one number, Unix time less boot time, so there is one maximum.
+
+## Delay
+
+Counting the signed time from when the answer arrives lets a delayed answer make a model look younger. Counting from when the nonce was sent errs on the safe side. But a request that waits in a paused operator's socket then overestimates by the whole pause, and the maximum remembers it. So the operator signs how long it held the request, and the site discards an answer whose remaining transit time exceeds a quarter of a round.
+
+## Shifts have the same old-disk problem
+
+A stored acceptance may have been revoked and acknowledged since, and is then not pushed again. After a start, every stored shift runs at home until a lookup confirms it. A request is saved as abandoned before it is sent, so a crash or a lost answer ends in a cancellation instead of a booking that nobody uses.
+
+The first draft fixed an interval's load and then asked for shifts. After a refusal, load that had been placed there for a cheap remote price would have run at an expensive home price. The site now negotiates first, and decides 15 s early to leave time for it.
