@@ -27,6 +27,7 @@ CONGESTED_AUTHENTICATION_TIMEOUT_SECONDS = 2.0
 WRITE_TIMEOUT_SECONDS = 20.0
 # A write to a client with more than this buffered drops the client.
 MAX_OUTPUT_BYTES = 8 << 20
+MAX_UNAUTHENTICATED_OUTPUT_BYTES = 64 << 10
 
 _READ_BYTES = 65_536
 _TLS_RECORD_BYTES = 16_384
@@ -193,7 +194,9 @@ class TlsStream:
         ciphertext = self._outgoing.read()
         if self.is_closed or not ciphertext:
             return
-        if len(self._output) > MAX_OUTPUT_BYTES:
+        if len(self._output) > MAX_UNAUTHENTICATED_OUTPUT_BYTES and (
+            len(self._output) > MAX_OUTPUT_BYTES or self in self._server.accept_times
+        ):
             self._server.slow_reader_count += 1
             self.abort()
         elif self._output:
