@@ -8,6 +8,7 @@ from collections.abc import Awaitable, Callable
 
 import pytest
 import uvloop
+from msgspec.structs import replace
 
 from cerise.config.alliance import LOOPBACK_HOST
 from cerise.errors import AuthorizationError, CeriseError, InputError, UnavailableError
@@ -147,6 +148,23 @@ async def test_wrong_or_missing_certificate_is_refused(nodes: Nodes) -> None:
         await call_echo(anonymous_connection)
 
     assert listener.connections == []
+    listener.close()
+
+
+@run_in_event_loop
+async def test_replacing_a_key_closes_its_open_connection(nodes: Nodes) -> None:
+    listener = nodes.start_listener()
+    connection = await nodes.connect(listener.port)
+    assert await call_echo(connection) == b"x\1"
+    (accepted_connection,) = listener.connections
+    server, client, *others = nodes.alliance.nodes
+    new_nodes = (server, replace(client, key_fingerprint="0" * 64), *others)
+
+    nodes.server_tls.update_trusted_keys(replace(nodes.alliance, nodes=new_nodes))
+    await connection.wait_closed()
+    nodes.server_tls.update_trusted_keys(nodes.alliance)
+
+    assert "not in the manifest" in accepted_connection.close_reason
     listener.close()
 
 

@@ -7,8 +7,8 @@ from dataclasses import dataclass
 import msgspec
 import structlog
 
-from cerise.errors import CeriseError, InputError
-from cerise.identity.tls import PeerIdentity
+from cerise.errors import AuthorizationError, CeriseError, InputError
+from cerise.identity.tls import PeerIdentity, get_peer_identity
 from cerise.transport.calls import Buffer, CallTable
 from cerise.transport.frames import (
     CALL_KIND,
@@ -104,6 +104,7 @@ class Connection:
         self._peer_name = describe_peer(peer)
         self._calls = CallTable(self.send, self._peer_name)
         self._idle_seconds = 0.0
+        self._checked_fingerprints: object = None
         self._has_sent = False
         self._is_flushing = False
         self._flushed = asyncio.Event()
@@ -252,6 +253,15 @@ class Connection:
         if self._idle_seconds > self._idle_timeout_seconds:
             self.close(f"no data within idle_timeout_seconds={self._idle_timeout_seconds:g}")
             return
+        # A new manifest may have replaced the peer's key since the handshake.
+        fingerprints = getattr(self._stream.tls.context, "key_fingerprints", None)
+        if fingerprints is not self._checked_fingerprints:
+            self._checked_fingerprints = fingerprints
+            try:
+                get_peer_identity(self._stream.tls)
+            except AuthorizationError as error:
+                self._close_after_handler_error(error)
+                return
         self._timer = self._loop.call_later(KEEPALIVE_INTERVAL_SECONDS, self._check_liveness)
         if not self._has_sent and not self._is_flushing:
             self.send(KEEPALIVE_KIND)
