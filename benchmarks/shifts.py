@@ -44,7 +44,7 @@ def run_scenario(name: str, extra_options: list[str]) -> int:
     figures = [f"{key}={report[key]}" for key in REPORT_KEYS if report.get(key)]
     usages = [
         f"{role} {usage['cpu_cores']} ({usage['busiest_process_cpu_cores']}) "
-        f"{usage['peak_memory_mib']} MiB"
+        f"waiting {usage['waiting_cores']} {usage['peak_memory_mib']:.0f} MiB"
         for role, usage in report.get("usage_by_role", {}).items()
     ]
     print(name, *extra_options, *figures, "\n   ", ", ".join(usages), flush=True)

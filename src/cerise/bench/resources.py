@@ -22,6 +22,8 @@ class RoleUsage(msgspec.Struct, frozen=True):
     # Mean number of cores in use, by all processes and by the busiest.
     cpu_cores: float
     busiest_process_cpu_cores: float
+    # Mean number of main threads that were runnable but had no core.
+    waiting_cores: float
     # Peak resident memory of the largest process since it started, and the sum of all peaks.
     peak_memory_mib: float
     total_peak_memory_mib: float
@@ -35,6 +37,17 @@ class _ProcessUsage:
     first_cpu_seconds: float | None = None
     last_cpu_seconds: float = 0.0
     peak_memory_mib: float = 0.0
+    first_wait_seconds: float = 0.0
+    last_wait_seconds: float = 0.0
+
+
+def read_scheduler_seconds(pid: int) -> tuple[float, float]:
+    """Return how long the main thread has run and has waited for a core, or zeros if unknown."""
+    try:
+        run_ns, wait_ns, _ = map(int, Path(f"/proc/{pid}/schedstat").read_text().split())
+    except OSError:
+        return 0.0, 0.0
+    return run_ns / 1e9, wait_ns / 1e9
 
 
 class ResourceMonitor:
@@ -61,6 +74,7 @@ class ResourceMonitor:
     def _summarize_role(self, role: str, elapsed_seconds: float) -> RoleUsage:
         usages = [usage for usage in self._usage_by_pid.values() if usage.role == role]
         cpu_seconds = [usage.last_cpu_seconds - (usage.first_cpu_seconds or 0) for usage in usages]
+        wait_seconds = sum(usage.last_wait_seconds - usage.first_wait_seconds for usage in usages)
         peaks_mib = [usage.peak_memory_mib for usage in usages]
         step = -(-len(self._memory_samples) // _MEMORY_SERIES_LENGTH)
         return RoleUsage(
@@ -68,6 +82,7 @@ class ResourceMonitor:
             cpu_seconds=round(sum(cpu_seconds), 2),
             cpu_cores=round(sum(cpu_seconds) / elapsed_seconds, 2),
             busiest_process_cpu_cores=round(max(cpu_seconds) / elapsed_seconds, 2),
+            waiting_cores=round(wait_seconds / elapsed_seconds, 2),
             peak_memory_mib=round(max(peaks_mib)),
             total_peak_memory_mib=round(sum(peaks_mib)),
             memory_series_mib=[
@@ -89,7 +104,9 @@ class ResourceMonitor:
                 continue
             # proc(5): utime and stime are fields 14 and 15, and `fields` starts at field 3.
             usage.last_cpu_seconds = (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+            usage.last_wait_seconds = max(usage.last_wait_seconds, read_scheduler_seconds(pid)[1])
             if usage.first_cpu_seconds is None:
+                usage.first_wait_seconds = usage.last_wait_seconds
                 usage.first_cpu_seconds = usage.last_cpu_seconds
             if match := re.search(r"VmHWM:\s*(\d+) kB\nVmRSS:\s*(\d+) kB", status):
                 usage.peak_memory_mib = int(match[1]) / 1024

@@ -90,6 +90,11 @@ _TEXT_KEYS = (
 )
 @click.option("--generators", type=click.IntRange(1, 256), help="Load generator processes.")
 @click.option("--gateways", type=click.IntRange(1, 64), help="Gateway processes in each region.")
+@click.option(
+    "--pin/--no-pin",
+    default=False,
+    help="Pin the processes that the benchmark starts to separate cores.",
+)
 @click.option("--shard", default="1/1", help="Send only part I/N of the load, from this machine.")
 @click.option("--start-at", help="RFC 3339 time at which all shards start to send.")
 @click.option(
@@ -164,6 +169,7 @@ def _parse_options(
     reconnect_storm: int,
     generators: int | None,
     gateways: int | None,
+    pin: bool,
     shard: str,
     start_at: str | None,
 ) -> RunOptions:
@@ -208,6 +214,7 @@ def _parse_options(
         storm_site_count=reconnect_storm,
         generator_count=generators,
         gateway_count=gateways,
+        pins_cores=pin,
         shard_index=int(match[1]) - 1,
         shard_count=int(match[2]),
         start_unix_seconds=None if start_at is None else parse_time_seconds(start_at),

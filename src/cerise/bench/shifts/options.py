@@ -51,6 +51,7 @@ class RunOptions:
     storm_site_count: int = 0
     generator_count: int | None = None
     gateway_count: int | None = None
+    pins_cores: bool = False
     shard_index: int = 0
     shard_count: int = 1
     start_unix_seconds: float | None = None

@@ -10,6 +10,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
+from cerise.bench.affinity import CoreBalancer
 from cerise.bench.network import WideAreaNetwork
 from cerise.bench.resources import ResourceMonitor
 from cerise.bench.shifts.generator import GeneratorPlan, GeneratorResult
@@ -29,6 +30,7 @@ from cerise.bench.shifts.workload import compute_pair_shares
 from cerise.bench.workers import WorkerProcess
 from cerise.cluster.local import LocalCluster
 from cerise.cluster.provisioning import initialize_cluster
+from cerise.cluster.roles import RESERVATION_ROLES
 from cerise.config.alliance import Role, load_alliance
 from cerise.config.topology import Topology
 from cerise.config.topology_file import load_topology
@@ -177,6 +179,31 @@ def _sum_terms(cluster: LocalCluster) -> int:
     return sum(terms.values())
 
 
+def _sort_by_expected_load(
+    cluster: LocalCluster | None,
+    workers: Sequence[WorkerProcess],
+    network: WideAreaNetwork | None,
+    demand: Demand,
+) -> list[int]:
+    """Return the processes on the path of a request, those that most need a core first."""
+    statuses = cluster.get_status(RESERVATION_ROLES) if cluster else []
+    if cluster is not None:
+        topology = cluster.alliance.topology
+        statuses.sort(key=lambda each: -demand.peak_rates[topology.get_region_index(each.region)])
+    replicas = [each for each in statuses if each.role is Role.REPLICA]
+    gateway_pids = [each.pid for each in statuses if each.role is Role.GATEWAY]
+    busy_gateway_count = len(gateway_pids) // 2
+    pids = [
+        *(each.pid for each in replicas if each.leader),
+        *(worker.pid for worker in workers),
+        *gateway_pids[:busy_gateway_count],
+        *(each.pid for each in replicas if not each.leader),
+        *gateway_pids[busy_gateway_count:],
+        *(network.list_pids() if network else []),
+    ]
+    return [pid for pid in pids if pid is not None]
+
+
 def _run_phase(workers: Sequence[WorkerProcess], messages: Sequence[object]) -> None:
     for worker, message in zip(workers, messages, strict=True):
         worker.send_message(message)
@@ -243,6 +270,11 @@ def run_shard(options: RunOptions, directory: Path, scratch_directory: Path) -> 
         initial_term_sum = _sum_terms(cluster)
         role_by_pid |= {worker.pid: "load_generator" for worker in workers}
         role_by_pid |= dict.fromkeys(network.list_pids() if network else [], "delay_proxy")
+        if options.pins_cores:
+            pids = _sort_by_expected_load(
+                cluster if owns_cluster else None, workers, network, demand
+            )
+            stack.enter_context(CoreBalancer(pids))
         start_seconds = _choose_start_seconds(options)
         start_unix_us = round(start_seconds * MICROSECONDS_PER_SECOND)
         for worker in workers:
