@@ -4,9 +4,9 @@ import msgspec
 import numpy as np
 
 from cerise.reservations.kernels.layout import STREAM_DTYPE, Outboxes
-from cerise.reservations.records import OPERATION_DTYPE, view_bytes, view_operations
+from cerise.reservations.records import OPERATION_DTYPE, Records, view_bytes
 
-MIN_OUTBOX_CAPACITY = 2**12
+MIN_OUTBOX_CAPACITY = 2**15
 
 
 class StreamImage(msgspec.Struct, frozen=True, array_like=True):
@@ -18,6 +18,13 @@ class StreamImage(msgspec.Struct, frozen=True, array_like=True):
     positions: tuple[int, int, int, int, int]
     messages: bytes
     hashes: bytes
+
+
+def _split_ring(ring: Records, start: int, end: int) -> tuple[memoryview, memoryview]:
+    """Return the bytes of the sequences from `start` to `end`, before and after the wrap."""
+    first = start & (len(ring) - 1)
+    last = first + end - start
+    return view_bytes(ring[first:last]), view_bytes(ring[: max(last - len(ring), 0)])
 
 
 class Streams:
@@ -79,14 +86,12 @@ class Streams:
     def create_images(self) -> list[StreamImage]:
         images = []
         for peer, positions in enumerate(self.outboxes.streams.tolist()):
-            indexes = np.arange(*positions[:2]) & (self.outboxes.messages.shape[1] - 1)
-            messages = bytes(view_bytes(self.outboxes.messages[peer].take(indexes)))
-            hashes = self.outboxes.hashes[peer].take(indexes).tobytes()
-            images.append(
-                StreamImage(
-                    self.epochs[peer], peer in self.halted_regions, positions, messages, hashes
-                )
+            messages, hashes = (
+                b"".join(_split_ring(ring[peer], *positions[:2]))
+                for ring in (self.outboxes.messages, self.outboxes.hashes)
             )
+            is_halted = peer in self.halted_regions
+            images.append(StreamImage(self.epochs[peer], is_halted, positions, messages, hashes))
         return images
 
     def load_images(self, images: list[StreamImage], spare_count: int = 0) -> None:
@@ -97,6 +102,7 @@ class Streams:
         self.halted_regions = {peer for peer, image in enumerate(images) if image.is_halted}
         for peer, image in enumerate(images):
             self.outboxes.streams[peer] = image.positions
-            indexes = np.arange(*image.positions[:2]) & (capacity - 1)
-            self.outboxes.messages[peer].put(indexes, view_operations(image.messages))
-            self.outboxes.hashes[peer].put(indexes, np.frombuffer(image.hashes, np.uint64))
+            rings = (self.outboxes.messages, self.outboxes.hashes)
+            for ring, content in zip(rings, (image.messages, image.hashes), strict=True):
+                head, tail = _split_ring(ring[peer], *image.positions[:2])
+                head[:], tail[:] = content[: len(head)], content[len(head) :]

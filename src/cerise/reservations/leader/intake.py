@@ -5,13 +5,13 @@ from collections import deque
 import numpy as np
 
 from cerise.reservations.codes import NO_DIRECTION, Reason, Status
-from cerise.reservations.gateway_protocol import MAX_REQUESTS_PER_FRAME
 from cerise.reservations.host import Host
 from cerise.reservations.records import ANSWER_DTYPE, OPERATION_DTYPE, Records, view_operations
 
 _RECORD_SIZE = OPERATION_DTYPE.itemsize
 _GATEWAY_INDEX_OFFSET = OPERATION_DTYPE.fields["gateway_index"][1]  # type: ignore[index]
-_MAX_BATCH_BYTE_COUNT = MAX_REQUESTS_PER_FRAME * _RECORD_SIZE
+# Frames are not split, so a batch of one frame can be larger.
+_MAX_BATCH_BYTE_COUNT = 2**13 * _RECORD_SIZE
 _MAX_UNAPPLIED_BYTE_COUNT = 2**17 * _RECORD_SIZE
 
 

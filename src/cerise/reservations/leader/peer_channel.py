@@ -13,7 +13,9 @@ from cerise.reservations.state_machine import StateMachine
 _HEARTBEAT_SECONDS = 0.02
 # After this silence the peer may have a new leader, so frames go to all of its replicas.
 _LEADER_SILENCE_SECONDS = 0.05
-_MAX_CHUNK_MESSAGE_COUNT = 8192
+# These two bound the time that one entry, or one burst of sends, can block the loop.
+_MAX_CHUNK_MESSAGE_COUNT = 4096
+_MAX_BURST_MESSAGE_COUNT = 4 * _MAX_CHUNK_MESSAGE_COUNT
 # Followers get copies once a tick. They get none while a tick has more messages than this.
 _MAX_COPY_MESSAGE_COUNT = 1024
 _MAX_IN_FLIGHT_MESSAGE_COUNT = 2**18
@@ -139,7 +141,8 @@ class PeerChannel:
     def _send_outbox(self, slot: int, now: float, is_heartbeat_due: bool) -> None:
         start = max(self._sent_sequences[slot], self._acknowledged_sequence)
         end = self._streams.get_positions(self._peer)[1]
-        end = min(end, self._acknowledged_sequence + _MAX_IN_FLIGHT_MESSAGE_COUNT)
+        window_end = self._acknowledged_sequence + _MAX_IN_FLIGHT_MESSAGE_COUNT
+        end = min(end, window_end, start + _MAX_BURST_MESSAGE_COUNT)
         if start >= end and is_heartbeat_due:
             self._send_chunk(slot, start, _NO_MESSAGES, 0)
             self._send_seconds = now
