@@ -84,14 +84,18 @@ def test_site_key_comes_from_the_token_and_the_tag_returns() -> None:
     ]
 
 
-def test_requests_in_quick_succession_share_a_frame() -> None:
+@pytest.mark.parametrize(("gateway_count", "expected_sizes"), [(1, [1, 3, 3]), (3, [1, 5])])
+def test_requests_in_quick_succession_share_a_frame(
+    gateway_count: int, expected_sizes: list[int]
+) -> None:
     harness = Harness()
+    harness.dispatcher.set_gateway_count(gateway_count)
 
     for step in range(7):
         harness.dispatcher.submit_requests(harness.sender_id, bytes(REQUEST_RECORD.size))
         harness.dispatcher.flush_if_due(now=step * 0.0002)
 
-    assert [len(frame) for frame in harness.sent] == [1, 3, 3]
+    assert [len(frame) for frame in harness.sent] == expected_sizes
 
 
 def test_sent_request_is_unknown_at_the_deadline() -> None:

@@ -26,11 +26,15 @@ from cerise.reservations.records import ANSWER_DTYPE, Records
 
 # How often the owner calls `handle_tick`.
 TICK_SECONDS = 0.005
-# Covers one tick and the time that an answer spends in sockets.
+# Covers one tick, the wait for a flush and the time that an answer spends in sockets.
 _DEADLINE_MARGIN_SECONDS = 0.015
 # The leader pays for every frame, so small batches are spaced. A lone request leaves at once.
+# The interval grows with the region's gateways, which bounds their frames per second together.
+_FLUSH_INTERVAL_SECONDS_PER_GATEWAY = 0.0003
 _MIN_FLUSH_INTERVAL_SECONDS = 0.0005
-_FULL_BATCH_SIZE = 64
+_MAX_FLUSH_INTERVAL_SECONDS = 0.005
+# A batch that holds this many requests for each second of the interval does not wait.
+_FULL_BATCH_RATE = 100_000
 # A slower answer lowers the admission limit before any request misses the deadline.
 _CONGESTED_DEADLINE_SHARE = 0.6
 # Up to this size, finding that all senders differ is cheaper than sorting by sender.
@@ -72,6 +76,7 @@ class Dispatcher:
         self.admission = AdmissionControl()
         self.statistics = AnswerStatistics()
         self._region_index = region_index
+        self.set_gateway_count(1)
         self._timeout_seconds = max(
             deadline_seconds - _DEADLINE_MARGIN_SECONDS, deadline_seconds / 2
         )
@@ -89,6 +94,14 @@ class Dispatcher:
         self._queued_sender_ids: list[int] = []
         self._queued_count = 0
         self._flush_time = float("-inf")
+
+    def set_gateway_count(self, gateway_count: int) -> None:
+        """Adapt the spacing of small batches to the number of gateways in the region."""
+        seconds = max(
+            gateway_count * _FLUSH_INTERVAL_SECONDS_PER_GATEWAY, _MIN_FLUSH_INTERVAL_SECONDS
+        )
+        self._flush_interval_seconds = min(seconds, _MAX_FLUSH_INTERVAL_SECONDS)
+        self._full_batch_size = self._flush_interval_seconds * _FULL_BATCH_RATE
 
     def add_sender(self, site_key: int, receive_answers: Callable[[bytes], None]) -> int:
         """Return a sender ID whose requests act as `site_key`."""
@@ -128,8 +141,8 @@ class Dispatcher:
     def flush_if_due(self, now: float) -> bool:
         """Flush, unless the batch is small and the last one recent. Return False if it waits."""
         if (
-            now - self._flush_time < _MIN_FLUSH_INTERVAL_SECONDS
-            and 0 < self._queued_count < _FULL_BATCH_SIZE
+            now - self._flush_time < self._flush_interval_seconds
+            and 0 < self._queued_count < self._full_batch_size
         ):
             return False
         self.flush_requests(now)
@@ -195,7 +208,7 @@ class Dispatcher:
             self._send_operations(table.operations.take(slots))
         self.admission.increase_limit(TICK_SECONDS)
         self.statistics.count_statuses()
-        self.flush_requests(now)
+        self.flush_if_due(now)
 
     def _send_operations(self, operations: Records) -> None:
         for start in range(0, len(operations), MAX_REQUESTS_PER_FRAME):

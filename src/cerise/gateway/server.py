@@ -113,7 +113,7 @@ class Gateway:
 
     def _flush_held_requests(self) -> None:
         self._flush_timer = None
-        self._services.dispatcher.flush_requests(time.monotonic())
+        self._flush_requests()
 
     def _handle_tick(self) -> None:
         self._timer = self._loop.call_later(TICK_SECONDS, self._handle_tick)

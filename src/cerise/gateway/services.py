@@ -39,6 +39,7 @@ class GatewayServices:
         self.codec = ShiftCodec(topology)
         context.on_alliance_change(self._update_alliance)
         self.dispatcher = Dispatcher(self.region_index, topology.reservations.deadline_ms / 1000)
+        self.dispatcher.set_gateway_count(topology.regions[self.region_index].gateway_count)
         self.revocations = RevocationBoard()
         self.replicas = ReplicaGroup(context, self.dispatcher, self.revocations)
         self.site_connection_count = 0
@@ -66,6 +67,9 @@ class GatewayServices:
     def _update_alliance(self, alliance: Alliance) -> None:
         self.verifier.update_alliance(alliance)
         self.codec = ShiftCodec(alliance.topology)
+        self.dispatcher.set_gateway_count(
+            alliance.topology.regions[self.region_index].gateway_count
+        )
 
     async def _forward_call(self, principal: Principal, call: ControlCall) -> bytes:
         topology = self.context.alliance.topology
