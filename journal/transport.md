@@ -37,3 +37,13 @@ With memory buffers a frame of any size is one `send`, made before `Connection.s
 ## Unauthenticated connections
 Refusing new connections at the limit would let 256 silent sockets lock out the real peers for the
 whole handshake timeout. The listener closes the oldest unfinished handshake instead.
+
+## Congestion control
+The test machines default to BBR, which paces each connection at the rate that it has observed. On
+18 separate machines at 25,000 shifts a second, CUBIC lowered the acceptance p50 by 5 ms and the p99
+by 8 ms. Every socket now selects CUBIC, or Reno where the kernel does not permit that.
+
+## Bug: a replaced node stayed authorized
+The peer's key was compared with the manifest only at the handshake, so a node whose key had been
+replaced kept its open connections for ever. A review found it. Connections now repeat the check
+whenever the manifest's keys change.
