@@ -32,7 +32,7 @@ The reader refuses instead of guessing: a time without a zone, one row for a rep
 
 ## What variants of the samples found
 
-We ran about 340 variants of seven samples: other separators, titles, date and number spellings, and damage. None was misread silently. These were refused, or refused with a misleading message, and were fixed by kind:
+We ran about 340 variants of eight samples: other separators, titles, date and number spellings, and damage. None was misread silently. These were refused, or refused with a misleading message, and were fixed by kind:
 
 - A row of units below the header was taken for the header.
 - A quoted line break in the first rows broke the search for the header.
