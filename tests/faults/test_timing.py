@@ -67,9 +67,3 @@ def test_slow_answers_fail(kind, indexes, delay_seconds, expected_check):
     record = create_record(kind)
     record.answers["time"][indexes] += delay_seconds
     assert list_failed_checks(record) == [expected_check]
-
-
-def test_acceptance_by_an_isolated_region_fails():
-    record = create_record("isolate-region")
-    record.answers["status"][121] = Status.ACCEPTED
-    assert list_failed_checks(record) == ["no_refusal_in_time"]

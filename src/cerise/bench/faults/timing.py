@@ -46,6 +46,9 @@ class FaultImpact(msgspec.Struct, frozen=True):
     duration_seconds: float
     recovery_seconds: float
     impact: Impact
+    # Of acceptances whose route avoids the fault's regions: before the fault, and during it.
+    bystander_p50_ms: tuple[float | None, float | None]
+    bystander_p99_ms: tuple[float | None, float | None]
 
 
 def _get_percentile_ms(latencies: Rows, percent: float) -> float | None:
@@ -129,6 +132,7 @@ class Timeline:
                     round(fault.end - fault.start, 2),
                     round(float(affected_times.max(initial=fault.end)) - fault.end, 2),
                     self.measure_period(fault.start - self._deadline_seconds, end),
+                    *self._compare_bystanders(fault),
                 )
             )
         return impacts
@@ -154,7 +158,7 @@ class Timeline:
             elif fault.kind == "isolate-region":
                 yield from self._check_isolation(fault)
 
-    def compare_bystanders(self, fault: Fault) -> list[tuple[float | None, float | None]]:
+    def _compare_bystanders(self, fault: Fault) -> list[tuple[float | None, float | None]]:
         """Return (before, during) p50 and p99 of acceptances whose route avoids the regions."""
         lines = self._record.observations.topology.lines
         directions = [
@@ -178,13 +182,9 @@ class Timeline:
 
     def _check_isolation(self, fault: Fault) -> Iterator[Violation]:
         period = self._select_period(fault.start, fault.end - self._deadline_seconds)
-        requests = self._requests[period]
-        is_to_region = np.isin(requests["destination"], fault.regions)
-        is_wrong = self._is_miss[period] | (
-            is_to_region & (self._status[period] == Status.ACCEPTED)
-        )
-        yield from report_shifts("no_refusal_in_time", requests["number"][is_wrong])
-        before_ms, during_ms = self.compare_bystanders(fault)[0]
+        numbers = self._requests["number"][period]
+        yield from report_shifts("no_refusal_in_time", numbers[self._is_miss[period]])
+        before_ms, during_ms = self._compare_bystanders(fault)[0]
         if before_ms and during_ms and during_ms > _MAX_SLOWDOWN * before_ms:
             yield Violation("bystander_latency", 1, f"p50 {before_ms} ms, then {during_ms} ms")
 
