@@ -42,3 +42,13 @@ On a 1.5 GB tmpfs with two regions, batches of 2,000 shifts were all accepted, a
 `overloaded` with 400 MiB free, and all accepted again a second after the space was freed. With no
 byte free, none was accepted and no process exited. After freeing the space and killing every node,
 a sample of 300 of the 6,000 accepted shifts was still accepted.
+
+## Rolling restart under load
+
+The restart misses its target of no late answer (docs/performance/operations.md). The longest gap
+between acceptances stayed under 60 ms, which does not explain answers of 300 to 600 ms, so the
+leadership transfers are an unlikely cause. The untested suspect is the gateways: once the first of
+a region's two has restarted, the second holds all 1,500 sites and releases them within 2 s, while
+the first gives handshakes a quarter of a busy loop. Requests wait behind those handshakes. The next
+step is to restart each role alone, and then to slow the release or let a site connect before it
+leaves.
