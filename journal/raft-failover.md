@@ -45,6 +45,13 @@ With 30 nodes and 20 busy loops on two cores for 30 s, the timeouts settled at 1
 six groups held an election. Offered 2,000,000 requests a second, far above saturation, runs had 1 to 8
 elections: applying one entry took 30-70 ms of CPU when tables first grew, before any stall was known.
 
+## A nearly full disk
+The fault runner found that a leader below the free-space limit rejected every shift for as long as
+that lasted (2,075 ms in a 2 s fault), although its followers were healthy. Its preallocated segments
+kept the log writable, so it never looked stalled. Simply refusing to lead would leave a region whose
+disks fill together without lookups. Followers therefore report whether they are fit to lead, and
+such a leader hands over only to one that is.
+
 ## Idle cost
 Eighteen idle replicas took 1.47 cores on a shared machine. Followers now answer every third heartbeat
 and postpone their timer instead of waking for it: 0.73 cores (both changes together, one run each).

@@ -33,8 +33,9 @@ report a safety violation.
 | Of five, a restored voter campaigns with the other two | A recovering candidate needs every vote |
 | Two wiped disks and an old one are unanimous | A majority of the disks is established |
 
-Eleven more planted bugs are caught within the 84 random seeds of the test suite, two of them by the
-progress check, and Figure 8 of the Raft paper is scripted. Counting recovering votes took random
+Ten more planted bugs are caught within the 84 random seeds of the test suite, by the safety or the
+progress checks. Two others are scripted: Figure 8 of the Raft paper, and a replay that keeps
+overwritten entries, which those seeds caught only until an unrelated change altered the runs. Counting recovering votes took random
 testing about 13 s of seeds to catch, against milliseconds for the script.
 
 ## Bugs found

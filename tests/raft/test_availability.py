@@ -214,3 +214,21 @@ def test_member_that_returns_soon_needs_no_snapshot_even_from_another_leader() -
     scenario.run_until(lambda: not absent.raft.is_recovering)
 
     assert absent.raft.get_status().installed_snapshot_count == 0
+
+
+@member_counts
+def test_leadership_moves_to_the_only_member_with_free_disk(member_count: int) -> None:
+    scenario = Scenario(member_count=member_count)
+    old_leader, *_, spacious = scenario.list_nodes_leader_first()
+    for node in scenario.nodes:
+        node.is_disk_nearly_full = node is not old_leader
+    scenario.start_load()
+    scenario.run_for(0.1)
+    old_leader.is_disk_nearly_full = True
+    scenario.run_for(0.5)
+    assert scenario.get_leader() is old_leader
+
+    spacious.is_disk_nearly_full = False
+    scenario.run_until(lambda: spacious.raft.is_leader, timeout_seconds=0.06)
+    scenario.run_for(0.5)
+    assert len(scenario.group.checker.leaders) == 2

@@ -171,6 +171,32 @@ def test_heartbeat_does_not_commit_obsolete_entries() -> None:
     assert not scenario.is_committed(b"obsolete")
 
 
+def run_restart_after_overwrite_scenario() -> None:
+    scenario = Scenario()
+    old_leader = scenario.get_leader()
+    scenario.network.isolate([old_leader.name])
+    old_leader.application.propose(b"obsolete")
+    scenario.run_until(lambda: scenario.group.get_leader() not in (None, old_leader))
+    scenario.network.heal()
+    scenario.run_until(scenario.group.is_converged)
+    scenario.run_for(0.01)
+    # The whole group restarts, so nobody but its own disk tells each member what its log is.
+    for node in scenario.nodes:
+        node.crash(is_power_loss=True)
+    for node in scenario.nodes:
+        node.start()
+    scenario.check_progress()
+
+
+def test_overwritten_entries_stay_overwritten_after_a_restart(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    run_restart_after_overwrite_scenario()
+    planted_bugs.keep_overwritten_entries_on_replay(monkeypatch)
+    with pytest.raises(InvariantError):
+        run_restart_after_overwrite_scenario()
+
+
 def test_append_with_compacted_previous_index_is_no_conflict() -> None:
     scenario = Scenario(snapshot_interval=5)
     _, follower, _ = scenario.list_nodes_leader_first()

@@ -33,7 +33,6 @@ def test_same_seed_gives_same_run() -> None:
         planted_bugs.use_leader_clock,
         planted_bugs.let_log_time_decrease,
         planted_bugs.ignore_term_of_append,
-        planted_bugs.keep_overwritten_entries_on_replay,
     ],
 )
 def test_random_faults_catch_planted_bug(

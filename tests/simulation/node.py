@@ -51,6 +51,7 @@ class SimulatedNode:
         # The time that a log write takes is drawn between half and twice this.
         self.sync_seconds = 0.0007
         self.is_disk_stalled = False
+        self.is_disk_nearly_full = False
         # From a disk fault until the member has recovered, the disk may lack acknowledged writes.
         self.has_lost_data = False
         self.is_corrupted = False
@@ -73,6 +74,9 @@ class SimulatedNode:
         time_ms = START_WALL_TIME_MS + int(1000 * self.simulation.now) + self.clock_offset_ms
         self.max_wall_time_ms = max(self.max_wall_time_ms, time_ms)
         return time_ms
+
+    def has_free_disk(self) -> bool:
+        return not (self.is_disk_nearly_full or self.disk.is_full)
 
     def call_later(
         self, delay_seconds: float, callback: Callable[..., None], *arguments: object

@@ -75,6 +75,7 @@ class RaftDriver:
         get_tls_context: Callable[[], ssl.SSLContext],
         router: Router,
         options: RaftOptions,
+        has_free_disk: Callable[[], bool] = lambda: True,
         create_syncer: Callable[[], Syncer] = ring_syncer.create_syncer,
     ) -> None:
         self._loop = asyncio.get_running_loop()
@@ -82,6 +83,7 @@ class RaftDriver:
         self._slot_by_identity = {peer.identity: other for other, peer in self._peers.items()}
         self._get_tls_context = get_tls_context
         self._options = options
+        self.has_free_disk = has_free_disk
         self._links: dict[int, Link] = {}
         self._connections: dict[int, Connection] = {}
         self._timer: asyncio.TimerHandle | None = None

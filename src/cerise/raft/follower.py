@@ -87,6 +87,7 @@ class Follower:
             state.is_recovering,
             state.wall_time_ms,
             self._conflict,
+            state.is_fit_to_lead,
         )
         state.outbox.append((self.leader_slot, response))
 

@@ -22,6 +22,9 @@ class Host(Protocol):
 
     def get_wall_time_ms(self) -> int: ...
 
+    def has_free_disk(self) -> bool:
+        """Return False while the disk is so nearly full that the application sheds new work."""
+
     def send_message(self, slot: int, message: Message) -> None:
         """Send without any guarantee of delivery or order."""
 

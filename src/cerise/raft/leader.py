@@ -20,6 +20,7 @@ class Progress:
         self.nonce = 0
         # Whether this incarnation has finished recovery and the log admits its nonce.
         self.is_voter = False
+        self.is_fit_to_lead = False
         self.match_index = 0
         self.next_index = next_index
         self.generation = 0
@@ -95,6 +96,7 @@ class Leader:
         if not message.is_recovering:
             progress.is_voter = True
         progress.contact_time = state.now
+        progress.is_fit_to_lead = message.is_fit_to_lead
         progress.wall_time_ms = message.wall_time_ms
         progress.read_sequence = max(progress.read_sequence, message.read_sequence)
         if progress.match_index < message.match_index <= log.last_index:
@@ -225,13 +227,26 @@ class Leader:
         if self._resignation_deadline is None:
             self._resignation_deadline = self._state.now + self._get_quorum_timeout_seconds()
 
+    def list_fit_successors(self) -> list[Progress]:
+        """Return the live followers that are up to date and could serve as leader."""
+        state = self._state
+        return [
+            progress
+            for progress in self._followers
+            if progress.is_voter
+            and progress.is_fit_to_lead
+            and not progress.is_probing
+            and progress.next_index > state.commit_index
+            and state.now - progress.contact_time < state.options.election_timeout_seconds
+        ]
+
     def _continue_transfer(self) -> None:
         state = self._state
         if state.commit_index < state.log.last_index:
             return
         successors = [
             progress
-            for progress in self._followers
+            for progress in self.list_fit_successors() or self._followers
             if progress.is_voter
             and not progress.is_probing
             and progress.match_index == state.log.last_index

@@ -270,7 +270,11 @@ class RaftMember:
             and self.state.now - self._write_start_time > self._options.disk_stall_seconds
         )
         core.is_eligible = not (self._is_stopping or self._is_disk_stalled)
-        if not core.is_eligible and core.leader is not None:
+        self.state.is_fit_to_lead = core.is_eligible and self._host.has_free_disk()
+        if self.state.is_fit_to_lead or core.leader is None:
+            return
+        # With every disk nearly full, a leader that sheds requests is better than none.
+        if not core.is_eligible or core.leader.list_fit_successors():
             core.leader.resign()
 
     def _perform_io(self) -> None:

@@ -124,6 +124,8 @@ class AppendResponse(BaseMessage, tag=4, frozen=True):
     wall_time_ms: Count
     # Set on a rejection: index and term of the last entry that might equal the leader's.
     conflict: tuple[Count, Count] | None
+    # False if this member is stopping, or its disk is stalled or nearly full.
+    is_fit_to_lead: bool = True
 
 
 class TimeoutNow(BaseMessage, tag=5, frozen=True):

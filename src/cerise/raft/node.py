@@ -40,6 +40,7 @@ def create_driver(context: NodeContext, router: Router) -> RaftDriver:
         get_tls_context=lambda: context.tls.peer_client,
         router=router,
         options=options,
+        has_free_disk=lambda: context.has_free_disk,
     )
 
     def update_addresses(_alliance: Alliance) -> None:
