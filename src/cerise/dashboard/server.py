@@ -51,6 +51,7 @@ class Dashboard:
         self._alliance = load_alliance(directory)
         self._verifier = TokenVerifier(self._alliance)
         self._readers: dict[str, StateReader] = {}
+        self._reader_revision = self._alliance.revision
 
     @property
     def url(self) -> str:
@@ -78,16 +79,18 @@ class Dashboard:
         await self._close_readers(0)
 
     def _authenticate(self, token_bytes: bytes) -> str:
+        # The manifest file also carries the revoked tokens.
+        self._alliance = load_alliance(self._directory)
+        self._verifier.update_alliance(self._alliance)
         token = token_bytes.decode("latin-1").strip()
         if self._verifier.verify(token).role is TokenRole.SITE:
             raise AuthorizationError("a site token cannot read this; use a token with role=viewer")
         return token
 
     async def _handle_state(self, request: Request[str]) -> Response:
-        alliance = load_alliance(self._directory)
-        if alliance.revision != self._alliance.revision:
-            self._alliance = alliance
-            self._verifier.update_alliance(alliance)
+        alliance = self._alliance
+        if alliance.revision != self._reader_revision:
+            self._reader_revision = alliance.revision
             await self._close_readers(0)
         token = request.principal
         reader = self._readers.pop(token, None) or StateReader(alliance, token)

@@ -158,19 +158,18 @@ class ReplicaServer:
                 self._peer_links[node.region_index, node.index] = link
             link.host, link.port = host, port
 
-    def _is_own_gateway(self, connection: Connection) -> bool:
-        return connection.peer.role is Role.GATEWAY and connection.peer.region_index == self._region
-
     def _handle_connect(self, connection: Connection) -> None:
-        if self._is_own_gateway(connection):
-            previous = self._gateways.get(connection.peer.index)
-            if previous is not None:
-                previous.close("replaced by a new connection")
-            self._gateways[connection.peer.index] = connection
-            self._replica.greet_gateway(connection.peer.index)
+        if connection.peer.role is Role.REPLICA:
+            return
+        self._check_gateway(connection)
+        previous = self._gateways.get(connection.peer.index)
+        if previous is not None:
+            previous.close("replaced by a new connection")
+        self._gateways[connection.peer.index] = connection
+        self._replica.greet_gateway(connection.peer.index)
 
     def _check_gateway(self, connection: Connection) -> None:
-        if not self._is_own_gateway(connection):
+        if connection.peer.role is not Role.GATEWAY or connection.peer.region_index != self._region:
             raise AuthorizationError(f"{connection.peer} is not a gateway of this region")
 
     def _handle_requests(self, connection: Connection, _kind: int, payload: bytes) -> None:
