@@ -5,7 +5,7 @@ from pathlib import Path
 
 from cerise.bench.faults import session
 from cerise.bench.faults.report import check_record
-from cerise.bench.faults.run import RunOptions, run_local_faults
+from cerise.bench.faults.run import run_local_faults
 from tests.faults.settings import SLOW_MACHINE_SETTINGS
 from tests.support.clusters import format_topology
 
@@ -19,7 +19,7 @@ def test_lost_writes_and_inflated_limits_are_found(tmp_path, monkeypatch):
     # The lost writes may halt the stream between the regions, so the run may never settle.
     monkeypatch.setattr(session, "SETTLE_TIMEOUT_SECONDS", 3.0)
 
-    options = RunOptions(rate=300, site_count=32, seed=3)
+    options = session.RunOptions(rate=300, site_count=32, seed=3)
     record = run_local_faults(options, topology_path, 1, 6.0, ("kill-all",))
 
     checks = {each.check for each in check_record(record, should_check_times=False).violations}

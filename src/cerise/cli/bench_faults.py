@@ -14,10 +14,10 @@ from cerise.bench.faults.record import Fault, Record, load_record
 from cerise.bench.faults.report import FaultReport, check_record
 from cerise.bench.faults.run import (
     DEFAULT_TOPOLOGY_PATH,
-    RunOptions,
     record_running_cluster,
     run_local_faults,
 )
+from cerise.bench.faults.session import RunOptions
 from cerise.cli.common import format_option, format_table, print_result
 from cerise.config.alliance import Role, load_alliance
 from cerise.config.layout import NodeDirectory
@@ -49,6 +49,13 @@ _check_times_option = click.option(
 )
 @click.option("--rate", type=click.FloatRange(10, 250_000), default=500, help="Requests a second.")
 @click.option("--sites", "site_count", type=click.IntRange(32, 100_000), default=120)
+@click.option(
+    "--limit-gap",
+    "limit_gap_seconds",
+    type=click.FloatRange(0.1),
+    default=RunOptions.limit_gap_seconds,
+    help="Mean seconds between two changes of each direction's limit.",
+)
 @click.option("--topology", "topology_path", type=_FILE, help="By default, four regions.")
 @click.option(
     "--cluster",
@@ -80,6 +87,7 @@ def command(
     gap_seconds: float,
     rate: float,
     site_count: int,
+    limit_gap_seconds: float,
     topology_path: Path | None,
     cluster_directory: Path | None,
     duration_seconds: float,
@@ -104,7 +112,11 @@ def command(
             raise InputError(f"--record {record_directory} exists; choose a new directory")
         record_directory.mkdir(parents=True)
     options = RunOptions(
-        rate=rate, site_count=site_count, seed=seed, record_directory=record_directory
+        rate=rate,
+        site_count=site_count,
+        seed=seed,
+        limit_gap_seconds=limit_gap_seconds,
+        record_directory=record_directory,
     )
     if cluster_directory is None:
         topology_path = topology_path or DEFAULT_TOPOLOGY_PATH

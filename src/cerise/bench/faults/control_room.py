@@ -89,17 +89,22 @@ class ControlRoom:
         ]
 
     async def change_limits(
-        self, observations: Observations, seed: int, should_stop: Callable[[], bool]
+        self, observations: Observations, seed: int, gap_seconds: float
     ) -> None:
-        """Lower and raise every limit until `should_stop`, and then restore it."""
+        """Lower and raise every limit until the run ends, and then restore it."""
+
+        async def wait_unless_ended(delay_seconds: float) -> bool:
+            end_time = time.monotonic() + delay_seconds
+            while time.monotonic() < end_time and not observations.end:
+                await asyncio.sleep(0.05)
+            return not observations.end
 
         async def change_direction(direction: int) -> None:
             generator = random.Random(f"{seed}-{direction}")
             initial_kw = observations.initial_lines[direction].limit_kw[0]
             owner_index = self._topology.get_direction(direction).owner_index
             async with self._connect_client(TokenRole.CONTROL, owner_index) as client:
-                while not should_stop():
-                    await asyncio.sleep(generator.uniform(0, 4))
+                while await wait_unless_ended(generator.uniform(0, 2 * gap_seconds)):
                     limit_kw = int(initial_kw * generator.uniform(0.1, 1))
                     curtail = generator.random() < 0.7
                     await self._set_limit(client, observations, direction, limit_kw, curtail)

@@ -5,7 +5,6 @@ import os
 import tempfile
 import time
 from contextlib import ExitStack
-from dataclasses import dataclass
 from pathlib import Path
 from unittest import mock
 
@@ -16,7 +15,7 @@ from cerise.bench.faults.hooks import STARTUP_DIRECTORY
 from cerise.bench.faults.injector import FaultInjector
 from cerise.bench.faults.network import NodeNetwork
 from cerise.bench.faults.record import Record, save_record
-from cerise.bench.faults.session import ClientSession
+from cerise.bench.faults.session import ClientSession, RunOptions
 from cerise.cluster.local import LocalCluster
 from cerise.cluster.provisioning import initialize_cluster
 from cerise.config.alliance import Role
@@ -24,16 +23,6 @@ from cerise.config.topology_file import load_topology
 
 DEFAULT_TOPOLOGY_PATH = Path(__file__).with_name("topology.toml")
 _ROUND_TRIP_MS = 30.0
-
-
-@dataclass(frozen=True, kw_only=True)
-class RunOptions:
-    """With `record_directory`, the record and a local cluster's directory are kept there."""
-
-    rate: float
-    site_count: int
-    seed: int
-    record_directory: Path | None = None
 
 
 def run_local_faults(
@@ -53,7 +42,7 @@ def run_local_faults(
         cluster = LocalCluster(directory / "cluster")
         network = NodeNetwork(stack, cluster, _ROUND_TRIP_MS)
         stack.enter_context(cluster).start()
-        session = _start_session(stack, cluster.path, options)
+        session = ClientSession(stack, cluster.path, options)
         actions = FaultActions(cluster, network, session.load, session.observations.marker)
         injector = FaultInjector(cluster, actions, session.observations)
         injector.inject_faults(kinds, fault_count, gap_seconds, options.seed)
@@ -69,19 +58,9 @@ def record_running_cluster(
     options: RunOptions, cluster_directory: Path, duration_seconds: float
 ) -> Record:
     with ExitStack() as stack:
-        session = _start_session(stack, cluster_directory, options)
+        session = ClientSession(stack, cluster_directory, options)
         time.sleep(duration_seconds)
         return _keep_record(session.finish_run(), options)
-
-
-def _start_session(stack: ExitStack, cluster_directory: Path, options: RunOptions) -> ClientSession:
-    return ClientSession(
-        stack,
-        cluster_directory,
-        rate=options.rate,
-        site_count=options.site_count,
-        seed=options.seed,
-    )
 
 
 def _keep_record(record: Record, options: RunOptions) -> Record:

@@ -8,6 +8,7 @@ import time
 from collections.abc import Coroutine
 from concurrent.futures import Future
 from contextlib import ExitStack
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -24,12 +25,22 @@ SETTLE_TIMEOUT_SECONDS = 120.0
 _SCAN_TIMEOUT_SECONDS = 900.0
 
 
+@dataclass(frozen=True, kw_only=True)
+class RunOptions:
+    """With `record_directory`, the record and a local cluster's directory are kept there."""
+
+    rate: float
+    site_count: int
+    seed: int
+    # The mean time between two changes of one direction's limit.
+    limit_gap_seconds: float = 2.0
+    record_directory: Path | None = None
+
+
 class ClientSession:
     """Starts the load on a running cluster. Its processes and thread end with `stack`."""
 
-    def __init__(
-        self, stack: ExitStack, cluster_directory: Path, *, rate: float, site_count: int, seed: int
-    ) -> None:
+    def __init__(self, stack: ExitStack, cluster_directory: Path, options: RunOptions) -> None:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="cerise-load-")))
         self._loop = asyncio.new_event_loop()
         threading.Thread(target=self._loop.run_forever, daemon=True).start()
@@ -50,9 +61,9 @@ class ClientSession:
             cluster_directory,
             directory,
             observations,
-            rate=rate,
-            site_count=site_count,
-            seed=seed,
+            rate=options.rate,
+            site_count=options.site_count,
+            seed=options.seed,
         )
         self._observer = None
         if observations.topology.training.enabled:
@@ -62,7 +73,7 @@ class ClientSession:
         if not self.load.wait_until_quiet("idle", RECOVERY_TIMEOUT_SECONDS):
             raise UnavailableError("some sites cannot connect; start every region's gateways")
         self._limit_changes: Future[None] = asyncio.run_coroutine_threadsafe(
-            self._control_room.change_limits(observations, seed, lambda: observations.end > 0),
+            self._control_room.change_limits(observations, options.seed, options.limit_gap_seconds),
             self._loop,
         )
         self.load.set_phase("load")

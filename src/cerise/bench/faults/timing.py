@@ -38,7 +38,7 @@ class Impact(msgspec.Struct, frozen=True):
 
 
 class FaultImpact(msgspec.Struct, frozen=True):
-    """Times are seconds: from the run's start, and from the fault's repair to its last effect."""
+    """Times are seconds: from the run's start, and from the fault's repair to normal service."""
 
     kind: str
     target: str
@@ -122,15 +122,13 @@ class Timeline:
         impacts = []
         for fault in self._faults:
             end = self._get_aftermath_end(fault)
-            period = self._select_period(fault.end, end)
-            affected_times = self._times[period][(self._is_miss | self._is_unreachable)[period]]
             impacts.append(
                 FaultImpact(
                     fault.kind,
                     fault.target,
                     round(fault.start - self._record.observations.start, 2),
                     round(fault.end - fault.start, 2),
-                    round(float(affected_times.max(initial=fault.end)) - fault.end, 2),
+                    self._measure_recovery(fault.end, end),
                     self.measure_period(fault.start - self._deadline_seconds, end),
                     *self._compare_bystanders(fault),
                 )
@@ -179,6 +177,15 @@ class Timeline:
             (_get_percentile_ms(latencies[0], percent), _get_percentile_ms(latencies[1], percent))
             for percent in (50, 99)
         ]
+
+    def _measure_recovery(self, start: float, end: float) -> float:
+        """Return the time until a second begins in which under 1% of requests are affected."""
+        for time in np.arange(start, end, 0.1):
+            period = self._select_period(time, time + 1)
+            is_affected = self._is_miss[period] | self._is_unreachable[period]
+            if is_affected.sum() <= 0.01 * len(is_affected):
+                return round(float(time) - start, 1)
+        return round(end - start, 1)
 
     def _check_isolation(self, fault: Fault) -> Iterator[Violation]:
         period = self._select_period(fault.start, fault.end - self._deadline_seconds)
