@@ -64,3 +64,45 @@ def test_silent_clients_are_bounded_and_cannot_lock_others_out(
     asyncio.run(run())
 
     assert max(unauthenticated_counts) == 8
+
+
+@pytest.mark.parametrize("is_authenticated", [False, True])
+def test_output_is_buffered_only_for_an_authenticated_client(
+    tmp_path: Path, is_authenticated: bool
+) -> None:
+    cluster = create_cluster(tmp_path)
+    node = cluster.alliance.get_node("north-gateway-0")
+    tls = NodeTls(cluster.alliance, cluster.get_node_directory(node.name))
+    piece = bytes(16 << 10)
+    buffered_sizes = []
+
+    class FloodingHandler(EchoHandler):
+        def handle_data(self, data: bytes) -> None:
+            if is_authenticated:
+                self._stream.mark_authenticated()
+            # The client shares this event loop, so it reads nothing meanwhile.
+            while not self._stream.is_closed:
+                self._stream.write(piece)
+                buffered_sizes.append(len(self._stream._output))
+
+    async def run() -> None:
+        server = TlsServer(node.host, 0, tls.public_server, FloodingHandler)
+        try:
+            _, writer = await asyncio.open_connection(
+                node.host,
+                server.port,
+                ssl=create_site_context(cluster.alliance),
+                server_hostname=get_server_name(node),
+            )
+            writer.write(b"request")
+            async with asyncio.timeout(30):
+                while not server.slow_reader_count:
+                    await asyncio.sleep(0.01)
+            writer.transport.abort()
+        finally:
+            server.close()
+
+    asyncio.run(run())
+
+    limit = 8 << 20 if is_authenticated else 64 << 10
+    assert limit < max(buffered_sizes) < limit + 2 * len(piece)
