@@ -1,0 +1,192 @@
+"""The gateway's two public protocols, from a client's plaintext to the calls on a leader.
+
+The connections, services and endpoints are the product's. The socket and the replicas are stubs.
+"""
+
+import asyncio
+import json
+import tempfile
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, cast
+from unittest import mock
+
+import msgspec
+
+from cerise.client import wire
+from cerise.client.shifts import create_shift_id
+from cerise.errors import InputError, UnavailableError
+from cerise.gateway.http.application import create_application
+from cerise.gateway.http.rounds import RoundEndpoints
+from cerise.gateway.services import GatewayServices
+from cerise.gateway.site_connection import SiteConnection
+from cerise.identity.tokens import TokenRole
+from cerise.reservations import control
+from cerise.runtime.context import NodeContext
+from cerise.transport.tls_server import StreamHandler
+from tests.gateway.support import encode_record
+from tests.support.clusters import create_cluster, format_topology, issue_test_token
+
+# Stands for a valid token of the role with this number, which a mutation could never produce.
+_TOKEN_PLACEHOLDERS = {b"token-%d" % index: role for index, role in enumerate(TokenRole)}
+_SITE_TOKEN, _OPERATOR_TOKEN, _CONTROL_TOKEN, _VIEWER_TOKEN = _TOKEN_PLACEHOLDERS
+
+
+class _Replicas:
+    """Accepts no call, after encoding it as the real group does."""
+
+    has_leader = True
+
+    async def call_leader(self, call: control.ControlCall) -> bytes:
+        msgspec.msgpack.encode(call)
+        raise UnavailableError("no replica runs")
+
+    async def fetch_statuses(self) -> list[None]:
+        return [None]
+
+
+class _Stream:
+    """Records what a connection does with its TlsStream."""
+
+    handler: StreamHandler
+
+    def __init__(self) -> None:
+        self.output = bytearray()
+        self.is_closed = False
+
+    def write(self, data: bytes) -> None:
+        self.output += data
+
+    def close(self) -> None:
+        if not self.is_closed:
+            self.is_closed = True
+            self.handler.handle_close()
+
+    abort = close
+
+    def mark_authenticated(self) -> None:
+        pass
+
+    def set_reading_paused(self, is_paused: bool) -> None:
+        pass
+
+    async def drain(self) -> None:
+        pass
+
+
+class _Gateway:
+    """North's gateway in this process."""
+
+    def __init__(self) -> None:
+        with tempfile.TemporaryDirectory() as name:
+            cluster = create_cluster(Path(name), format_topology())
+            tokens = {
+                key: issue_test_token(cluster, role) for key, role in _TOKEN_PLACEHOLDERS.items()
+            }
+            context = NodeContext(cluster.get_node_directory("north-gateway-0"))
+        with mock.patch("cerise.gateway.services.ReplicaGroup", lambda *_: _Replicas()):
+            self.services = GatewayServices(context)
+        authenticate_token = self.services.authenticate_token
+        cast(Any, self.services).authenticate_token = lambda token: authenticate_token(
+            tokens[token].encode() if token in tokens else token
+        )
+        self.application = create_application(self.services, RoundEndpoints(context))
+        self._loop = asyncio.new_event_loop()
+        self._now_seconds = 0.0
+
+    def __del__(self) -> None:
+        self._loop.close()
+
+    def exchange_bytes(self, create_handler: Callable[[Any], StreamHandler], data: bytes) -> bytes:
+        """Deliver `data` in pieces on a new connection, and return all that the gateway sent."""
+        stream = _Stream()
+        stream.handler = create_handler(stream)
+        self._loop.run_until_complete(self._deliver_data(stream, data))
+        assert self.services.site_connection_count == 0
+        return bytes(stream.output)
+
+    async def _deliver_data(self, stream: _Stream, data: bytes) -> None:
+        dispatcher = self.services.dispatcher
+        piece_size = (7, 100, 16_384)[len(data) % 3]
+        for start in range(0, len(data), piece_size):
+            if not stream.is_closed:
+                stream.handler.handle_data(data[start : start + piece_size])
+            # Without a leader, the deadline answers each request. That starts a pipelined one.
+            while dispatcher.admission.in_flight_count or len(asyncio.all_tasks()) > 1:
+                dispatcher.flush_requests(self._now_seconds)
+                self._now_seconds += 1
+                dispatcher.handle_tick(self._now_seconds)
+                tasks = asyncio.all_tasks() - {asyncio.current_task()}
+                for result in await asyncio.gather(*tasks, return_exceptions=True):
+                    if isinstance(result, Exception):
+                        raise result
+        stream.close()
+
+
+def create_site_protocol_parser() -> tuple[Callable[[bytes], None], list[bytes]]:
+    """Return a parser that raises InputError if the gateway sent ERROR, and its examples."""
+    gateway = _Gateway()
+
+    def parse(data: bytes) -> None:
+        output = gateway.exchange_bytes(
+            lambda stream: SiteConnection(gateway.services, set(), stream), data
+        )
+        kinds, offset = [], 0
+        while offset < len(output):
+            length, kind, _ = wire.FRAME_HEADER.unpack_from(output, offset)
+            kinds.append(kind)
+            offset += wire.FRAME_HEADER.size + length
+        assert offset == len(output)
+        assert kinds[:1] in ([], [wire.SiteFrame.WELCOME]) or kinds == [wire.SiteFrame.ERROR]
+        if wire.SiteFrame.ERROR in kinds:
+            raise InputError("the gateway closed the connection")
+
+    def encode_session(token: bytes, *calls: control.ControlCall) -> bytes:
+        frames = [(wire.SiteFrame.HELLO, token), (wire.SiteFrame.PING, b"")]
+        frames += [(wire.SiteFrame.CALL, bytes(4) + msgspec.msgpack.encode(c)) for c in calls]
+        return b"".join(wire.encode_frame(*frame) for frame in frames)
+
+    change = control.SetLimit(change_id="id", direction=0, actor="a", reason="r", limit_kw=1)
+    shift_filter = control.ShiftFilter(operator_index=0, site_key=1, direction=0)
+    return parse, [
+        encode_session(_SITE_TOKEN, control.ReadEvents())
+        + wire.encode_frame(wire.SiteFrame.REQUESTS, encode_record() + encode_record()),
+        encode_session(_OPERATOR_TOKEN, control.ScanShifts(filter=shift_filter)),
+        encode_session(_CONTROL_TOKEN, change, control.ListLines(), control.GetStatus()),
+    ]
+
+
+def create_http_parser() -> tuple[Callable[[bytes], None], list[bytes]]:
+    """Return a parser that raises InputError if a response has status 400, and its examples."""
+    gateway = _Gateway()
+
+    def parse(data: bytes) -> None:
+        output = gateway.exchange_bytes(gateway.application.create_connection, data)
+        assert (
+            output[:9] in (b"", b"HTTP/1.1 ")
+            and b"HTTP/1.1 500 Internal Server Error\r" not in output
+        )
+        if b"HTTP/1.1 400 Bad Request\r" in output:
+            raise InputError("the gateway refused a request")
+
+    def encode_request(token: bytes, line: str, document: object = None) -> bytes:
+        body = b"" if document is None else json.dumps(document).encode()
+        head = b"%b HTTP/1.1\r\nauthorization: Bearer %b\r\n" % (line.encode(), token)
+        return head + b"content-length: %d\r\n\r\n%b" % (len(body), body)
+
+    shift = {"destination": "south", "power_kw": 5, "duration_seconds": 900, "start": "+10m"}
+    absolute_shift = shift | {"start": "2030-01-01T00:00:00Z", "id": create_shift_id()}
+    change = {"action": "set-limit", "limit_kw": 5, "reason": "r", "end": "2030-01-01T00:00:00Z"}
+    chunked_body = json.dumps({"shifts": [shift]}).encode()
+    return parse, [
+        encode_request(_SITE_TOKEN, "POST /v1/shifts", shift)
+        + encode_request(_SITE_TOKEN, f"GET /v1/shifts/{create_shift_id()}"),
+        encode_request(_SITE_TOKEN, "POST /v1/shift-batches", {"shifts": [shift, absolute_shift]}),
+        b"POST /v1/shift-batches HTTP/1.1\r\nauthorization: Bearer %b\r\nexpect: 100-continue\r\n"
+        b"transfer-encoding: chunked\r\n\r\n%x\r\n%b\r\n0\r\n\r\n"
+        % (_SITE_TOKEN, len(chunked_body), chunked_body),
+        encode_request(_CONTROL_TOKEN, "POST /v1/lines/north-central/changes", change),
+        encode_request(_OPERATOR_TOKEN, "GET /v1/events?since=-1h&limit=5&line=north-central"),
+        encode_request(_VIEWER_TOKEN, "GET /v1/lines?start=2030-01-01T00:00:00Z&interval_count=3")
+        + encode_request(_VIEWER_TOKEN, "GET /v1/models/latest"),
+    ]
