@@ -3,7 +3,9 @@
 import asyncio
 import functools
 import os
+import socket
 import ssl
+import time
 from collections.abc import Awaitable, Callable
 
 import pytest
@@ -239,6 +241,19 @@ async def test_unauthenticated_connections_are_bounded(nodes: Nodes) -> None:
     assert await call_echo(await nodes.connect(listener.port)) == b"x\1"
     for _, writer in streams:
         writer.close()
+    listener.close()
+
+
+@run_in_event_loop
+async def test_accept_rate_is_limited(nodes: Nodes) -> None:
+    listener = nodes.start_listener()
+    start_time = time.monotonic()
+    # The allowed burst, and half a second's worth more.
+    for _ in range(3 * listener_module.MAX_ACCEPTS_PER_SECOND // 2):
+        socket.create_connection((LOOPBACK_HOST, listener.port)).close()
+
+    assert await call_echo(await nodes.connect(listener.port)) == b"x\1"
+    assert time.monotonic() - start_time > 0.45
     listener.close()
 
 

@@ -17,6 +17,10 @@ MAX_CONNECTIONS_PER_PEER = 64
 # The connecting side detects failures. This timeout only frees what it abandoned.
 _IDLE_TIMEOUT_SECONDS = 30.0
 _ACCEPT_RETRY_SECONDS = 0.1
+# A handshake takes about 1 ms of the event loop, so a flood gets at most a fifth of it.
+MAX_ACCEPTS_PER_SECOND = 200
+# At that rate a connection waits in the backlog for less than the handshake timeout.
+_BACKLOG = 512
 
 _logger = structlog.get_logger(__name__)
 
@@ -40,7 +44,7 @@ class Listener:
         self._limits = limits or Limits()
         family = socket.AF_INET6 if ":" in host else socket.AF_INET
         try:
-            self._socket = socket.create_server((host, port), family=family, backlog=1024)
+            self._socket = socket.create_server((host, port), family=family, backlog=_BACKLOG)
         except OSError as error:
             raise UnavailableError(
                 f"cannot listen on host={host} port={port}: {error.strerror}; "
@@ -52,6 +56,8 @@ class Listener:
         self._connections: dict[Connection, None] = {}
         self._handshake_tasks: dict[asyncio.Task[None], None] = {}
         self._loop = asyncio.get_running_loop()
+        # A token bucket that holds one second of accepts is empty while this is in the future.
+        self._next_accept_time = 0.0
         self._resume_accepting()
         router.add_close_handler(lambda connection: self._connections.pop(connection, None))
 
@@ -70,6 +76,10 @@ class Listener:
         for connection in self.connections:
             connection.close()
 
+    def _pause_accepting(self, duration_seconds: float) -> None:
+        self._loop.remove_reader(self._socket.fileno())
+        self._loop.call_later(duration_seconds, self._resume_accepting)
+
     def _resume_accepting(self) -> None:
         if self._socket.fileno() >= 0:
             self._loop.add_reader(self._socket.fileno(), self._accept_connection)
@@ -81,9 +91,12 @@ class Listener:
             return
         except OSError as error:
             _logger.warning("accept failed", reason=str(error))
-            self._loop.remove_reader(self._socket.fileno())
-            self._loop.call_later(_ACCEPT_RETRY_SECONDS, self._resume_accepting)
+            self._pause_accepting(_ACCEPT_RETRY_SECONDS)
             return
+        now = self._loop.time()
+        self._next_accept_time = max(self._next_accept_time, now - 1) + 1 / MAX_ACCEPTS_PER_SECOND
+        if self._next_accept_time > now:
+            self._pause_accepting(self._next_accept_time - now)
         if len(self._handshake_tasks) >= MAX_HANDSHAKE_COUNT:
             # Evicting the oldest keeps silent connections from locking out real peers.
             oldest_task = next(iter(self._handshake_tasks))
