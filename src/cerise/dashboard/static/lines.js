@@ -37,7 +37,10 @@ function placeRegions(state) {
   const ring = [];
   const remaining = new Set(names.filter((name) => name !== hub));
   while (remaining.size) {
-    const next = listNeighbors(ring.at(-1)).find((name) => remaining.has(name)) ?? [...remaining][0];
+    // Taking the least connected neighbor first avoids most crossings.
+    const neighbors = listNeighbors(ring.at(-1)).filter((name) => remaining.has(name));
+    neighbors.sort((first, second) => listNeighbors(first).length - listNeighbors(second).length);
+    const next = neighbors[0] ?? [...remaining][0];
     ring.push(next);
     remaining.delete(next);
   }

@@ -40,7 +40,9 @@ function renderSummary(state, totals) {
   ];
   if (state.is_training_enabled) {
     const fallbackCount = addValues(state.sites.map((counts) => counts?.fallback_site_count ?? 0));
-    figures.push(["Latest model", formatNumber(state.rounds?.latest_model_round)], ["Sites on fallback", formatNumber(fallbackCount)]);
+    const prefix = state.sites.includes(null) ? "≥ " : "";
+    figures.push(["Latest model", formatNumber(state.rounds?.latest_model_round)]);
+    figures.push(["Sites on fallback", prefix + formatNumber(fallbackCount)]);
   }
   const createFigure = ([name, value]) => createHtml("div", {}, createLabel("muted", name), createHtml("strong", {}, value));
   replaceContent("summary", ...figures.map(createFigure));

@@ -18,7 +18,7 @@ function describeRound(round, operatorNames) {
 }
 
 function describeSites(counts, name) {
-  if (!counts) return [name, createLabel("bad", "no answer"), null, null, null];
+  if (!counts) return [name, createLabel("bad", "unknown"), null, null, null];
   const fallbackCount = counts.fallback_site_count;
   return [
     name,
