@@ -54,32 +54,37 @@ def find_consistent_groups(
 ) -> Iterator[tuple[int, ...]]:
     """Yield each maximal set of positions whose scalar `shares` lie on one polynomial.
 
-    Sets with spare shares come first, in random order, because a spare share confirms them.
+    Sets with spare shares come first, because a spare share confirms them. The order is otherwise
+    random, so that a search that starts again tries other sets.
     """
     positions = sorted(shares)
+    # threshold + 1 shares lie on one polynomial if their highest divided difference is zero. With
+    # each share divided once by its distances to all others, that test needs no inversion.
+    scaled_shares = {
+        i: shares[i] * pow(math.prod(i - j for j in positions if j != i), -1, modulus) % modulus
+        for i in positions
+    }
+
+    def is_consistent(subset: Sequence[int]) -> bool:
+        omitted = [j for j in positions if j not in subset]
+        terms = (scaled_shares[i] * math.prod([i - j for j in omitted]) for i in subset)
+        return sum(terms) % modulus == 0
 
     def extend_quorum(quorum: Sequence[int]) -> tuple[int, ...]:
-        def predict_share(target: int) -> int:
-            factors = compute_lagrange_factors(quorum, target, modulus)
-            return sum(f * shares[i] for f, i in zip(factors, quorum, strict=True)) % modulus
-
-        return tuple(i for i in positions if i in quorum or predict_share(i) == shares[i])
+        return tuple(i for i in positions if i in quorum or is_consistent((*quorum, i)))
 
     if len(extend_quorum(positions[:threshold])) == len(positions):
         yield tuple(positions)
         return
-    quorums = list(combinations(positions, threshold))
-    # In lexicographic order, one wrong share at position 0 would spoil most of the first quorums.
-    random.shuffle(quorums)
     confirmed_groups: list[set[int]] = []
-    unconfirmed_groups = []
-    for quorum in quorums:
-        if any(group.issuperset(quorum) for group in confirmed_groups):
-            continue
-        group = extend_quorum(quorum)
-        if len(group) == threshold:
-            unconfirmed_groups.append(group)
-        else:
-            confirmed_groups.append(set(group))
-            yield group
-    yield from unconfirmed_groups
+
+    def iterate_unconfirmed_subsets(size: int) -> Iterator[tuple[int, ...]]:
+        subsets = list(combinations(positions, size))
+        random.shuffle(subsets)
+        return (s for s in subsets if not any(group.issuperset(s) for group in confirmed_groups))
+
+    for subset in filter(is_consistent, iterate_unconfirmed_subsets(threshold + 1)):
+        group = extend_quorum(subset[:threshold])
+        confirmed_groups.append(set(group))
+        yield group
+    yield from iterate_unconfirmed_subsets(threshold)

@@ -25,7 +25,8 @@ from cerise.rounds.operator.services import RoundSession
 from cerise.rounds.signing import THRESHOLD, encode_statement
 from cerise.rounds.statements import PartialDecryption
 
-# After this long, the search restarts with the partial decryptions that have arrived since.
+# After this long, the search restarts with the partial decryptions that have arrived since. Each
+# failure adds as much again, so that a slow machine can finish a search.
 _QUORUM_SEARCH_SECONDS = 1.0
 _UPLOAD_POLL_SECONDS = 0.25
 _logger = structlog.get_logger(__name__)
@@ -112,7 +113,7 @@ async def open_sum(
                 manifest.contributor_indexes,
                 manifest.threshold_sums + body_sums,
                 partials,
-                _QUORUM_SEARCH_SECONDS,
+                _QUORUM_SEARCH_SECONDS * (failure_count + 1),
             )
         except DecryptionError:
             # The cause may be one aggregator's sum, so each in turn becomes the only source.
