@@ -20,7 +20,7 @@ def training_cluster(_module_cluster: TrainingCluster) -> Iterator[TrainingClust
     yield _module_cluster
     _module_cluster.restore_nodes()
     if _module_cluster.get_latest_round().finished_ms is None:
-        # A failed test left its round open. It must not fail the next test too.
+        # A failed test must not fail the next one with a round that is open or not accounted for.
         timeouts = {"collection_timeout_seconds": 0.01, "completion_timeout_seconds": 0.01}
         _module_cluster.update_scenario(settings=timeouts)
-        _module_cluster.finish_round()
+    _module_cluster.finish_round()

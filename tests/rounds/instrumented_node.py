@@ -24,6 +24,7 @@ from cerise.rounds import protocol
 from cerise.rounds.aggregator import chunk_service, leader, run_aggregator, server
 from cerise.rounds.certificates import compute_digest
 from cerise.rounds.chunk_client import fetch_chunk
+from cerise.rounds.keys.participant import Participant
 from cerise.rounds.log import commands, deadlines
 from cerise.rounds.operator import certifier, contributor, holder, run_operator
 from cerise.rounds.operator.trainers import RegressionTrainer
@@ -97,6 +98,8 @@ class Hooks:
         wrap_function(contributor, "send_upload", self._send_upload)
         wrap_function(RegressionTrainer, "compute_update", self._compute_update)
         wrap_function(RoundCipher, "decrypt_partially", self._decrypt_partially)
+        wrap_function(Participant, "_reveal_share", self._reveal_share)
+        wrap_function(Participant, "_check_commitments", self._check_commitments)
         for step, module, name in (
             ("train", contributor, "create_upload"),
             ("upload", contributor, "send_upload"),
@@ -160,6 +163,16 @@ class Hooks:
     def _decrypt_partially(self, original: Any, *arguments: Any) -> bytes:
         data: bytes = original(*arguments)
         return data[:-64] + bytes(64) if self.is_deviating("wrong partial") else data
+
+    def _reveal_share(self, original: Any, *arguments: Any) -> Any:
+        statement = original(*arguments)
+        if self.is_deviating("changed share"):
+            return msgspec.structs.replace(statement, share=bytes(len(statement.share)))
+        return statement
+
+    def _check_commitments(self, original: Any, *arguments: Any) -> None:
+        if self.read_scenario().checks_commitments:
+            original(*arguments)
 
     async def _send_upload(self, original: Any, session: Any, upload: contributor.Upload) -> None:
         deviation = self.read_scenario().deviations.get(self._name)

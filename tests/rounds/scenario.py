@@ -21,6 +21,8 @@ class Scenario(msgspec.Struct, frozen=True, kw_only=True):
     # Node name -> a deviation that `instrumented_node` implements.
     deviations: dict[str, str] = {}
     is_recording: bool = False
+    # False removes the holders' comparison of public-key shares with their commitments.
+    checks_commitments: bool = True
 
 
 def read_scenario(cluster_path: Path) -> Scenario:

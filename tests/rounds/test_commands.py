@@ -46,6 +46,7 @@ def test_round_list_and_retry_report_published_and_aborted_rounds(
     operator_name = cluster.alliance.topology.operators[0].name
     assert f"Round {published.round_number} refused {operator_name}: " in text
     assert f"Round {aborted.round_number} aborted: " in text
+    assert "parameter_set=insecure-test gives updates no privacy" in text
     assert report["rounds"] == [retried_abort, retried]
     assert retried["model_digest"] == compute_digest(cluster.fetch_model()).hex()
     assert retried["contributor_indexes"] == list(range(1, 14))

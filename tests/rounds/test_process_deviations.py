@@ -5,11 +5,14 @@ import shutil
 import pytest
 
 from cerise.bench.round_check import create_grid
+from cerise.crypto import KeyShare
+from cerise.identity.keys import load_signing_key
 from cerise.rounds.blocking import call_aggregators
 from cerise.rounds.operator.trainers import RegressionTrainer
 from tests.rounds.traffic import find_leaks, find_partial_decryptions, take_traffic
 from tests.rounds.training_cluster import TrainingCluster
 from tests.support.clusters import wait_until
+from tests.support.secrets import count_exposed_secrets, read_diagnostics
 
 
 def read_node_file(cluster: TrainingCluster, name: str, file_name: str) -> str:
@@ -178,3 +181,28 @@ def test_damaged_model_chunks_are_fetched_from_another_copy(
             path.write_bytes(b"damaged")
 
     assert cluster.fetch_model() == expected
+
+
+def test_logs_and_metrics_hold_no_key_and_no_update(training_cluster: TrainingCluster) -> None:
+    cluster = training_cluster
+    parent = cluster.expected_state
+    deviations = ("bad proof", "wrong partial", "second encryption")
+    summary = cluster.run_round(
+        deviations=dict(zip(cluster.operator_names, deviations, strict=False))
+    )
+    secrets = []
+    for index, name in enumerate(cluster.operator_names):
+        directory = cluster.get_node_directory(name)
+        secrets.append(load_signing_key(directory.signing_key_path).private_bytes_raw())
+        for path in directory.data_directory.glob("keys/*.share"):
+            share = KeyShare.from_bytes(path.read_bytes())
+            secrets += [share.seeds, share.tag_seed]
+        update = RegressionTrainer(index).compute_update(parent, summary.round_number)
+        secrets += [update.tobytes(), str(update[:3]).encode(), str(update[:3].tolist()).encode()]
+
+    text = read_diagnostics(cluster, cluster.aggregator_names + cluster.operator_names)
+
+    assert len(secrets) >= 6 * 14
+    assert count_exposed_secrets(text, secrets) == 0
+    assert count_exposed_secrets(text + secrets[1].hex().encode(), secrets) >= 1
+    assert b"updates are not private" in text

@@ -104,6 +104,8 @@ def test_round_publishes_after_two_followers_fail(
 
     summary = cluster.run_round(signals=dict.fromkeys(names, (step, signal_number)))
 
+    if step == "upload":
+        cluster.wait_for_signals()
     assert summary.phase == "published"
     assert len(summary.contributor_indexes) == 14
     assert_retry_changes_nothing(cluster, summary)

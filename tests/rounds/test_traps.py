@@ -1,8 +1,6 @@
 """Each deviation succeeds once the test removes its defence, and fails against the product."""
 
-import asyncio
 import dataclasses
-from collections.abc import Awaitable, Callable, Iterable
 from pathlib import Path
 from typing import Any
 
@@ -24,7 +22,6 @@ from cerise.learning.synthetic import generate_history
 from cerise.rounds.certificates import verify_model_certificate
 from cerise.rounds.log.state import ActiveRound
 from cerise.rounds.operator import holder
-from cerise.rounds.operator.restart_rule import RestartRule
 from cerise.rounds.operator.signing_record import SigningRecord
 from cerise.rounds.signing import Roster, Signed, encode_statement
 from cerise.rounds.statements import PartialDecryption
@@ -36,38 +33,21 @@ from tests.rounds.scripted_aggregator import (
     add_offset,
     get_key_shares,
 )
+from tests.rounds.scripts import (
+    DISHONEST,
+    ROUND,
+    VICTIM,
+    assert_difference_is_victim,
+    run_script,
+    select_headers,
+    with_and_without_defence,
+)
 from tests.rounds.traffic import find_leaks
-
-VICTIM = 0
-DISHONEST = 13
-ROUND = 5
-
-with_and_without_defence = pytest.mark.parametrize("is_defended", [True, False])
-
-
-def run_script(
-    directory: Path, script: Callable[[ScriptedAggregator], Awaitable[Any]], layout: str = "hybrid"
-) -> Any:
-    async def run_with_aggregator() -> Any:
-        return await script(ScriptedAggregator(directory, layout))
-
-    return asyncio.run(run_with_aggregator())
-
-
-def select_headers(headers: dict[int, Signed], operators: Iterable[int]) -> dict[int, Signed]:
-    return {operator_index: headers[operator_index] for operator_index in operators}
 
 
 def get_certified_digest(active: ActiveRound) -> bytes | None:
     certificate = active.find_certificate()
     return certificate and verify_model_certificate(certificate, ROSTER).training_file.digest
-
-
-def assert_difference_is_victim(
-    aggregator: ScriptedAggregator, larger: ActiveRound, smaller: ActiveRound
-) -> None:
-    difference = aggregator.open_manifest(larger) - aggregator.open_manifest(smaller)
-    assert np.array_equal(difference, aggregator.get_quantized_update(VICTIM, ROUND))
 
 
 @with_and_without_defence
@@ -91,46 +71,6 @@ def test_second_manifest_of_a_round_is_not_decrypted(
         updates = [values.astype(np.float32) for values in quantized]
         leaks = find_leaks(b"".join(aggregator.chunks.values()), updates, quantized)
         assert leaks == (set() if is_defended else {"second decrypted manifest"})
-
-    run_script(tmp_path, script)
-
-
-@pytest.mark.parametrize("defence", ["whole rule", "no clocks in attestations", "no rule"])
-def test_old_disks_and_slow_clocks_do_not_allow_a_second_endorsement(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, defence: str
-) -> None:
-    if defence == "no rule":
-        monkeypatch.setattr(RestartRule, "is_round_permitted", lambda *_: True)
-    # Two quorums of 10 share six holders: here two that are restored, and four dishonest ones.
-    restored, dishonest = (8, 9), (10, 11, 12, 13)
-    clock_rounds = [
-        ROUND if index < 8 and defence != "no clocks in attestations" else 0 for index in OPERATORS
-    ]
-
-    async def script(aggregator: ScriptedAggregator) -> None:
-        # Operators 0 to 3 are kept out at first, so that they have contributed nothing.
-        headers = await aggregator.collect_headers(ROUND, range(4, 14))
-        first = await aggregator.show_manifest(ROUND, headers, range(4, 14))
-        for index in (*restored, *dishonest):
-            (tmp_path / str(index) / "signed.json").unlink()
-            restart_rule = aggregator.services[index].restart_rule
-            aggregator.start_operator(index, clock_round=0)
-            if index in dishonest:
-                services = dataclasses.replace(
-                    aggregator.services[index], restart_rule=restart_rule
-                )
-                aggregator.services[index] = services
-        aggregator.exchange_attestations(clock_rounds)
-        headers = headers | await aggregator.collect_headers(ROUND, [VICTIM])
-
-        second = await aggregator.show_manifest(ROUND, headers, [*range(4), *restored, *dishonest])
-
-        assert len(first.partial_decryptions) == 10
-        if defence == "whole rule":
-            assert len(second.endorsements) == 8
-            assert not second.partial_decryptions
-        else:
-            assert_difference_is_victim(aggregator, second, first)
 
     run_script(tmp_path, script)
 

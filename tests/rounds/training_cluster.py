@@ -37,7 +37,8 @@ TEST_SETTINGS = TrainingSettings(
     key_grace_seconds=120,
     key_rotation_round_count=1 << 19,
     parameter_set="insecure-test",
-    hidden_width=24,
+    # Four chunks with two copies each reach all five aggregators, whatever the round number.
+    hidden_width=32,
     trainer="regression",
 )
 
@@ -62,6 +63,7 @@ class TrainingCluster(LocalCluster):
         self._runner = asyncio.Runner()
         self._client = self._runner.run(self._create_client())
         self.expected_state = create_initial_state(ModelLayout(settings.hidden_width))
+        self._expected_round = -1
         self.aggregator_names = [node.name for node in self.list_nodes([Role.AGGREGATOR])]
 
     @property
@@ -125,7 +127,8 @@ class TrainingCluster(LocalCluster):
         wait_until(lambda: self.get_latest_round().finished_ms, 120)
         report = self.get_report()
         summary = report.rounds[0]
-        if summary.phase == "published":
+        if summary.phase == "published" and summary.round_number > self._expected_round:
+            self._expected_round = summary.round_number
             assert len(set(summary.contributor_indexes)) >= 10
             epoch = next(item for item in report.epochs if item.epoch == summary.epoch)
             self.expected_state = compute_expected_state(

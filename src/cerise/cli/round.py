@@ -91,8 +91,11 @@ def _format_epoch(epoch: KeySummary) -> str:
 def _format_report(report: RoundReport, cluster_directory: Path) -> str:
     if not report.epochs:
         return "No round yet: key generation has not finished. It needs 10 running operators."
-    epoch_lines = map(_format_epoch, report.epochs)
-    return "\n".join([_format_rounds(report.rounds, cluster_directory), *epoch_lines])
+    lines = [_format_rounds(report.rounds, cluster_directory), *map(_format_epoch, report.epochs)]
+    settings = load_alliance(cluster_directory).topology.training
+    if not settings.is_secure:
+        lines.append(f"Warning: parameter_set={settings.parameter_set} gives updates no privacy.")
+    return "\n".join(lines)
 
 
 def _format_duration(start_ms: int | None, end_ms: int | None) -> str | None:

@@ -45,12 +45,18 @@ class TrainingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, 
     # assumption of "hybrid". It is off because its upload and computation are many times larger;
     # select it where that assumption is not acceptable. See journal/crypto-layouts.md.
     layout: Literal["hybrid", "direct"] = "hybrid"
-    # "insecure-test" gives no privacy. It makes tests cheap.
+    # "insecure-test" gives no privacy. It makes tests cheap. Operators log a warning, and outside a
+    # local cluster they refuse it with trainer = "policy".
     parameter_set: Literal["secure", "insecure-test"] = "secure"
     # Width of the policy's hidden layers. The default gives 3.0 million parameters.
     hidden_width: Annotated[int, msgspec.Meta(ge=1, le=8192)] = 1120
     # "regression" fits public synthetic data, so that benchmarks can recompute every sum.
     trainer: Literal["policy", "regression"] = "policy"
+
+    @property
+    def is_secure(self) -> bool:
+        """Whether the encryption hides an update."""
+        return self.parameter_set == "secure"
 
     def check_operator_count(self, operator_count: int) -> None:
         """Raise InputError if enabled training cannot run with `operator_count` operators."""

@@ -46,7 +46,10 @@ class Operator:
         signer = create_signer(context)
         links = AggregatorLinks(context.alliance, context.tls.peer_client, context.get_address)
         mirror = LogMirror(links, create_roster(context.alliance))
-        layout = ModelLayout(context.alliance.topology.training.hidden_width)
+        settings = context.alliance.topology.training
+        if not settings.is_secure:
+            context.logger.warning("updates are not private", parameter_set=settings.parameter_set)
+        layout = ModelLayout(settings.hidden_width)
         self._services = OperatorServices(
             signer=signer,
             links=links,
@@ -89,6 +92,7 @@ class Operator:
         roster = services.mirror.roster
         return {
             "restart_confirmed": services.restart_rule.is_round_permitted(clock_round, roster),
+            "parameter_set": self._context.alliance.topology.training.parameter_set,
             "key_epoch": None if key_share is None else key_share.public_key.epoch,
             "contributed_round": self._services.record.get_latest_round("contribution"),
             "model_round": self._services.models.model_round,

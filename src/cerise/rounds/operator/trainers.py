@@ -5,7 +5,8 @@ from typing import Protocol
 
 import numpy as np
 
-from cerise.config.alliance import Alliance
+from cerise.config.alliance import LOCAL_HOSTS, Alliance, Role
+from cerise.errors import InputError
 from cerise.learning.model import UPDATE_NORM_BOUND, FloatArray, Network
 from cerise.learning.optimizer import ModelState
 
@@ -55,10 +56,20 @@ def create_true_parameters(parameter_count: int) -> FloatArray:
 
 
 def create_trainer(alliance: Alliance, operator_index: int, data_directory: Path) -> Trainer:
-    """Return the configured trainer of one operator."""
+    """Return the configured trainer of one operator.
+
+    Raises InputError if updates from private data would leave the machine under test parameters.
+    """
     settings = alliance.topology.training
     if settings.trainer == "regression":
         return RegressionTrainer(operator_index)
+    nodes = [*alliance.list_nodes(Role.OPERATOR), *alliance.list_nodes(Role.AGGREGATOR)]
+    if not settings.is_secure and any(node.host not in LOCAL_HOSTS for node in nodes):
+        raise InputError(
+            f'[training] parameter_set="{settings.parameter_set}" gives no privacy, so '
+            f'trainer="{settings.trainer}" may use it only in a local cluster; create the alliance '
+            'with parameter_set="secure"'
+        )
     # Imported on use: the privacy accountant loads SciPy.
     from cerise.learning.update import UpdateProducer
 

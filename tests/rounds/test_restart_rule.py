@@ -1,0 +1,141 @@
+"""Each condition of the restart rule is the only one that stops some second signature."""
+
+import dataclasses
+from pathlib import Path
+
+import pytest
+
+from cerise.rounds.operator.restart_rule import RestartRule
+from tests.rounds.scripted_aggregator import OPERATORS, ROSTER, ScriptedAggregator
+from tests.rounds.scripts import (
+    ROUND,
+    VICTIM,
+    assert_difference_is_victim,
+    run_script,
+    select_headers,
+    with_and_without_defence,
+)
+
+# Two quorums of 10 share six holders: two that are restored, and four dishonest ones.
+RESTORED_INDEXES = (8, 9)
+DISHONEST_INDEXES = (10, 11, 12, 13)
+FIRST_QUORUM = range(4, 14)
+SECOND_QUORUM = (*range(4), *RESTORED_INDEXES, *DISHONEST_INDEXES)
+
+
+@pytest.mark.parametrize("defence", ["whole rule", "no clocks in attestations", "no rule"])
+def test_old_disks_and_slow_clocks_do_not_allow_a_second_endorsement(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, defence: str
+) -> None:
+    if defence == "no rule":
+        monkeypatch.setattr(RestartRule, "is_round_permitted", lambda *_: True)
+    # Two quorums of 10 share six holders: here two that are restored, and four dishonest ones.
+    restored, dishonest = (8, 9), (10, 11, 12, 13)
+    clock_rounds = [
+        ROUND if index < 8 and defence != "no clocks in attestations" else 0 for index in OPERATORS
+    ]
+
+    async def script(aggregator: ScriptedAggregator) -> None:
+        # Operators 0 to 3 are kept out at first, so that they have contributed nothing.
+        headers = await aggregator.collect_headers(ROUND, range(4, 14))
+        first = await aggregator.show_manifest(ROUND, headers, range(4, 14))
+        for index in (*restored, *dishonest):
+            (tmp_path / str(index) / "signed.json").unlink()
+            restart_rule = aggregator.services[index].restart_rule
+            aggregator.start_operator(index, clock_round=0)
+            if index in dishonest:
+                services = dataclasses.replace(
+                    aggregator.services[index], restart_rule=restart_rule
+                )
+                aggregator.services[index] = services
+        aggregator.exchange_attestations(clock_rounds)
+        headers = headers | await aggregator.collect_headers(ROUND, [VICTIM])
+
+        second = await aggregator.show_manifest(ROUND, headers, [*range(4), *restored, *dishonest])
+
+        assert len(first.partial_decryptions) == 10
+        if defence == "whole rule":
+            assert len(second.endorsements) == 8
+            assert not second.partial_decryptions
+        else:
+            assert_difference_is_victim(aggregator, second, first)
+
+    run_script(tmp_path, script)
+
+
+def restore_old_disks(aggregator: ScriptedAggregator) -> None:
+    """Make six holders forget the round. The dishonest ones also ignore the restart rule."""
+    for index in (*RESTORED_INDEXES, *DISHONEST_INDEXES):
+        for name in ("signed.json", "upload"):
+            (aggregator.directory / str(index) / name).unlink()
+        satisfied_rule = aggregator.services[index].restart_rule
+        aggregator.start_operator(index, clock_round=0)
+        if index in DISHONEST_INDEXES:
+            services = aggregator.services[index]
+            aggregator.services[index] = dataclasses.replace(services, restart_rule=satisfied_rule)
+
+
+@with_and_without_defence
+@pytest.mark.parametrize("condition", ["contributions", "fresh nonce"])
+def test_no_second_endorsement_when_every_clock_is_slow(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, condition: str, is_defended: bool
+) -> None:
+    if not is_defended and condition == "contributions":
+        find_command = RestartRule.find_command
+        monkeypatch.setattr(
+            RestartRule,
+            "find_command",
+            lambda rule, view, clock_round, _: find_command(rule, view, clock_round, -1),
+        )
+    if not is_defended and condition == "fresh nonce":
+        initialize = RestartRule.__init__
+
+        def reuse_nonce(rule: RestartRule, *arguments: object) -> None:
+            initialize(rule, *arguments)
+            rule._nonce = bytes(len(rule._nonce))
+
+        monkeypatch.setattr(RestartRule, "__init__", reuse_nonce)
+
+    async def script(aggregator: ScriptedAggregator) -> None:
+        early_attestations = dict(aggregator.attestations)
+        headers = await aggregator.collect_headers(ROUND)
+        first = await aggregator.show_manifest(
+            ROUND, select_headers(headers, range(11)), FIRST_QUORUM
+        )
+        restore_old_disks(aggregator)
+        if condition == "contributions":
+            aggregator.exchange_attestations()
+        else:
+            aggregator.attestations = early_attestations
+
+        second = await aggregator.show_manifest(
+            ROUND, select_headers(headers, range(1, 11)), SECOND_QUORUM
+        )
+        second_headers = await aggregator.collect_headers(ROUND, RESTORED_INDEXES)
+
+        assert len(first.partial_decryptions) == 10
+        if is_defended:
+            assert set(second.endorsements) == set(SECOND_QUORUM) - set(RESTORED_INDEXES)
+            assert not second.partial_decryptions
+            assert not second_headers
+        else:
+            assert_difference_is_victim(aggregator, first, second)
+            assert set(second_headers) == set(RESTORED_INDEXES)
+
+    run_script(tmp_path, script)
+
+
+@pytest.mark.parametrize(
+    ("own_clock_round", "attester_count", "is_permitted"),
+    [(ROUND - 1, 9, True), (ROUND - 1, 8, False), (ROUND, 13, False)],
+)
+def test_round_needs_nine_attestations_and_must_follow_the_start(
+    tmp_path: Path, own_clock_round: int, attester_count: int, is_permitted: bool
+) -> None:
+    async def script(aggregator: ScriptedAggregator) -> bool:
+        aggregator.start_operator(VICTIM, own_clock_round)
+        others = [ROUND - 1] * attester_count + [ROUND] * (13 - attester_count)
+        aggregator.exchange_attestations([own_clock_round, *others])
+        return aggregator.services[VICTIM].restart_rule.is_round_permitted(ROUND, ROSTER)
+
+    assert run_script(tmp_path, script) is is_permitted
