@@ -96,6 +96,23 @@ def test_shift_whose_acceptance_reached_only_its_site_keeps_its_capacity(grid, h
     assert grid.count_open_shifts() == 0
 
 
+def test_hold_of_a_forgotten_refusal_is_released_and_creates_no_shift(grid):
+    north, central, _ = grid.regions
+    request = grid.create_request(SOUTH, 300_000)
+    north.submit(request)
+    north.send_to(central)
+    snapshot = central.take_snapshot()
+    north.time_out(request)
+    grid.time_ms += 3_700_000
+    grid.exchange_messages()
+
+    force_recovery(central, snapshot)
+    resend_records(grid)
+
+    assert north.get_status(request) == Status.FORGOTTEN
+    assert grid.count_open_shifts() == 0
+
+
 def test_lost_vote_is_not_counted(grid):
     north, central, south = grid.regions
     snapshot = central.take_snapshot()

@@ -90,6 +90,10 @@ def apply_report(state: State, participant: int, report: Record) -> None:
         elif not has_ended and not is_holding(shift):
             _send_outcome(state, participant, shift)
         return
+    if not state.registers[0].rebuilding_mask >> participant & 1:
+        # This region lost nothing, so the shift is a refusal that it has since forgotten.
+        send_message(state, participant, report, Kind.ABORT.value, Reason.EXPIRED.value)
+        return
 
     shift = insert_row(state.table, report, region)
     if reported_status == Status.ACCEPTED:

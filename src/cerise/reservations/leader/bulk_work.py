@@ -29,6 +29,8 @@ from cerise.reservations.store.view import StoreView
 _KEYS_PER_DIRECTIVE = 512
 _MAX_CANDIDATE_COUNT = 200_000
 _RESCAN_SECONDS = 0.1
+# A curtailment first reads the IDs of this last span of time, and doubles it for each older one.
+_FIRST_SCAN_SPAN_MS = 2000
 
 
 def create_directives(
@@ -60,7 +62,7 @@ def _plan_curtailment(
 ) -> list[Directive]:
     """Select shifts until no excess is left, reading ever older IDs only as far as necessary."""
     oldest_ms = log_time_ms - (HORIZON_INTERVAL_COUNT + 2) * INTERVAL_MS - 2 * window_ms
-    end_ms, span_ms = MAX_INTEGER, INTERVAL_MS + window_ms
+    end_ms, span_ms = MAX_INTEGER, _FIRST_SCAN_SPAN_MS
     directives = []
     while end_ms > max(oldest_ms, 0) and np.any(excess_kw > 0):
         start_ms = max(min(end_ms, log_time_ms) - span_ms, 0)
