@@ -68,9 +68,17 @@ def is_json_selected() -> bool:
     return _selected_format == "json"
 
 
+def _convert_value(value: object) -> object:
+    """Return NumPy scalars as numbers, and anything else that JSON lacks as text."""
+    return value.item() if hasattr(value, "item") else str(value)
+
+
+_encode_json = msgspec.json.Encoder(enc_hook=_convert_value).encode
+
+
 def print_result(document: object, render_text: Callable[[], str]) -> None:
     """Print `document` as JSON under `--format json`, and `render_text()` otherwise."""
-    click.echo(msgspec.json.encode(document, enc_hook=str) if is_json_selected() else render_text())
+    click.echo(_encode_json(document) if is_json_selected() else render_text())
 
 
 def print_error(error: CeriseError) -> None:
