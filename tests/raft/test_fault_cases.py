@@ -315,7 +315,19 @@ def test_minority_of_fast_clocks_does_not_advance_log_time(member_count: int) ->
     scenario.commit_payload(b"now")
 
     lag_ms = nodes[-1].get_wall_time_ms() - scenario.group.checker.entries[-1].time_ms
-    assert 0 <= lag_ms <= 40
+    assert 0 <= lag_ms <= 20
+
+
+@pytest.mark.parametrize("idle_ms", range(100, 130, 3))
+def test_log_time_lags_by_at_most_the_interval_between_responses(idle_ms: int) -> None:
+    """An idle follower reports its clock at every third heartbeat, and a busy one at each entry."""
+    scenario = Scenario()
+    leader = scenario.get_leader()
+    scenario.run_for(idle_ms / 1000)
+    for payload, max_lag_ms in ((b"after idling", 35), (b"under load", 6)):
+        scenario.commit_payload(payload)
+        lag_ms = leader.get_wall_time_ms() - scenario.group.checker.entries[-1].time_ms
+        assert 0 <= lag_ms <= max_lag_ms
 
 
 def test_first_entry_of_a_new_leader_has_the_current_time() -> None:
