@@ -18,6 +18,8 @@ _ENTER_GETEVENTS = 1
 _OPERATION_WRITE = 23
 _SQE_ASYNC = 1 << 4
 _OFFSET_SQES = 0x10000000
+# From <linux/fs.h>. Python builds without pwritev2 lack os.RWF_DSYNC.
+_RWF_DSYNC = 2
 # SINGLE_MMAP, and RW_CUR_POS, which came with _OPERATION_WRITE and _SQE_ASYNC in Linux 5.6.
 _REQUIRED_FEATURES = 1 << 0 | 1 << 3
 # Of io_uring_params: features, sq_off.tail, and cq_off's head, tail, ring_mask and cqes.
@@ -71,7 +73,7 @@ class RingSyncer:
     ) -> None:
         address = ctypes.addressof(ctypes.c_char.from_buffer(data))
         # Without _SQE_ASYNC, some file systems would perform the write in this thread.
-        fields = _OPERATION_WRITE, _SQE_ASYNC, descriptor, offset, address, len(data), os.RWF_DSYNC
+        fields = _OPERATION_WRITE, _SQE_ASYNC, descriptor, offset, address, len(data), _RWF_DSYNC
         _SUBMISSION.pack_into(self._submission, 0, *fields)
         self._request_count = (self._request_count + 1) % 2**32
         _COUNTER.pack_into(self._ring, self._submission_tail, self._request_count)

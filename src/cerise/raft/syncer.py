@@ -11,6 +11,9 @@ from cerise.raft.directory import write_fully
 
 SyncCallback = Callable[[OSError | None], None]
 
+# Python builds for an old C library, such as conda-forge's, have no pwritev2.
+_WRITE_FLAGS: int = getattr(os, "RWF_DSYNC", 0)
+
 
 class Syncer(Protocol):
     """Performs one durable write at a time."""
@@ -25,7 +28,7 @@ class Syncer(Protocol):
 
 
 class ThreadSyncer:
-    """Writes on a thread of its own, with one system call for each write."""
+    """Writes on a thread of its own, with one system call for each write if it can."""
 
     def __init__(self) -> None:
         self._loop = asyncio.get_running_loop()
@@ -48,7 +51,9 @@ class ThreadSyncer:
         while (request := self._requests.get()) is not None:
             descriptor, data, offset, callback = request
             try:
-                write_fully(descriptor, data, offset, os.RWF_DSYNC)
+                write_fully(descriptor, data, offset, _WRITE_FLAGS)
+                if not _WRITE_FLAGS:
+                    os.fdatasync(descriptor)
             except OSError as error:
                 self._loop.call_soon_threadsafe(callback, error)
             else:
