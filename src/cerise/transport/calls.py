@@ -55,7 +55,8 @@ class CallTable:
         call_number = self._last_call_number
         if not self._send_frame(CALL_KIND, _CALL_HEADER.pack(call_number, method), *parts):
             raise UnavailableError(f"the connection to {self._peer_name} is closed")
-        reply = self._reply_by_call_number[call_number] = asyncio.get_running_loop().create_future()
+        reply: asyncio.Future[bytes] = asyncio.get_running_loop().create_future()
+        self._reply_by_call_number[call_number] = reply
         try:
             async with asyncio.timeout(timeout_seconds):
                 return await reply
