@@ -2,6 +2,7 @@
 
 import functools
 import hashlib
+import re
 import warnings
 from collections.abc import Callable
 from pathlib import Path
@@ -13,6 +14,9 @@ from numba.core import caching, errors
 Parameters = ParamSpec("Parameters")
 Result = TypeVar("Result")
 
+_PACKAGE_DIRECTORY = Path(__file__).parent
+_IMPORT_PATTERN = re.compile(r"^from cerise\.([\w.]+) import ", re.MULTILINE)
+
 # Numba warns whenever it ranks overloads for records whose fields are a prefix of another's. It
 # always compiles and selects the exact overload, so the conversion is never used.
 warnings.filterwarnings(
@@ -22,15 +26,24 @@ warnings.filterwarnings(
 
 @functools.cache
 def _hash_kernel_sources(directory: Path) -> bytes:
-    sources = (path.read_bytes() for path in [Path(__file__), *sorted(directory.glob("*.py"))])
-    return hashlib.sha256(b"".join(source for source in sources if b"jit" in source)).digest()
+    """Hash the modules in `directory` that define kernels, and the modules that those import."""
+    paths = set()
+    for path in directory.glob("*.py"):
+        imported_names = _IMPORT_PATTERN.findall(path.read_text())
+        if "jit" in imported_names:
+            paths.add(path)
+            paths.update(
+                _PACKAGE_DIRECTORY / f"{name.replace('.', '/')}.py" for name in imported_names
+            )
+    sources = (path.read_bytes() for path in sorted(paths) if path.is_file())
+    return hashlib.sha256(b"".join(sources)).digest()
 
 
 class _DirectoryStamp:
-    """Invalidates a cached kernel when any kernel in its directory changes.
+    """Invalidates a cached kernel when a kernel in its directory, or one of their imports, changes.
 
-    Numba checks only the file that defines a kernel, so an upgrade that changes a callee in
-    another file would keep running the old machine code.
+    Numba checks only the file that defines a kernel, so an upgrade that changes a callee or a
+    constant in another file would keep running the old machine code.
     """
 
     _py_file: str

@@ -1,4 +1,4 @@
-"""The arrays that the jit kernels work on. The classes one level up own and resize them."""
+"""The arrays that the kernels work on. The classes one level up own and resize them."""
 
 from typing import NamedTuple
 
