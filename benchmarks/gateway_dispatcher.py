@@ -9,9 +9,8 @@ import numpy as np
 
 from cerise.client.wire import ANSWER_RECORD, REQUEST_RECORD
 from cerise.gateway.dispatcher import Dispatcher
-from cerise.gateway.request_table import create_answers
 from cerise.reservations.codes import Kind, Reason, Status
-from cerise.reservations.records import OPERATION_DTYPE
+from cerise.reservations.records import OPERATION_DTYPE, create_answers
 
 BATCH_COUNT = 3000
 

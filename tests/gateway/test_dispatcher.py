@@ -9,9 +9,9 @@ import pytest
 from cerise.client.wire import ANSWER_RECORD, REQUEST_RECORD, Answer
 from cerise.gateway.admission import MAX_LIMIT, MIN_LIMIT, AdmissionControl
 from cerise.gateway.dispatcher import TICK_SECONDS, Dispatcher
-from cerise.gateway.request_table import CAPACITY, create_answers
+from cerise.gateway.request_table import CAPACITY
 from cerise.reservations.codes import Defect, Flag, Kind, Reason, Status
-from cerise.reservations.records import ANSWER_DTYPE, OPERATION_DTYPE, Records
+from cerise.reservations.records import ANSWER_DTYPE, OPERATION_DTYPE, Records, create_answers
 
 SITE_KEY = 3 << 24 | 17
 

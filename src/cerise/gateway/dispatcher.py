@@ -17,12 +17,11 @@ from cerise.gateway.request_table import (
     CAPACITY,
     RequestTable,
     Slots,
-    create_answers,
     create_rejections,
 )
 from cerise.reservations.codes import SITE_INDEX_BITS, Defect, Flag, Reason, Status
 from cerise.reservations.gateway_protocol import MAX_REQUESTS_PER_FRAME
-from cerise.reservations.records import ANSWER_DTYPE, Records
+from cerise.reservations.records import ANSWER_DTYPE, Records, create_answers
 
 # How often the owner calls `handle_tick`.
 TICK_SECONDS = 0.005

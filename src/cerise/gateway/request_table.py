@@ -11,8 +11,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cerise.client.wire import REQUEST_RECORD
-from cerise.reservations.codes import NO_DIRECTION, Reason, Status
-from cerise.reservations.records import ANSWER_DTYPE, OPERATION_DTYPE, Records
+from cerise.reservations.codes import Reason, Status
+from cerise.reservations.records import (
+    ANSWER_DTYPE,
+    OPERATION_DTYPE,
+    Records,
+    create_answers,
+    view_prefixes,
+)
 
 Slots = NDArray[np.int64]
 
@@ -24,22 +30,6 @@ _REQUEST_BYTES = np.dtype((np.void, REQUEST_RECORD.size))
 # Where each 32-bit word of a request goes in its answer. Only the tag moves.
 _ANSWER_WORD_INDEXES = (0, 1, 2, 3, 8, 5, 6, 7)
 _ANSWER_WORD_COUNT = ANSWER_DTYPE.itemsize // 4
-
-
-def _view_prefix(records: Records, dtype: np.dtype[np.void]) -> Records:
-    """Return a view of the first `dtype.itemsize` bytes of each record."""
-    return np.ndarray(len(records), dtype, records.data, strides=records.strides)
-
-
-def create_answers(operations: Records, region_index: int, status: int, reason: int) -> Records:
-    """Return answers that the gateway gives by itself to `operations`."""
-    answers = np.zeros(len(operations), ANSWER_DTYPE)
-    _view_prefix(answers, OPERATION_DTYPE)[:] = operations
-    answers["route"] = answers["limiting_direction"] = NO_DIRECTION
-    answers["source"] = region_index
-    answers["status"] = status
-    answers["reason"] = reason
-    return answers
 
 
 def create_rejections(requests: bytes, site_key: int, region_index: int, reason: Reason) -> bytes:
@@ -82,7 +72,7 @@ class RequestTable:
         self._resent_tags = np.full(CAPACITY, _FREE, np.int64)
         self._cancelling_answers = np.zeros(CAPACITY, ANSWER_DTYPE)
         self._answer_indexes = np.zeros(CAPACITY, np.int32)
-        self._requests = _view_prefix(self.operations, _REQUEST_BYTES)
+        self._requests = view_prefixes(self.operations, _REQUEST_BYTES)
         self._site_keys = self.operations["site_key"]
         self._tags = self.operations["tag"]
         self._low_ids = self.operations["id_low"]

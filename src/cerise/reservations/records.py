@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from cerise.reservations.codes import MAX_ROUTE_LENGTH
+from cerise.reservations.codes import MAX_ROUTE_LENGTH, NO_DIRECTION
 
 Records = NDArray[Any]
 
@@ -77,3 +77,19 @@ def copy_prefixes(records: Records, dtype: np.dtype[Any]) -> Records:
     """Return the leading fields of contiguous `records` as the shorter record type `dtype`."""
     table = records.view(np.uint8).reshape(-1, records.itemsize)
     return table[:, : dtype.itemsize].flatten().view(dtype)
+
+
+def view_prefixes(records: Records, dtype: np.dtype[np.void]) -> Records:
+    """Return a view of the first `dtype.itemsize` bytes of each record."""
+    return np.ndarray(len(records), dtype, records.data, strides=records.strides)
+
+
+def create_answers(operations: Records, region_index: int, status: int, reason: int) -> Records:
+    """Return answers to `operations` that do not come from the log."""
+    answers = np.zeros(len(operations), ANSWER_DTYPE)
+    view_prefixes(answers, OPERATION_DTYPE)[:] = operations
+    answers["route"] = answers["limiting_direction"] = NO_DIRECTION
+    answers["source"] = region_index
+    answers["status"] = status
+    answers["reason"] = reason
+    return answers

@@ -2,32 +2,14 @@
 
 from collections import deque
 
-import numpy as np
-
-from cerise.reservations.codes import NO_DIRECTION, Reason, Status
 from cerise.reservations.host import Host
-from cerise.reservations.records import ANSWER_DTYPE, OPERATION_DTYPE, Records, view_operations
+from cerise.reservations.records import OPERATION_DTYPE
 
 _RECORD_SIZE = OPERATION_DTYPE.itemsize
 _GATEWAY_INDEX_OFFSET = OPERATION_DTYPE.fields["gateway_index"][1]  # type: ignore[index]
 # Frames are not split, so a batch of one frame can be larger.
 _MAX_BATCH_BYTE_COUNT = 2**13 * _RECORD_SIZE
 _MAX_UNAPPLIED_BYTE_COUNT = 2**17 * _RECORD_SIZE
-
-
-def create_rejections(payload: bytes, region: int) -> Records:
-    """Return an `overloaded` answer to each request of `payload`."""
-    requests = view_operations(payload)
-    answers = np.zeros(len(requests), ANSWER_DTYPE)
-    answer_bytes = answers.view(np.uint8).reshape(len(requests), -1)
-    answer_bytes[:, :_RECORD_SIZE] = requests.view(np.uint8).reshape(len(requests), -1)
-    answers["status"], answers["reason"], answers["source"] = (
-        Status.REJECTED,
-        Reason.OVERLOADED,
-        region,
-    )
-    answers["route"] = answers["limiting_direction"] = NO_DIRECTION
-    return answers
 
 
 class Intake:

@@ -15,7 +15,7 @@ from cerise.reservations.batch import (
     create_configuration,
     encode_message,
 )
-from cerise.reservations.codes import MAX_POWER_KW, NO_DIRECTION, Kind, Status
+from cerise.reservations.codes import MAX_POWER_KW, NO_DIRECTION, Kind, Reason, Status
 from cerise.reservations.control import ChangeResult, LineChange
 from cerise.reservations.gateway_protocol import MAX_REQUESTS_PER_FRAME, FrameKind
 from cerise.reservations.host import Host
@@ -23,7 +23,7 @@ from cerise.reservations.inbox import Inbox
 from cerise.reservations.kernels.layout import RING_LENGTH
 from cerise.reservations.kernels.planning import add_route_hints
 from cerise.reservations.leader.bulk_work import BulkWork, create_directives
-from cerise.reservations.leader.intake import Intake, create_rejections
+from cerise.reservations.leader.intake import Intake
 from cerise.reservations.leader.peer_channel import PeerChannel
 from cerise.reservations.leader.timeouts import Timeouts, select_open_shifts
 from cerise.reservations.records import (
@@ -31,7 +31,9 @@ from cerise.reservations.records import (
     OPERATION_DTYPE,
     Records,
     copy_prefixes,
+    create_answers,
     view_bytes,
+    view_operations,
 )
 from cerise.reservations.state_machine import StateMachine
 
@@ -95,7 +97,9 @@ class Leader:
     def submit_requests(self, gateway_index: int, payload: bytes) -> None:
         now = self._host.get_monotonic_seconds()
         if self._intake.is_overloaded(now) or not self._has_storage():
-            rejections = create_rejections(payload, self._machine.region)
+            rejections = create_answers(
+                view_operations(payload), self._machine.region, Status.REJECTED, Reason.OVERLOADED
+            )
             self._send_records(gateway_index, FrameKind.ANSWERS, rejections)
         else:
             self._intake.add_requests(gateway_index, payload, now)
