@@ -7,6 +7,7 @@ import pytest
 from cerise.errors import InputError
 from cerise.reservations.codes import INTERVAL_MS, Flag, Kind, Reason, Status
 from cerise.reservations.control import ChangeResult, Excess, SetClosed, SetLimit, SetQuota
+from cerise.reservations.lines import MAX_CHANGE_COUNT
 from cerise.reservations.validation import check_change
 from tests.reservations.scripted import START_INTERVAL, ScriptedGrid
 from tests.reservations.support import CENTRAL_TO_SOUTH, NORTH_TO_CENTRAL, SOUTH
@@ -191,3 +192,20 @@ def test_quota_counts_earlier_shifts_of_that_operator_only(grid):
 def test_invalid_change_names_the_field(grid, change, expected_message):
     with pytest.raises(InputError, match=expected_message):
         check_change(change, grid.regions[1].machine.lines)
+
+
+def test_superseded_changes_make_room_before_retention_ends(grid):
+    _, central, south = grid.regions
+    lines = central.machine.lines
+    central.commit(changes=[create_change(SetLimit, limit_kw=10) for _ in range(MAX_CHANGE_COUNT)])
+    change = create_change(SetLimit, limit_kw=1)
+    with pytest.raises(InputError, match="10000 line changes"):
+        check_change(change, lines)
+
+    grid.time_ms += 86_400_000
+    central.commit()
+
+    check_change(change, lines)
+    start = START_INTERVAL + 290
+    assert central.submit(grid.create_request(SOUTH, 11, start))["reason"] == Reason.CAPACITY
+    grid.book_shift(central, south, 10, start_interval=start)

@@ -25,6 +25,7 @@ from cerise.reservations.kernels.layout import (
 from cerise.reservations.records import Records
 
 FUTURE_INTERVAL_COUNT = RING_LENGTH - PAST_INTERVAL_COUNT
+MAX_CHANGE_COUNT = 10_000
 _FOR_EVER = 2**62
 
 
@@ -81,9 +82,11 @@ class LineBook:
         self.ledger.cells[:, recycled] = 0
         self.ledger.operator_kw[:, :, recycled] = 0
         self.current_interval = current_interval
-        self._drop_ineffective_records(
-            min(retention_floor_interval, current_interval - PAST_INTERVAL_COUNT)
-        )
+        oldest_interval = current_interval - PAST_INTERVAL_COUNT
+        self._drop_ineffective_records(min(retention_floor_interval, oldest_interval))
+        if len(self.records) > MAX_CHANGE_COUNT // 2:
+            # A full audit trail would keep the control room from lowering a limit.
+            self._drop_ineffective_records(oldest_interval)
         self._replay_changes()
 
     def read_cells(self, direction: int, start_interval: int, end_interval: int) -> Records:

@@ -6,12 +6,11 @@ from cerise.reservations.batch import StreamFrame
 from cerise.reservations.codes import MAX_POWER_KW, NO_DIRECTION
 from cerise.reservations.control import LineChange, SetLimit, SetQuota
 from cerise.reservations.kernels.layout import RING_LENGTH
-from cerise.reservations.lines import LineBook
+from cerise.reservations.lines import MAX_CHANGE_COUNT, LineBook
 from cerise.reservations.records import OPERATION_DTYPE
 from cerise.reservations.state_machine import StateMachine
 from cerise.transport import ProtocolError
 
-MAX_CHANGE_COUNT = 10_000
 MAX_TEXT_LENGTH = 500
 _MAX_CHUNK_BYTE_COUNT = 2**13 * OPERATION_DTYPE.itemsize
 _MAX_INTERVAL = 2**32 - 1
@@ -60,7 +59,8 @@ def check_change(change: LineChange, lines: LineBook) -> None:
         return
     if len(lines.records) >= MAX_CHANGE_COUNT:
         raise InputError(
-            f"the region holds {MAX_CHANGE_COUNT} line changes; wait until some pass retention"
+            f"the region holds {MAX_CHANGE_COUNT} line changes; repeat the change once some "
+            "have decided no interval for a day"
         )
     if isinstance(change, SetQuota):
         check_range("operator_index", change.operator_index, 0, MAX_OPERATOR_COUNT - 1)
