@@ -26,7 +26,7 @@ from cerise.config.layout import ClusterDirectory
 from cerise.config.topology_file import load_topology
 from cerise.identity.tls import NodeTls, create_site_context, get_server_name
 from cerise.runtime.process import raise_file_limit
-from cerise.transport.tls_server import TlsServer, TlsStream
+from cerise.transport.tls_server import AcceptedStream, TlsServer
 
 HOST = "127.0.0.1"
 REQUEST, ANSWER = bytes(40), bytes(72)
@@ -56,7 +56,7 @@ class SharedBufferProtocol(asyncio.BufferedProtocol):
 
 
 class StreamHandler:
-    def __init__(self, stream: TlsStream) -> None:
+    def __init__(self, stream: AcceptedStream) -> None:
         self.stream = stream
         self.is_new = True
 

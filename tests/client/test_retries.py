@@ -17,7 +17,7 @@ from cerise.gateway.request_table import create_rejections
 from cerise.identity.tls import NodeTls
 from cerise.reservations.codes import Defect, Flag, Kind, Reason, Status
 from cerise.reservations.records import ANSWER_DTYPE
-from cerise.transport.tls_server import TlsServer, TlsStream
+from cerise.transport.tls_server import AcceptedStream, TlsServer
 from tests.support.clusters import create_cluster, format_topology, issue_test_token
 
 Result = TypeVar("Result")
@@ -37,7 +37,7 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> LocalCluster:
 
 
 class ScriptedConnection:
-    def __init__(self, stream: TlsStream, steps: list[Step], received: list[bytes]) -> None:
+    def __init__(self, stream: AcceptedStream, steps: list[Step], received: list[bytes]) -> None:
         self._stream, self._steps, self._received = stream, steps, received
         self._is_used = False
 

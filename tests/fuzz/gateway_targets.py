@@ -23,7 +23,7 @@ from cerise.gateway.site_connection import SiteConnection
 from cerise.identity.tokens import TokenRole
 from cerise.reservations import control
 from cerise.runtime.context import NodeContext
-from cerise.transport.tls_server import StreamHandler
+from cerise.transport.streams import StreamHandler
 from tests.gateway.support import encode_record
 from tests.support.clusters import create_cluster, format_topology, issue_test_token
 
@@ -46,7 +46,7 @@ class _Replicas:
 
 
 class _Stream:
-    """Records what a connection does with its TlsStream."""
+    """Records what a connection does with its Stream."""
 
     handler: StreamHandler
 

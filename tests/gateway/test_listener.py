@@ -7,12 +7,12 @@ import pytest
 
 from cerise.identity.tls import NodeTls, create_site_context, get_server_name
 from cerise.transport import tls_server
-from cerise.transport.tls_server import TlsServer, TlsStream
+from cerise.transport.tls_server import AcceptedStream, TlsServer
 from tests.support.clusters import create_cluster
 
 
 class EchoHandler:
-    def __init__(self, stream: TlsStream) -> None:
+    def __init__(self, stream: AcceptedStream) -> None:
         self._stream = stream
 
     def handle_data(self, data: bytes) -> None:
@@ -43,7 +43,7 @@ def test_silent_clients_are_bounded_and_cannot_lock_others_out(
         return await reader.read(5)
 
     async def run() -> None:
-        def create_handler(stream: TlsStream) -> EchoHandler:
+        def create_handler(stream: AcceptedStream) -> EchoHandler:
             unauthenticated_counts.append(len(server.accept_times) + 1)
             return EchoHandler(stream)
 

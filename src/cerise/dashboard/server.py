@@ -65,7 +65,7 @@ class Dashboard:
         routes.append(Route("GET", "/state", self._handle_state))
         try:
             self._server = await start_plain_server(
-                HttpApplication(routes, self._authenticate), self._port
+                HttpApplication(routes, self._authenticate), LOOPBACK_HOST, self._port
             )
         except OSError as error:
             raise UnavailableError(

@@ -11,7 +11,7 @@ from cerise.gateway.authorization import get_site_key
 from cerise.gateway.services import MAX_CONCURRENT_CALL_COUNT, GatewayServices
 from cerise.identity.principal import Principal, TokenRole
 from cerise.reservations.control import ControlCall
-from cerise.transport.tls_server import TlsStream
+from cerise.transport.tls_server import AcceptedStream
 
 _HEADER_SIZE = wire.FRAME_HEADER.size
 _REQUEST_SIZE = wire.REQUEST_RECORD.size
@@ -51,7 +51,7 @@ class SiteConnection:
     )
 
     def __init__(
-        self, services: GatewayServices, connections: set["SiteConnection"], stream: TlsStream
+        self, services: GatewayServices, connections: set["SiteConnection"], stream: AcceptedStream
     ) -> None:
         """`connections` holds this connection while it is authenticated."""
         self._services = services

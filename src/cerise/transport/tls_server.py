@@ -13,10 +13,10 @@ import socket
 import ssl
 import time
 from collections.abc import Callable
-from typing import Protocol
 
 from cerise.errors import UnavailableError
 from cerise.transport.sockets import configure_tcp_socket
+from cerise.transport.streams import StreamHandler
 
 MAX_CONNECTION_COUNT = 50_000
 MAX_UNAUTHENTICATED_COUNT = 1024
@@ -41,18 +41,8 @@ _LISTEN_BACKLOG = 65_535
 _KEEPALIVE_IDLE_SECONDS = 60
 
 
-class StreamHandler(Protocol):
-    """The application side of one TlsStream."""
-
-    def handle_data(self, data: bytes) -> None:
-        """Consume received plaintext."""
-
-    def handle_close(self) -> None:
-        """Release the connection's state. Called once; a last `write` is still attempted."""
-
-
-class TlsStream:
-    """One accepted connection. Writing to a closed stream does nothing."""
+class AcceptedStream:
+    """The Stream of one TLS connection."""
 
     __slots__ = (
         "_descriptor",
@@ -251,7 +241,7 @@ class TlsServer:
         host: str,
         port: int,
         tls_context: ssl.SSLContext,
-        create_handler: Callable[[TlsStream], StreamHandler],
+        create_handler: Callable[[AcceptedStream], StreamHandler],
         finish_poll: Callable[[], None] = lambda: None,
     ) -> None:
         try:
@@ -269,11 +259,11 @@ class TlsServer:
         self.port: int = self._listener.getsockname()[1]
         self.tls_context = tls_context
         self.create_handler = create_handler
-        self.streams: dict[int, TlsStream] = {}
+        self.streams: dict[int, AcceptedStream] = {}
         # Unauthenticated streams, oldest first.
-        self.accept_times: dict[TlsStream, float] = {}
+        self.accept_times: dict[AcceptedStream, float] = {}
         # The last progress of each stream that has buffered output or is closing.
-        self.write_times: dict[TlsStream, float] = {}
+        self.write_times: dict[AcceptedStream, float] = {}
         self.slow_reader_count = 0
         self.poller = select.epoll()
         # Holds the listener and the unauthenticated streams.
@@ -354,7 +344,7 @@ class TlsServer:
                 break
             connection.setblocking(False)
             descriptor = connection.detach()
-            stream = self.streams[descriptor] = TlsStream(self, descriptor)
+            stream = self.streams[descriptor] = AcceptedStream(self, descriptor)
             self.accept_times[stream] = time.monotonic()
         else:
             return

@@ -1,23 +1,21 @@
-"""Runs an HttpApplication without TLS, on loopback, for a browser on the same machine."""
+"""Runs an HttpApplication without TLS, for the admin port and the dashboard."""
 
 import asyncio
 from typing import Any, cast
 
-from cerise.config.alliance import LOOPBACK_HOST
 from cerise.transport.http.server import HttpApplication
-from cerise.transport.tls_server import TlsStream
 
 _MAX_CONNECTION_COUNT = 128
 _AUTHENTICATION_TIMEOUT_SECONDS = 10.0
 
 
 class _PlainStream(asyncio.Protocol):
-    """Offers the methods of TlsStream that HttpConnection calls."""
+    """The Stream of one TCP connection."""
 
     _transport: asyncio.Transport
 
     def __init__(self, application: HttpApplication[Any], streams: set["_PlainStream"]) -> None:
-        self._handler = application.create_connection(cast(TlsStream, self))
+        self._handler = application.create_connection(self)
         self._streams = streams
         self._writable = asyncio.Event()
         self._writable.set()
@@ -68,7 +66,10 @@ class _PlainStream(asyncio.Protocol):
         self._transport.abort()
 
 
-async def start_plain_server(application: HttpApplication[Any], port: int) -> asyncio.Server:
+async def start_plain_server(
+    application: HttpApplication[Any], host: str, port: int
+) -> asyncio.Server:
+    """Listen on `host`. A connection that presents no valid token is closed after 10 s."""
     streams: set[_PlainStream] = set()
     loop = asyncio.get_running_loop()
-    return await loop.create_server(lambda: _PlainStream(application, streams), LOOPBACK_HOST, port)
+    return await loop.create_server(lambda: _PlainStream(application, streams), host, port)

@@ -25,7 +25,7 @@ from cerise.transport.http.messages import (
     create_problem_response,
     encode_head,
 )
-from cerise.transport.tls_server import TlsStream
+from cerise.transport.streams import Stream
 
 MAX_HEAD_BYTES = 16_384
 MAX_PIPELINED_COUNT = 64
@@ -41,13 +41,18 @@ class HttpApplication(Generic[PrincipalT]):
     """A set of routes. Pass `create_connection` to TlsServer as `create_handler`.
 
     `authenticate` gets the bearer token of every request to a route that is not public, and raises
-    AuthorizationError if it is invalid.
+    AuthorizationError if it is invalid. Without `keeps_alive`, a connection gets one response.
     """
 
     def __init__(
-        self, routes: Iterable[Route[PrincipalT]], authenticate: Callable[[bytes], PrincipalT]
+        self,
+        routes: Iterable[Route[PrincipalT]],
+        authenticate: Callable[[bytes], PrincipalT],
+        *,
+        keeps_alive: bool = True,
     ) -> None:
         self.authenticate = authenticate
+        self.keeps_alive = keeps_alive
         routes_by_path: dict[str, dict[bytes, Route[PrincipalT]]] = {}
         for route in routes:
             routes_by_path.setdefault(route.path, {})[route.method.encode()] = route
@@ -60,7 +65,7 @@ class HttpApplication(Generic[PrincipalT]):
             if "{" in path
         ]
 
-    def create_connection(self, stream: TlsStream) -> "HttpConnection[PrincipalT]":
+    def create_connection(self, stream: Stream) -> "HttpConnection[PrincipalT]":
         """Return the handler of a new stream."""
         return HttpConnection(self, stream)
 
@@ -85,7 +90,7 @@ class HttpApplication(Generic[PrincipalT]):
 class HttpConnection(Generic[PrincipalT]):
     """One client. The `on_` methods are the callbacks that httptools requires."""
 
-    def __init__(self, application: HttpApplication[PrincipalT], stream: TlsStream) -> None:
+    def __init__(self, application: HttpApplication[PrincipalT], stream: Stream) -> None:
         self._application = application
         self._stream = stream
         self._parser: Any = httptools.HttpRequestParser(self)
@@ -170,7 +175,7 @@ class HttpConnection(Generic[PrincipalT]):
         current = self._current
         if current is None:
             raise RuntimeError("the parser ended a message that has no head")
-        keeps_alive = self._parser.should_keep_alive()
+        keeps_alive = self._application.keeps_alive and self._parser.should_keep_alive()
         if isinstance(current, tuple):
             current[1].body = b"".join(self._body_parts)
             self._body_parts.clear()
