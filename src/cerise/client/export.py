@@ -141,15 +141,16 @@ def _create_code_names(codes: NDArray[np.uint8], code_type: type[IntEnum]) -> pa
     return pa.DictionaryArray.from_arrays(pa.array(codes.astype(np.int32), mask=codes == 0), names)
 
 
-def _create_ids(rows: Records) -> pa.Array:
-    halves = np.empty((len(rows), 2), ">u8")
-    halves[:, 0], halves[:, 1] = rows["id_high"], rows["id_low"]
+def format_shift_ids(id_high: NDArray[np.uint64], id_low: NDArray[np.uint64]) -> pa.Array:
+    """Return the text of the UUIDs with these halves."""
+    halves = np.empty((len(id_high), 2), ">u8")
+    halves[:, 0], halves[:, 1] = id_high, id_low
     digits = _HEX_PAIRS.take(halves.view(np.uint8)).view(np.uint8)
-    text = np.full((len(rows), 36), ord("-"), np.uint8)
+    text = np.full((len(halves), 36), ord("-"), np.uint8)
     for hyphen_count, (start, end) in enumerate(_UUID_GROUPS):
         text[:, start + hyphen_count : end + hyphen_count] = digits[:, start:end]
     offsets = np.arange(0, text.size + 1, 36, dtype=np.int32)
-    return pa.StringArray.from_buffers(len(rows), pa.py_buffer(offsets), pa.py_buffer(text))
+    return pa.StringArray.from_buffers(len(halves), pa.py_buffer(offsets), pa.py_buffer(text))
 
 
 def _create_routes(codec: ShiftCodec, rows: Records) -> pa.Array:
@@ -169,7 +170,7 @@ def create_shift_table(
     start_seconds = rows["start_interval"].astype(np.int64) * INTERVAL_SECONDS
     times_ms = [_get_times_ms(rows[name]) for name in ("decided_stamp", "ended_stamp")]
     columns = [
-        _create_ids(rows),
+        format_shift_ids(rows["id_high"], rows["id_low"]),
         _create_names(rows["site_key"] >> SITE_INDEX_BITS, _list_operator_names(codec.topology)),
         (rows["site_key"] & (1 << SITE_INDEX_BITS) - 1).astype(np.int32),
         _create_names(rows["source"], region_names),

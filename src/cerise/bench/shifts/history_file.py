@@ -21,6 +21,7 @@ from cerise.bench.shifts.history import (
     iterate_in_time_order,
     take_rows,
 )
+from cerise.client.export import format_shift_ids
 from cerise.config.topology import Topology
 from cerise.reservations.codes import (
     MAX_ROUTE_LENGTH,
@@ -40,13 +41,6 @@ def _name_codes(codes: NDArray[Any], name_by_code: dict[int, str]) -> Any:
 
 def _get_names(members: Iterable[IntEnum]) -> dict[int, str]:
     return {member.value: member.name.lower() for member in members}
-
-
-def _format_ids(rows: Records, start: RunStart) -> Any:
-    words = np.stack([rows["id_high"] + start.id_high_offset, rows["id_low"]], axis=1)
-    digits = np.frombuffer(words.astype(">u8").tobytes().hex().encode(), np.uint8).reshape(-1, 32)
-    text = np.ascontiguousarray(np.insert(digits, [8, 12, 16, 20], ord("-"), axis=1))
-    return pyarrow.array(text.view("S36").ravel()).cast("string")
 
 
 def _format_routes(rows: Records, topology: Topology) -> Any:
@@ -76,7 +70,7 @@ def _create_table(rows: Records, topology: Topology, start: RunStart) -> Any:
             "operator_index": rows["site_key"] >> SITE_INDEX_BITS,
             "action": _name_codes(rows["action"], _get_names(Action)),
             "request_index": rows["request_index"].copy(),
-            "id": _format_ids(rows, start),
+            "id": format_shift_ids(rows["id_high"] + start.id_high_offset, rows["id_low"]),
             "source_region": _name_codes(rows["source"], regions),
             "destination_region": _name_codes(rows["destination"], regions),
             **{
