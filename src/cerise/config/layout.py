@@ -101,10 +101,6 @@ class ClusterDirectory:
     path: Path
 
     @property
-    def ca_certificate_path(self) -> Path:
-        return self.path / CA_CERTIFICATE_FILE_NAME
-
-    @property
     def authority_key_path(self) -> Path:
         return self.path / "authority.key"
 
