@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import json
+import shlex
 import shutil
 import time
 from collections.abc import Iterator
@@ -206,12 +207,15 @@ async def test_unanswered_shift_runs_at_home_and_is_cancelled(harness: Harness) 
     await harness.wait_for_reserved_kw("north-central", 0)
 
 
-def create_site_directory(cluster: LocalCluster, directory: Path, start: int) -> None:
+def create_site_directory(
+    cluster: LocalCluster, directory: Path, start: int, apply_command: str = "true"
+) -> None:
     """Create a 5-minute data center with the commands, and give it a job of two intervals."""
     (token_path := directory.with_name("token")).write_text(
         issue_test_token(cluster, site_index=99)
     )
     options = ("--kind", "data_center", "--power-cap", "12MW", "--movable", "12MW")
+    options += ("--apply-command", apply_command)
     run_cerise(
         "site", "init", directory, "--cluster", cluster.path, "--token-file", token_path, *options
     )
@@ -246,6 +250,8 @@ def test_command_decides_the_next_interval(cluster: LocalCluster, tmp_path: Path
     ]
     (directory / "site.toml").write_text('kind = "data_center"\npower_cap_kw = -1\n')
     assert "power_cap_kw=-1" in run_cerise("site", "run", directory, exit_code=2).stderr
+    (directory / "site.toml").write_text('kind = "data_center"\npower_cap_kw = 9\nmovable_kw = 9\n')
+    assert "needs an apply_command" in run_cerise("site", "run", directory, exit_code=2).stderr
 
 
 @run_in_loop
@@ -253,11 +259,10 @@ async def test_daemon_survives_a_broken_job_file_and_a_failing_command(
     harness: Harness, tmp_path: Path
 ) -> None:
     directory, marker_path = SiteDirectory(tmp_path / "site"), tmp_path / "applied"
-    create_site_directory(harness.cluster, directory.path, harness.start)
     # The command fails on its first call, and then copies the setpoints.
     script = 'test -e "$0" && cp "$1" "$0" || { touch "$0"; exit 1; }'
-    with directory.settings_path.open("a") as file:
-        file.write(f"apply_command = {json.dumps(['sh', '-c', script, str(marker_path)])}\n")
+    apply_command = shlex.join(["sh", "-c", script, str(marker_path)])
+    create_site_directory(harness.cluster, directory.path, harness.start, apply_command)
     clocks = AdjustableClocks(harness.start - 14 - time.time())
     decisions = []
     task = asyncio.create_task(SiteDaemon(directory, clocks.create_clocks()).run(decisions.append))

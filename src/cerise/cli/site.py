@@ -1,6 +1,7 @@
 """`cerise site`."""
 
 import asyncio
+import shlex
 import signal
 from pathlib import Path
 from typing import Any, TextIO
@@ -12,7 +13,7 @@ import uvloop
 from cerise.cli.common import cluster_option, format_option, is_json_selected, print_result
 from cerise.config.alliance import load_alliance
 from cerise.config.units import format_power, parse_duration_seconds, parse_power_kw
-from cerise.errors import CeriseError
+from cerise.errors import CeriseError, InputError
 from cerise.identity.principal import MAX_TOKEN_LENGTH
 from cerise.rounds.concurrency import run_until_first
 from cerise.runtime.lock import lock_node_directory
@@ -20,8 +21,7 @@ from cerise.runtime.logs import configure_logging
 from cerise.runtime.process import raise_file_limit
 from cerise.site.controller import Decision, get_home_region
 from cerise.site.daemon import SiteDaemon
-from cerise.site.directory import SiteDirectory
-from cerise.site.settings import SiteSettings
+from cerise.site.directory import DaemonSettings, SiteDirectory
 from cerise.site.simulator import MAX_SITE_COUNT, SimulationReport, SiteSimulator
 
 _INTERVAL_MINUTES = click.Choice([5, 10, 15, 20, 30, 60])
@@ -78,6 +78,11 @@ def command() -> None:
 )
 @click.option("--power-cap", required=True, help="Limit of the flexible load, such as 5MW.")
 @click.option("--movable", default="0kW", help="A data center's load that may run elsewhere.")
+@click.option(
+    "--apply-command",
+    default="",
+    help="Makes the equipment follow the setpoints file that it is given. Required with --movable.",
+)
 @click.option("--capacity-kwh", type=float, default=0.0, help="A battery bank's capacity.")
 @click.option("--interval-minutes", type=_INTERVAL_MINUTES, default=5, show_default=True)
 @format_option
@@ -87,10 +92,18 @@ def create_site(
     token_file: TextIO,
     power_cap: str,
     movable: str,
+    apply_command: str,
     **fields: Any,
 ) -> None:
     """Create the site directory DIRECTORY. Edit its site.toml for the tariff."""
-    settings = SiteSettings(
+    try:
+        arguments = tuple(shlex.split(apply_command))
+    except ValueError as error:
+        raise InputError(
+            f"--apply-command {apply_command!r}: {error}; quote it as for a shell"
+        ) from None
+    settings = DaemonSettings(
+        apply_command=arguments,
         power_cap_kw=parse_power_kw(power_cap),
         movable_kw=parse_power_kw(movable, allow_zero=True),
         **fields,

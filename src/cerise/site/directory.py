@@ -38,6 +38,15 @@ class DaemonSettings(SiteSettings, frozen=True, kw_only=True):
     # Run after each change of `setpoints.json`, with its path as the last argument.
     apply_command: tuple[str, ...] = ()
 
+    def __post_init__(self) -> None:
+        super().__post_init__()
+        if self.movable_kw and not self.apply_command:
+            # Acknowledging a revocation frees the line, so the load must be known to have stopped.
+            raise InputError(
+                f"movable_kw={self.movable_kw:g} needs an apply_command (--apply-command), which "
+                "exits with 0 once the equipment follows the setpoints"
+            )
+
 
 @dataclass(frozen=True)
 class SiteDirectory(NodeDirectory):
@@ -59,14 +68,17 @@ class SiteDirectory(NodeDirectory):
     def setpoints_path(self) -> Path:
         return self.path / "setpoints.json"
 
-    def create_files(self, cluster_directory: Path, token: str, settings: SiteSettings) -> None:
+    def create_files(self, cluster_directory: Path, token: str, settings: DaemonSettings) -> None:
         """Create the directory with the manifest of `cluster_directory`."""
         if self.path.exists() and any(self.path.iterdir()):
             raise InputError(f"{self.path} is not empty; choose a new directory")
         manifest = read_manifest(cluster_directory)
         self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
         fields = {"format_version": FORMAT_VERSION, **msgspec.structs.asdict(settings)}
+        command = msgspec.json.encode(fields.pop("apply_command")).decode()
         lines = [f"{name} = {value!r}\n" for name, value in fields.items()]
+        if settings.apply_command:
+            lines.append(f"apply_command = {command}\n")
         write_file_atomically(self.path / MANIFEST_FILE_NAME, manifest)
         write_file_atomically(self.token_path, token.encode())
         write_file_atomically(self.settings_path, "".join(lines).encode())
