@@ -57,3 +57,17 @@ The first change cannot affect Parquet or NEM12, so those cells show the noise. 
 ## Privacy
 
 NEM12 gives one site several consumption channels. Stored as separate series, each would get its own privacy budget, so import adds them up. The same site imported under two names has the same effect and cannot be detected; the manual warns of it.
+
+## One meter under two names
+
+Privacy blocks are keyed by the site's name, so a second import under another name doubled the budget of those readings, and the stated epsilon was false for them. The manual only warned about it.
+
+| Option | Outcome |
+| --- | --- |
+| Compare with the stored chunks | Considered: every import would read every site's readings |
+| Charge the copies once | Considered: blocks are staggered by name, so the copies' blocks do not align |
+| **A hash per day and per 28-day chunk** | Chosen: 232 bytes and 0.09 ms per chunk. Only periods with at least 8 distinct hourly means count |
+
+Of the days of 17 real homes, 99.8% qualify, and no two agree. Of 78 SimBench profiles, 75% of the days qualify. With day hashes alone, 12 sparse charger profiles had no day that did, so the chunk hash was added. It reported `APLS_0.5202` and `APLS_0.1014`, which looked like a false positive: the two columns have equal hourly means all year. Importing both needs `--allow-duplicates`.
+
+Removing a series and importing it under another name can also use a live reading in two blocks, one after the other, so recent hashes outlive the series.

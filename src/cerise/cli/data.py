@@ -141,6 +141,11 @@ def inspect_file(file: Path, options: ReadOptions) -> None:
 @click.option("--name", help="Store each file's one series under this name.")
 @click.option("--region", help="The alliance region of the sites, or whose price this is.")
 @click.option("--replace", "replace_values", is_flag=True, help="Overwrite differing values.")
+@click.option(
+    "--allow-duplicates",
+    is_flag=True,
+    help="Accept equal readings under two names, for different meters. Each has its own budget.",
+)
 @format_option
 def import_history(
     files: tuple[Path, ...], directory: NodeDirectory, options: ReadOptions, **arguments: Any

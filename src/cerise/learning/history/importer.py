@@ -36,6 +36,7 @@ def import_files(
     name: str | None = None,
     region: str | None = None,
     replace_values: bool = False,
+    allow_duplicates: bool = False,
 ) -> ImportReport:
     """Append the loads and prices in `paths` to `store`, or raise and import nothing.
 
@@ -50,7 +51,9 @@ def import_files(
             rates = _convert_series(stream_file(path, options), skipped_names)
             yield from _assign_names(path, _sum_channels(rates), name, region)
 
-    results = store.append_series(read_paths(), replace_values=replace_values)
+    results = store.append_series(
+        read_paths(), replace_values=replace_values, allow_duplicates=allow_duplicates
+    )
     return ImportReport(results, list(skipped_names))
 
 

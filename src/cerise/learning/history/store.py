@@ -2,6 +2,7 @@
 
 import math
 import sqlite3
+import time
 from collections.abc import Collection, Iterable, Iterator
 from contextlib import closing, contextmanager
 from dataclasses import dataclass, replace
@@ -11,6 +12,7 @@ import numpy as np
 
 from cerise.config.units import format_time
 from cerise.errors import InputError, StorageError
+from cerise.learning.history import duplicates
 from cerise.learning.history.series import Series, SeriesKind, Values
 
 FORMAT_VERSION = 1
@@ -28,6 +30,7 @@ _SCHEMA = (
     """CREATE TABLE chunks (
         name TEXT NOT NULL, start INTEGER NOT NULL, "values" BLOB NOT NULL,
         PRIMARY KEY (name, start))""",
+    duplicates.SCHEMA,
     f"PRAGMA user_version = {FORMAT_VERSION}",
 )
 
@@ -110,13 +113,18 @@ class HistoryStore:
         return result
 
     def append_series(
-        self, series_list: Iterable[Series], *, replace_values: bool = False
+        self,
+        series_list: Iterable[Series],
+        *,
+        replace_values: bool = False,
+        allow_duplicates: bool = False,
     ) -> list[AppendResult]:
         """Durably merge `series_list` into the store, or change nothing if any of it fails.
 
         Values must be rates, and each `interval_seconds` must divide one hour. Appending the
         same values again changes nothing. A value that differs from the stored one raises
         InputError unless `replace_values` is set. A missing value never erases a stored one.
+        A load that repeats another load's readings raises InputError unless `allow_duplicates`.
         """
         self.path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
         if not self.path.exists():
@@ -124,11 +132,15 @@ class HistoryStore:
             self.path.touch(mode=0o600)
         with self._open_transaction("IMMEDIATE") as connection:
             trimmed = (series.trim_missing() for series in series_list)
-            return [
-                _append_one(connection, series, replace_values)
+            detector = duplicates.DuplicateDetector(connection)
+            results = [
+                _append_one(connection, detector, series, replace_values)
                 for series in trimmed
                 if len(series.values)
             ]
+            if not allow_duplicates:
+                detector.check_duplicates()
+            return results
 
     def remove_series(self, names: Collection[str]) -> None:
         """Erase the series in `names`, or raise InputError and erase none if one is not stored."""
@@ -140,6 +152,11 @@ class HistoryStore:
             connection.execute("PRAGMA secure_delete = ON")
             for table in ("series", "chunks"):
                 connection.executemany(f"DELETE FROM {table} WHERE name = ?", zip(names))
+            # Under another name, recent readings would fall into other blocks and train again.
+            connection.executemany(
+                "DELETE FROM fingerprints WHERE name = ? AND start < ?",
+                ((name, time.time() - 2 * CHUNK_SECONDS) for name in names),
+            )
 
     @contextmanager
     def _open_transaction(self, mode: str) -> Iterator[sqlite3.Connection]:
@@ -189,7 +206,10 @@ def _decode_chunk(template: Series, start: int, data: bytes) -> Series:
 
 
 def _append_one(
-    connection: sqlite3.Connection, series: Series, replace_values: bool
+    connection: sqlite3.Connection,
+    detector: duplicates.DuplicateDetector,
+    series: Series,
+    replace_values: bool,
 ) -> AppendResult:
     # Hourly readings from a time zone with a 30-minute offset are stored as half hours.
     series = series.resample(math.gcd(series.interval_seconds, series.first_start))
@@ -198,7 +218,7 @@ def _append_one(
     first_chunk_start = series.first_start - series.first_start % CHUNK_SECONDS
     for chunk_start in range(first_chunk_start, series.end, CHUNK_SECONDS):
         chunk = series.select_range(chunk_start, chunk_start + CHUNK_SECONDS)
-        counts += _merge_chunk(connection, chunk, replace_values)
+        counts += _merge_chunk(connection, detector, chunk, replace_values)
     return AppendResult(series.name, *map(int, counts))
 
 
@@ -224,7 +244,10 @@ def _merge_summary(connection: sqlite3.Connection, series: Series) -> None:
 
 
 def _merge_chunk(
-    connection: sqlite3.Connection, chunk: Series, replace_values: bool
+    connection: sqlite3.Connection,
+    detector: duplicates.DuplicateDetector,
+    chunk: Series,
+    replace_values: bool,
 ) -> tuple[int, int, int]:
     """Store `chunk` and return its added, unchanged and replaced value counts."""
     value_count = chunk.count_values()
@@ -244,7 +267,7 @@ def _merge_chunk(
             raise InputError(
                 f"series {chunk.name!r} already has a different value at "
                 f"{format_time(conflict_start)}; pass --replace if the new values are "
-                "corrections, or import them under another name"
+                "corrections, or use --name if they belong to another meter or price"
             )
         shape = (len(chunk.values), -1)
         unchanged_count = int(is_equal.reshape(shape).all(axis=1).sum())
@@ -255,4 +278,9 @@ def _merge_chunk(
             "INSERT OR REPLACE INTO chunks VALUES (?, ?, ?)",
             (chunk.name, chunk.first_start, merged_values.astype("<f8", copy=False).tobytes()),
         )
+        if chunk.kind is SeriesKind.LOAD:
+            step_seconds = CHUNK_SECONDS // len(merged_values)
+            detector.record_chunk(
+                replace(chunk, interval_seconds=step_seconds, values=merged_values)
+            )
     return value_count - unchanged_count - replaced_count, unchanged_count, replaced_count
