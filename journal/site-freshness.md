@@ -8,7 +8,16 @@ A site must never use a model more than 3 rounds old, nor a lower version than b
 
 A site uses version 9, restarts from a disk that holds version 8, and gets a confirmation of round 10. Version 8 is fresh, and lower. So the announcement also signs the latest version, and the first one after a start sets a floor. An operator that has itself just started announces no version until it has read one from the aggregators, and that confirms nothing.
 
-This trusts the operator's view. If a site with an old disk and its operator both restart, and the operator reads from a deposed aggregator leader, the floor can be too low. The age limit still holds.
+The first version trusted the operator's view. If a site with an old disk and its operator both restarted, and the operator read from a deposed aggregator leader, the floor was too low. A test now reproduces that. The options were reasoned through:
+
+| Option | Flaw |
+| --- | --- |
+| A linearizable first read | Stops a deposed leader, but aggregators are untrusted and can present any older certified model |
+| The operator stores the highest version that it served | Its disk can be old too |
+| Ten operators attest their latest version | No site starts while five operators are down |
+| **Announce no version until a model is as recent as the operator's start round** | Relies on the operator's clock. A site that starts soon after its operator, in a round that has no model yet, uses its local policy until the next one |
+
+No model exists before its round, so nothing served before the start can be higher. The linearizable read is kept as well: a lower version now takes an old disk at the site, a restart of the operator with a clock in an earlier round, and a dishonest aggregator, all at once.
 
 ## How long to remember a high time
 

@@ -17,7 +17,7 @@ from tests.support.clusters import create_cluster, format_topology
 
 
 def test_deposed_leader_gives_no_first_view(tmp_path: Path) -> None:
-    cluster = create_cluster(tmp_path, format_topology(operator_count=10))
+    cluster = create_cluster(tmp_path, format_topology(operator_count=10, settings="[training]"))
     directory = cluster.get_node_directory(cluster.list_nodes([Role.AGGREGATOR])[0].name)
 
     async def fetch_first_view(has_majority: bool) -> object:

@@ -7,6 +7,7 @@ import time
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterable
 from dataclasses import dataclass, replace
 from typing import Any
+from unittest import mock
 
 import numpy as np
 import uvloop
@@ -97,11 +98,14 @@ def get_current_round(cluster: LocalCluster) -> int:
 
 @contextlib.asynccontextmanager
 async def serve_models(
-    cluster: LocalCluster, server_type: type[ModelServer] = ModelServer
+    cluster: LocalCluster, server_type: type[ModelServer] = ModelServer, start_round: int = 0
 ) -> AsyncIterator[ModelServer]:
-    """Run the model server of operator 0."""
+    """Run the model server of operator 0, as if its process had started in `start_round`."""
     node = cluster.list_nodes([Role.OPERATOR])[0]
-    server = server_type(NodeContext(cluster.get_node_directory(node.name)))
+    context = NodeContext(cluster.get_node_directory(node.name))
+    start_seconds = create_schedule(cluster.alliance).get_start_seconds(start_round) + 1
+    with mock.patch("time.time", return_value=start_seconds):
+        server = server_type(context)
     task = asyncio.create_task(server.run())
     await asyncio.sleep(0)
     try:

@@ -102,6 +102,43 @@ async def test_old_disk_and_clock_set_back(idle_cluster: LocalCluster, tmp_path:
     assert select_version(restored) == "stale"
 
 
+@run_in_loop
+async def test_restarted_operator_with_a_stale_model_confirms_no_lower_version(
+    idle_cluster: LocalCluster, tmp_path: Path
+) -> None:
+    path, old_path = tmp_path / "model", tmp_path / "old"
+    follower = create_follower(idle_cluster, path)
+    async with serve_models(idle_cluster) as server:
+        await publish_model(idle_cluster, server, 98)
+        await follower.poll_operator()
+        shutil.copy(path, old_path)
+        await publish_model(idle_cluster, server, 99)
+        await follower.poll_operator()
+        assert select_version(follower) == 99
+
+    restored = create_follower(idle_cluster, old_path)
+    async with serve_models(idle_cluster, start_round=100) as server:
+        # A deposed or dishonest aggregator presents version 98 as the latest.
+        await publish_model(idle_cluster, server, 98)
+        await restored.poll_operator()
+        assert select_version(restored) == "unconfirmed"
+        await publish_model(idle_cluster, server, 100)
+        await restored.poll_operator()
+        assert select_version(restored) == 100
+
+
+@pytest.mark.parametrize("start_round", [100, 10_000])
+@run_in_loop
+async def test_model_of_the_current_round_confirms_at_once(
+    idle_cluster: LocalCluster, start_round: int
+) -> None:
+    follower = create_follower(idle_cluster)
+    async with serve_models(idle_cluster, start_round=start_round) as server:
+        await publish_model(idle_cluster, server, 100)
+        await follower.poll_operator()
+    assert select_version(follower) == 100
+
+
 class ReplayingServer(ModelServer):
     """Offers its latest model whatever version the site has."""
 

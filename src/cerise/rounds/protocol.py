@@ -50,7 +50,10 @@ class _Call(msgspec.Struct, frozen=True, tag=True):
 
 
 class Watch(_Call, frozen=True):
-    """Leader. Returns the View once its version differs from `version`, or after a while."""
+    """Leader. Returns the View once its version differs from `version`, or after a while.
+
+    With a negative `version` it is linearizable.
+    """
 
     version: int
 

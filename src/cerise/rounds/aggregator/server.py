@@ -89,6 +89,9 @@ class CallDispatcher:
 
     async def _watch_log(self, known_version: int) -> protocol.View:
         replica = self._replica
+        if known_version < 0:
+            # A starting operator must not take a deposed leader's model as the latest.
+            await replica.read_current_state()
         await replica.changes.wait_until(
             lambda: replica.log.applied_index != known_version or not replica.raft.is_leader,
             _WATCH_TIMEOUT_SECONDS,

@@ -39,7 +39,7 @@ class Announcement(Statement, frozen=True, kw_only=True):
     request_time_ms: Count
     held_ms: Count
     current_round: Count
-    # None until the operator has learned the latest model since its own start.
+    # None until the operator has a model of the round in which it started, or of a later one.
     latest_version: Count | None
     manifest_revision: Count
 

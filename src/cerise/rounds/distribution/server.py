@@ -65,6 +65,9 @@ class ModelServer:
         context.on_alliance_change(self._verifier.update_alliance)
         self._models: deque[_Model] = deque(maxlen=protocol.MAX_MODEL_AGE_ROUNDS + 1)
         self._published = asyncio.Event()
+        self._start_round = self._get_clock_round()
+        # Whether the latest model is known to be at least any that an earlier process served.
+        self._is_latest_confirmed = False
         self._reports: dict[int, _SiteReport] = {}
         self._sent_bytes = Counter(
             "cerise_model_sent_bytes", "Model bytes sent to sites.", registry=context.registry
@@ -100,8 +103,10 @@ class ModelServer:
     async def publish_model(self, certificate: Certificate, inference_data: bytes) -> None:
         """Offer a model whose certificate the caller has verified. An older one is ignored.
 
-        The first call after a start must pass the alliance's latest model, not a stored one:
-        a site with an old disk relies on it to never go back to a lower version.
+        A site with an old disk relies on the announced version to never go back to a lower one.
+        Aggregators can hide a model, so none is announced until a model is as recent as the round
+        of this process's start. In case the clock is behind, the first call must also come from a
+        linearizable read of the round log.
         """
         statement = decode_statement(certificate.payload, ModelStatement)
         if self._models and statement.round_number <= self._models[-1].version:
@@ -109,6 +114,9 @@ class ModelServer:
         statement.inference_file.verify_content(inference_data)
         digest_hex = statement.inference_file.digest.hex()
         self._models.append(_Model(statement.round_number, digest_hex, certificate, inference_data))
+        # The minimum lets a clock that was ahead at the start be corrected.
+        if statement.round_number >= min(self._start_round, self._get_clock_round()):
+            self._is_latest_confirmed = True
         self._published.set()
         self._published = asyncio.Event()
 
@@ -121,6 +129,9 @@ class ModelServer:
             **{f"{state}_site_count": count for state, count in counts.items()},
         }
 
+    def _get_clock_round(self) -> int:
+        return self._schedule.get_round_number(time.time())
+
     def _get_latest_version(self) -> int | None:
         return self._models[-1].version if self._models else None
 
@@ -128,9 +139,7 @@ class ModelServer:
         counts = dict.fromkeys(("current", "behind", "fallback", "silent"), 0)
         now = time.monotonic()
         latest_version = self._get_latest_version()
-        oldest_version = (
-            self._schedule.get_round_number(time.time()) - protocol.MAX_MODEL_AGE_ROUNDS
-        )
+        oldest_version = self._get_clock_round() - protocol.MAX_MODEL_AGE_ROUNDS
         for site_index, report in list(self._reports.items()):
             if now - report.monotonic_seconds > REPORT_RETENTION_SECONDS:
                 del self._reports[site_index]
@@ -174,8 +183,8 @@ class ModelServer:
             nonce=query.nonce,
             request_time_ms=request_time_ms,
             held_ms=int((time.monotonic() - request_seconds) * 1000),
-            current_round=max(self._schedule.get_round_number(time.time()), latest_version or 0),
-            latest_version=latest_version,
+            current_round=max(self._get_clock_round(), latest_version or 0),
+            latest_version=latest_version if self._is_latest_confirmed else None,
             manifest_revision=self._context.alliance.revision,
         )
         document = protocol.AnnouncementDocument(
