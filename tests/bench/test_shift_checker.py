@@ -3,6 +3,7 @@
 from collections import Counter
 from typing import Any
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -230,3 +231,13 @@ def test_statistics_count_every_request_once() -> None:
     assert summary["source_refused_p99_ms"] == pytest.approx(2, rel=0.003)
     # From the last acceptance to the unanswered request.
     assert summary["longest_gap_ms"] == 740
+
+
+def test_late_decision_lengthens_the_run() -> None:
+    statistics = Statistics(TOPOLOGY, 1)
+    statistics.add_rows(create_partition(create_request(900, latency_ms=1300)))
+
+    # Encoding fails on a NumPy scalar, which the command line would print as a string.
+    summary = msgspec.json.decode(msgspec.json.encode(statistics.summarize()))
+
+    assert summary["decided_per_second"] == 0.5

@@ -82,7 +82,7 @@ class Statistics:
             if name in self._histograms:
                 self._histograms[name] += np.bincount(bins[is_selected], minlength=BIN_COUNT)
         self._reason_counts += np.bincount(reason[is_refused | is_rejected], minlength=256)
-        self._last_decision_us = answer_us[is_decided].max(initial=self._last_decision_us)
+        self._last_decision_us = int(answer_us[is_decided].max(initial=self._last_decision_us))
 
         periods = (send_us * (_TIMELINE_LENGTH / self._duration_us)).astype(np.int64)
         periods = np.minimum(periods, _TIMELINE_LENGTH - 1)
