@@ -13,7 +13,7 @@ from cerise.learning.series import convert_to_hourly
 from cerise.learning.sites import Outlook
 
 # The time over which a deviation of the latest price from its forecast decays by a factor of e.
-DEVIATION_DECAY_SECONDS = 3600
+DEVIATION_DECAY_SECONDS = 12 * 3600
 
 
 def compute_outlook(

@@ -1,0 +1,71 @@
+"""Processor time of training, forecasting and planning. Run it with OPENBLAS_NUM_THREADS=1."""
+
+import statistics
+import time
+from collections.abc import Callable
+
+import numpy as np
+
+from cerise.config.privacy import PrivacySettings
+from cerise.learning.compact import encode_compact_model
+from cerise.learning.eligibility import PrivacySchedule
+from cerise.learning.forecast import load_policy
+from cerise.learning.gradient import compute_update
+from cerise.learning.model import ModelLayout
+from cerise.learning.noise import SecureRandom
+from cerise.learning.optimizer import apply_update_sum, create_initial_state
+from cerise.learning.outlook import compute_outlook
+from cerise.learning.planner import plan_site
+from cerise.learning.series import TrainingHistory, convert_to_hourly
+from cerise.learning.sites import BatteryBank, ChargingDepot, DataCenterPark, Job
+from cerise.learning.synthetic import generate_history
+from cerise.learning.tuning import tune_policy
+
+NOW = 1_800_000_000
+
+
+def print_time(label: str, function: Callable[..., object], *arguments: object) -> None:
+    function(*arguments)
+    durations = []
+    for _ in range(5):
+        start = time.process_time()
+        function(*arguments)
+        durations.append(time.process_time() - start)
+    print(f"| {label} | {1000 * statistics.median(durations):.1f} ms |")
+
+
+def main() -> None:
+    series_list = generate_history("a", "north", NOW, site_count=643, day_count=365)
+    prices, *meters = map(convert_to_hourly, series_list)
+    state, schedule = (
+        create_initial_state(ModelLayout()),
+        PrivacySchedule(PrivacySettings(), NOW, 300),
+    )
+    arguments = (state, TrainingHistory(meters, [prices]), schedule, 0, SecureRandom())
+    print_time(
+        "Private update: 643 sites, one year, about 1,750 examples", compute_update, *arguments
+    )
+    matrices = np.ones((1750, 1120), np.float32), np.ones((1120, 3950), np.float32)
+    print_time("Its limit: one matrix product of the same 15.5 GFLOP", np.matmul, *matrices)
+    print_time("Model step", apply_update_sum, state, compute_update(*arguments), 1)
+    print_time("Compact model encoding", encode_compact_model, state)
+    policy = load_policy(encode_compact_model(state))
+    print_time("Tuning at a site", tune_policy, policy, meters[0])
+    for minutes in (60, 5):
+        arguments = (policy, series_list[1], series_list[0], NOW, 60 * minutes)
+        print_time(f"Outlook, {minutes}-minute intervals", compute_outlook, *arguments)
+        outlook = compute_outlook(*arguments)
+        count = len(outlook.prices)
+        vehicles = [Job(100, 50, index * count // 48, count * 5 // 6) for index in range(20)]
+        sites = {
+            "one job": DataCenterPark([Job(3000, 500, 0, count)], 500),
+            "battery": BatteryBank(1000, 500, 500, 500),
+            "20 vehicles": ChargingDepot(vehicles, 500),
+            "200 vehicles": ChargingDepot(10 * vehicles, 5000),
+        }
+        for name, site in sites.items():
+            print_time(f"Plan, {minutes}-minute intervals: {name}", plan_site, site, outlook)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,56 @@
+# Differential privacy: what gets noise, and for how long
+
+## Prices get no noise
+
+The design noised both networks. But all sites of a zone have the same price example, so removing
+one site's block hides no price: the noise would cost utility and protect nothing. The price gradient
+is now computed from the price series alone, and a test checks that it is identical with and without
+meter readings. The cost is a rule for users: a confidential tariff must not be imported as a price.
+
+## The step shrinks with the signal
+
+After the backlog retires, an operator has about 14 examples a round instead of 1,000, under the same
+noise. Adam normalises that noise to a full step. Validation score with prices known, after 288
+backlog rounds and then live rounds (one run each, with one pooled batch; the rule is 77.2):
+
+| Live rounds | 0 | 288 | 864 | 2,304 (8 days) |
+| --- | --- | --- | --- | --- |
+| Full step | 81.5 | 79.6 | 76.8 | **69.9** |
+| Step in proportion to the expected examples (chosen) | 81.5 | 81.6 | 81.5 | 81.4 |
+
+With a full step the model is worse than the rule after three days. A decaying schedule (considered) would not recover
+when an operator brings new history. Each update therefore carries a step weight per network, inside
+the ciphertext, so only its sum is revealed. It depends on the series' time spans and not on their
+readings. A sum of zero leaves the network unchanged.
+
+Live rounds only hold the score. At 9,000 sites and epsilon 3 they did not improve it in 8 days, so
+nearly all learning comes from the backlog.
+
+## Eligibility from the clock, not from a ledger
+
+A ledger of charges per block (considered) is refunded by an old disk. Eligibility is instead a
+function of the site's name, the block's end and the round number. The block grid comes from a hash
+of the name, not from the first reading, because importing older history would otherwise move the
+blocks and reuse their hours. The ledger holds only the last round and the settings.
+
+Noise derived from a key and the round number, so that a repeated round repeats its update, was
+considered and rejected: the same noise over slightly different data reveals the difference exactly.
+
+One gap remains. The same readings imported under two names are two sites. Detecting that would make
+one block's use depend on another's readings, which the accounting does not cover.
+
+## What each setting costs
+
+Test score of the private model on European summer prices, seed 0, 96 rounds. The rule is 76.7.
+
+| Setting | Untuned | Tuned at the site |
+| --- | --- | --- |
+| No noise | 83.0 | 83.6 |
+| Block, epsilon 3 (default) | 81.4 | 83.0 |
+| Block, epsilon 1 | 80.4 | 82.8 |
+| Whole site, epsilon 3 | 77.4 | 82.6 |
+
+The whole-site unit has 643 units per operator instead of about 17,000, and learns almost nothing, so
+it is not the default. The noise multiplier of 2 was chosen by calculation, not measured: by the
+central limit approximation it keeps 94% of the signal-to-noise ratio of an unlimited multiplier,
+and the computation grows in proportion to it.
