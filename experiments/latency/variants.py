@@ -1,18 +1,22 @@
 """Patches of the replica, each of which changes one thing; see journal/latency.md."""
 
+import asyncio
 import os
 import sys
+from concurrent.futures import thread
 
 from early_prepare import send_prepares_early
 
 from cerise.raft import segmented_log
 from cerise.raft.leader import Leader
 from cerise.raft.member import RaftMember
+from cerise.reservations import state_machine
 from cerise.reservations.leader import peer_channel
 from cerise.reservations.snapshots import Snapshotter
 from cerise.reservations.store import shift_store
 
 _LAZY_FOLLOWER_SECONDS = 0.008
+_PROPOSAL_INTERVAL_SECONDS = 0.0015
 
 
 def disable_snapshots() -> None:
@@ -80,8 +84,6 @@ def propose_before_applying() -> None:
 
 def lower_background_priority() -> None:
     """Let a thread that wakes never displace an event loop."""
-    from concurrent.futures import thread
-
     run_worker = thread._worker
 
     def run_low_priority_worker(*arguments):
@@ -89,6 +91,65 @@ def lower_background_priority() -> None:
         run_worker(*arguments)
 
     thread._worker = run_low_priority_worker
+
+
+def space_proposals() -> None:
+    """Make fewer entries, and so fewer frames, on leaders that are not saturated."""
+    take_proposal = RaftMember._take_proposal
+    next_seconds, is_timer_set = 0.0, False
+
+    def wake_member(member):
+        nonlocal is_timer_set
+        is_timer_set = False
+        member._wake()
+
+    def take_proposal_if_due(member, leader):
+        nonlocal next_seconds, is_timer_set
+        last_index = member._log.last_index
+        if member.state.now >= next_seconds:
+            take_proposal(member, leader)
+            if member._log.last_index > last_index:
+                next_seconds = member.state.now + _PROPOSAL_INTERVAL_SECONDS
+        elif not is_timer_set:
+            is_timer_set = True
+            asyncio.get_running_loop().call_later(0.001, wake_member, member)
+
+    RaftMember._take_proposal = take_proposal_if_due
+
+
+def poll_without_sleeping() -> None:
+    """Never let a leader's core idle, which shows what waking it costs."""
+    publish_leadership = RaftMember._publish_leadership
+
+    def poll_while_leading(member):
+        if member.is_leader:
+            asyncio.get_running_loop().call_soon(poll_while_leading, member)
+
+    def publish_and_poll(member):
+        was_leader = member.is_leader
+        publish_leadership(member)
+        if not was_leader:
+            poll_while_leading(member)
+
+    RaftMember._publish_leadership = publish_and_poll
+
+
+def bypass_kernel_dispatch() -> None:
+    """Call the compiled code without Numba's type check. A wrong type would corrupt memory."""
+
+    def bind_on_first_call(name):
+        kernel = getattr(state_machine, name)
+
+        def call_kernel(*arguments):
+            result = kernel(*arguments)
+            (overload,) = kernel.overloads.values()
+            setattr(state_machine, name, overload.entry_point)
+            return result
+
+        setattr(state_machine, name, call_kernel)
+
+    bind_on_first_call("apply_requests")
+    bind_on_first_call("apply_messages")
 
 
 PATCH_BY_NAME = {
@@ -104,4 +165,7 @@ PATCH_BY_NAME = {
     "propose-first": propose_before_applying,
     "short-switch": lambda: sys.setswitchinterval(0.0002),
     "nice-threads": lower_background_priority,
+    "spaced-entries": space_proposals,
+    "busy-poll": poll_without_sleeping,
+    "direct-kernels": bypass_kernel_dispatch,
 }
