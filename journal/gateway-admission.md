@@ -22,5 +22,5 @@ one, and the runs do not show that `unknown` answers became rarer. Those that re
 from the first burst, since the limit starts at its maximum. A slow start was considered and would
 shed the beginning of every legitimate burst.
 
-The limit never falls below 4,096, ten times a gateway's share of the requests in flight at 25,000 a
-second, so timeouts during a partition cannot make a gateway shed ordinary traffic.
+The limit never falls below 4,096. A gateway with 5,000 requests a second has at most 1,000 in
+flight, so timeouts during a partition cannot make it shed ordinary traffic.
