@@ -1,7 +1,8 @@
-"""Records a replica's stage times, log writes, collections and stalls, and saves them at exit."""
+"""Records a node's stage times, log writes, collections and stalls, and saves them at exit."""
 
 import atexit
 import gc
+import os
 import resource
 import time
 from array import array
@@ -10,9 +11,7 @@ from pathlib import Path
 
 import numpy as np
 
-from cerise.raft.member import RaftMember
-from cerise.reservations.server import ReplicaServer
-from cerise.reservations.snapshots import Snapshotter
+from cerise.bench.resources import read_scheduler_seconds
 
 _MIN_STALL_SECONDS = 0.003
 # By name, alternating Unix times and durations in seconds.
@@ -36,9 +35,12 @@ def _time_calls(owner, method_name, name, min_seconds=0.0):
     setattr(owner, method_name, call_method)
 
 
-def install_probe(path: Path) -> None:
+def probe_replica() -> None:
+    from cerise.raft.member import RaftMember
+    from cerise.reservations.server import ReplicaServer
+    from cerise.reservations.snapshots import Snapshotter
+
     finish_write = RaftMember._finish_write
-    collection_start_seconds = 0.0
     next_sample_seconds = 0.0
 
     def finish_timed_write(member, write, start_time):
@@ -50,10 +52,33 @@ def install_probe(path: Path) -> None:
             usage = resource.getrusage(resource.RUSAGE_THREAD)
             record_sample("total_user", usage.ru_utime)
             record_sample("total_system", usage.ru_stime)
-            record_sample(
-                "total_wait", int(Path("/proc/self/schedstat").read_text().split()[1]) / 1e9
-            )
+            record_sample("total_wait", read_scheduler_seconds(os.getpid())[1])
         finish_write(member, write, start_time)
+
+    RaftMember._finish_write = finish_timed_write
+    ReplicaServer.record_latency = lambda _server, stage, seconds: record_sample(stage, seconds)
+    _time_calls(RaftMember, "run_step", "slow_step", _MIN_STALL_SECONDS)
+    _time_calls(Snapshotter, "start_snapshot", "freeze")
+
+
+def probe_gateway() -> None:
+    from cerise.gateway.dispatcher import Dispatcher
+
+    handle_tick = Dispatcher.handle_tick
+    previous_seconds = time.monotonic()
+
+    def handle_timed_tick(dispatcher, now):
+        nonlocal previous_seconds
+        record_sample("gateway_tick", now - previous_seconds)
+        previous_seconds = now
+        handle_tick(dispatcher, now)
+
+    Dispatcher.handle_tick = handle_timed_tick
+
+
+def save_samples_at_exit(path: Path) -> None:
+    """Also time the garbage collector."""
+    collection_start_seconds = 0.0
 
     def time_collection(phase, _details):
         nonlocal collection_start_seconds
@@ -61,14 +86,9 @@ def install_probe(path: Path) -> None:
             record_sample("gc", time.monotonic() - collection_start_seconds)
         collection_start_seconds = time.monotonic()
 
-    RaftMember._finish_write = finish_timed_write
-    ReplicaServer.record_latency = lambda _server, stage, seconds: record_sample(stage, seconds)
-    _time_calls(RaftMember, "run_step", "slow_step", _MIN_STALL_SECONDS)
-    _time_calls(Snapshotter, "start_snapshot", "freeze")
+    def save_samples():
+        gc.callbacks.remove(time_collection)
+        np.savez(path, **{name: np.array(rows).reshape(-1, 2) for name, rows in _samples.items()})
+
     gc.callbacks.append(time_collection)
-    atexit.register(
-        lambda: np.savez(
-            path,
-            **{name: np.array(values).reshape(-1, 2) for name, values in list(_samples.items())},
-        )
-    )
+    atexit.register(save_samples)

@@ -21,7 +21,7 @@ def format_quantiles(seconds) -> str:
 
 
 def describe_probes(directory: Path, start_seconds: float, duration_seconds: float) -> str:
-    """Summarize the leader with the most CPU time, and all followers' writes."""
+    """Summarize the leader with the most CPU time, and then all nodes."""
     replicas = []
     for path in directory.glob("*.npz"):
         samples = {}
@@ -39,7 +39,8 @@ def describe_probes(directory: Path, start_seconds: float, duration_seconds: flo
         parts.append(f"{name} {total_seconds / elapsed_seconds:.2f}")
     for name in ("batch", "commit", "write", "peer"):
         parts.append(f"{name} {format_quantiles(busiest[name][:, 1])}")
-    for name in ("follower_write", "gc", "freeze", "slow_step"):
+    parts.append("all:")
+    for name in ("commit", "follower_write", "gateway_tick", "gc", "freeze", "slow_step"):
         if rows := [each[name][:, 1] for each in replicas if name in each]:
             parts.append(f"{name} {sum(map(len, rows))}x{format_quantiles(np.concatenate(rows))}")
     freeze_times = busiest.get("freeze", np.empty((0, 2)))[:, 0]

@@ -4,17 +4,24 @@ import os
 import sys
 from pathlib import Path
 
-if sys.orig_argv[4:6] == ["node", "run"] and "replica" in Path(sys.orig_argv[6]).name:
+variant_names = os.environ["CERISE_VARIANTS"].split("+")
+if sys.orig_argv[4:6] == ["node", "run"]:
     for variable in ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS"):
         os.environ.setdefault(variable, "1")
 
     import probe
-    import variants
 
-    for name in os.environ["CERISE_VARIANTS"].split("+"):
-        variants.PATCH_BY_NAME[name]()
-    probe.install_probe(Path(os.environ["CERISE_PROBE_DIRECTORY"]) / Path(sys.orig_argv[6]).name)
-elif "split-logs" in os.environ["CERISE_VARIANTS"] and "shifts" in " ".join(sys.orig_argv[:5]):
+    node_name = Path(sys.orig_argv[6]).name
+    if "replica" in node_name:
+        import variants
+
+        for variant_name in variant_names:
+            variants.PATCH_BY_NAME[variant_name]()
+        probe.probe_replica()
+    elif "gateway" in node_name:
+        probe.probe_gateway()
+    probe.save_samples_at_exit(Path(os.environ["CERISE_PROBE_DIRECTORY"]) / node_name)
+elif "split-logs" in variant_names and "shifts" in " ".join(sys.orig_argv[:5]):
     import split_logs
 
     split_logs.split_pair_shares()
