@@ -56,6 +56,10 @@ class ScriptedConnection:
             self._stream.write(
                 encode_frame(SiteFrame.ANSWERS, self._create_answer(request, fields))
             )
+        elif step == "accept after goaway":
+            self._stream.write(encode_frame(SiteFrame.GOAWAY))
+            answer = encode_frame(SiteFrame.ANSWERS, self._create_answer(request, ACCEPTED))
+            asyncio.get_running_loop().call_later(0.3, self._stream.write, answer)
         elif step == "accept and revoke":
             self._stream.write(
                 encode_frame(SiteFrame.REVOCATIONS, self._create_answer(request, REVOKED) * 2)
@@ -147,6 +151,19 @@ def test_gateway_without_a_leader_is_left_for_another(cluster: LocalCluster) -> 
     shift = run_script(cluster, steps, lambda client, _: client.request_shift(create_request()))
 
     assert shift.status == "accepted"
+
+
+def test_goaway_moves_the_client_without_repeating_an_unanswered_request(
+    cluster: LocalCluster,
+) -> None:
+    async def use(client: AsyncClient, received: list[bytes]) -> list[Shift]:
+        shifts = [await client.request_shift(create_request()) for _ in range(2)]
+        assert len(received) == 2
+        return shifts
+
+    shifts = run_script(cluster, ["accept after goaway", "accept on a new connection"], use)
+
+    assert [shift.status for shift in shifts] == ["accepted"] * 2
 
 
 def test_unreachable_region_is_not_mistaken_for_a_missing_shift(cluster: LocalCluster) -> None:

@@ -69,7 +69,7 @@ def _is_outcome(answer: Answer, may_be_in_log: bool) -> bool:
 
 
 class RegionChannel:
-    """Keeps at most one connection, to any of the region's gateways."""
+    """Sends on one connection at a time, to any of the region's gateways."""
 
     def __init__(
         self,
@@ -90,6 +90,7 @@ class RegionChannel:
         self._token = token
         self._handle_revocation = handle_revocation
         self._connection: GatewayConnection | None = None
+        self._migration_tasks: set[asyncio.Task[None]] = set()
         self._leave_time = float("-inf")
         self._connect_lock = asyncio.Lock()
         self._call_slots = asyncio.Semaphore(_MAX_CONCURRENT_CALL_COUNT)
@@ -172,6 +173,24 @@ class RegionChannel:
     def close(self) -> None:
         if self._connection is not None:
             self._connection.close()
+        for task in self._migration_tasks:
+            task.cancel()
+
+    def _start_migration(self, connection: GatewayConnection) -> None:
+        task = asyncio.create_task(self._migrate_connection(connection))
+        self._migration_tasks.add(task)
+        task.add_done_callback(self._migration_tasks.discard)
+
+    async def _migrate_connection(self, connection: GatewayConnection) -> None:
+        """Replace `connection`, which carries the requests until its successor is authenticated."""
+        with contextlib.closing(connection):
+            async with self._connect_lock:
+                for _ in self._gateways[1:]:
+                    if self._connection is connection:
+                        with contextlib.suppress(CeriseError):
+                            self._connection = await self._connect_next_gateway()
+            connection.close_when_idle()
+            await connection.closed.wait()
 
     def _leave_gateway(self, connection: GatewayConnection) -> None:
         """Try another gateway, in case only this one is cut off from the leader."""
@@ -229,6 +248,7 @@ class RegionChannel:
             self._tls_context,
             self._token,
             self._handle_revocation,
+            self._start_migration,
             timeout_seconds,
         )
         self._connect_timeout_seconds = _MIN_CONNECT_TIMEOUT_SECONDS

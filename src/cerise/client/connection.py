@@ -40,8 +40,15 @@ class _Exchange:
 class GatewayConnection(asyncio.Protocol):
     """Any timeout closes the connection, so that the caller moves to another gateway."""
 
-    def __init__(self, name: str, handle_revocation: Callable[[Answer], None]) -> None:
+    def __init__(
+        self,
+        name: str,
+        handle_revocation: Callable[[Answer], None],
+        handle_goaway: Callable[["GatewayConnection"], None],
+    ) -> None:
         self._name = name
+        self._handle_goaway = handle_goaway
+        self._is_draining = False
         self._handle_revocation = handle_revocation
         self._loop = asyncio.get_running_loop()
         self._transport: asyncio.Transport | None = None
@@ -62,10 +69,11 @@ class GatewayConnection(asyncio.Protocol):
         tls_context: ssl.SSLContext,
         token: str,
         handle_revocation: Callable[[Answer], None],
+        handle_goaway: Callable[["GatewayConnection"], None],
         timeout_seconds: float,
     ) -> "GatewayConnection":
         """Connect and authenticate. Raise UnavailableError or AuthorizationError."""
-        connection = cls(gateway.name, handle_revocation)
+        connection = cls(gateway.name, handle_revocation, handle_goaway)
         try:
             async with asyncio.timeout(timeout_seconds):
                 await connection._loop.create_connection(
@@ -134,6 +142,11 @@ class GatewayConnection(asyncio.Protocol):
         for key in self._replies:
             self._set_reply(key, self.error)
 
+    def close_when_idle(self) -> None:
+        """Close the connection as soon as it awaits no answer or reply."""
+        self._is_draining = True
+        self._close_if_drained()
+
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = transport  # type: ignore[assignment]
 
@@ -154,6 +167,15 @@ class GatewayConnection(asyncio.Protocol):
             payload = bytes(memoryview(self._input)[wire.FRAME_HEADER.size : end])
             del self._input[:end]
             self._handle_frame(kind, payload)
+        self._close_if_drained()
+
+    def _close_if_drained(self) -> None:
+        if (
+            self._is_draining
+            and not self._exchanges_by_tag
+            and all(reply.done() for reply in self._replies.values())
+        ):
+            self.close()
 
     async def _send_frame(self, frame: bytes, reply: Awaitable[object], seconds: float) -> None:
         timer = self._loop.call_later(seconds, self._handle_timeout, seconds)
@@ -192,6 +214,8 @@ class GatewayConnection(asyncio.Protocol):
         elif kind == SiteFrame.REVOCATIONS:
             for fields in wire.ANSWER_RECORD.iter_unpack(payload):
                 self._handle_revocation(Answer(*fields))
+        elif kind == SiteFrame.GOAWAY:
+            self._handle_goaway(self)
         elif kind == SiteFrame.ERROR:
             self.close(_decode_failure(payload))
         elif kind in (SiteFrame.RESULT, SiteFrame.CALL_ERROR):

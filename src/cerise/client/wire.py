@@ -58,6 +58,9 @@ class SiteFrame(IntEnum):
     CALL_ERROR = 9
     # Client: empty. The gateway returns it, unless it has no leader.
     PING = 10
+    # Gateway: empty. The gateway is stopping, but serves this connection for a little longer. The
+    # client should connect to another gateway, and then close this connection once it is idle.
+    GOAWAY = 11
 
 
 class FailureCode(StrEnum):

@@ -20,9 +20,13 @@ from cerise.transport.tls_server import TlsServer
 _FLUSH_DELAY_SECONDS = 0.001
 _TOKEN_CHECK_SECONDS = 1.0
 _TOKEN_CHECKS_PER_SLICE = 200
-_RELEASE_SECONDS = 4.0
-_RELEASE_STEP_SECONDS = 0.02
-_MIN_RELEASES_PER_STEP = 3
+_GOAWAY_SECONDS = 5.0
+_MIN_GOAWAYS_PER_SECOND = 250.0
+# How long a connection is served after its GOAWAY. It covers one failed attempt of the client.
+_GRACE_SECONDS = 2.0
+# With _DRAIN_SECONDS, this stays below the process's STOP_TIMEOUT_SECONDS.
+_RELEASE_SECONDS = _GOAWAY_SECONDS + _GRACE_SECONDS + 0.5
+_RELEASE_STEP_SECONDS = 0.01
 # How long a stopping gateway waits for the answers to its unanswered requests.
 _DRAIN_SECONDS = 0.5
 
@@ -83,17 +87,25 @@ class Gateway:
         self._rounds.close()
 
     async def _release_connections(self) -> None:
-        """Close each connection between two requests, slowly enough for the other gateways."""
-        step_count = round(_RELEASE_SECONDS / _RELEASE_STEP_SECONDS)
-        count_per_step = max(_MIN_RELEASES_PER_STEP, 2 * len(self._connections) // step_count)
-        deadline = time.monotonic() + _RELEASE_SECONDS
-        while self._connections and time.monotonic() < deadline:
-            busy_sender_ids = self._services.dispatcher.find_busy_senders()
-            closed_count = 0
-            for connection in list(self._connections):
-                closed_count += connection.close_if_idle(busy_sender_ids)
-                if closed_count == count_per_step:
-                    break
+        """Send GOAWAY slowly enough for the other gateways' handshakes, then close the rest.
+
+        A client that obeys it sends here until its next connection is ready, so no request waits
+        for a handshake (journal/rolling-restart.md).
+        """
+        connections = list(self._connections)
+        rate = max(_MIN_GOAWAYS_PER_SECOND, len(connections) / _GOAWAY_SECONDS)
+        start_time = time.monotonic()
+        notified_count = 0
+        while self._connections and (elapsed := time.monotonic() - start_time) < _RELEASE_SECONDS:
+            due_count = 1 + int(elapsed * rate)
+            for connection in connections[notified_count:due_count]:
+                connection.send_goaway()
+            notified_count = due_count
+            if elapsed > _GRACE_SECONDS:
+                expired = connections[: 1 + int((elapsed - _GRACE_SECONDS) * rate)]
+                busy_sender_ids = self._services.dispatcher.find_busy_senders()
+                for connection in self._connections.intersection(expired):
+                    connection.close_if_idle(busy_sender_ids)
             await asyncio.sleep(_RELEASE_STEP_SECONDS)
 
     def _apply_token_revocations(self, _alliance: Alliance) -> None:

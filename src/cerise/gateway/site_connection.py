@@ -118,12 +118,15 @@ class SiteConnection:
                 get_site_key(self._principal), self._send_revocations
             )
 
-    def close_if_idle(self, busy_sender_ids: set[int]) -> bool:
-        """Close the connection unless it awaits something, and return whether it was closed."""
-        is_idle = not (self._sender_id in busy_sender_ids or self._call_tasks or self._input)
-        if is_idle:
+    def send_goaway(self) -> None:
+        """Ask the client to move to another gateway, unless the connection has closed."""
+        if self in self._connections:
+            self._stream.write(encode_frame(SiteFrame.GOAWAY))
+
+    def close_if_idle(self, busy_sender_ids: set[int]) -> None:
+        """Close the connection unless it awaits something."""
+        if not (self._sender_id in busy_sender_ids or self._call_tasks or self._input):
             self._stream.close()
-        return is_idle
 
     def check_token(self) -> None:
         """Close the connection if its token has expired or been revoked."""

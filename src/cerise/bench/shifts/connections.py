@@ -17,6 +17,8 @@ from cerise.transport.sockets import configure_tcp_socket
 
 _RECEIVE_SIZE = 16_384
 _RETRY_SECONDS = 0.1
+# How long a replaced connection stays open for its answers. The gateway's deadline is shorter.
+_DRAIN_SECONDS = 0.5
 _ANSWERS_HEADER_SUFFIX = FRAME_HEADER.pack(0, SiteFrame.ANSWERS, PROTOCOL_VERSION)[4:]
 _HEADER_SIZE = FRAME_HEADER.size
 
@@ -38,7 +40,16 @@ class _State(Enum):
 class SiteConnection:
     """One site's connection to a region. After a failure it moves to the next of `gateways`."""
 
-    __slots__ = ("gateway_index", "gateways", "received", "socket", "state", "token", "unsent")
+    __slots__ = (
+        "gateway_index",
+        "gateways",
+        "owner",
+        "received",
+        "socket",
+        "state",
+        "token",
+        "unsent",
+    )
     socket: socket.socket
 
     def __init__(self, token: str, gateways: Sequence[GatewayAddress], gateway_index: int) -> None:
@@ -46,6 +57,9 @@ class SiteConnection:
         self.gateways = gateways
         self.gateway_index = gateway_index
         self.state = _State.CLOSED
+        # Set on the second connection that a site has during a migration: first on the successor
+        # until it is authenticated, then on the replaced socket. It is never reconnected.
+        self.owner: SiteConnection | None = None
         self.received = b""
         # None exactly when a frame can be written at once.
         self.unsent: deque[bytes] | None = deque()
@@ -66,6 +80,7 @@ class ConnectionPool:
         self._poller = PrecisePoller()
         self._connections: dict[int, SiteConnection] = {}
         self._retries: deque[tuple[float, SiteConnection]] = deque()
+        self._draining: deque[tuple[float, SiteConnection]] = deque()
         self._last_error = "no answer"
 
     def connect_sites(
@@ -131,6 +146,8 @@ class ConnectionPool:
                 self._fail_connection(connection, error)
         while self._retries and self._retries[0][0] <= time.monotonic():
             self._start_connection(self._retries.popleft()[1])
+        while self._draining and self._draining[0][0] <= time.monotonic():
+            self._close_connection(self._draining.popleft()[1])
 
     def _start_connection(self, connection: SiteConnection) -> None:
         host, port, _ = connection.get_gateway()
@@ -187,6 +204,7 @@ class ConnectionPool:
             raise ConnectionResetError("the gateway closed the connection")
         data = connection.received + data
         offset = 0
+        is_welcomed = False
         while len(data) - offset >= _HEADER_SIZE:
             payload_size, kind, _ = FRAME_HEADER.unpack_from(data, offset)
             end = offset + _HEADER_SIZE + payload_size
@@ -200,17 +218,37 @@ class ConnectionPool:
                 connection.state = _State.OPEN
                 self.open_count += 1
                 self._poller.epoll.modify(connection.socket, select.EPOLLIN | select.EPOLLOUT)
+                is_welcomed = True
+            elif kind == SiteFrame.GOAWAY and connection.owner is None:
+                index = connection.gateway_index + 1
+                successor = SiteConnection(connection.token, connection.gateways, index)
+                successor.owner = connection
+                self._start_connection(successor)
             elif kind == SiteFrame.ERROR:
                 message = f"the gateway answered {payload.decode(errors='replace')}"
                 if b'"unauthorized"' in payload:
                     raise AuthorizationError(message)
                 raise ConnectionAbortedError(message)
         connection.received = data[offset:]
+        if is_welcomed and connection.owner is not None:
+            self._finish_migration(connection.owner, connection)
+
+    def _finish_migration(self, owner: SiteConnection, successor: SiteConnection) -> None:
+        """Exchange the two sockets, as the client library does after GOAWAY."""
+        if owner.state is _State.OPEN:
+            owner.socket, successor.socket = successor.socket, owner.socket
+            owner.received, successor.received = successor.received, owner.received
+            owner.unsent, successor.unsent = successor.unsent, owner.unsent
+            owner.gateway_index = successor.gateway_index
+            self._connections.update({each.socket.fileno(): each for each in (owner, successor)})
+        self._draining.append((time.monotonic() + _DRAIN_SECONDS, successor))
 
     def _fail_connection(self, connection: SiteConnection, error: OSError) -> None:
         self._last_error = str(error)
         was_open = connection.state is _State.OPEN
         self._close_connection(connection)
+        if connection.owner is not None:
+            return
         connection.gateway_index += 1
         if was_open:
             self.disconnect_count += 1
