@@ -6,7 +6,7 @@ taskset -c 0 python benchmarks/aggregation.py --layout hybrid --parameter-count 
 import argparse
 import json
 
-from cerise.bench.round_compute import measure_compute
+from cerise.bench.rounds.compute import measure_compute
 from cerise.crypto import UpdateFormat
 
 

@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from cerise.bench.round_check import create_grid
+from cerise.bench.rounds.checker import create_grid
 from cerise.crypto import KeyShare
 from cerise.identity.keys import load_signing_key
 from cerise.rounds.blocking import call_aggregators

@@ -12,7 +12,7 @@ from unittest import mock
 
 import msgspec
 
-from cerise.bench.round_check import compute_expected_state, create_grid
+from cerise.bench.rounds.checker import compute_expected_state, create_grid
 from cerise.cluster.local import LocalCluster
 from cerise.cluster.provisioning import initialize_cluster
 from cerise.cluster.roles import TRAINING_ROLES

@@ -4,7 +4,7 @@ import sys
 
 import click
 
-from cerise.bench.round_run import RoundBenchmarkResult, run_round_benchmark
+from cerise.bench.rounds.run import RoundBenchmarkResult, run_round_benchmark
 from cerise.cli.common import format_option, format_table, print_result
 from cerise.crypto import Layout
 

@@ -20,7 +20,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from cerise.bench.faults.load_pool import issue_sites
 from cerise.bench.faults.record import ModelRecord, ModelUse, RoundObservation
-from cerise.bench.round_check import compute_expected_state, create_grid
+from cerise.bench.rounds.checker import compute_expected_state, create_grid
 from cerise.bench.workers import receive_from_parent, send_to_parent
 from cerise.config.alliance import load_alliance
 from cerise.errors import InputError, UnavailableError

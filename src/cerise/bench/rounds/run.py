@@ -11,8 +11,8 @@ import msgspec
 
 from cerise.bench.network import WideAreaNetwork
 from cerise.bench.resources import ResourceMonitor, RoleUsage
-from cerise.bench.round_check import compute_expected_state, create_grid
-from cerise.bench.round_compute import measure_compute
+from cerise.bench.rounds.checker import compute_expected_state, create_grid
+from cerise.bench.rounds.compute import measure_compute
 from cerise.cluster.local import LocalCluster
 from cerise.cluster.provisioning import initialize_cluster
 from cerise.cluster.roles import TRAINING_ROLES
