@@ -285,8 +285,8 @@ class AsyncClient:
         ]
         results = []
         try:
-            for task in asyncio.as_completed(tasks):
-                (shift,) = await task
+            for next_result in asyncio.as_completed(tasks):
+                (shift,) = await next_result
                 if _raise_for_caller_error(shift).power_kw is not None:
                     return shift
                 results.append(shift)
