@@ -2,7 +2,7 @@
 
 import asyncio
 import os
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from pathlib import Path
 
 import msgspec
@@ -15,15 +15,10 @@ from cerise.raft.timing import RaftOptions
 from cerise.transport import Listener, Router
 from tests.raft.ledger import chain_digest
 from tests.support.clusters import create_cluster, format_topology
+from tests.support.event_loop import wait_until_true
 
 OPTIONS = RaftOptions(max_cached_bytes=1 << 18)
 TIMEOUT_SECONDS = 60
-
-
-async def wait_until(is_done: Callable[[], object]) -> None:
-    async with asyncio.timeout(TIMEOUT_SECONDS):
-        while not is_done():
-            await asyncio.sleep(0.002)
 
 
 class RealMember:
@@ -69,7 +64,7 @@ class RealMember:
         self.raft.save_snapshot(
             Snapshot(log_index, msgspec.msgpack.encode(self.digest), self.file_names)
         )
-        await wait_until(lambda: self.raft.get_status().snapshot_index == log_index)
+        await wait_until_true(lambda: self.raft.get_status().snapshot_index == log_index)
 
     def take_proposal(self) -> bytes | None:
         proposal, self.proposal = self.proposal, None
@@ -123,7 +118,7 @@ class RealGroup:
             await member.kill()
 
     async def get_leader(self) -> RealMember:
-        await wait_until(lambda: any(member.raft.is_leader for member in self.list_running()))
+        await wait_until_true(lambda: any(member.raft.is_leader for member in self.list_running()))
         return next(member for member in self.list_running() if member.raft.is_leader)
 
     async def commit_payloads(self, count: int, size: int = 100) -> None:
@@ -139,7 +134,7 @@ class RealGroup:
                     await asyncio.sleep(0.002)
 
     async def wait_converged(self) -> None:
-        await wait_until(
+        await wait_until_true(
             lambda: all(
                 member.digest == self.expected_digest and not member.raft.is_recovering
                 for member in self.list_running()

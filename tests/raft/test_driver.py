@@ -17,8 +17,9 @@ from cerise.raft.force_recovery import force_recover
 from cerise.raft.segment_format import HEADER_BYTES
 from cerise.raft.segments import list_segment_paths
 from cerise.transport import open_connection
-from tests.raft.real_group import RealGroup, wait_until
+from tests.raft.real_group import RealGroup
 from tests.raft.storage import flip_bit
+from tests.support.event_loop import wait_until_true
 
 
 def run_with_group(test: Callable[[RealGroup, Path], Awaitable[None]]) -> Callable[[Path], None]:
@@ -79,7 +80,7 @@ async def test_wiped_or_damaged_member_is_rebuilt(group: RealGroup, _: Path) -> 
         await group.wait_converged()
         await group.commit_payloads(3)
         await group.wait_converged()
-    await wait_until(lambda: not (path / "damaged").exists())
+    await wait_until_true(lambda: not (path / "damaged").exists())
     assert len(list((path / "files").glob("part-*"))) == 2
 
 
@@ -112,7 +113,7 @@ async def test_invalid_frames_close_only_their_connection(group: RealGroup, _: P
         connection = await open_connection(*group.peers[2], group.tls[sender].peer_client)
         connection.send(1)
         connection.send(kind, payload)
-        await wait_until(lambda connection=connection: connection.is_closed)
+        await wait_until_true(lambda connection=connection: connection.is_closed)
     await group.commit_payloads(1)
     assert group.members[2].raft.term < 10**6
 

@@ -2,15 +2,12 @@
 
 import asyncio
 import contextlib
-import functools
 import time
-from collections.abc import AsyncIterator, Callable, Coroutine, Iterable
+from collections.abc import AsyncIterator, Iterable
 from dataclasses import dataclass, replace
-from typing import Any
 from unittest import mock
 
 import numpy as np
-import uvloop
 
 from cerise.cluster.local import LocalCluster
 from cerise.config.alliance import Role
@@ -27,22 +24,6 @@ from cerise.runtime.context import NodeContext
 from cerise.site.freshness import Clocks
 
 PERIOD_SECONDS = 300
-
-
-def run_in_loop(test: Callable[..., Coroutine[Any, Any, None]]) -> Callable[..., None]:
-    """Let pytest call a coroutine function."""
-
-    @functools.wraps(test)
-    def run_test(*arguments: Any, **fixtures: Any) -> None:
-        uvloop.run(test(*arguments, **fixtures))
-
-    return run_test
-
-
-async def wait_until_true(predicate: Callable[[], object]) -> None:
-    async with asyncio.timeout(60):
-        while not predicate():
-            await asyncio.sleep(0.01)
 
 
 @dataclass

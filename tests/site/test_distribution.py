@@ -25,11 +25,10 @@ from tests.site.support import (
     certify_model,
     create_model_data,
     publish_model,
-    run_in_loop,
     serve_models,
-    wait_until_true,
 )
 from tests.support.clusters import issue_test_token
+from tests.support.event_loop import run_in_loop, wait_until_true
 
 
 def create_follower(

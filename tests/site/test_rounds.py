@@ -7,8 +7,9 @@ from cerise.config.alliance import Role
 from cerise.rounds.blocking import call_aggregators
 from cerise.site.controller import Decision
 from cerise.site.simulator import SiteSimulator
-from tests.site.support import get_current_round, run_in_loop, wait_until_true
+from tests.site.support import get_current_round
 from tests.support.clusters import format_topology, run_cluster
+from tests.support.event_loop import run_in_loop, wait_until_true
 
 TRAINING = """[training]
 period_seconds = 2

@@ -26,8 +26,9 @@ from cerise.site.settings import Job, SiteSettings
 from cerise.site.simulated_site import Audit, Market, SimulatedSite, create_settings
 from cerise.site.simulator import SiteSimulator
 from cerise.site.view import AllianceView
-from tests.site.support import AdjustableClocks, run_in_loop, wait_until_true
+from tests.site.support import AdjustableClocks
 from tests.support.clusters import issue_test_token, run_cerise, run_cerise_json
+from tests.support.event_loop import run_in_loop, wait_until_true
 
 PRICES = {"north": 100.0, "central": 50.0, "south": 10.0}
 _test_numbers = itertools.count(1)
