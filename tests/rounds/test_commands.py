@@ -2,10 +2,6 @@
 
 import asyncio
 import json
-import os
-import re
-import subprocess
-import sys
 from pathlib import Path
 from typing import Any
 
@@ -24,6 +20,7 @@ from cerise.rounds.protocol import Bucket
 from cerise.rounds.signing import Signed
 from tests.rounds.training_cluster import TrainingCluster
 from tests.support.clusters import create_cluster, run_cerise, run_cerise_json
+from tests.support.documentation import run_examples
 
 DIGEST = bytes(32)
 CIPHERTEXTS = Bucket(1, "ciphertext")
@@ -179,15 +176,10 @@ def test_operator_and_aggregator_files_are_private(training_cluster: TrainingClu
 
 
 def test_documented_examples_run(training_cluster: TrainingCluster, tmp_path: Path) -> None:
-    text = (Path(__file__).parents[2] / "docs" / "rounds.md").read_text()
     (tmp_path / "grid").symlink_to(training_cluster.path)
-    environment = os.environ | {"PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}"}
-    outputs = [
-        subprocess.check_output([*command, code], cwd=tmp_path, env=environment, text=True)
-        for language, command in (("sh", ["bash", "-ec"]), ("python", [sys.executable, "-c"]))
-        for code in re.findall(rf"^```{language}\n(.*?)^```", text, re.MULTILINE | re.DOTALL)
-    ]
 
-    assert "is the certified training file" in outputs[0]
-    assert "Key epoch 2: 14 holders" in outputs[0]
-    assert "price.layer0.weight" in outputs[1]
+    output = run_examples(["docs/rounds.md"], tmp_path)
+
+    assert "is the certified training file" in output
+    assert "Key epoch 2: 14 holders" in output
+    assert "price.layer0.weight" in output
