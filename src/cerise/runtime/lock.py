@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import re
 import struct
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -10,6 +11,7 @@ from cerise.config.layout import NodeDirectory
 from cerise.errors import InputError, StorageError
 from cerise.files import write_file_atomically
 
+OWNER_FORMAT_VERSION = 1
 # `struct flock` on Linux: type, whence, start, length, pid.
 _FLOCK = struct.Struct("hhqqi4x")
 
@@ -57,6 +59,12 @@ def check_data_owner(directory: NodeDirectory) -> bool:
         owner = directory.data_owner_path.read_text(errors="replace").strip()
     except FileNotFoundError:
         return False
+    match = re.match(r"cerise-data (\d{1,9})\b", owner)
+    if match and int(match[1]) != OWNER_FORMAT_VERSION:
+        raise StorageError(
+            f"{directory.data_owner_path}: format_version={match[1]} is not supported (expected "
+            f"{OWNER_FORMAT_VERSION}); upgrade cerise"
+        )
     if owner != _format_owner(directory):
         raise StorageError(
             f"{directory.data_directory} belongs to {owner[:200]!r}, not to node {settings.name} "
@@ -75,4 +83,4 @@ def claim_data_directory(directory: NodeDirectory) -> None:
 
 def _format_owner(directory: NodeDirectory) -> str:
     settings = directory.load_settings()
-    return f"cerise-data 1 {settings.cluster_id} {settings.name}"
+    return f"cerise-data {OWNER_FORMAT_VERSION} {settings.cluster_id} {settings.name}"

@@ -5,20 +5,22 @@ Each row's `tag` holds its checksum, so a lookup verifies only the rows that it 
 
 import bisect
 import struct
+import zlib
 from collections.abc import Iterable, Iterator
 from typing import Literal, NoReturn
 
 import msgspec
 import numpy as np
 
-from cerise.errors import StorageError
+from cerise.errors import CeriseError, StorageError
 from cerise.reservations.host import FileStorage, Payload
 from cerise.reservations.kernels import scanning
 from cerise.reservations.records import SHIFT_DTYPE, Records, view_bytes
 
 FORMAT_VERSION = 1
 _MAGIC = b"CRSSHIFT"
-_HEADER = struct.Struct("<8sI4x")
+# Magic, version and the CRC-32 of both, which tells a newer version from a damaged one.
+_HEADER = struct.Struct("<8sII")
 _BLOCK_ROW_COUNT = 32_768
 
 # (id_high, id_low, site_key, source)
@@ -27,6 +29,10 @@ MIN_KEY: Key = (0, 0, 0, 0)
 # `refused` files expire first. `overlay` files hold later transitions of old shifts, whose IDs
 # would otherwise stretch the key range of every `accepted` file over the whole booking horizon.
 Category = Literal["accepted", "refused", "overlay"]
+
+
+def _encode_header(version: int) -> bytes:
+    return _HEADER.pack(_MAGIC, version, zlib.crc32(_MAGIC + version.to_bytes(4, "little")))
 
 
 def get_key(row: Records) -> Key:
@@ -70,10 +76,17 @@ class SealedFile:
         self._storage = storage
         self._file = storage.open_file(info.name)
         mapping = self._file.mapping
-        if len(mapping) != _HEADER.size + info.row_count * SHIFT_DTYPE.itemsize:
+        header = bytes(mapping[: _HEADER.size])
+        _, version, _ = _HEADER.unpack(header.ljust(_HEADER.size, b"\0"))
+        if header != _encode_header(version):
             self.discard_damaged()
-        if _HEADER.unpack_from(mapping) != (_MAGIC, FORMAT_VERSION):
-            # The snapshot that names the file has a supported version, so the file must too.
+        if version != FORMAT_VERSION:
+            # Not a StorageError, which would have the data replaced as damaged.
+            raise CeriseError(
+                f"sealed file {info.name} has format_version={version}, and this release reads "
+                f"{FORMAT_VERSION}; upgrade cerise"
+            )
+        if len(mapping) != _HEADER.size + info.row_count * SHIFT_DTYPE.itemsize:
             self.discard_damaged()
         self.rows_address: int = np.frombuffer(mapping, np.uint8).ctypes.data + _HEADER.size
 
@@ -116,7 +129,7 @@ def write_sealed_file(
     info = FileInfo(category, checksum_seed=storage.generate_file_id())
 
     def iterate_parts() -> Iterator[Payload]:
-        yield _HEADER.pack(_MAGIC, FORMAT_VERSION)
+        yield _encode_header(FORMAT_VERSION)
         for rows in blocks:
             if len(rows) > 0:
                 info.add_block(rows)

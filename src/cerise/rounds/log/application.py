@@ -5,7 +5,7 @@ from enum import Enum
 
 import msgspec
 
-from cerise.errors import StorageError
+from cerise.errors import CeriseError
 from cerise.raft.interface import Entry, RaftHandle, Snapshot
 from cerise.rounds.log.commands import Command
 from cerise.rounds.log.state import LogState
@@ -130,7 +130,8 @@ def _encode_versioned(value: object) -> bytes:
 
 def _strip_version(data: bytes) -> memoryview:
     if data[0] != FORMAT_VERSION:
-        raise StorageError(
+        # Not a StorageError, which would have the snapshot and the log replaced as damaged.
+        raise CeriseError(
             f"the round log has format version {data[0]} and this release reads "
             f"{FORMAT_VERSION}; upgrade cerise-grid"
         )

@@ -1,0 +1,91 @@
+"""Opens the files of an archived data directory as the processes do at their start."""
+
+import json
+import random
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+from unittest import mock
+
+from cerise.config.alliance import Alliance, load_alliance
+from cerise.config.layout import ClusterDirectory, NodeDirectory
+from cerise.raft.directory import MemberDirectory
+from cerise.raft.interface import Application, Entry
+from cerise.raft.member import RaftMember
+from cerise.raft.segmented_log import SegmentedLog
+from cerise.raft.timing import RaftOptions
+from cerise.reservations.replica import Replica
+from cerise.reservations.store.directory import DirectoryStorage
+from cerise.rounds.log.application import RoundLog
+from cerise.site.directory import SiteDirectory
+from cerise.site.follower import ModelFollower
+from cerise.site.view import AllianceView
+
+ARCHIVE_PATHS = sorted(Path(__file__).parent.glob("*.tar.xz"))
+_MAX_TAIL_BYTES = 1 << 30
+
+
+def replay_log(directory: NodeDirectory, application: Application, has_tail: bool = True) -> None:
+    """Restore the snapshot and, with `has_tail`, apply the entries after it."""
+    member_directory = MemberDirectory(directory.raft_directory)
+    log_store = SegmentedLog(member_directory, mock.Mock(), mock.Mock())
+    host = mock.Mock(get_monotonic_seconds=lambda: 0.0, get_wall_time_ms=lambda: 0)
+    member = RaftMember(0, 3, RaftOptions(), host, log_store, member_directory, random.Random(0))
+    member.start(application)
+    assert member.applied_index > 0 and not member_directory.quarantine_directory.exists()
+    if has_tail:
+        records, _ = member.state.log.get_records(member.applied_index + 1, _MAX_TAIL_BYTES)
+        for log_index, record in enumerate(records, member.applied_index + 1):
+            application.apply_entries(
+                [Entry(log_index, record.term, record.time_ms, record.payload)]
+            )
+
+
+@dataclass(frozen=True)
+class Fixture:
+    """An extracted archive."""
+
+    path: Path
+
+    @property
+    def expected(self) -> dict[str, Any]:
+        expected: dict[str, Any] = json.loads((self.path / "expected.json").read_bytes())
+        return expected
+
+    @property
+    def alliance(self) -> Alliance:
+        return load_alliance(self.path)
+
+    @property
+    def operator(self) -> NodeDirectory:
+        return self.get_node_directory(self.expected["operator"])
+
+    @property
+    def aggregator(self) -> NodeDirectory:
+        return self.get_node_directory(self.expected["aggregator"])
+
+    @property
+    def site(self) -> SiteDirectory:
+        return SiteDirectory(self.path / "site")
+
+    def get_node_directory(self, name: str) -> NodeDirectory:
+        return ClusterDirectory(self.path).get_node_directory(name)
+
+    def open_replica(self, region_index: int = 0, has_tail: bool = True) -> Replica:
+        directory = self.get_node_directory(self.expected["replicas"][region_index])
+        files = DirectoryStorage(MemberDirectory(directory.raft_directory).files_directory)
+        host = mock.Mock(files=files, get_monotonic_seconds=lambda: 0.0)
+        replica = Replica(self.alliance, region_index, mock.Mock(), host)
+        replay_log(directory, replica, has_tail)
+        return replica
+
+    def open_round_log(self, has_tail: bool = True) -> RoundLog:
+        log = RoundLog(mock.Mock(), lambda: None, lambda: 0.0)
+        replay_log(self.aggregator, log, has_tail)
+        return log
+
+    def open_site_model(self) -> ModelFollower:
+        # The archive holds no token, and loading the model needs only the operator's index.
+        with mock.patch("cerise.site.follower.read_unverified_principal"):
+            model_path = self.site.data_directory / "model"
+            return ModelFollower(AllianceView(self.alliance), "", model_path=model_path)

@@ -1,0 +1,154 @@
+"""This release opens the whole data directory of every earlier format version."""
+
+import json
+
+import msgspec
+import numpy as np
+import pytest
+
+from cerise.client import wire
+from cerise.client.shifts import ShiftCodec
+from cerise.identity.authority import verify_first_manifest
+from cerise.learning.forecast import load_policy
+from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
+from cerise.learning.ledger import load_ledger
+from cerise.learning.optimizer import decode_state
+from cerise.raft.inspection import inspect_storage
+from cerise.reservations.codes import INTERVAL_SECONDS
+from cerise.reservations.replica import Replica
+from cerise.rounds.aggregator.chunk_store import ChunkStore
+from cerise.rounds.certificates import verify_model_certificate
+from cerise.rounds.keys import EpochCertificate
+from cerise.rounds.operator.signing_record import SigningRecord
+from cerise.rounds.protocol import Bucket
+from cerise.rounds.roster import create_roster
+from cerise.runtime.lock import check_data_owner
+from cerise.site.state import load_state
+from tests.compatibility.support import ARCHIVE_PATHS, Fixture
+
+SHIFT_FIELDS = ("id", "status", "reason", "source", "destination", "power_kw", "start", "end")
+
+
+def select_fields(shift: dict[str, object]) -> list[object]:
+    return [shift.get(name) for name in (*SHIFT_FIELDS, "route")]
+
+
+def list_shifts(replica: Replica) -> list[list[object]]:
+    codec, machine = ShiftCodec(replica.alliance.topology), replica.machine
+    pages = machine.store.create_view(machine.select_retained()).iterate_pages()
+    answers = (wire.ANSWER_RECORD.unpack_from(row.tobytes()) for rows in pages for row in rows)
+    shifts = (codec.decode_answer(wire.Answer(*fields)) for fields in answers)
+    return [select_fields(json.loads(msgspec.json.encode(shift))) for shift in shifts]
+
+
+def test_an_archive_exists() -> None:
+    assert ARCHIVE_PATHS
+
+
+def test_archive_holds_no_secret(stored: Fixture) -> None:
+    for path in filter(lambda path: path.is_file(), stored.path.rglob("*")):
+        assert path.suffix not in (".key", ".share", ".token", ".pem")
+        assert b"PRIVATE KEY" not in path.read_bytes()
+
+
+def test_manifest_and_node_settings(stored: Fixture) -> None:
+    alliance = verify_first_manifest((stored.path / "alliance.json").read_bytes(), "the fixture")
+
+    assert alliance == stored.alliance
+    assert [region.name for region in alliance.topology.regions] == ["north", "south"]
+    assert len(alliance.operator_public_keys) == 10
+    for path in (stored.path / "nodes").iterdir():
+        directory = stored.get_node_directory(path.name)
+        assert directory.load_settings().cluster_id == alliance.cluster_id
+        assert check_data_owner(directory)
+
+
+def test_source_replica_has_every_shift_and_line_change(stored: Fixture) -> None:
+    expected_shifts = stored.expected["shifts"]
+    assert [shift["status"] for shift in expected_shifts] == [
+        "accepted",
+        "cancelled",
+        "refused",
+    ] * 2
+    expected = list(map(select_fields, expected_shifts))
+    inspect_storage(stored.get_node_directory(stored.expected["replicas"][0]).raft_directory)
+
+    snapshot, replica = stored.open_replica(has_tail=False), stored.open_replica()
+
+    assert {file.info.category for file in snapshot.machine.store.files} >= {"accepted", "refused"}
+    assert list_shifts(snapshot) == sorted(expected[:3])
+    assert list_shifts(replica) == sorted(expected)
+    lines = replica.machine.lines
+    assert [record.change.limit_kw for record in lines.records.values()] == [350_000, 300_000]
+    interval = stored.expected["start_seconds"] // INTERVAL_SECONDS
+    cells = lines.read_cells(0, interval, interval + 4)
+    assert cells["limit_kw"].tolist() == [300_000] * 4
+    assert cells["booked_kw"].tolist() == [200_000] * 3 + [0]
+
+
+def test_destination_replica_has_the_accepted_shifts(stored: Fixture) -> None:
+    shifts = stored.expected["shifts"]
+
+    actual = [shift for shift in list_shifts(stored.open_replica(1)) if "accepted" in shift]
+
+    assert actual == sorted(select_fields(each) for each in shifts if each["status"] == "accepted")
+
+
+def test_aggregator_has_every_round_and_a_whole_model(stored: Fixture) -> None:
+    expected_rounds, roster = stored.expected["published_rounds"], create_roster(stored.alliance)
+    inspect_storage(stored.aggregator.raft_directory)
+
+    snapshot, state = stored.open_round_log(has_tail=False).state, stored.open_round_log().state
+
+    assert snapshot.models[-1].round_number < state.models[-1].round_number == expected_rounds[-1]
+    published = [each.round_number for each in state.finished if each.phase == "published"]
+    assert published == expected_rounds
+    assert EpochCertificate.decode(state.epochs[0].certificate, roster).public_key.epoch == 1
+    statements = [verify_model_certificate(each.certificate, roster) for each in state.models]
+    chunks = ChunkStore(stored.aggregator.data_directory / "chunks")
+    # Each chunk is on three of the five aggregators. A model this small has one for each file.
+    *_, statement = (
+        each
+        for each in statements
+        if len(chunks.list_digests(Bucket(each.round_number, "model"))) == 2
+    )
+    bucket = Bucket(statement.round_number, "model")
+    training_data, inference_data = (
+        b"".join(chunks.read_chunk(bucket, digest) for digest in file.chunk_digests)
+        for file in (statement.training_file, statement.inference_file)
+    )
+    statement.training_file.verify_content(training_data)
+    statement.inference_file.verify_content(inference_data)
+    assert decode_state(training_data).layout.hidden_width == 4
+    load_policy(inference_data)
+
+
+def test_operator_has_its_history_ledger_and_signing_record(stored: Fixture) -> None:
+    directory, first_round = stored.operator.data_directory, stored.expected["published_rounds"][0]
+    store = HistoryStore(directory / DIRECTORY_NAME)
+
+    sums = {
+        summary.name: np.nansum(store.read_series(summary.name).values)
+        for summary in store.list_series()
+    }
+    ledger = load_ledger(directory)
+    record = SigningRecord(directory / "rounds" / "signed.json")
+
+    assert sums == pytest.approx(stored.expected["series_sums"])
+    assert ledger.schedule.settings == stored.alliance.topology.privacy
+    assert ledger.last_round >= record.get_latest_round("contribution") > first_round
+    model = decode_state((directory / "rounds" / "model.safetensors").read_bytes())
+    assert model.layout.hidden_width == 4
+
+
+def test_site_has_its_settings_progress_and_model(stored: Fixture) -> None:
+    site = stored.site
+
+    state = load_state(site.data_directory / "state.json")
+
+    assert site.load_site_settings().power_cap_kw == 100
+    assert [progress.job for progress in state.jobs] == site.load_inputs().jobs
+    assert state.jobs[0].job.energy_kwh == 60
+    (setpoint,) = json.loads(site.setpoints_path.read_bytes())["setpoints"]
+    assert [each.power_kw for each in state.commitments] == pytest.approx([setpoint["home_kw"]])
+    assert stored.open_site_model().guard.highest_version in stored.expected["published_rounds"]
