@@ -18,6 +18,7 @@ No way was found to read an update within the threat model.
 | A peer's key was compared with the manifest only in the handshake | A replaced node kept its open connections | Connections repeat the check after each new manifest |
 | A client without a token could make a gateway buffer 8 MiB of `/openapi.json` | By calculation, 8 GiB over 1,024 connections | 64 KiB until authentication |
 | A replica accepted a connection from any certificate, and refused only complete frames | By calculation, a competitor's node could make it hold 64 frames of 32 MiB | Other roles are disconnected at once |
+| The ports between nodes bounded concurrent handshakes but not their rate | Anybody who reached a leader's port could occupy its event loop | 200 accepts a second |
 | The dashboard reloaded its verifier on a new revision, which a revocation is not | It served a revoked token. Gateways still refused it | It reloads before each check |
 | `insecure-test` left no trace outside the topology file | A copied test topology would have sent real gradients without privacy | Warnings in the log and in `round list`. With the policy trainer it is refused outside a local cluster |
 | The quorum search compared every set of 10 with every other share before it tried one, and that counted against a fixed 1 s timeout | On a slow machine, or with 18 holders, each retry tried a single quorum, so wrong partial decryptions could abort a round that had 10 correct ones | Below |
@@ -38,7 +39,8 @@ trains the policy under it, on generated history.
 The code was as designed, and the pages claimed too much or left something out.
 
 - A lying replica was said to overbook only its own region's lines. `RESTORE` and `REPORT` messages
-  are applied unchecked at any time, so it can overbook any region's.
+  were applied unchecked at any time, so it can overbook any region's. `REPORT` now creates a shift
+  only during a rebuild. `RESTORE` is unchanged.
 - A line's owner reads its competitors' shifts on that line, and the page did not say so.
 - Clients do not check a server's key against the manifest, and the administrator's certificate
   cannot be revoked.
@@ -85,5 +87,10 @@ a replay of earlier attestations. Both recover the victim's update once their co
 - One key-generation trap, the changed share, also runs on real processes. The other traps that need
   a lying aggregator still run in one process, with the operators' real steps.
 - The gateway's site protocol and HTTP API ran under the fuzzer for 421 s each with a 1 GiB cap:
-  799,424 and 818,586 inputs, about 165 MiB, no failure. The targets include authorization and the
+  799,424 and 818,586 inputs, at most 261 MiB, no failure. The targets include authorization and the
   dispatcher, but no replica. The C code of httptools and msgspec is not instrumented.
+- `tests/rounds` takes 213 s for 186 tests on 2 cores of a loaded, shared machine, against an aim of
+  150 s. Verifying each signature once for all 14 scripted operators saved 7 s of CPU, and the faster
+  search took the test with four wrong partial decryptions from 23 s to under 3 s. Most of the rest
+  is rounds and starts of 19 real processes. Sharing one cluster across modules would save two
+  starts, but was only considered: it makes the tests depend on their order.

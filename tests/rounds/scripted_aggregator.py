@@ -38,9 +38,18 @@ from cerise.rounds.update_format import create_update_format
 
 OPERATORS = tuple(range(14))
 SIGNERS = [Signer("test", index, Ed25519PrivateKey.generate()) for index in OPERATORS]
+
+
+class _CachingPublicKey:
+    """Verifies a signature once for all 14 operators. A failure is not cached."""
+
+    def __init__(self, signer: Signer) -> None:
+        self.verify = cache(signer.private_key.public_key().verify)
+
+
 ROSTER = Roster(
     "test",
-    {signer.operator_index: signer.private_key.public_key() for signer in SIGNERS},
+    {signer.operator_index: cast(Any, _CachingPublicKey(signer)) for signer in SIGNERS},
     OPERATORS,
 )
 
