@@ -11,11 +11,11 @@ import msgspec
 import uvloop
 
 from cerise.cli.common import cluster_option, format_option, is_json_selected, print_result
+from cerise.concurrency import run_until_first
 from cerise.config.alliance import load_alliance
 from cerise.config.units import format_power, parse_duration_seconds, parse_power_kw
 from cerise.errors import CeriseError, InputError
 from cerise.identity.principal import MAX_TOKEN_LENGTH
-from cerise.rounds.concurrency import run_until_first
 from cerise.runtime.lock import lock_node_directory
 from cerise.runtime.logs import configure_logging
 from cerise.runtime.process import raise_file_limit

@@ -21,6 +21,7 @@ from cerise.client.shifts import (
     encode_reference,
     get_unix_seconds,
 )
+from cerise.concurrency import cancel_tasks
 from cerise.config.alliance import Alliance, Role
 from cerise.errors import AuthorizationError, InputError, UnavailableError
 from cerise.identity.principal import TokenRole, read_unverified_principal
@@ -291,9 +292,7 @@ class AsyncClient:
                     return shift
                 results.append(shift)
         finally:
-            for task in tasks:
-                task.cancel()
-            await asyncio.gather(*tasks, return_exceptions=True)
+            await cancel_tasks(tasks)
         shift = min(results, key=_rank_lookup_result)
         if _rank_lookup_result(shift) > 1:
             return msgspec.structs.replace(shift, source=None)

@@ -8,6 +8,7 @@ from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 from cerise.client.async_client import DEFAULT_TIMEOUT_SECONDS, AsyncClient
 from cerise.client.shifts import Shift
+from cerise.concurrency import cancel_tasks
 from cerise.config.alliance import Alliance
 
 _Parameters = ParamSpec("_Parameters")
@@ -87,10 +88,7 @@ class Client:
         self.close()
 
     async def _shut_down(self) -> None:
-        tasks = asyncio.all_tasks() - {asyncio.current_task()}
-        for task in tasks:
-            task.cancel()
-        await asyncio.gather(*tasks, return_exceptions=True)
+        await cancel_tasks(asyncio.all_tasks() - {asyncio.current_task()})
         await self._client.close()
 
     def _run_coroutine(self, coroutine: Coroutine[Any, Any, _Result]) -> _Result:

@@ -8,6 +8,7 @@ from collections.abc import Awaitable, Callable, Coroutine, Iterator
 from typing import Any
 
 from cerise.client.shifts import Shift
+from cerise.concurrency import cancel_tasks
 from cerise.errors import AuthorizationError
 
 RevocationCallback = Callable[[Shift], Awaitable[None] | None]
@@ -51,10 +52,7 @@ class RevocationHandler:
 
     async def cancel_tasks(self) -> None:
         self.callback = None
-        tasks = list(self._tasks.values())
-        for task in tasks:
-            task.cancel()
-        await asyncio.gather(*tasks, return_exceptions=True)
+        await cancel_tasks(list(self._tasks.values()))
 
     async def _run_task(self, key: object, run: Callable[[], Coroutine[Any, Any, None]]) -> None:
         try:

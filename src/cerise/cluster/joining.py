@@ -13,7 +13,7 @@ from cerise.cluster.provisioning import (
     create_private_directory,
     write_default_tokens,
 )
-from cerise.config.alliance import Alliance, Role, decode_versioned_json, load_alliance
+from cerise.config.alliance import Alliance, Role, load_alliance
 from cerise.config.layout import NodeDirectory, NodeSettings
 from cerise.errors import AuthorizationError, InputError
 from cerise.identity.authority import verify_first_manifest, verify_manifest
@@ -25,6 +25,7 @@ from cerise.identity.keys import (
     save_private_key,
 )
 from cerise.identity.manifests import install_manifest, write_manifest
+from cerise.versioning import decode_versioned_json
 
 REQUEST_FORMAT_VERSION = 1
 

@@ -2,12 +2,13 @@
 
 from enum import StrEnum
 from pathlib import Path
-from typing import Annotated, TypeVar
+from typing import Annotated
 
 import msgspec
 
 from cerise.config.topology import Topology, find_name_index
 from cerise.errors import InputError, StorageError
+from cerise.versioning import decode_versioned_json
 
 FORMAT_VERSION = 1
 MANIFEST_FILE_NAME = "alliance.json"
@@ -16,8 +17,6 @@ MAX_MANIFEST_BYTES = 16 << 20
 LOOPBACK_HOST = "127.0.0.1"
 # Nodes on these hosts live in the cluster directory. Even 127.0.0.2 counts as another machine.
 LOCAL_HOSTS = (LOOPBACK_HOST, "localhost")
-
-_Document = TypeVar("_Document")
 
 
 class Role(StrEnum):
@@ -107,26 +106,6 @@ class ManifestFile(msgspec.Struct, frozen=True):
     format_version: int
     signature: bytes
     alliance: msgspec.Raw
-
-
-class _VersionField(msgspec.Struct):
-    format_version: int
-
-
-def decode_versioned_json(
-    content: bytes, source: object, document_type: type[_Document], supported_version: int
-) -> _Document:
-    """Decode a JSON object with a `format_version`. StorageError messages start with `source`."""
-    try:
-        version = msgspec.json.decode(content, type=_VersionField).format_version
-        if version != supported_version:
-            raise StorageError(
-                f"{source}: format_version={version} is not supported (expected "
-                f"{supported_version}); upgrade cerise"
-            )
-        return msgspec.json.decode(content, type=document_type)
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-        raise StorageError(f"{source}: {error}; replace it with an intact copy") from None
 
 
 def decode_manifest_file(content: bytes, source: object) -> ManifestFile:

@@ -5,9 +5,10 @@ from pathlib import Path
 
 import msgspec
 
-from cerise.config.alliance import LOOPBACK_HOST, decode_versioned_json
+from cerise.config.alliance import LOOPBACK_HOST
 from cerise.errors import InputError
 from cerise.files import write_file_atomically
+from cerise.versioning import decode_versioned_json
 
 NODE_FORMAT_VERSION = 1
 CA_CERTIFICATE_FILE_NAME = "ca.pem"

@@ -18,6 +18,7 @@ from cerise.client import AsyncClient, ShiftRequest
 from cerise.client.shifts import get_interval_start
 from cerise.cluster.local import LocalCluster
 from cerise.cluster.precompile import precompile_kernels
+from cerise.concurrency import run_all, run_until_first
 from cerise.config.alliance import Role
 from cerise.config.units import format_power
 from cerise.dashboard.server import Dashboard
@@ -34,7 +35,6 @@ from cerise.identity.tls import create_admin_context
 from cerise.learning.model import ModelLayout
 from cerise.reservations.codes import INTERVAL_SECONDS
 from cerise.rounds.client import RoundClient
-from cerise.rounds.concurrency import run_all, run_until_first
 from cerise.site.simulator import SiteSimulator, issue_identities
 
 FIRST_MODEL_TIMEOUT_SECONDS = 300.0

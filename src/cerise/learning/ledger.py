@@ -4,10 +4,10 @@ from pathlib import Path
 
 import msgspec
 
-from cerise.config.alliance import decode_versioned_json
 from cerise.errors import InputError
 from cerise.files import sync_directory, write_file_atomically
 from cerise.learning.eligibility import PrivacySchedule
+from cerise.versioning import decode_versioned_json
 
 FORMAT_VERSION = 1
 

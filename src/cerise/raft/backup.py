@@ -7,7 +7,6 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from cerise.config.alliance import decode_versioned_json
 from cerise.errors import InputError, StorageError
 from cerise.files import write_file_atomically
 from cerise.raft.directory import MemberDirectory
@@ -17,6 +16,7 @@ from cerise.raft.messages import DiskState
 from cerise.raft.segments import append_hard_state, has_frames, list_segment_paths
 from cerise.raft.snapshots import MANIFEST_NAME, SnapshotStore, encode_manifest
 from cerise.runtime.copying import copy_file, create_directory_atomically
+from cerise.versioning import decode_versioned_json
 
 BACKUP_FILE_NAME = "backup.json"
 _FORMAT_VERSION = 1

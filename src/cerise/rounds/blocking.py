@@ -4,10 +4,10 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 
+from cerise.concurrency import Result
 from cerise.config.alliance import load_alliance
 from cerise.identity.tls import create_admin_context
 from cerise.rounds.client import RoundClient
-from cerise.rounds.concurrency import Result
 
 
 def call_aggregators(

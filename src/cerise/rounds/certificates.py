@@ -7,7 +7,9 @@ from typing import Annotated, Literal
 import msgspec
 from blake3 import blake3
 
+from cerise.errors import StorageError
 from cerise.rounds.signing import Certificate, Roster, Statement, VerificationError
+from cerise.versioning import decode_versioned_json
 
 CERTIFICATE_FORMAT_VERSION = 1
 CHUNK_SIZE = 1 << 20
@@ -77,11 +79,8 @@ def verify_model_certificate(certificate: Certificate, roster: Roster) -> ModelS
     return roster.verify_certificate(certificate, ModelStatement)
 
 
-class _FormatHeader(msgspec.Struct):
+class _CertificateDocument(msgspec.Struct):
     format_version: int
-
-
-class _CertificateDocument(_FormatHeader):
     certificate: Certificate
 
 
@@ -93,15 +92,11 @@ def encode_certificate(certificate: Certificate) -> bytes:
 def decode_certificate(document: bytes) -> Certificate:
     """Parse the output of `encode_certificate` without checking signatures."""
     try:
-        format_version = msgspec.json.decode(document, type=_FormatHeader).format_version
-        if format_version != CERTIFICATE_FORMAT_VERSION:
-            raise VerificationError(
-                f"the certificate has format_version={format_version} and this release reads "
-                f"{CERTIFICATE_FORMAT_VERSION}; upgrade cerise-grid"
-            )
-        return msgspec.json.decode(document, type=_CertificateDocument).certificate
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-        raise VerificationError(f"malformed model certificate: {error}") from None
+        return decode_versioned_json(
+            document, "the model certificate", _CertificateDocument, CERTIFICATE_FORMAT_VERSION
+        ).certificate
+    except StorageError as error:
+        raise VerificationError(str(error)) from None
 
 
 def get_certificate_path(model_path: Path) -> Path:

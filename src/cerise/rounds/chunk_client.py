@@ -9,10 +9,10 @@ import asyncio
 import contextlib
 from collections.abc import Mapping, Sequence
 
+from cerise.concurrency import map_concurrently, run_all
 from cerise.errors import CeriseError, UnavailableError
 from cerise.rounds import protocol
 from cerise.rounds.certificates import compute_digest
-from cerise.rounds.concurrency import map_concurrently, run_all
 from cerise.rounds.links import AggregatorLinks
 from cerise.rounds.protocol import Bucket, ChunkInfo
 

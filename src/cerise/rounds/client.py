@@ -4,12 +4,12 @@ import asyncio
 import ssl
 from collections.abc import AsyncIterator
 
+from cerise.concurrency import run_all
 from cerise.config.alliance import Alliance
 from cerise.errors import InputError, UnavailableError
 from cerise.rounds import protocol
 from cerise.rounds.certificates import FileKind, ModelStatement, verify_model_certificate
 from cerise.rounds.chunk_client import WINDOW_CHUNK_COUNT, fetch_chunk
-from cerise.rounds.concurrency import run_all
 from cerise.rounds.links import AddressResolver, AggregatorLinks
 from cerise.rounds.log.commands import RetryRound
 from cerise.rounds.log.state import RETAINED_MODEL_COUNT, RETAINED_SUMMARY_COUNT

@@ -9,7 +9,7 @@ from urllib.parse import urlencode
 
 import structlog
 
-from cerise.config.alliance import MAX_MANIFEST_BYTES, Node, Role, decode_versioned_json
+from cerise.config.alliance import MAX_MANIFEST_BYTES, Node, Role
 from cerise.errors import CeriseError, StorageError, UnavailableError
 from cerise.files import write_file_atomically
 from cerise.identity.principal import read_unverified_principal
@@ -21,6 +21,7 @@ from cerise.rounds.signing import Certificate, VerificationError
 from cerise.site.freshness import Clocks, FreshnessGuard, Model
 from cerise.site.view import AllianceView
 from cerise.transport.http.client import ClientResponse, HttpsConnection
+from cerise.versioning import decode_versioned_json
 
 MODEL_FILE_VERSION = 1
 IDLE_TIMEOUT_SECONDS = 20.0

@@ -16,12 +16,12 @@ from pathlib import Path
 import msgspec
 from threadpoolctl import threadpool_limits
 
+from cerise.concurrency import map_concurrently
 from cerise.config.alliance import Alliance, load_alliance
 from cerise.errors import InputError
 from cerise.identity.credentials import find_signing_key_path
 from cerise.identity.keys import load_signing_key
 from cerise.identity.tokens import TokenRole, issue_token
-from cerise.rounds.concurrency import map_concurrently
 from cerise.site.controller import Decision
 from cerise.site.simulated_site import DAY_SECONDS, Audit, Market, SimulatedSite, create_settings
 from cerise.site.view import AllianceView

@@ -5,9 +5,9 @@ from typing import Literal
 
 import msgspec
 
-from cerise.config.alliance import decode_versioned_json
 from cerise.files import write_file_atomically
 from cerise.site.settings import Job
+from cerise.versioning import decode_versioned_json
 
 FORMAT_VERSION = 1
 

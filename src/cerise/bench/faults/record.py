@@ -11,9 +11,9 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from cerise.config.alliance import decode_versioned_json
 from cerise.config.topology import Topology
 from cerise.errors import InputError
+from cerise.versioning import decode_versioned_json
 
 FORMAT_VERSION = 1
 # A run books this many intervals. Large shifts and limit changes compete for the first few.

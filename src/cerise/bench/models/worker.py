@@ -9,8 +9,8 @@ import msgspec
 import uvloop
 
 from cerise.bench.workers import receive_from_parent, send_to_parent
+from cerise.concurrency import run_until_first
 from cerise.config.alliance import load_alliance
-from cerise.rounds.concurrency import run_until_first
 from cerise.runtime.logs import configure_logging
 from cerise.runtime.process import raise_file_limit
 from cerise.site.follower import ModelFollower

@@ -26,9 +26,10 @@ from cerise.bench.shifts.line_loads import (
 )
 from cerise.bench.shifts.line_state import LineState
 from cerise.bench.shifts.statistics import Statistics
-from cerise.config.alliance import Role, decode_versioned_json
+from cerise.config.alliance import Role
 from cerise.config.topology import Topology
 from cerise.errors import InputError
+from cerise.versioning import decode_versioned_json
 
 RUN_FORMAT_VERSION = 1
 RUN_FILE_NAME = "run.json"

@@ -2,12 +2,12 @@
 
 import asyncio
 
+from cerise.concurrency import map_concurrently, run_all
 from cerise.crypto import CiphertextError, RoundCipher
 from cerise.errors import UnavailableError
 from cerise.rounds.aggregator.chunk_service import ChunkService
 from cerise.rounds.aggregator.replica import LogReplica
 from cerise.rounds.chunk_client import inspect_replicated_chunks
-from cerise.rounds.concurrency import map_concurrently, run_all
 from cerise.rounds.links import AggregatorLinks
 from cerise.rounds.log.commands import AddContribution, RecordAdmission
 from cerise.rounds.log.transitions import check_contribution

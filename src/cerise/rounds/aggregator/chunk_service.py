@@ -6,13 +6,13 @@ from collections import Counter
 from collections.abc import Mapping
 from dataclasses import dataclass
 
+from cerise.concurrency import run_all
 from cerise.errors import InputError, UnavailableError
 from cerise.learning.model import ModelLayout
 from cerise.rounds import protocol
 from cerise.rounds.aggregator.chunk_store import ChunkStore
 from cerise.rounds.aggregator.replica import LogReplica
 from cerise.rounds.chunk_client import WINDOW_CHUNK_COUNT, fetch_chunk
-from cerise.rounds.concurrency import run_all
 from cerise.rounds.links import AggregatorLinks
 from cerise.rounds.protocol import Bucket
 from cerise.rounds.signing import Signed, decode_statement

@@ -3,11 +3,11 @@
 import contextlib
 import time
 
+from cerise.concurrency import run_all
 from cerise.errors import UnavailableError
 from cerise.rounds.aggregator.replica import LogReplica
 from cerise.rounds.certificates import ModelStatement
 from cerise.rounds.chunk_client import inspect_replicated_chunks
-from cerise.rounds.concurrency import run_all
 from cerise.rounds.links import AggregatorLinks
 from cerise.rounds.log.commands import Command, PublishModel
 from cerise.rounds.log.deadlines import find_next_deadline

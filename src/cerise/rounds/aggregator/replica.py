@@ -3,10 +3,10 @@
 import asyncio
 import time
 
+from cerise.concurrency import ChangeSignal, Result
 from cerise.crypto import PublicKey, RoundCipher
 from cerise.errors import UnavailableError
 from cerise.raft.interface import RaftHandle
-from cerise.rounds.concurrency import ChangeSignal, Result
 from cerise.rounds.keys import EpochCertificate
 from cerise.rounds.log.application import Outcome, RoundLog
 from cerise.rounds.log.commands import Command

@@ -6,6 +6,7 @@ from typing import assert_never
 import msgspec
 from prometheus_client import Gauge
 
+from cerise.concurrency import limit_worker_threads, run_until_first
 from cerise.crypto.precompile import compile_kernels
 from cerise.errors import InputError
 from cerise.raft.node import create_driver
@@ -21,7 +22,6 @@ from cerise.rounds.aggregator.chunk_store import ChunkStore
 from cerise.rounds.aggregator.key_service import KeyService
 from cerise.rounds.aggregator.leader import run_leader_duties
 from cerise.rounds.aggregator.replica import LogReplica
-from cerise.rounds.concurrency import limit_worker_threads, run_until_first
 from cerise.rounds.links import AggregatorLinks
 from cerise.rounds.log.commands import AddContribution, ClientCommand
 from cerise.rounds.refusals import RefusedError

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 
 import structlog
 
+from cerise.concurrency import map_concurrently, run_all
 from cerise.crypto import DecryptionError, OpenedSum
 from cerise.errors import CeriseError, UnavailableError
 from cerise.rounds import protocol
@@ -16,7 +17,6 @@ from cerise.rounds.chunk_client import (
     get_rotation,
     upload_shared_chunks,
 )
-from cerise.rounds.concurrency import map_concurrently, run_all
 from cerise.rounds.log.commands import MAX_MARGIN_BITS, AddCertification
 from cerise.rounds.operator.checks import select_holder_statements
 from cerise.rounds.operator.holder import VerifiedManifest

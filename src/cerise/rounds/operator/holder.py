@@ -4,10 +4,10 @@ import asyncio
 import contextlib
 from dataclasses import dataclass
 
+from cerise.concurrency import map_concurrently
 from cerise.errors import CeriseError
 from cerise.rounds.certificates import compute_digest
 from cerise.rounds.chunk_client import WINDOW_CHUNK_COUNT, fetch_chunk, upload_chunks
-from cerise.rounds.concurrency import map_concurrently
 from cerise.rounds.log.commands import AddEndorsement, AddPartialDecryption
 from cerise.rounds.log.state import ActiveRound
 from cerise.rounds.operator.checks import select_holder_statements, verify_header, verify_manifest

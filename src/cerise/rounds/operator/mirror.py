@@ -4,10 +4,10 @@ import asyncio
 
 import structlog
 
+from cerise.concurrency import ChangeSignal
 from cerise.errors import CeriseError
 from cerise.rounds import protocol
 from cerise.rounds.certificates import ModelStatement, verify_model_certificate
-from cerise.rounds.concurrency import ChangeSignal
 from cerise.rounds.links import AggregatorLinks
 from cerise.rounds.log.state import ActiveRound
 from cerise.rounds.signing import Certificate, Roster

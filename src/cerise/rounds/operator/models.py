@@ -9,6 +9,7 @@ from pathlib import Path
 import numpy as np
 import structlog
 
+from cerise.concurrency import ChangeSignal, map_concurrently
 from cerise.crypto import OpenedSum
 from cerise.errors import CeriseError
 from cerise.learning.compact import encode_compact_model
@@ -22,7 +23,6 @@ from cerise.learning.optimizer import (
 )
 from cerise.rounds.certificates import FileReference, ModelStatement, create_file_reference
 from cerise.rounds.chunk_client import WINDOW_CHUNK_COUNT, fetch_chunk
-from cerise.rounds.concurrency import ChangeSignal, map_concurrently
 from cerise.rounds.links import AggregatorLinks
 from cerise.rounds.operator.mirror import LogMirror
 from cerise.rounds.protocol import Bucket

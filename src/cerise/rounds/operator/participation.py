@@ -5,8 +5,8 @@ from collections.abc import Awaitable
 
 import structlog
 
+from cerise.concurrency import run_all
 from cerise.errors import CeriseError
-from cerise.rounds.concurrency import run_all
 from cerise.rounds.operator import certifier, contributor, holder
 from cerise.rounds.operator.services import RoundSession
 from cerise.rounds.refusals import RefusedError

@@ -5,13 +5,13 @@ import contextlib
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from cerise.concurrency import limit_worker_threads, run_until_first
 from cerise.config.alliance import Alliance
 from cerise.crypto import KeyShare, RoundCipher
 from cerise.crypto.precompile import compile_kernels
 from cerise.errors import CeriseError
 from cerise.learning.model import ModelLayout
 from cerise.rounds import protocol
-from cerise.rounds.concurrency import limit_worker_threads, run_until_first
 from cerise.rounds.distribution.server import ModelServer
 from cerise.rounds.keys import KeyManager
 from cerise.rounds.links import AggregatorLinks

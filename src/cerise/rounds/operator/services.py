@@ -8,9 +8,9 @@ from pathlib import Path
 
 import structlog
 
+from cerise.concurrency import Result
 from cerise.crypto import KeyShare, RoundCipher
 from cerise.errors import CeriseError
-from cerise.rounds.concurrency import Result
 from cerise.rounds.links import AggregatorLinks
 from cerise.rounds.log.state import ActiveRound
 from cerise.rounds.operator.mirror import LogMirror

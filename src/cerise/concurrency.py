@@ -1,8 +1,8 @@
-"""Small asyncio helpers that aggregators, operators and clients share."""
+"""Small asyncio helpers."""
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable, Coroutine, Iterable
+from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
 
@@ -45,7 +45,8 @@ def limit_worker_threads(thread_count: int) -> None:
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(thread_count, "worker"))
 
 
-async def _cancel_tasks(tasks: list[asyncio.Task[Any]]) -> None:
+async def cancel_tasks(tasks: Collection[asyncio.Task[Any]]) -> None:
+    """Cancel `tasks` and wait until they have ended."""
     for task in tasks:
         task.cancel()
     await asyncio.gather(*tasks, return_exceptions=True)
@@ -57,7 +58,7 @@ async def run_all(*coroutines: Coroutine[Any, Any, Result]) -> list[Result]:
     try:
         return await asyncio.gather(*tasks)
     finally:
-        await _cancel_tasks(tasks)
+        await cancel_tasks(tasks)
 
 
 async def run_until_first(*coroutines: Coroutine[Any, Any, object]) -> None:
@@ -68,7 +69,7 @@ async def run_until_first(*coroutines: Coroutine[Any, Any, object]) -> None:
         for task in finished:
             task.result()
     finally:
-        await _cancel_tasks(tasks)
+        await cancel_tasks(tasks)
 
 
 async def map_concurrently(
