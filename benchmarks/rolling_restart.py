@@ -1,17 +1,21 @@
 """Restart the replicas or gateways of the default topology under load, 30 ms between regions.
 
-Usage: python benchmarks/rolling_restart.py replica|gateway|both [OPTIONS OF `cerise bench shifts`]
+Usage: python benchmarks/rolling_restart.py MODE [OPTIONS OF `cerise bench shifts`]
 
+MODE is replica, gateway, both, or wiped: one follower restarts with an empty disk.
 Prints the late answers by the node that was restarting when they were sent.
 Exits with 1 if an answer was late, or if the load ended before the last restart.
 """
 
 import json
 import math
+import shutil
 import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -28,17 +32,40 @@ from cerise.config.topology_file import load_topology
 ROUND_TRIP_MS = 30
 # Separates the late answers of a cold cluster from those of the first restart. Both count.
 WARM_UP_SECONDS = 2
-ROLES_AND_LOAD_SECONDS = {
-    "replica": ([Role.REPLICA], 60),
-    "gateway": ([Role.GATEWAY], 90),
-    "both": ([Role.REPLICA, Role.GATEWAY], 135),
-}
+# The load that a wiped replica must fetch.
+WIPE_DELAY_SECONDS = 15
 REPORT_KEYS = (
     *("decided_per_second", "late_count", "unknown_count", "rejected_count", "count_by_reason"),
     *("accepted_p99_ms", "accepted_p999_ms", "longest_gap_ms", "violation_count", "error"),
     *("disconnect_count", "generator_lag_max_ms"),
 )
 DEADLINE_SECONDS = 0.2
+
+ReportRestart = Callable[[str], None]
+Restart = Callable[[LocalCluster, ReportRestart], None]
+
+
+def restart_roles(roles: list[Role], cluster: LocalCluster, report_restart: ReportRestart) -> None:
+    restart_nodes(cluster, roles, report_restart)
+
+
+def wipe_follower(cluster: LocalCluster, report_restart: ReportRestart) -> None:
+    time.sleep(WIPE_DELAY_SECONDS)
+    leader = cluster.wait_for_leader(0)
+    names = (node.name for node in cluster.alliance.list_nodes(Role.REPLICA, 0))
+    name = next(name for name in names if name != leader)
+    report_restart(name)
+    cluster.kill_node(name)
+    shutil.rmtree(cluster.get_node_directory(name).data_directory)
+    cluster.start_node(name)
+
+
+RESTART_AND_LOAD_SECONDS_BY_MODE: dict[str, tuple[Restart, int]] = {
+    "replica": (partial(restart_roles, [Role.REPLICA]), 60),
+    "gateway": (partial(restart_roles, [Role.GATEWAY]), 90),
+    "both": (partial(restart_roles, [Role.REPLICA, Role.GATEWAY]), 135),
+    "wiped": (wipe_follower, 30),
+}
 
 
 def print_late_answers(history_path: Path, phases: list[tuple[float, str]]) -> None:
@@ -61,7 +88,7 @@ def print_late_answers(history_path: Path, phases: list[tuple[float, str]]) -> N
         )
 
 
-def measure_restart(path: Path, roles: list[Role], load_seconds: int) -> bool:
+def measure_restart(path: Path, restart: Restart, load_seconds: int) -> bool:
     initialize_cluster(path, load_topology())
     with WideAreaNetwork(path, ROUND_TRIP_MS), LocalCluster(path) as cluster:
         cluster.start(RESERVATION_ROLES)
@@ -81,7 +108,7 @@ def measure_restart(path: Path, roles: list[Role], load_seconds: int) -> bool:
                 phases.append((time.monotonic() - start_seconds, name + suffix))
 
             time.sleep(WARM_UP_SECONDS)
-            restart_nodes(cluster, roles, record_restart)
+            restart(cluster, record_restart)
             restart_seconds = time.monotonic() - start_seconds
             phases.append((restart_seconds, "after"))
             report = json.loads(load.communicate()[0])
@@ -93,7 +120,8 @@ def measure_restart(path: Path, roles: list[Role], load_seconds: int) -> bool:
 
 
 if __name__ == "__main__":
-    if len(sys.argv) < 2 or sys.argv[1] not in ROLES_AND_LOAD_SECONDS:
+    if len(sys.argv) < 2 or sys.argv[1] not in RESTART_AND_LOAD_SECONDS_BY_MODE:
         sys.exit(__doc__)
     with tempfile.TemporaryDirectory() as directory:
-        sys.exit(0 if measure_restart(Path(directory), *ROLES_AND_LOAD_SECONDS[sys.argv[1]]) else 1)
+        is_met = measure_restart(Path(directory), *RESTART_AND_LOAD_SECONDS_BY_MODE[sys.argv[1]])
+    sys.exit(0 if is_met else 1)

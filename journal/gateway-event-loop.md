@@ -61,8 +61,9 @@ the leader's frames at any gateway count. The gain at 14 gateways was not measur
 
 ## Stopping
 
-A stopping gateway closes connections between requests. With 500 Python clients in one process at
+[GOAWAY](rolling-restart.md) has replaced the first design, in which a stopping gateway only closed
+connections between requests. With 500 Python clients in one process at
 1,250 requests a second (shared machine, logs in memory), restarting every gateway gave 0 to 208
 late answers in six runs at 500 closes a second, and none in three runs at 150. The likely cause is
-that process's own handshakes. The rate now starts at 150 and grows so that all finish within 4 s.
+that process's own handshakes. The rate then started at 150 and grew so that all finished within 4 s.
 I first blamed the restart for stalls of 300 ms that also occurred without one, on the shared disk.
