@@ -25,7 +25,7 @@ from cerise.rounds.certificates import compute_digest
 from cerise.rounds.log import commands
 from cerise.rounds.log.state import ActiveRound
 from cerise.rounds.operator.mirror import LogMirror
-from cerise.rounds.operator.models import ModelKeeper, encode_model
+from cerise.rounds.operator.models import ModelCache, encode_model
 from cerise.rounds.operator.participation import participate_in_round
 from cerise.rounds.operator.restart_rule import RestartRule
 from cerise.rounds.operator.services import OperatorServices, RoundSession
@@ -101,7 +101,7 @@ class ScriptedAggregator:
             mirror=mirror,
             record=SigningRecord(directory / "signed.json"),
             restart_rule=RestartRule(SIGNERS[operator_index], clock_round),
-            models=ModelKeeper(links, mirror, self.parent.state.layout, directory / "model"),
+            models=ModelCache(links, mirror, self.parent.state.layout, directory / "model"),
             trainer=trainer or RegressionTrainer(operator_index),
             trainer_executor=self._executor,
             upload_path=directory / "upload",

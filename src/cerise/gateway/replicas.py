@@ -9,7 +9,7 @@ import msgspec
 from cerise.config.alliance import Alliance, Role
 from cerise.errors import UnavailableError
 from cerise.gateway.dispatcher import Dispatcher
-from cerise.gateway.revocations import RevocationBoard
+from cerise.gateway.revocations import RevocationRegistry
 from cerise.identity.tls import get_node_identity
 from cerise.reservations.control import ControlCall, GetStatus, ReplicaStatus
 from cerise.reservations.gateway_protocol import CONTROL_CALL_METHOD, FrameKind, Leadership
@@ -26,10 +26,10 @@ _LEADER_SILENCE_SECONDS = 1.0
 
 
 class ReplicaGroup:
-    """Follows the leader, and connects it to the dispatcher and the revocation board."""
+    """Follows the leader, and connects it to the dispatcher and the revocation registry."""
 
     def __init__(
-        self, context: NodeContext, dispatcher: Dispatcher, revocations: RevocationBoard
+        self, context: NodeContext, dispatcher: Dispatcher, revocations: RevocationRegistry
     ) -> None:
         self._context = context
         self._dispatcher = dispatcher

@@ -8,7 +8,7 @@ from cerise.reservations.codes import Flag
 Subscriber = Callable[[bytes], None]
 
 
-class RevocationBoard:
+class RevocationRegistry:
     """A copy of the leader's set. A site gets each revocation at once and on every connection."""
 
     def __init__(self) -> None:

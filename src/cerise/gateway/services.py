@@ -11,7 +11,7 @@ from cerise.errors import UnavailableError
 from cerise.gateway import authorization
 from cerise.gateway.dispatcher import Dispatcher
 from cerise.gateway.replicas import ReplicaGroup
-from cerise.gateway.revocations import RevocationBoard
+from cerise.gateway.revocations import RevocationRegistry
 from cerise.identity.principal import Principal, TokenRole
 from cerise.identity.tokens import TokenVerifier
 from cerise.reservations.control import Change, ControlCall, GetStatus, LineReport, ListLines
@@ -40,7 +40,7 @@ class GatewayServices:
         context.on_alliance_change(self._update_alliance)
         self.dispatcher = Dispatcher(self.region_index, topology.reservations.deadline_ms / 1000)
         self.dispatcher.set_gateway_count(topology.regions[self.region_index].gateway_count)
-        self.revocations = RevocationBoard()
+        self.revocations = RevocationRegistry()
         self.replicas = ReplicaGroup(context, self.dispatcher, self.revocations)
         self.site_connection_count = 0
         # Closed binary connections by FailureCode.

@@ -26,7 +26,7 @@ from cerise.reservations.records import Records
 
 FUTURE_INTERVAL_COUNT = RING_LENGTH - PAST_INTERVAL_COUNT
 MAX_CHANGE_COUNT = 10_000
-_FOR_EVER = 2**62
+_UNBOUNDED_INTERVAL = 2**62
 
 
 def _get_range(record: ChangeRecord) -> tuple[int, int]:
@@ -34,8 +34,10 @@ def _get_range(record: ChangeRecord) -> tuple[int, int]:
     change = record.change
     first_interval = (record.stamp >> STAMP_COUNTER_BITS) // INTERVAL_MS
     if isinstance(change, SetQuota):
-        return first_interval, _FOR_EVER
-    return max(change.start_interval or 0, first_interval), change.end_interval or _FOR_EVER
+        return first_interval, _UNBOUNDED_INTERVAL
+    return max(
+        change.start_interval or 0, first_interval
+    ), change.end_interval or _UNBOUNDED_INTERVAL
 
 
 def _get_subject(change: LineChange) -> object:
@@ -43,7 +45,7 @@ def _get_subject(change: LineChange) -> object:
     return type(change), change.direction, isinstance(change, SetQuota) and change.operator_index
 
 
-class LineBook:
+class OwnedLines:
     """The ledger with its audit trail. Limits are the initial ones with every change replayed."""
 
     def __init__(self, region: int) -> None:
@@ -173,5 +175,5 @@ class LineBook:
             subject = _get_subject(record.change)
             if end <= floor_interval or (subject in overridden and start <= floor_interval):
                 del self.records[record.change.change_id]
-            elif start <= floor_interval and end == _FOR_EVER:
+            elif start <= floor_interval and end == _UNBOUNDED_INTERVAL:
                 overridden.add(subject)

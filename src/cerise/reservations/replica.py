@@ -106,7 +106,7 @@ class Replica:
         if self.raft.is_leader:
             self.leader = Leader(self.machine, self.raft, self.host, self.alliance, self._inboxes)
         for gateway_index in self._list_gateway_indexes():
-            self.greet_gateway(gateway_index)
+            self.synchronize_gateway(gateway_index)
         self.handle_tick()
 
     def handle_tick(self) -> None:
@@ -118,7 +118,7 @@ class Replica:
                 for gateway_index in range(len(self.machine.outputs.answers)):
                     self._announce_leadership(gateway_index)
 
-    def greet_gateway(self, gateway_index: int) -> None:
+    def synchronize_gateway(self, gateway_index: int) -> None:
         """Bring a gateway up to date, after it has connected or the leader has changed."""
         self._announce_leadership(gateway_index)
         if self.leader is not None:

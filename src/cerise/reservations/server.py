@@ -166,7 +166,7 @@ class ReplicaServer:
         if previous is not None:
             previous.close("replaced by a new connection")
         self._gateways[connection.peer.index] = connection
-        self._replica.greet_gateway(connection.peer.index)
+        self._replica.synchronize_gateway(connection.peer.index)
 
     def _check_gateway(self, connection: Connection) -> None:
         if connection.peer.role is not Role.GATEWAY or connection.peer.region_index != self._region:

@@ -20,7 +20,7 @@ from cerise.reservations.kernels.messages import apply_messages
 from cerise.reservations.kernels.rebuilding import revoke_undecided_shifts
 from cerise.reservations.kernels.requests import apply_requests
 from cerise.reservations.kernels.scanning import Selection
-from cerise.reservations.lines import LineBook
+from cerise.reservations.lines import OwnedLines
 from cerise.reservations.records import (
     ANSWER_DTYPE,
     OPERATION_DTYPE,
@@ -65,7 +65,7 @@ class StateMachine:
         # A view, so writes reach the array.
         self.registers = self.register_array[0]
         self.registers["region"] = region
-        self.lines = LineBook(region)
+        self.lines = OwnedLines(region)
         self.streams = Streams(region)
         self.store = ShiftStore(np.empty(0, SHIFT_DTYPE), ())
         self.routing = _create_routing(self.configuration)
@@ -118,10 +118,10 @@ class StateMachine:
         self._advance_time(time_ms)
         operation_count = batch.count_operations()
         if batch.epoch > self.streams.epochs[self.region]:
-            self._reserve_room(operation_count + self.get_register("open_count"))
+            self._reserve_capacity(operation_count + self.get_register("open_count"))
             self._start_rebuilding(batch.epoch)
         elif operation_count > 0:
-            self._reserve_room(operation_count)
+            self._reserve_capacity(operation_count)
         self.registers["unreachable_mask"] = batch.unreachable_mask
         try:
             for chunk in batch.chunks:
@@ -159,8 +159,8 @@ class StateMachine:
                 time_ms // INTERVAL_MS, self.get_register("retention_floor_interval")
             )
 
-    def _reserve_room(self, operation_count: int) -> None:
-        if self.streams.reserve_room(operation_count):
+    def _reserve_capacity(self, operation_count: int) -> None:
+        if self.streams.reserve_capacity(operation_count):
             self.refresh_arrays()
         if operation_count > len(self.outputs.new_holds):
             self.outputs = _create_outputs(len(self.outputs.answers), 2 * operation_count)

@@ -59,7 +59,7 @@ class Streams:
         )
         self.load_images(self.create_images() + new_streams)
 
-    def reserve_room(self, message_count: int) -> bool:
+    def reserve_capacity(self, message_count: int) -> bool:
         """Make room for `message_count` more messages to each peer. Return whether it grew."""
         backlog = max([stream[1] - stream[0] for stream in self.outboxes.streams.tolist()])
         if backlog + message_count <= self.outboxes.messages.shape[1]:

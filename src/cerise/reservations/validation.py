@@ -6,7 +6,7 @@ from cerise.reservations.batch import StreamFrame
 from cerise.reservations.codes import MAX_POWER_KW, NO_DIRECTION
 from cerise.reservations.control import LineChange, SetLimit, SetQuota
 from cerise.reservations.kernels.layout import RING_LENGTH
-from cerise.reservations.lines import MAX_CHANGE_COUNT, LineBook
+from cerise.reservations.lines import MAX_CHANGE_COUNT, OwnedLines
 from cerise.reservations.records import OPERATION_DTYPE
 from cerise.reservations.state_machine import StateMachine
 from cerise.transport import ProtocolError
@@ -43,7 +43,7 @@ def check_range(name: str, value: int | None, minimum: int, maximum: int) -> Non
         raise InputError(f"{name}={value} is out of range; use {minimum} to {maximum}")
 
 
-def check_change(change: LineChange, lines: LineBook) -> None:
+def check_change(change: LineChange, lines: OwnedLines) -> None:
     """Raise InputError unless `change` can be applied."""
     if change.direction not in lines.initial_limits_kw:
         raise InputError(

@@ -73,7 +73,7 @@ class SimulatedReplica(Replica):
         elif kind == "requests":
             self.handle_requests(*arguments)
         elif kind == "connect":
-            self.greet_gateway(*arguments)
+            self.synchronize_gateway(*arguments)
         else:
             (call,) = arguments
             handle_call(self, call, lambda result: self._node.send(source_name, (call, result)))

@@ -10,7 +10,7 @@ from cerise.reservations import snapshots
 from cerise.reservations.codes import Kind, Reason, Status
 from cerise.reservations.gateway_protocol import FrameKind
 from cerise.reservations.leader.leader import Leader
-from cerise.reservations.lines import LineBook
+from cerise.reservations.lines import OwnedLines
 from cerise.reservations.records import ANSWER_DTYPE, view_operations
 from cerise.reservations.state_machine import StateMachine
 from cerise.reservations.store.shift_store import ShiftStore
@@ -205,7 +205,7 @@ def plant_forgetting_of_sealed_ids(monkeypatch):
 
 
 def plant_limit_in_force_before_acknowledgement(monkeypatch):
-    monkeypatch.setattr(LineBook, "find_excess", lambda _book, _record: ())
+    monkeypatch.setattr(OwnedLines, "find_excess", lambda _book, _record: ())
 
 
 @pytest.mark.parametrize(

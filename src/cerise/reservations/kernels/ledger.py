@@ -49,7 +49,7 @@ def clip_to_ring(state: State, shift: Record) -> tuple[Any, Any]:
 
 
 @compile_subroutine
-def check_room(state: State, direction: int, shift: Record) -> tuple[int, Any, Any]:
+def check_capacity(state: State, direction: int, shift: Record) -> tuple[int, Any, Any]:
     """Return (reason, interval, free_kw). The reason is NONE if the shift fits on `direction`."""
     start, end = clip_to_ring(state, shift)
     if end - start != shift.interval_count:

@@ -16,7 +16,7 @@ from cerise.reservations.kernels.effects import (
     start_message,
 )
 from cerise.reservations.kernels.layout import State
-from cerise.reservations.kernels.ledger import check_room, find_owned_direction, set_status
+from cerise.reservations.kernels.ledger import check_capacity, find_owned_direction, set_status
 from cerise.reservations.kernels.memory import Record
 from cerise.reservations.kernels.outcomes import (
     accept_shift,
@@ -85,7 +85,7 @@ def _apply_prepare(state: State, source: int, prepare: Record) -> None:
             # The line is missing from this region's topology, or its bookings are incomplete.
             verdict = (Reason.LINE_CLOSED.value, prepare.start_interval + 0, 0)
         else:
-            verdict = check_room(state, direction, prepare)
+            verdict = check_capacity(state, direction, prepare)
     if row_index < 0 and verdict[0] == Reason.NONE:
         set_status(state, insert_row(state.table, prepare, source), Status.PENDING.value, 0)
     send_line_message(state, source, prepare, Kind.VOTE.value, verdict)

@@ -22,7 +22,7 @@ from cerise.reservations.kernels.effects import (
     send_to_participants,
 )
 from cerise.reservations.kernels.layout import State
-from cerise.reservations.kernels.ledger import check_room, set_status
+from cerise.reservations.kernels.ledger import check_capacity, set_status
 from cerise.reservations.kernels.memory import Record
 from cerise.reservations.kernels.outcomes import (
     await_participants,
@@ -206,14 +206,14 @@ def _choose_route(state: State, shift: Record, hint_mask: int) -> int:
     verdict = (Reason.REGION_UNREACHABLE.value, 0, 0)
     for route_index in range(len(routes)):
         route = routes[route_index]
-        is_promising = hint_mask >> route_index & 1
+        is_hinted = hint_mask >> route_index & 1
         if route[0] == NO_DIRECTION or not _is_reachable(state, route):
             continue
-        if chosen_index < 0 or is_promising:
-            room = check_room(state, route[0], shift)
-            fits = is_promising and room[0] == Reason.NONE
+        if chosen_index < 0 or is_hinted:
+            route_verdict = check_capacity(state, route[0], shift)
+            fits = is_hinted and route_verdict[0] == Reason.NONE
             if chosen_index < 0 or fits:
-                chosen_index, verdict = route_index, room
+                chosen_index, verdict = route_index, route_verdict
             if fits:
                 break
     for hop in range(MAX_ROUTE_LENGTH):

@@ -40,7 +40,7 @@ from cerise.reservations.state_machine import StateMachine
 TICK_SECONDS = 0.01
 _HINT_SECONDS = 0.1
 # Even an idle region commits this often, to advance log time and record acknowledgements.
-_HOUSEKEEPING_SECONDS = 0.5
+_PERIODIC_ENTRY_SECONDS = 0.5
 # While this many frozen tables wait for the disk, new requests would only add to memory.
 _MAX_FROZEN_TABLE_COUNT = 4
 
@@ -76,8 +76,8 @@ class Leader:
         self.channels: dict[int, PeerChannel] = {}
         self._next_sequences: list[int] = []
         self._unreachable_mask = 0
-        self._next_hint_seconds = self._next_housekeeping_seconds = 0.0
-        self._is_housekeeping_due = True
+        self._next_hint_seconds = self._next_periodic_entry_seconds = 0.0
+        self._is_periodic_entry_due = True
         self.update_alliance(alliance)
 
     def update_alliance(self, alliance: Alliance) -> None:
@@ -86,7 +86,7 @@ class Leader:
         gateways = alliance.list_nodes(Role.GATEWAY, self._machine.region)
         self._machine.set_gateway_count(len(gateways))
         self._update_channels()
-        self._is_housekeeping_due = True
+        self._is_periodic_entry_due = True
         self._raft.request_proposal()
 
     def close(self) -> None:
@@ -124,7 +124,7 @@ class Leader:
 
     def take_proposal(self) -> bytes | None:
         """Close the open batch."""
-        include_empty, self._is_housekeeping_due = self._is_housekeeping_due, False
+        include_empty, self._is_periodic_entry_due = self._is_periodic_entry_due, False
         # Without storage the streams stall, so the peers refuse the shifts that need this region.
         channels = self.channels.values() if self._has_storage() else ()
         chunks = [chunk for channel in channels if (chunk := channel.take_chunk(include_empty))]
@@ -212,10 +212,10 @@ class Leader:
         if now >= self._next_hint_seconds:
             self._next_hint_seconds = now + _HINT_SECONDS
             self._send_hints()
-        if now >= self._next_housekeeping_seconds:
-            self._next_housekeeping_seconds = now + _HOUSEKEEPING_SECONDS
-            self._is_housekeeping_due = True
-        if self._directives or self._is_housekeeping_due:
+        if now >= self._next_periodic_entry_seconds:
+            self._next_periodic_entry_seconds = now + _PERIODIC_ENTRY_SECONDS
+            self._is_periodic_entry_due = True
+        if self._directives or self._is_periodic_entry_due:
             self._raft.request_proposal()
 
     def _has_storage(self) -> bool:

@@ -65,7 +65,7 @@ def _create_model(training_data: bytes, inference_data: bytes) -> Model:
     return Model(training_data, inference_data, *references)
 
 
-class ModelKeeper:
+class ModelCache:
     """Obtains each published model: from this operator's own step, its disk or the aggregators."""
 
     def __init__(

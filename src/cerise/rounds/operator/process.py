@@ -17,7 +17,7 @@ from cerise.rounds.keys import KeyManager
 from cerise.rounds.links import AggregatorLinks
 from cerise.rounds.operator import participation
 from cerise.rounds.operator.mirror import LogMirror
-from cerise.rounds.operator.models import ModelKeeper
+from cerise.rounds.operator.models import ModelCache
 from cerise.rounds.operator.restart_rule import RestartRule
 from cerise.rounds.operator.services import OperatorServices, RoundSession
 from cerise.rounds.operator.signing_record import SigningRecord
@@ -56,7 +56,7 @@ class Operator:
             mirror=mirror,
             record=SigningRecord(directory / "signed.json"),
             restart_rule=RestartRule(signer, self._get_clock_round()),
-            models=ModelKeeper(links, mirror, layout, directory / "model.safetensors"),
+            models=ModelCache(links, mirror, layout, directory / "model.safetensors"),
             trainer=create_trainer(context.alliance, signer.operator_index, context.data_directory),
             trainer_executor=ThreadPoolExecutor(1, "trainer"),
             upload_path=directory / "upload",

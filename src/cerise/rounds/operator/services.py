@@ -14,7 +14,7 @@ from cerise.errors import CeriseError
 from cerise.rounds.links import AggregatorLinks
 from cerise.rounds.log.state import ActiveRound
 from cerise.rounds.operator.mirror import LogMirror
-from cerise.rounds.operator.models import Model, ModelKeeper
+from cerise.rounds.operator.models import Model, ModelCache
 from cerise.rounds.operator.restart_rule import RestartRule
 from cerise.rounds.operator.signing_record import SigningRecord
 from cerise.rounds.operator.trainers import Trainer
@@ -36,7 +36,7 @@ class OperatorServices:
     mirror: LogMirror
     record: SigningRecord
     restart_rule: RestartRule
-    models: ModelKeeper
+    models: ModelCache
     trainer: Trainer
     # One thread, because a trainer's call can outlive the round that made it.
     trainer_executor: Executor
