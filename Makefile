@@ -11,6 +11,7 @@ demo: $(INSTALLED)
 	$(BIN)/cerise demo
 
 test: lint
+	$(BIN)/python -m compileall -q src
 	$(BIN)/python -m cerise.reservations.precompile
 	$(BIN)/python -m cerise.crypto.precompile
 	$(BIN)/pytest --numprocesses $(TEST_PROCESS_COUNT) --dist loadfile --durations 15
@@ -30,6 +31,7 @@ $(BIN)/pip:
 
 $(INSTALLED): pyproject.toml constraints.txt | $(BIN)/pip
 	$(BIN)/pip install --quiet --disable-pip-version-check -c constraints.txt -e .
+	$(BIN)/python -m compileall -q src
 	touch $@
 
 $(INSTALLED)-dev: pyproject.toml constraints.txt | $(BIN)/pip
