@@ -18,6 +18,29 @@ _INTERVAL_SECONDS = 0.2
 # A process moves only if that lowers its core's load by this many cores.
 _MIN_IMPROVEMENT = 0.15
 _SMOOTHING = 0.5
+# With fewer cores most processes share one anyway, and the kernel balances them better.
+MIN_CORE_COUNT = 16
+_MAX_INTERRUPT_SHARE = 0.25
+
+
+def find_interrupt_cores(interrupt_table: str) -> set[int]:
+    """Return the cores that take a large share of the device interrupts in /proc/interrupts."""
+    header, *rows = (line.split() for line in interrupt_table.splitlines())
+    device_rows = [row for row in rows if row[0].rstrip(":").isdigit()]
+    counts = {
+        int(name.removeprefix("CPU")): sum(int(row[column]) for row in device_rows)
+        for column, name in enumerate(header, 1)
+    }
+    max_count = _MAX_INTERRUPT_SHARE * sum(counts.values())
+    return {core for core, count in counts.items() if count > max_count}
+
+
+def list_usable_cores() -> list[int]:
+    """Return this process's cores, except those that the interrupts of the log writes occupy."""
+    cores = os.sched_getaffinity(0)
+    with contextlib.suppress(OSError, ValueError):
+        return list(cores - find_interrupt_cores(Path("/proc/interrupts").read_text()) or cores)
+    return list(cores)
 
 
 def rebalance_cores(
@@ -43,7 +66,7 @@ class CoreBalancer:
     """
 
     def __init__(self, pids: Sequence[int]) -> None:
-        self._cores = list(os.sched_getaffinity(0))
+        self._cores = list_usable_cores()
         # Two benchmarks on one machine then differ in which cores they prefer.
         random.shuffle(self._cores)
         # The order reverses at the last core, so that the least busy processes share cores.

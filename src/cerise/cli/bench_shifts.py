@@ -11,6 +11,7 @@ from typing import Any
 
 import click
 
+from cerise.bench.affinity import MIN_CORE_COUNT
 from cerise.bench.shifts.options import Fault, RunOptions
 from cerise.bench.shifts.report import build_report
 from cerise.bench.shifts.run import run_shard
@@ -92,8 +93,9 @@ _TEXT_KEYS = (
 @click.option("--gateways", type=click.IntRange(1, 64), help="Gateway processes in each region.")
 @click.option(
     "--pin/--no-pin",
-    default=False,
-    help="Pin the processes that the benchmark starts to separate cores.",
+    default=None,
+    help="Pin the processes that the benchmark starts to separate cores.  "
+    f"[default: with {MIN_CORE_COUNT} cores or more, and without --cluster]",
 )
 @click.option("--shard", default="1/1", help="Send only part I/N of the load, from this machine.")
 @click.option("--start-at", help="RFC 3339 time at which all shards start to send.")
@@ -169,7 +171,7 @@ def _parse_options(
     reconnect_storm: int,
     generators: int | None,
     gateways: int | None,
-    pin: bool,
+    pin: bool | None,
     shard: str,
     start_at: str | None,
 ) -> RunOptions:
@@ -202,6 +204,8 @@ def _parse_options(
             f"--rate times --duration gives {workload.request_count:g} requests; "
             f"use {batch_size} to {_MAX_REQUEST_COUNT}"
         )
+    if pin is None:
+        pin = cluster is None and len(os.sched_getaffinity(0)) >= MIN_CORE_COUNT
     return RunOptions(
         workload=workload,
         trace_path=trace,

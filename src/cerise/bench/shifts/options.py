@@ -89,7 +89,7 @@ def count_generators(demand: Demand, options: RunOptions) -> int:
     connection_count = int(demand.connection_counts.sum())
     rate = demand.peak_rates.sum()
     count = max(
-        count_processes(rate, demand.batch_size, connection_count),
+        count_processes(1.25 * rate, demand.batch_size, connection_count),
         # A generator's queueing counts as latency, so it stays mostly idle while cores are free.
         min(count_processes(4 * rate, demand.batch_size, 0), _MAX_IDLE_GENERATOR_COUNT),
         min(math.ceil(demand.request_count / _ROWS_PER_PARTITION), _MAX_PARTITION_COUNT_FOR_ROWS),
