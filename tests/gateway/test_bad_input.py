@@ -6,6 +6,7 @@ import ssl
 import time
 import uuid
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -165,12 +166,19 @@ def test_open_connection_ends_with_its_token(cluster: LocalCluster, tmp_path: Pa
 
 def test_client_that_never_reads_is_dropped(cluster: LocalCluster) -> None:
     frame = encode_frame(SiteFrame.REQUESTS, encode_record(power_kw=0) * wire.MAX_RECORDS_PER_FRAME)
-    with (
-        RawSite(cluster, issue_test_token(cluster, operator_index=1)) as site,
-        pytest.raises((ConnectionError, ssl.SSLError)),
-    ):
+
+    def send_frames(site: RawSite) -> None:
         for _ in range(2000):
             site.socket.sendall(frame)
+
+    # Python 3.14 leaves the reset in the thread's OpenSSL error queue, and would report it again on
+    # the bystander's socket.
+    with (
+        RawSite(cluster, issue_test_token(cluster, operator_index=1)) as site,
+        ThreadPoolExecutor(1) as executor,
+        pytest.raises((ConnectionError, ssl.SSLError)),
+    ):
+        executor.submit(send_frames, site).result()
 
 
 def test_random_bytes_raise_no_exception_in_the_gateway(cluster: LocalCluster) -> None:
