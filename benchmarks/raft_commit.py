@@ -45,7 +45,6 @@ class LoadApplication:
         self.waiting_times: deque[float] = deque()
         self.proposed_times: deque[list[float]] = deque()
         self.latencies: list[float] = []
-        self.entry_count = 0
         self.checksum = 0
         self.is_load_finished = False
         self.is_finished = asyncio.Event()
@@ -77,7 +76,6 @@ class LoadApplication:
 
     def apply_entries(self, entries: Sequence[Entry]) -> None:
         for entry in entries:
-            self.entry_count += 1
             self.checksum = zlib.crc32(entry.payload[-8:], self.checksum + len(entry.payload))
             end_time = time.monotonic() + self.arguments.apply_microseconds / 1e6
             while (now := time.monotonic()) < end_time:

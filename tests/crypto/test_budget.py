@@ -9,6 +9,7 @@ import pytest
 
 from cerise.config.training import MAX_HOLDER_COUNT, THRESHOLD
 from cerise.crypto import MAX_CHUNK_BYTES, PARAMETER_SETS, Layout, RoundCipher, UpdateFormat
+from cerise.crypto.chunks import ChunkKind
 from cerise.crypto.parameters import derive_noise_budget
 from cerise.crypto.sampling import TERNARY_TABLE
 from cerise.crypto.shamir import interpolate_shares
@@ -69,7 +70,9 @@ def test_upload_of_any_size_is_split_into_bounded_chunks(
 ) -> None:
     public_key = get_key_shares(name="secure")[0].public_key
     cipher = RoundCipher(public_key, UpdateFormat(parameter_count, 1.0, layout=layout), 1, b"")
-    sizes = [cipher.get_chunk_size(index) for index in range(cipher.chunk_count)]
+    sizes = [
+        cipher.codec.get_size(ChunkKind.CONTRIBUTION, index) for index in range(cipher.chunk_count)
+    ]
 
     assert max(sizes) <= MAX_CHUNK_BYTES
     assert 4 * parameter_count < sum(sizes) <= max_total_bytes

@@ -34,7 +34,6 @@ class Ledger:
         self._file_size = file_size
         self._proposals: list[bytes] = []
         self.state = LedgerState()
-        self.confirmed_read_count = 0
 
     def propose(self, payload: bytes) -> None:
         self._proposals.append(payload)
@@ -50,7 +49,6 @@ class Ledger:
                     f"{self._node.name} serves a stale read at index {self.state.log_index}, "
                     f"expected at least {required_index}"
                 )
-            self.confirmed_read_count += is_confirmed
 
         self._node.raft.request_read(finish_read)
 

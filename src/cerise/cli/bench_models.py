@@ -10,7 +10,7 @@ from cerise.config.training import TrainingSettings
 from cerise.site.simulator import MAX_SITE_COUNT
 
 
-def _describe_report(report: ModelsReport) -> str:
+def _format_report(report: ModelsReport) -> str:
     spreads = [
         ("sites started", report.cold_start),
         *(("published", each) for each in report.models),
@@ -84,4 +84,4 @@ def command(
         training,
         lambda text: click.echo(text, err=True),
     )
-    print_result(report, lambda: _describe_report(report))
+    print_result(report, lambda: _format_report(report))

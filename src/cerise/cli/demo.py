@@ -19,7 +19,7 @@ from cerise.runtime.logs import configure_logging
 from cerise.runtime.process import raise_file_limit
 
 
-def _describe_report(report: DemoReport) -> str:
+def _format_report(report: DemoReport) -> str:
     requests, sites = report.requests, report.sites
     lines = [
         "",
@@ -67,6 +67,6 @@ def command(duration_seconds: float) -> None:
     raise_file_limit()
     signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))
     report = run_demo(duration_seconds, choose_scale(), narrate)
-    print_result(report, lambda: _describe_report(report))
+    print_result(report, lambda: _format_report(report))
     if report.violation_count:
         sys.exit(CeriseError.exit_code)

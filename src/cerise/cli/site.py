@@ -34,7 +34,7 @@ def _create_stop_event() -> asyncio.Event:
     return stop_event
 
 
-def _describe_decision(decision: Decision) -> str:
+def _format_decision(decision: Decision) -> str:
     setpoint = decision.setpoint
     parts = [f"{setpoint.start:%Y-%m-%dT%H:%MZ}  {setpoint.home_kw:.0f} kW at home"]
     parts += [f"{load.power_kw:.0f} kW in {load.region}" for load in setpoint.remote_loads]
@@ -46,7 +46,7 @@ def _describe_decision(decision: Decision) -> str:
     return ", ".join(parts)
 
 
-def _describe_report(report: SimulationReport) -> str:
+def _format_report(report: SimulationReport) -> str:
     shifts = ", ".join(f"{count} {status}" for status, count in report.shift_counts.items())
     violations = ", ".join(f"{name} {count}" for name, count in report.violations.items() if count)
     return (
@@ -137,7 +137,7 @@ def run_site(directory: Path, once: bool) -> None:
     def report_decision(decision: Decision) -> None:
         nonlocal last_decision
         last_decision = decision
-        click.echo(_describe_decision(decision), err=is_json_selected())
+        click.echo(_format_decision(decision), err=is_json_selected())
 
     async def run_daemon() -> None:
         daemon = SiteDaemon(site_directory)
@@ -186,6 +186,6 @@ def simulate_sites(cluster_directory: Path, duration: str, power_cap: str, **opt
 
     uvloop.run(run_simulator())
     report = simulator.get_report()
-    print_result(report, lambda: _describe_report(report))
+    print_result(report, lambda: _format_report(report))
     if report.violation_count:
         raise SystemExit(CeriseError.exit_code)

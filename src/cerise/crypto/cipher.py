@@ -52,10 +52,6 @@ class RoundCipher:
                 f"blocks, but the flooding noise covers {max_block_count}; use the hybrid layout"
             )
 
-    def get_chunk_size(self, chunk_index: int) -> int:
-        """Return the size in bytes of one chunk of a contribution."""
-        return self.codec.get_size(ChunkKind.CONTRIBUTION, chunk_index)
-
     def quantize(self, values: NDArray[Any]) -> QuantizedUpdate:
         """Clip and round a flat update. Raises `InputError` on NaN, infinity or a wrong shape."""
         return self.grid.quantize_values(values)

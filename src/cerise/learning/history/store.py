@@ -185,7 +185,7 @@ class HistoryStore:
         elif version != FORMAT_VERSION:
             raise StorageError(
                 f"{self.path}: format version {version} is not supported "
-                f"(this release reads version {FORMAT_VERSION}); upgrade cerise-grid"
+                f"(this release reads version {FORMAT_VERSION}); upgrade cerise"
             )
 
 

@@ -133,6 +133,6 @@ def _strip_version(data: bytes) -> memoryview:
         # Not a StorageError, which would have the snapshot and the log replaced as damaged.
         raise CeriseError(
             f"the round log has format version {data[0]} and this release reads "
-            f"{FORMAT_VERSION}; upgrade cerise-grid"
+            f"{FORMAT_VERSION}; upgrade cerise"
         )
     return memoryview(data)[1:]
