@@ -1,0 +1,82 @@
+# An independent checker
+
+## Problem
+The simulator and `cerise bench shifts` were written with the servers, so they can share a
+misunderstanding with them. Neither covers real disks, real start-up and training at once. The
+checker in `bench/faults` was written from the promises and the user docs. It reuses process control,
+the delay proxy, the wire constants and the public clients.
+
+## Decisions
+**Limits are checked in time, from the sites' side.** Summing the final bookings misses an overload
+that a later cancellation hides, and the servers' stamps would have to be trusted. So a shift counts
+from the arrival of its acceptance until its site sends a cancellation or an acknowledgement, against
+the highest limit that may be in force. That interval is inside the true one, so the check has no
+false alarms. It cannot see an overload shorter than a message's transit. A linearizability search
+was only considered: a run has up to 9.6 million requests, which the sweep checks in under a minute.
+
+**Disks are read after killing everything under load.** Reading them after a quiet period, or
+restarting copies (only considered), shows that data arrives in the end, not that it was there when
+the site got its answer. Each ID carries a random marker and a dense number, so the reader parses
+frames and manifests and then searches the payloads. It needs no decoder for `Batch`. It shows that a
+shift is on a disk, not in which state; the digest of the final snapshots covers the state.
+
+**Separate machines print a digest of their disk.** Copying 18 disks would move gigabytes.
+
+**Faults stay outside the servers.** A `sitecustomize` module wraps the clock and the disk calls. A
+small file system, FUSE or a preloaded library would be more faithful, and were only considered:
+they need privileges or C. The price is listed under mistakes.
+
+**Shared logic that remains.** `model_sum` recomputes each model with the operators' quantizer and
+optimizer, so it tests encryption, addition and opening, not those two. Promise 5 is checked on the
+site's `ModelFollower`, not on its planner. Promise 2 cannot be seen from a client.
+
+## Can the checks fail?
+Each check has a forged record that fails it. Two bugs are planted in real processes: replicas that
+acknowledge log writes before making them (`not_on_majority`, `acceptance_lost`), and gateways that
+inflate limits (`limit_exceeded`, `limit_change_lost`).
+
+## Results
+No run broke a promise other than those on answer times.
+
+| Where | Commit | Faults | Requests | Models recomputed |
+| --- | --- | --- | --- | --- |
+| One shared machine, seeds 1 and 2 | 51f7144 | 252 | 260,157 | 114 |
+| Seeds 3 and 4 | cb086f2 | 252 | 284,108 | 124 |
+| Seed 5 | fdb848d | 252 | 284,764 | 146 |
+| Seeds 6 and 7 | 143ea6f | 504 | 579,664 | 206 |
+| 18 machines, 6 limit changes a second | 019bbf7 | 17 | 8,133,139 | 17 |
+| 18 machines, no limit changes | 143ea6f | 17 | 7,372,521 | 16 |
+| 18 machines, 0.5 limit changes a second | 143ea6f | 16 | 9,552,913 | 19 |
+
+After each run on 18 machines, all 18 disks had the expected digest. The two replacement machines
+reused their predecessors' keys, so `cerise member approve --replace` was not part of it.
+
+## Bugs found
+1. **A leader with a nearly full disk stopped its region.** Preallocated segments kept its log
+   writable, so it stayed leader and rejected every shift: a fault of 2 s gave a gap of 2,075 ms with
+   four healthy followers. Both behaviors were documented, on different pages. It now hands over, and
+   the same fault gave 373 ms on a loaded machine.
+2. **Frequent curtailment probably delays other answers.** With 6 changes a second, acceptance p99
+   was 186 ms and single regions kept missing the deadline between faults; with none it was 149 ms.
+   The commits and the hosts' load also differed, so this is not a clean comparison. Each curtailment
+   scanned the last six minutes of shifts. It now starts with 2 s; that was not measured here.
+3. **A new cluster stalled once under its first load.** 15,464 requests missed in the first 4 s, with
+   p99 1.2 s. The next new cluster had none. The cause is unknown.
+4. **Answer times are not kept for every request.** [The table](../docs/faults.md#what-clients-see)
+   has the counts. Isolations and rejoins miss about as often as the time between faults (4 in 10,000),
+   so these machines can neither confirm nor refute "no late answer". A silent leader cost 231-334 ms
+   in four of five cases, against an election timeout of 60 ms. The likely cause, not confirmed, is
+   that the timeout rises after stalls.
+
+## Mistakes in the checker
+- The log moved to io_uring, which bypassed the wrapped `os.pwritev`. Seeds 3 and 4 therefore slowed
+  only snapshots. The planted bug stopped being found too, and a test now times the log's real writer.
+- Recovery was first the time of the last miss. One unrelated miss made it 17 s after a fault that
+  nobody noticed. It now ends at the first normal second.
+- A check that an isolated region accepts nothing was removed: the start of an outside fault is known
+  only to half a second.
+
+## Gaps in the documented formats
+The docs give the framing, but refer to the code for the fields of `LogWrite`, `Record` and
+`Manifest`, and do not say that a manifest's first file is the state. Those were read from the type
+definitions. Line totals and shift listings are read through the public client.
