@@ -1,0 +1,58 @@
+# Design review
+
+The packages were written in parallel, so I expected repeated logic, leftovers and uneven names. I
+read `reservations/`, the gateway's and the client's request path and the manual in full. For the
+other packages I read an outline of every module, and the functions that looked alike. A detector of
+repeated lines found 95 pairs, 89 of them by shape alone (option lists and struct fields); the real
+repetitions below came from the outline. Vulture found two unused members in `src`.
+
+## Bugs
+| Bug | How it was found | Fix |
+| --- | --- | --- |
+| Every replica crashed at its first write under conda-forge's Python 3.14, which is built for an old C library and has neither `os.RWF_DSYNC` nor flags in `pwritev` | `make demo` in a fresh clone | The ring uses the kernel's constant. The thread calls `fdatasync` where the flag is missing |
+| `make test` stopped in mypy, for one cause on 3.11 and another on 3.14 | Fresh clones | Annotations |
+| Cached kernels survived a change to `codes.py`, `records.py` or `config/topology.py`. Numba freezes constants into machine code, so an upgrade could have run with old limits | Reading `jit.py` | The stamp covers the modules that kernel files import directly. `tests/test_jit.py` |
+| A site daemon without `apply_command` acknowledged a revocation once it had written a file, so the line counted as free while the load could still run | A caveat in the manual | A site with movable load must have the command |
+| At 10,000 line changes within a week a control room could no longer lower a limit. Five directions rated every 5 minutes reach that | Reading `validation.py` | Above 5,000, changes that have decided no interval for 21 hours are dropped |
+| The interruption tests hung when `make test` ran as a background job, which inherits an ignored SIGINT | The run on two cores | `conftest.py` restores the handler |
+
+One failure on 3.14 looked like a gateway bug: a bystander's connection was reset when a client that
+never reads was dropped. The socket was still established. Python had left `0x80000068` (ECONNRESET)
+in the thread's OpenSSL error queue and reported it on the next socket, and clearing the queue made
+the read succeed. The test now floods from its own thread, with the same assertions. Servers and the
+client use memory buffers, which put no system error in that queue. The load generator uses
+`SSLSocket`, so on 3.14 it may count a spurious disconnect after a real one; I have not observed it.
+
+## Logic that stood twice
+| Was | Is |
+| --- | --- |
+| Two plain HTTP listeners, each cast to a TLS stream, and two classes named `TlsStream` | `transport/streams.py` states the contract, and `http/plain.py` serves both |
+| Rejections built by the leader and by the gateway | `records.create_answers` |
+| Two readers of versioned JSON, the shared one inside `config/alliance.py` | `versioning.py` |
+| Cancel-and-wait in four functions, and asyncio helpers inside `rounds` that four other packages imported | `concurrency.py` |
+| Two vectorized UUID formatters | `export.format_shift_ids` |
+| Two coroutine polling helpers, and two runners of shell examples, in tests | `tests/support` |
+| Two tables of token roles that disagreed, and two of the training guarantees | One each |
+
+## Left as it is
+- `bench/faults` has its own record layouts, site connection and disk reader. A checker that shares
+  the servers' code would share their mistakes.
+- The two TLS streams stay. One serves tens of thousands of small connections from its own poller,
+  the other large frames between nodes (`gateway-event-loop.md`, `transport.md`).
+- Privacy noise and the ciphertext samplers each wrap AES-CTR in two lines. `learning` and `crypto`
+  must not import each other.
+- The rule for when a rejection settles a resent request stands in the gateway for arrays and in the
+  client for one answer. Change them together.
+- Three benchmarks each poll for a first model, with different conditions.
+
+## Caveats that remain
+- A forced recovery loses the limit changes in the lost part of the log, and the region books against
+  the older limits until they are repeated. The procedure now has that step. Closing every line of
+  the region until its owner reopens it would be safer; I only considered it.
+- Sites trust a replaced gateway's certificate until it expires, because they check the authority
+  and the name, not the manifest's key.
+
+## The manual
+Every `sh` and `python` block runs as a test, except on the measurement, demo and dashboard pages,
+whose commands and options are only checked to exist. Links, anchors and the pages that code comments
+name are checked too.
