@@ -7,6 +7,7 @@ that the prepares come first in each outbox.
 
 from collections import deque
 
+from alternation import replace_attribute
 from msgspec.structs import replace
 
 from cerise.raft.interface import Entry
@@ -42,8 +43,7 @@ def send_prepares_early() -> None:
         PeerChannel.__init__,
     )
     send_records = Leader._send_records
-    # (log index, sequences after the requests, sequences after the entry, answers) of each entry
-    # that is applied and not committed.
+    # (log index, sequences after the requests, answers) of each applied, uncommitted entry.
     uncommitted = deque()
     request_sequences, answers = [], None
 
@@ -74,16 +74,16 @@ def send_prepares_early() -> None:
                 channel.send_new_messages(now)
 
     def release_committed_entries(member):
-        apply_committed_entries(member)
-        leader, sequences = member._application.leader, None
+        leader = member._application.leader
         if leader is None and uncommitted:
             raise RuntimeError("leadership ended with applied entries that may never commit")
         while uncommitted and uncommitted[0][0] <= member.state.commit_index:
-            _, _, sequences, entry_answers = uncommitted.popleft()
-            for answer in entry_answers:
+            for answer in uncommitted.popleft()[2]:
                 send_records(leader, *answer)
-        if sequences is not None:
-            release_messages(leader, uncommitted[0][1] if uncommitted else sequences)
+        apply_committed_entries(member)
+        if (leader := member._application.leader) is not None:
+            sequences = uncommitted[0][1] if uncommitted else _list_next_sequences(leader._machine)
+            release_messages(leader, sequences)
 
     def run_step_and_apply_proposal(member):
         nonlocal answers
@@ -96,8 +96,7 @@ def send_prepares_early() -> None:
             replica.apply_entries(
                 [Entry(member.applied_index, record.term, record.time_ms, record.payload)]
             )
-            sequences = _list_next_sequences(replica.machine)
-            uncommitted.append((member.applied_index, request_sequences[:], sequences, answers))
+            uncommitted.append((member.applied_index, request_sequences[:], answers))
             answers = None
             release_messages(replica.leader, uncommitted[0][1])
 
@@ -110,4 +109,4 @@ def send_prepares_early() -> None:
     Leader._send_records = defer_records
     Leader.send_stream_messages = update_channels
     RaftMember._apply_committed_entries = release_committed_entries
-    RaftMember.run_step = run_step_and_apply_proposal
+    replace_attribute(RaftMember, "run_step", run_step_and_apply_proposal)

@@ -10,6 +10,7 @@ from collections import defaultdict
 from pathlib import Path
 
 import numpy as np
+from alternation import switch_if_due
 
 from cerise.bench.resources import read_scheduler_seconds
 
@@ -35,7 +36,7 @@ def _time_calls(owner, method_name, name, min_seconds=0.0):
     setattr(owner, method_name, call_method)
 
 
-def probe_replica() -> None:
+def probe_replica(is_alternating: bool) -> None:
     from cerise.raft.member import RaftMember
     from cerise.reservations.server import ReplicaServer
     from cerise.reservations.snapshots import Snapshotter
@@ -53,6 +54,8 @@ def probe_replica() -> None:
             record_sample("total_user", usage.ru_utime)
             record_sample("total_system", usage.ru_stime)
             record_sample("total_wait", read_scheduler_seconds(os.getpid())[1])
+        if is_alternating:
+            switch_if_due()
         finish_write(member, write, start_time)
 
     RaftMember._finish_write = finish_timed_write

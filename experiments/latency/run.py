@@ -11,8 +11,13 @@ import tempfile
 from pathlib import Path
 
 import numpy as np
+from alternation import WINDOW_SECONDS
 
-_WINDOW_SECONDS = 0.25
+from cerise.bench.shifts.history import REQUEST_DTYPE, Action, map_rows
+from cerise.reservations.codes import Status
+
+# A request that is sent this close to the end of a window may be decided in the next one.
+_SWITCH_MARGIN_SECONDS = 0.05
 
 
 def format_quantiles(seconds) -> str:
@@ -47,17 +52,29 @@ def describe_probes(directory: Path, start_seconds: float, duration_seconds: flo
     return " ".join([*parts, "freeze_at", *(f"{seconds:.1f}" for seconds in freeze_times)])
 
 
-def describe_timeline(directory: Path) -> str:
-    """Return the acceptances' p99 in milliseconds for each window of send times."""
-    from cerise.bench.shifts.history import REQUEST_DTYPE, Action, map_rows
-    from cerise.reservations.codes import Status
-
+def describe_windows(directory: Path, start_seconds: float, is_alternating: bool) -> str:
+    """Return the acceptances' p99 in each window, or how the patched windows differ."""
     rows = np.concatenate([map_rows(path, REQUEST_DTYPE) for path in directory.glob("*.history")])
     rows = rows[(rows["action"] == Action.RESERVE) & (rows["status"] == Status.ACCEPTED)]
     latencies_ms = (rows["answer_us"] - rows["send_us"]) / 1000
-    windows = rows["send_us"] // int(_WINDOW_SECONDS * 1e6)
+    windows, offsets = np.divmod(start_seconds + rows["send_us"] / 1e6, WINDOW_SECONDS)
+    if is_alternating:
+        windows[offsets > WINDOW_SECONDS - _SWITCH_MARGIN_SECONDS] = np.nan
+    numbers = np.arange(np.nanmin(windows), np.nanmax(windows) + 1)
+    quantiles_ms = np.array(
+        [np.quantile(latencies_ms[windows == number], [0.5, 0.99]) for number in numbers]
+    )
+    if not is_alternating:
+        return "p99_series " + " ".join(f"{value:.0f}" for value in quantiles_ms[:, 1])
+    is_patched = numbers % 2 == 1
+    # Each difference is between two adjacent windows, patched minus shipped.
+    differences_ms = np.diff(quantiles_ms, axis=0) * np.where(is_patched[1:], 1, -1)[:, None]
     return " ".join(
-        f"{np.quantile(latencies_ms[windows == window], 0.99):.0f}" for window in np.unique(windows)
+        f"window_{name} shipped {np.median(quantiles_ms[~is_patched, column]):.1f} "
+        f"patched {np.median(quantiles_ms[is_patched, column]):.1f} "
+        f"difference {np.median(differences_ms[:, column]):+.1f} "
+        f"faster {np.mean(differences_ms[:, column] < 0):.0%}"
+        for column, name in enumerate(("p50", "p99"))
     )
 
 
@@ -78,6 +95,7 @@ def run_variant(variant: str, options: list[str]) -> int:
             print(variant, report["error"])
             return result.returncode
         record = json.loads((directory / "history" / "run.json").read_bytes())
+        start_seconds = record["start_unix_us"] / 1e6
         print(
             variant,
             *options,
@@ -94,9 +112,8 @@ def run_variant(variant: str, options: list[str]) -> int:
                 f"{role} {usage['cpu_cores']}/{usage['waiting_cores']}"
                 for role, usage in report["usage_by_role"].items()
             ),
-            describe_probes(directory, record["start_unix_us"] / 1e6, record["duration_seconds"]),
-            "p99_series",
-            describe_timeline(directory / "history"),
+            describe_probes(directory, start_seconds, record["duration_seconds"]),
+            describe_windows(directory / "history", start_seconds, "alternate" in variant),
             flush=True,
         )
         return result.returncode

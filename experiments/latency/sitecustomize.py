@@ -17,7 +17,7 @@ if sys.orig_argv[4:6] == ["node", "run"]:
 
         for variant_name in variant_names:
             variants.PATCH_BY_NAME[variant_name]()
-        probe.probe_replica()
+        probe.probe_replica("alternate" in variant_names)
     elif "gateway" in node_name:
         probe.probe_gateway()
     probe.save_samples_at_exit(Path(os.environ["CERISE_PROBE_DIRECTORY"]) / node_name)

@@ -5,6 +5,7 @@ import os
 import sys
 from concurrent.futures import thread
 
+from alternation import replace_attribute
 from early_prepare import send_prepares_early
 
 from cerise.raft import segmented_log
@@ -12,6 +13,7 @@ from cerise.raft.leader import Leader
 from cerise.raft.member import RaftMember
 from cerise.reservations import state_machine
 from cerise.reservations.leader import peer_channel
+from cerise.reservations.precompile import load_kernels
 from cerise.reservations.snapshots import Snapshotter
 from cerise.reservations.store import shift_store
 
@@ -31,7 +33,7 @@ def preallocate_segments() -> None:
 
 
 def disable_follower_copies() -> None:
-    peer_channel._MAX_COPY_MESSAGE_COUNT = 0
+    replace_attribute(peer_channel, "_MAX_COPY_MESSAGE_COUNT", 0)
 
 
 def delay_second_follower() -> None:
@@ -44,8 +46,8 @@ def delay_second_follower() -> None:
             or leader._state.now - progress.send_time > _LAZY_FOLLOWER_SECONDS
         )
 
-    Leader.has_window = is_send_due
-    Leader.send_appends = _raise_commit_delay(Leader.send_appends)
+    replace_attribute(Leader, "has_window", is_send_due)
+    replace_attribute(Leader, "send_appends", _raise_commit_delay(Leader.send_appends))
 
 
 def _raise_commit_delay(send_appends):
@@ -64,7 +66,7 @@ def propose_after_commit() -> None:
         if member.state.commit_index == member._log.last_index:
             take_proposal(member, leader)
 
-    RaftMember._take_proposal = take_proposal_if_committed
+    replace_attribute(RaftMember, "_take_proposal", take_proposal_if_committed)
 
 
 def propose_before_applying() -> None:
@@ -79,7 +81,7 @@ def propose_before_applying() -> None:
             member._perform_io()
         apply_committed_entries(member)
 
-    RaftMember._apply_committed_entries = propose_and_apply
+    replace_attribute(RaftMember, "_apply_committed_entries", propose_and_apply)
 
 
 def lower_background_priority() -> None:
@@ -114,47 +116,22 @@ def space_proposals() -> None:
             is_timer_set = True
             asyncio.get_running_loop().call_later(0.001, wake_member, member)
 
-    RaftMember._take_proposal = take_proposal_if_due
-
-
-def poll_without_sleeping() -> None:
-    """Never let a leader's core idle, which shows what waking it costs."""
-    publish_leadership = RaftMember._publish_leadership
-
-    def poll_while_leading(member):
-        if member.is_leader:
-            asyncio.get_running_loop().call_soon(poll_while_leading, member)
-
-    def publish_and_poll(member):
-        was_leader = member.is_leader
-        publish_leadership(member)
-        if not was_leader:
-            poll_while_leading(member)
-
-    RaftMember._publish_leadership = publish_and_poll
+    replace_attribute(RaftMember, "_take_proposal", take_proposal_if_due)
 
 
 def bypass_kernel_dispatch() -> None:
     """Call the compiled code without Numba's type check. A wrong type would corrupt memory."""
 
-    def bind_on_first_call(name):
-        kernel = getattr(state_machine, name)
-
-        def call_kernel(*arguments):
-            result = kernel(*arguments)
-            (overload,) = kernel.overloads.values()
-            setattr(state_machine, name, overload.entry_point)
-            return result
-
-        setattr(state_machine, name, call_kernel)
-
-    bind_on_first_call("apply_requests")
-    bind_on_first_call("apply_messages")
+    load_kernels()
+    for name in ("apply_requests", "apply_messages"):
+        (overload,) = getattr(state_machine, name).overloads.values()
+        replace_attribute(state_machine, name, overload.entry_point)
 
 
 PATCH_BY_NAME = {
     "shipped": lambda: None,
-    # This one changes the workload, in sitecustomize.py.
+    # sitecustomize.py handles these two.
+    "alternate": lambda: None,
     "split-logs": lambda: None,
     "early-prepare": send_prepares_early,
     "no-snapshots": disable_snapshots,
@@ -166,6 +143,5 @@ PATCH_BY_NAME = {
     "short-switch": lambda: sys.setswitchinterval(0.0002),
     "nice-threads": lower_background_priority,
     "spaced-entries": space_proposals,
-    "busy-poll": poll_without_sleeping,
     "direct-kernels": bypass_kernel_dispatch,
 }
