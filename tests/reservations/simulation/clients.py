@@ -30,6 +30,7 @@ class SiteShift:
     statuses: set = field(default_factory=set)
     first_answer: np.void | None = None
     answer_seconds: float | None = None
+    # From the last answer to an outstanding request. Any other answer may be an old, delayed one.
     last_status: Status | None = None
     route: tuple = ()
     # The site runs the load from an acceptance until it decides to stop.
@@ -64,7 +65,6 @@ class History:
     def record_answer(self, answer, now):
         shift = self.shifts[int(answer["id_low"])]
         status = Status(answer["status"])
-        shift.last_status = status
         if status not in _DECISIONS | _ENDINGS:
             return
         shift.statuses.add(status)
@@ -174,17 +174,20 @@ class Gateway:
                 self._grid.simulation.call_later(
                     delay_seconds, lambda shift=shift: self._acknowledge(shift)
                 )
-            is_final = answer["status"] not in (Status.PENDING, Status.CANCELLING) and (
-                answer["reason"] not in (Reason.OVERLOADED, Reason.REBUILDING)
-            )
             request = self.unanswered.get(int(answer["tag"]))
             if (
                 kind == FrameKind.ANSWERS
-                and is_final
                 and request is not None
                 and request[["id_low", "kind"]].item(0) == answer[["id_low", "kind"]].item()
             ):
-                del self.unanswered[int(answer["tag"])]
+                self._finish_request(answer)
+
+    def _finish_request(self, answer):
+        status = Status(answer["status"])
+        self._grid.history.shifts[int(answer["id_low"])].last_status = status
+        is_retryable = answer["reason"] in (Reason.OVERLOADED, Reason.REBUILDING)
+        if status not in (Status.PENDING, Status.CANCELLING) and not is_retryable:
+            del self.unanswered[int(answer["tag"])]
 
     def _acknowledge(self, shift):
         self._grid.history.stop_load(shift)

@@ -87,6 +87,8 @@ class SimulatedGrid:
         group = self.groups[region]
         for node in group.nodes:
             node.wipe_disk()
+        # Answers that the lost log has already sent arrive before the recovery begins.
+        self.simulation.run_for(4 * self.simulation.network.local_latency_seconds)
         survivor.restore_old_disk(old_disk)
         survivor.force_recover()
         survivor.start()
