@@ -39,7 +39,12 @@ The timeout is 60 ms plus up to 20%. Three rules keep it from firing needlessly:
    raise nothing, so a real outage does not slow the next failover.
 3. A member refuses pre-votes by the *base* timeout, so one inflated timeout cannot block an election.
 
-The price is that a pause within seconds of a long stall is detected later.
+The price is that a pause within seconds of a long stall is detected later. On separate machines with
+shared hosts that price was too high: stalls of 100 ms were common, and a silent leader cost 231-334 ms
+in four of five cases. A needless election costs about 20 ms, so it is the cheaper mistake unless it
+repeats. Stalls alone now raise the timeout to 90 ms at most. Two false alarms in 10 s lift that limit
+until the stalls subside. In the simulator, a pause 0.3 s after a 200 ms stall of all members is
+detected within 125 ms; before, it was not. The figures below are from before this limit.
 
 With 30 nodes and 20 busy loops on two cores for 30 s, the timeouts settled at 170-260 ms and none of
 six groups held an election. Offered 2,000,000 requests a second, far above saturation, runs had 1 to 8

@@ -30,6 +30,23 @@ def test_failover_takes_one_election(member_count: int, fault: str, limit_second
         assert scenario.get_leader().raft.term == term + 1, f"seed={seed}"
 
 
+@member_counts
+def test_one_long_stall_does_not_delay_the_next_failover(member_count: int) -> None:
+    for seed in range(10):
+        scenario = Scenario(seed, member_count)
+        scenario.start_load(mean_gap_seconds=0.005)
+        for node in scenario.nodes:
+            node.pause()
+            scenario.simulation.call_later(0.2, node.resume)
+        scenario.run_for(0.5)
+        old_leader = scenario.get_leader()
+        old_leader.pause()
+        scenario.run_until(
+            lambda group=scenario.group, old=old_leader: group.get_leader() not in (None, old),
+            0.125,
+        )
+
+
 def test_starved_processes_cause_few_elections() -> None:
     scenario = Scenario()
     random = scenario.simulation.random

@@ -66,7 +66,7 @@ class RaftCore:
             state.outbox.append((message.slot, NonceSuperseded(*state.get_header(), message.nonce)))
             return False
         if self._silent_leader is not None and self._silent_leader[0] == message.nonce:
-            state.detector.record_stall(state.now, state.now - self._silent_leader[1])
+            state.detector.record_false_alarm(state.now, state.now - self._silent_leader[1])
             self._silent_leader = None
         if message.term > state.hard_state.term:
             self._abandon_role()

@@ -7,6 +7,10 @@ from dataclasses import dataclass
 LEADER_LEASE_FRACTION = 0.7
 _STALL_HALF_LIFE_SECONDS = 5.0
 _STALL_TIMEOUT_FACTOR = 2.0
+# Stalls alone lengthen the timeout by at most this factor, which keeps a failover within the
+# deadline. The limit is lifted by two false alarms within the window.
+_OCCASIONAL_STALL_TIMEOUT_FACTOR = 1.5
+_FALSE_ALARM_WINDOW_SECONDS = 10.0
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -54,19 +58,34 @@ class FailureDetector:
         self._options = options
         self._stall_seconds = 0.0
         self._stall_time = 0.0
+        self._false_alarm_time = -math.inf
+        self._is_starved = False
+
+    def record_false_alarm(self, now: float, silence_seconds: float) -> None:
+        """Record that a leader was alive although its silence had exceeded the timeout."""
+        self.record_stall(now, silence_seconds)
+        if silence_seconds <= self._get_max_stall_seconds():
+            self._is_starved |= now - self._false_alarm_time < _FALSE_ALARM_WINDOW_SECONDS
+            self._false_alarm_time = now
 
     def record_stall(self, now: float, duration_seconds: float) -> None:
         """Record a stall. One that no timeout would have covered was a failure and is ignored."""
-        limit_seconds = self._options.max_election_timeout_seconds / _STALL_TIMEOUT_FACTOR
-        if self._get_stall_seconds(now) < duration_seconds <= limit_seconds:
+        stall_seconds = self._get_stall_seconds(now)
+        if _STALL_TIMEOUT_FACTOR * stall_seconds < self._options.election_timeout_seconds:
+            self._is_starved = False
+        if stall_seconds < duration_seconds <= self._get_max_stall_seconds():
             self._stall_seconds = duration_seconds
             self._stall_time = now
 
     def get_timeout_seconds(self, now: float) -> float:
-        return max(
-            self._options.election_timeout_seconds,
-            _STALL_TIMEOUT_FACTOR * self._get_stall_seconds(now),
-        )
+        base_seconds = self._options.election_timeout_seconds
+        timeout_seconds = max(base_seconds, _STALL_TIMEOUT_FACTOR * self._get_stall_seconds(now))
+        if self._is_starved:
+            return timeout_seconds
+        return min(timeout_seconds, _OCCASIONAL_STALL_TIMEOUT_FACTOR * base_seconds)
+
+    def _get_max_stall_seconds(self) -> float:
+        return self._options.max_election_timeout_seconds / _STALL_TIMEOUT_FACTOR
 
     def _get_stall_seconds(self, now: float) -> float:
         return self._stall_seconds * math.exp2((self._stall_time - now) / _STALL_HALF_LIFE_SECONDS)
