@@ -77,3 +77,14 @@ found anything. Node certificates are parsed by OpenSSL, which was not fuzzed.
 | `token` | 11.7 |
 | `signed-token-claims`, signed again after each mutation | 2.1 |
 | `join-request` | 17.0 |
+
+## Following the deployment page on separate machines
+
+At 839ef15, 49 nodes on 18 machines generated their own keys and joined by request, approval and
+installation. A nineteenth machine booked a shift with curl, and 14 operators published a model every
+30 s. The packages were copied instead of installed with pip, and systemd was not used.
+
+No command failed, but the page left out the import of history: four rounds published the same
+digest, because a network without examples takes no step. The digest changed in the first round after
+`cerise data import`. The page also told readers to remove the `[training]` table, whose period cannot
+change later, and called no file secret although one is a token.
