@@ -15,6 +15,7 @@ from alternation import switch_if_due
 from cerise.bench.resources import read_scheduler_seconds
 
 _MIN_STALL_SECONDS = 0.003
+_MIN_GATEWAY_STALL_SECONDS = 0.015
 # By name, alternating Unix times and durations in seconds.
 _samples = defaultdict(lambda: array("d"))
 
@@ -68,12 +69,18 @@ def probe_gateway() -> None:
     from cerise.gateway.dispatcher import Dispatcher
 
     handle_tick = Dispatcher.handle_tick
-    previous_seconds = time.monotonic()
+    previous = (time.monotonic(), 0.0, 0.0)
 
     def handle_timed_tick(dispatcher, now):
-        nonlocal previous_seconds
-        record_sample("gateway_tick", now - previous_seconds)
-        previous_seconds = now
+        nonlocal previous
+        current = (now, time.thread_time(), read_scheduler_seconds(os.getpid())[1])
+        seconds, cpu_seconds, wait_seconds = (a - b for a, b in zip(current, previous, strict=True))
+        previous = current
+        record_sample("gateway_tick", seconds)
+        if seconds > _MIN_GATEWAY_STALL_SECONDS:
+            record_sample("stall_cpu", cpu_seconds)
+            record_sample("stall_wait", wait_seconds)
+            record_sample("stall_other", seconds - cpu_seconds - wait_seconds)
         handle_tick(dispatcher, now)
 
     Dispatcher.handle_tick = handle_timed_tick

@@ -48,6 +48,9 @@ def describe_probes(directory: Path, start_seconds: float, duration_seconds: flo
     for name in ("commit", "follower_write", "gateway_tick", "gc", "freeze", "slow_step"):
         if rows := [each[name][:, 1] for each in replicas if name in each]:
             parts.append(f"{name} {sum(map(len, rows))}x{format_quantiles(np.concatenate(rows))}")
+    for name in ("stall_cpu", "stall_wait", "stall_other"):
+        durations = [seconds for each in replicas if name in each for seconds in each[name][:, 1]]
+        parts.append(f"{name} {len(durations)}x{1000 * sum(durations):.0f}")
     freeze_times = busiest.get("freeze", np.empty((0, 2)))[:, 0]
     return " ".join([*parts, "freeze_at", *(f"{seconds:.1f}" for seconds in freeze_times)])
 

@@ -25,3 +25,12 @@ elif "split-logs" in variant_names and "shifts" in " ".join(sys.orig_argv[:5]):
     import split_logs
 
     split_logs.split_pair_shares()
+
+if "short-slice" in variant_names:
+    import ctypes
+    import struct
+
+    # sched_setattr on x86-64 with sched_runtime=0.1 ms, which Linux 6.12 takes as the time slice.
+    attributes = struct.pack("=IIQiIQQQ", 48, 0, 0, 0, 0, 100_000, 0, 0)
+    if ctypes.CDLL(None).syscall(314, 0, attributes, 0) != 0:
+        raise OSError("sched_setattr failed")

@@ -130,8 +130,9 @@ def bypass_kernel_dispatch() -> None:
 
 PATCH_BY_NAME = {
     "shipped": lambda: None,
-    # sitecustomize.py handles these two.
+    # sitecustomize.py handles these three.
     "alternate": lambda: None,
+    "short-slice": lambda: None,
     "split-logs": lambda: None,
     "early-prepare": send_prepares_early,
     "no-snapshots": disable_snapshots,
