@@ -3,6 +3,8 @@
 import os
 from pathlib import Path
 
+_WRITE_STEP_BYTES = 256 * 1024
+
 
 def sync_directory(directory: Path) -> None:
     """Make the creations, renames and deletions in `directory` durable."""
@@ -26,3 +28,17 @@ def write_file_atomically(path: Path, *parts: bytes | memoryview, mode: int = 0o
     finally:
         temporary_path.unlink(missing_ok=True)
     sync_directory(path.parent)
+
+
+def overwrite_file_in_steps(path: Path, data: bytes) -> None:
+    """Replace the content of `path`, not atomically, without stalling a log on the same disk.
+
+    A log's fsync waits behind every write submitted before it, so each step is synced before the
+    next, and the file's blocks are reused (journal/shift-benchmark.md).
+    """
+    with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
+        for start in range(0, len(data), _WRITE_STEP_BYTES):
+            file.write(memoryview(data)[start : start + _WRITE_STEP_BYTES])
+            file.flush()
+            os.fdatasync(file.fileno())
+        file.truncate()

@@ -12,6 +12,7 @@ import structlog
 from cerise.concurrency import ChangeSignal, map_concurrently
 from cerise.crypto import OpenedSum
 from cerise.errors import CeriseError
+from cerise.files import overwrite_file_in_steps
 from cerise.learning.compact import encode_compact_model
 from cerise.learning.model import ModelLayout
 from cerise.learning.optimizer import (
@@ -119,8 +120,10 @@ class ModelCache:
                     self._changes.notify_waiters()
                 await serve_model(certificate, self._model.inference_data)
                 served_statement = statement
-                # Without fsync: the file only saves a download, and is verified when it is read.
-                await asyncio.to_thread(self._path.write_bytes, self._model.training_data)
+                # Not atomic: the file only saves a download, and is verified when it is read.
+                await asyncio.to_thread(
+                    overwrite_file_in_steps, self._path, self._model.training_data
+                )
             except (CeriseError, OSError) as error:
                 _logger.warning("cannot update the model", reason=str(error))
                 await asyncio.sleep(_RETRY_SECONDS)
