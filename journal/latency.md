@@ -31,8 +31,9 @@ a second.
 ## What makes the tail
 Mostly waiting for a core. The benchmark runs 42 event loops on one machine.
 
-- Pinning them, with no change to the servers, took p99 from 74-94 ms to 48-51 ms on a quiet machine
-  ([the benchmark's journal](shift-benchmark.md)). That was most of the problem.
+- Pinning them, with no change to the servers, took p99 from 74-94 ms to 48-51 ms on a quiet machine,
+  where one further pinned run had 995 ms, probably from sharing the core that takes disk interrupts.
+  That was most of the problem.
 - In the best run no step of any replica took more than 5.4 ms, and commit p99 was 2.6 ms over all
   leaders. Yet single gateways and followers stopped for 40 to 47 ms.
 - In three runs, 37 gateway ticks came more than 15 ms apart. Of that time 63% was spent in the run
@@ -66,8 +67,8 @@ change of p50 between adjacent windows in ms, with the share of pairs in which t
 | At least 1.5 ms between entries | | +2.5 (6%) | Worse |
 
 ## Decision
-The replica is unchanged, since no safe variant gained more than the noise. Both targets are narrowly
-missed on one machine. The median is 6 ms above its limit because each of three commits costs about
+The replica is unchanged, since no safe variant gained more than the noise. Both targets are missed
+on one machine. The median is 6 ms above its limit because each of three commits costs about
 2 ms in a loop that also serves its gateways and five peers, and the tail is that of 42 loops
 on 32 cores. These runs had no training rounds alongside.
 
