@@ -5,14 +5,14 @@ A shift must be on disk at a majority in its source and its destination, must ho
 route or none, and must get a final answer in 200 ms when a region is cut off.
 
 ## Options
-The first four were considered on paper only, and their drawbacks come from the design files.
+The first three were considered on paper only, and their drawbacks come from the design files.
 
 | Option | Verdict |
 | --- | --- |
 | One global log | One leader or one region's outage stops everybody |
 | One log per region pair | Elections cross the wide-area network; transit needs a second protocol |
 | Escrow | Refuses requests that fit |
-| Prepare before the hold commits | See "Sending the prepare early" |
+| Prepare before the hold commits | Measured in `early-prepare.md`: 1 to 2 ms faster, and unsafe |
 | **One log per region, two-phase commit coordinated by the source's state machine** | Built |
 
 ## Decisions inside the chosen design

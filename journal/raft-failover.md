@@ -64,3 +64,9 @@ Log time may therefore lag by 30 ms after an idle period instead of 10 ms.
 
 Each member first sent over a connection of its own, so every message also cost a bare TCP
 acknowledgement. A pair now shares one connection. That gain was not measured by itself.
+
+## The cost of the timeout limit
+On a machine whose run queue made processes wait 50-300 ms, two runs at 25,000 a second had 8 and 12
+elections, where earlier disturbed runs had 0 to 2. Their late answers were no worse, and undisturbed
+runs had no election. The limit stays, since a late answer after a failure breaks the main promise and
+an election does not.
