@@ -1,8 +1,9 @@
 """Content-addressed chunks on an aggregator's disk, at `<kind>-<round>/<digest>`."""
 
+import contextlib
 import os
 import re
-import shutil
+import time
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Literal, cast
@@ -13,6 +14,11 @@ from cerise.rounds.certificates import compute_digest
 from cerise.rounds.protocol import CHUNK_PREFIX_SIZE, MAX_CHUNK_SIZE, Bucket, ChunkInfo
 
 _BUCKET_NAME = re.compile(r"(ciphertext|model)-(\d+)")
+# On a disk mounted with `discard`, deleting a round at once stalls the logs that share the disk
+# (journal/shift-benchmark.md).
+_DELETED_BYTES_PER_SECOND = 100e6
+# Keeps deletion ahead of large rounds that run back to back, and shutdown prompt.
+_MAX_DELETE_SECONDS = 2.0
 
 
 class ChunkStore:
@@ -70,7 +76,14 @@ class ChunkStore:
 
     def delete_bucket(self, bucket: Bucket) -> None:
         """Delete the chunks of `bucket`. A concurrent write may leave some for a later call."""
-        shutil.rmtree(self._get_directory(bucket), ignore_errors=True)
+        directory = self._get_directory(bucket)
+        with contextlib.suppress(OSError):
+            paths = list(directory.iterdir())
+            for path in paths:
+                size = path.stat().st_size
+                path.unlink()
+                time.sleep(min(size / _DELETED_BYTES_PER_SECOND, _MAX_DELETE_SECONDS / len(paths)))
+            directory.rmdir()
 
     def _inspect_chunk(self, bucket: Bucket, digest: bytes) -> ChunkInfo | None:
         path = self._get_path(bucket, digest)
