@@ -28,12 +28,12 @@ class WideAreaNetwork:
 
     def __enter__(self) -> "WideAreaNetwork":
         with ExitStack() as stack:
-            self._proxies = [
-                stack.enter_context(WorkerProcess("cerise.bench.proxy"))
-                for _ in self._region_indexes
-            ]
-            for region_index, proxy in enumerate(self._proxies):
-                self._route_region(region_index, proxy)
+            for region_index in self._region_indexes:
+                overrides: dict[str, tuple[str, int]] = {}
+                # Separate processes keep a round's uploads from delaying the prepares and votes.
+                for role in (Role.REPLICA, Role.AGGREGATOR):
+                    overrides |= self._start_proxy(region_index, role, stack)
+                self._save_overrides(region_index, overrides)
             self._exit_stack = stack.pop_all()
         return self
 
@@ -62,21 +62,25 @@ class WideAreaNetwork:
     def heal_partitions(self) -> None:
         self.set_blocked_pairs([])
 
-    def _route_region(self, region_index: int, proxy: WorkerProcess) -> None:
-        remote_nodes = [
-            node
-            for node in self._alliance.nodes
-            if node.region_index != region_index and node.role in (Role.REPLICA, Role.AGGREGATOR)
+    def _start_proxy(
+        self, region_index: int, role: Role, stack: ExitStack
+    ) -> dict[str, tuple[str, int]]:
+        """Return the address at which the region reaches each remote node of `role`."""
+        nodes = [
+            node for node in self._alliance.list_nodes(role) if node.region_index != region_index
         ]
+        if not nodes:
+            return {}
+        proxy = stack.enter_context(WorkerProcess("cerise.bench.proxy"))
+        self._proxies.append(proxy)
         routes = [
-            ProxyRoute(region_index, node.region_index, node.host, node.port)
-            for node in remote_nodes
+            ProxyRoute(region_index, node.region_index, node.host, node.port) for node in nodes
         ]
         proxy.send_message(ProxyPlan(self._one_way_delay_seconds, routes))
-        overrides = {
-            node.name: (LOOPBACK_HOST, port)
-            for node, port in zip(remote_nodes, proxy.receive_message(list[int]), strict=True)
-        }
+        ports = proxy.receive_message(list[int])
+        return {node.name: (LOOPBACK_HOST, port) for node, port in zip(nodes, ports, strict=True)}
+
+    def _save_overrides(self, region_index: int, overrides: dict[str, tuple[str, int]]) -> None:
         for node in self._alliance.nodes:
             if node.region_index == region_index:
                 directory = self._directory.get_node_directory(node.name)
