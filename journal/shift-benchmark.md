@@ -61,3 +61,43 @@ rows took 55 s to convert on a loaded shared machine, with a peak of 3.6 GB resi
   standard input closes.
 - After a gateway failed, a site dropped its requests for 100 ms before reconnecting, which the real
   client does not do. It now reconnects at once and queues meanwhile.
+
+## Lag on an idle machine: the scheduler
+With four generators at half a core each, the lag p99 was still 7-42 ms in most runs and 80-90 ms in
+a burst. The test machines' kernel boots with `sched_vcpu_pack=15`, and a snapshot showed six
+runnable threads on one core while others had none. We changed no kernel setting; the benchmark pins
+the main threads of its own processes and moves them every 200 ms if a core is crowded.
+
+Three alternating runs, quiet 32-core machine:
+
+| | Unpinned | Pinned |
+| --- | --- | --- |
+| Acceptance p99 at 25,000/s | 81, 74, 94 ms | 51, 995, 48 ms |
+| Decided at 200,000 single requests/s | 127k, 178k, 186k | 188k, 45k, 200k |
+| Decided at 1,000,000/s in batches | 787k, 884k, 880k | 796k, 880k, 889k |
+
+In the two bad runs, about one generator's share of the requests was late and that generator was
+busy. `/proc/interrupts` showed that one core takes all of the disk's interrupts, so the likely cause
+is a generator pinned there. That core is now left out, and none of the 36 pinned runs that followed
+had such a lag below saturation. Pinning is a gain of the measurement, not of the product: `cerise
+cluster start` does not pin, and a deployment has one replica on each machine.
+
+## Rounds stalled the reservation logs
+With `--rounds`, 7% of the requests were late in three runs of three, with gaps of 330-410 ms. The
+generators were on time and the replicas used less CPU than usual, so they were waiting. We first
+suspected the aggregators' 900 MB of synced chunks. Sampling `/sys/block/vda/stat` and `Dirty` five
+times a second showed that those cost 1-2 ms a write, and showed two other causes:
+
+1. Each of the 14 operators saved its 48 MB model with `write_bytes` and no fsync. The second time,
+   all 670 MB were flushed at once, and writes took 25-58 ms. (ext4 flushes a truncated and rewritten
+   file when it is closed.) The file is now overwritten in place in synced steps of 256 KiB.
+2. Five aggregators deleted a round's chunks at once, and on a disk mounted with `discard` writes
+   took 7 ms meanwhile. Deletion is now paced.
+
+One run each on a shared machine, so only the disk figures are reliable:
+
+| Version | Worst mean write time over 200 ms | Longest gap | Late of about 260,000 |
+| --- | --- | --- | --- |
+| Before | 58 ms | 631 ms | 21,569 |
+| Model written in steps | 7.0 ms | 124 ms | 813 |
+| And paced deletion | 1.6 ms | 119 ms | 501 |
