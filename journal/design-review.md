@@ -56,3 +56,16 @@ client use memory buffers, which put no system error in that queue. The load gen
 Every `sh` and `python` block runs as a test, except on the measurement, demo and dashboard pages,
 whose commands and options are only checked to exist. Links, anchors and the pages that code comments
 name are checked too.
+
+## Runs from fresh clones
+On a shared 32-core machine whose load average was 30 to 255, so the times are upper bounds.
+
+| Run | Result |
+| --- | --- |
+| `make demo`, Python 3.11 and 3.14 | Five promises held. 197 s with the installation, and 90 s without |
+| `make test`, 3.11, two cores | 26.6 min, against a goal of 10. Only link checks failed, for pages not yet written. The examples that start all 49 nodes took 4.3 min, and the fault runs 3.2 |
+| `make test`, 3.14, five processes | 6.3 min, with one failure |
+
+In that failure, `test_round_publishes_after_an_operator_is_killed[store]`, the round published and an
+operator then exited without a traceback while the test restarted the others. Probably it reached the
+step at which it kills itself after `restore_nodes` had found it alive. That race is not fixed.
