@@ -68,4 +68,5 @@ On a shared 32-core machine whose load average was 30 to 255, so the times are u
 
 In that failure, `test_round_publishes_after_an_operator_is_killed[store]`, the round published and an
 operator then exited without a traceback while the test restarted the others. Probably it reached the
-step at which it kills itself after `restore_nodes` had found it alive. That race is not fixed.
+step at which it kills itself after `restore_nodes` had found it alive. The test now waits for
+that operator to be dead before it restores the nodes. The cause was inferred and not reproduced.

@@ -141,6 +141,8 @@ def test_round_publishes_after_an_operator_is_killed(
     )
 
     assert summary.phase == "published"
+    # The round may finish first, and the operator must not die after it was found alive.
+    cluster.kill_node(name)
     cluster.restore_nodes()
     assert_retry_changes_nothing(cluster, summary)
 
