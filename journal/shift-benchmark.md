@@ -64,8 +64,8 @@ rows took 55 s to convert on a loaded shared machine, with a peak of 3.6 GB resi
 
 ## Lag on an idle machine: the scheduler
 With four generators at half a core each, the lag p99 was still 7-42 ms in most runs and 80-90 ms in
-a burst. The test machines' kernel boots with `sched_vcpu_pack=15`, and a snapshot showed six
-runnable threads on one core while others had none. We changed no kernel setting; the benchmark pins
+a burst. The test machines' kernel boots with `sched_vcpu_pack=15`, and a snapshot of the shared
+machine showed six runnable threads on one core while others had none. We changed no kernel setting; the benchmark pins
 the main threads of its own processes and moves them every 200 ms if a core is crowded.
 
 Three alternating runs, quiet 32-core machine:
@@ -101,3 +101,15 @@ One run each on a shared machine, so only the disk figures are reliable:
 | Before | 58 ms | 631 ms | 21,569 |
 | Model written in steps | 7.0 ms | 124 ms | 813 |
 | And paced deletion | 1.6 ms | 119 ms | 501 |
+
+Round traffic also got its own proxy processes; alone, that showed no gain above the noise. All three
+changes together, in three alternating runs of 12 s on an otherwise idle machine whose host was short
+of CPU during the first two pairs:
+
+| | Late of 300,000 | Longest gap | Acceptance p99 |
+| --- | --- | --- | --- |
+| Before | 18,610, 19,914, 28,041 | 482, 462, 452 ms | 133, 98, 89 ms |
+| After | 0, 0, 0 | 78, 49, 44 ms | 118, 104, 69 ms |
+
+The p99 of the acceptances barely shows the stall, because the requests that it hit were answered
+`unknown` or `rejected`. `late_count` does.
