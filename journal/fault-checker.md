@@ -47,9 +47,30 @@ No run broke a promise other than those on answer times.
 | 18 machines, 6 limit changes a second | 019bbf7 | 17 | 8,133,139 | 17 |
 | 18 machines, no limit changes | 143ea6f | 17 | 7,372,521 | 16 |
 | 18 machines, 0.5 limit changes a second | 143ea6f | 16 | 9,552,913 | 19 |
+| 18 machines, mostly silent leaders | 035c3c6 | 9 | 3,815,042 | 9 |
+| One shared machine, seeds 21 to 24 | 5f99c15 | 504 | 1,000,000 | 58 |
+| 18 machines, three runs on one cluster | 5f99c15 | 51 | 16,960,316 | 31 |
 
 After each run on 18 machines, all 18 disks had the expected digest. The two replacement machines
 reused their predecessors' keys, so `cerise member approve --replace` was not part of it.
+
+## The repeat on the final code
+The four local seeds ran at once, at a load average of up to 255. So 74% of first attempts missed the
+deadline, against 33% for seeds 6 and 7, and 195 of 257 rounds aborted. That exercises timeouts more,
+and acceptances less. Their request counts add up to exactly a million by chance.
+
+On 18 machines, acceptance p99 was 123, 216 and 396 ms in the three successive runs. In the first
+minute of the last two, answers were late with no fault in force. The previous run's record was being
+analyzed on the load's machine then, which was a mistake, and the generator's lag rose from 44 to 75
+and 118 ms. The servers also held the earlier runs' shifts, and late answers continued for a while
+after the analysis ended. These causes were not separated.
+
+Twice, a machine lost power while its region's wiped replica was still rejoining, and the region stopped
+for 12 s. That is the documented limit of three replicas. No machine was destroyed in the repeat; at
+143ea6f a replacement rejoined in 7 s.
+
+A change to the reservation simulator's final check was compared with its predecessor on 10 seeds of
+10 planted bugs, four of them false answers to lookups. Both caught each bug on the same seeds.
 
 ## Bugs found
 1. **A leader with a nearly full disk stopped its region.** Preallocated segments kept its log
@@ -63,10 +84,10 @@ reused their predecessors' keys, so `cerise member approve --replace` was not pa
 3. **A new cluster stalled once under its first load.** 15,464 requests missed in the first 4 s, with
    p99 1.2 s. The next new cluster had none. The cause is unknown.
 4. **Answer times are not kept for every request.** [The table](../docs/faults.md#what-clients-see)
-   has the counts. Isolations and rejoins miss about as often as the time between faults (4 in 10,000),
+   has the counts. At 143ea6f, isolations and rejoins missed about as often as the time between faults (4 in 10,000),
    so these machines can neither confirm nor refute "no late answer". A silent leader cost 231-334 ms
-   in four of five cases, against an election timeout of 60 ms. The likely cause, not confirmed, is
-   that the timeout rises after stalls.
+   in four of five cases, against an election timeout of 60 ms. The timeout rose after stalls. With
+   a cap on it, six silent leaders cost 80-135 ms.
 
 ## Mistakes in the checker
 - The log moved to io_uring, which bypassed the wrapped `os.pwritev`. Seeds 3 and 4 therefore slowed
