@@ -49,3 +49,16 @@ errors of the harness, of two kinds: the simulated network delivered an old `pen
 answer after the final lookup, or a refusal from a destroyed log arrived after the forced recovery had
 excused the lost ones. The harness now takes the final status from the answer to its own lookup, and
 lets the network drain before a forced recovery.
+
+## The hour, and what came after it
+Memory and latency were flat for 90 million requests, with no election. The surprise came afterwards:
+the checker's random lookups of old shifts caused up to 11 elections in a region. Sealed files are
+mapped, so a cold lookup takes a dozen page faults inside the loop, on every replica at once. That is
+inferred from the resident file pages, which grew by up to 600 MiB; it was not profiled. The fix would
+be for the leader to hold such requests while a thread reads their pages, and to answer lookups by
+ReadIndex instead of through the log. It is not built.
+
+## Rolling restart
+Three quiet runs after the GOAWAY change had 0, 14,152 and 51,270 late answers and no lost connection,
+against 3,680 to 9,728 in three shorter runs before it. So the change removed the lost requests and
+shows no gain in late answers. The load generators lagged by up to 600 ms in the two bad runs.
