@@ -4,7 +4,6 @@ A snapshot is the small state plus the names of the sealed files. Taking one fre
 and copies the small state; sorting, writing and compressing happen in the background.
 """
 
-import errno
 import zlib
 from collections import deque
 from collections.abc import Sequence
@@ -13,6 +12,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
+from cerise.raft.host import is_disk_full_error
 from cerise.raft.interface import RaftHandle, Snapshot
 from cerise.reservations.batch import (
     FORMAT_VERSION,
@@ -114,7 +114,7 @@ def _seal_state(
         for file in seal_rows(storage, state.rows, state.retained, state.admission_floor_ms):
             files.append(file)
     except OSError as error:
-        if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+        if not is_disk_full_error(error):
             raise
         _delete_new_files(storage, files, previous_files)
         return None
