@@ -22,6 +22,7 @@ MODULE_BY_SCENARIO = {
     "raft": "tests.raft.scenario",
     "reservations": "tests.reservations.simulation.scenario",
     "rounds": "tests.rounds.simulated_log",
+    "operators": "tests.rounds.simulation.scenario",
 }
 
 
@@ -47,7 +48,8 @@ def main() -> None:
     totals = Counter(seeds=len(seeds), failed_seeds=0)
     run_scenario_seed = functools.partial(run_seed, arguments.scenario)
     with ProcessPoolExecutor(arguments.processes) as executor:
-        for counts in executor.map(run_scenario_seed, seeds, chunksize=20):
+        chunk_size = 1 if arguments.scenario == "operators" else 20
+        for counts in executor.map(run_scenario_seed, seeds, chunksize=chunk_size):
             totals.update(counts)
     print(json.dumps({**totals, "seconds": round(time.monotonic() - start_time)}))
     sys.exit(1 if totals["failed_seeds"] else 0)

@@ -41,15 +41,16 @@ def require(condition: object, message: str) -> None:
 class RoundChecker:
     """Compares what every replica applies, at any time, with the first promise."""
 
-    def __init__(self, simulation: Simulation) -> None:
+    def __init__(self, simulation: Simulation, schedule: RoundSchedule = SCHEDULE) -> None:
         self._simulation = simulation
+        self._schedule = schedule
         self._manifest_by_round: dict[int, bytes] = {}
         self._sealed_headers_by_round: dict[int, dict[int, Any]] = {}
         self.outcome_by_round: dict[int, RoundSummary] = {}
         self.acknowledged_headers: list[tuple[int, Any]] = []
 
     def check_state(self, state: LogState) -> None:
-        latest_round = SCHEDULE.get_round_number(
+        latest_round = self._schedule.get_round_number(
             START_WALL_TIME_MS / 1000 + self._simulation.now + 1
         )
         require(state.last_opened_round <= latest_round, "a future round is open")
