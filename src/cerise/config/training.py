@@ -10,6 +10,9 @@ from cerise.errors import InputError
 THRESHOLD = 10
 # The cost of the key sharing grows with the number of subsets of the key holders.
 MAX_HOLDER_COUNT = 18
+# The widest model whose blocks the secure set's flooding noise covers in the direct layout. Fewer
+# holders have no limit. This layer cannot import `derive_noise_budget`, so a test compares the two.
+_MAX_DIRECT_WIDTH_BY_HOLDER_COUNT = {14: 4704, 15: 2506, 16: 1950, 17: 1062, 18: 849}
 
 # What a running alliance may change. Only the aggregators' leader reads these, at each use.
 ADJUSTABLE_FIELDS = frozenset(
@@ -65,4 +68,11 @@ class TrainingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, 
                 f"training needs {THRESHOLD} to {MAX_HOLDER_COUNT} operators, but "
                 f"operator_count={operator_count}; change the operators, or set enabled = false "
                 "in [training]"
+            )
+        max_width = _MAX_DIRECT_WIDTH_BY_HOLDER_COUNT.get(operator_count, self.hidden_width)
+        if self.layout == "direct" and self.is_secure and self.hidden_width > max_width:
+            raise InputError(
+                f'[training] hidden_width={self.hidden_width} is too large for layout="direct" '
+                f'with operator_count={operator_count}; use layout = "hybrid", a hidden_width of '
+                f"at most {max_width}, or fewer operators"
             )

@@ -1,0 +1,49 @@
+"""A topology is accepted exactly if its operators can encrypt its model."""
+
+from pathlib import Path
+
+import pytest
+from click.testing import CliRunner
+
+from cerise.cli import init
+from cerise.config.training import MAX_HOLDER_COUNT, THRESHOLD, TrainingSettings
+from cerise.crypto import PARAMETER_SETS
+from cerise.crypto.chunks import RESERVED_COUNT
+from cerise.crypto.parameters import derive_noise_budget
+from cerise.errors import InputError
+from cerise.learning.model import MAX_HIDDEN_WIDTH, ModelLayout
+from tests.support.clusters import format_topology
+
+
+@pytest.mark.parametrize("operator_count", range(THRESHOLD, MAX_HOLDER_COUNT + 1))
+def test_width_limit_of_the_direct_layout_is_that_of_the_noise_budget(operator_count: int) -> None:
+    parameters = PARAMETER_SETS["secure"]
+    block_count = derive_noise_budget(parameters, operator_count, THRESHOLD).max_block_count
+    max_width = max(
+        width
+        for width in range(1, MAX_HIDDEN_WIDTH + 1)
+        if RESERVED_COUNT + ModelLayout(width).update_length <= block_count * parameters.ring_degree
+    )
+
+    TrainingSettings(hidden_width=MAX_HIDDEN_WIDTH).check_operator_count(operator_count)
+    TrainingSettings(layout="direct", hidden_width=max_width).check_operator_count(operator_count)
+    if max_width < MAX_HIDDEN_WIDTH:
+        settings = TrainingSettings(layout="direct", hidden_width=max_width + 1)
+        with pytest.raises(InputError, match=f"at most {max_width},"):
+            settings.check_operator_count(operator_count)
+
+
+@pytest.mark.parametrize("operator_count", [17, 18])
+def test_init_refuses_the_default_model_in_the_direct_layout(
+    tmp_path: Path, operator_count: int
+) -> None:
+    topology_path, directory = tmp_path / "topology.toml", tmp_path / "grid"
+    topology_path.write_text(
+        format_topology(operator_count=operator_count, settings='[training]\nlayout = "direct"')
+    )
+
+    result = CliRunner().invoke(init.command, [str(directory), "--topology", str(topology_path)])
+
+    assert isinstance(result.exception, InputError)
+    assert f'layout="direct" with operator_count={operator_count}' in str(result.exception)
+    assert not directory.exists()
