@@ -53,7 +53,7 @@ async def fetch_chunk(
 async def upload_chunks(links: AggregatorLinks, bucket: Bucket, chunks: Sequence[Chunk]) -> None:
     """Store the chunks with enough copies, skipping existing ones, or raise UnavailableError."""
     digests = tuple(await asyncio.to_thread(lambda: [compute_digest(chunk) for chunk in chunks]))
-    copies = await _locate_chunks(links, bucket, digests)
+    copies = await _locate_chunks(links, bucket, digests, bucket.copy_count)
 
     async def upload_chunk(chunk_index: int) -> None:
         stored = copies[chunk_index]
@@ -119,17 +119,21 @@ async def upload_shared_chunks(
 async def inspect_replicated_chunks(
     links: AggregatorLinks, bucket: Bucket, digests: tuple[bytes, ...]
 ) -> list[ChunkInfo] | None:
-    """Describe each chunk if all have enough copies, and otherwise return None."""
-    copies = await _locate_chunks(links, bucket, digests)
-    if any(len(info_by_slot) < bucket.copy_count for info_by_slot in copies):
+    """Describe each chunk if all have enough copies, and otherwise return None.
+
+    A majority is always enough. Otherwise one failed aggregator of three would stop every round.
+    """
+    copy_count = min(bucket.copy_count, links.slot_count // 2 + 1)
+    copies = await _locate_chunks(links, bucket, digests, copy_count)
+    if any(len(info_by_slot) < copy_count for info_by_slot in copies):
         return None
     return [next(iter(info_by_slot.values())) for info_by_slot in copies]
 
 
 async def _locate_chunks(
-    links: AggregatorLinks, bucket: Bucket, digests: tuple[bytes, ...]
+    links: AggregatorLinks, bucket: Bucket, digests: tuple[bytes, ...], copy_count: int
 ) -> list[dict[int, ChunkInfo]]:
-    """Return each chunk's copies by slot. Stop early once all chunks have enough."""
+    """Return each chunk's copies by slot. Stop early once all chunks have `copy_count`."""
     copies: list[dict[int, ChunkInfo]] = [{} for _ in digests]
 
     async def query_slot(slot: int) -> None:
@@ -144,7 +148,7 @@ async def _locate_chunks(
     try:
         for finished in asyncio.as_completed(tasks):
             await finished
-            if all(len(info_by_slot) >= bucket.copy_count for info_by_slot in copies):
+            if all(len(info_by_slot) >= copy_count for info_by_slot in copies):
                 break
     finally:
         for task in tasks:

@@ -122,15 +122,13 @@ class Adversary:
         reply = await server.dispatcher.handle_call(connection, request)
         if isinstance(call, protocol.GetBodySum):
             self._alliance.checker.check_body_sum(call, msgspec.msgpack.decode(reply))
-        if server.node.slot in self.altering_slots:
-            return msgspec.msgpack.encode(_alter_result(call, msgspec.msgpack.decode(reply)))
-        return reply
-
-
-def _alter_result(call: protocol.Call, result: Any) -> object:
-    match call:
-        case protocol.GetBodySum():
-            return add_offset(result)
-        case protocol.GetChunk():
-            return result[:-1] + bytes([result[-1] ^ 1])
-    return result
+        if server.node.slot not in self.altering_slots:
+            return reply
+        result = msgspec.msgpack.decode(reply)
+        if isinstance(call, protocol.GetBodySum):
+            result = add_offset(result)
+        elif (
+            isinstance(call, protocol.GetChunk) and self._alliance.simulation.random.random() < 0.3
+        ):
+            result = result[:-1] + bytes([result[-1] ^ 1])
+        return msgspec.msgpack.encode(result)

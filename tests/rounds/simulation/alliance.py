@@ -16,7 +16,7 @@ import structlog
 from blake3 import blake3
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from cerise.config.alliance import Alliance, Node, Role
+from cerise.config.alliance import LOOPBACK_HOST, Alliance, Node, Role
 from cerise.config.topology_file import load_topology
 from cerise.config.training import TrainingSettings
 from cerise.identity.tls import PeerIdentity, get_node_identity
@@ -140,7 +140,7 @@ def _create_manifest(
     signing_keys: list[Ed25519PrivateKey], aggregator_count: int, settings: TrainingSettings
 ) -> Alliance:
     nodes = [
-        Node(f"{role}-{index}", role, 0, index, "simulated", 0, 0, 0, 0)
+        Node(f"{role}-{index}", role, 0, index, LOOPBACK_HOST, 0, 0, 0, 0)
         for role, count in ((Role.AGGREGATOR, aggregator_count), (Role.OPERATOR, len(signing_keys)))
         for index in range(count)
     ]

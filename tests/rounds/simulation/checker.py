@@ -79,7 +79,8 @@ class PromiseChecker(RoundChecker):
             update = quantize(cipher, values)
             self._updates_by_digest[cipher.codec.round_digest].append(update.values)
             self._cipher_by_digest[cipher.codec.round_digest] = cipher
-            self._plaintext_samples += [values[:8].tobytes(), update.values[:8].tobytes()]
+            samples = values[:8], update.values[:8]
+            self._plaintext_samples += [sample.tobytes() for sample in samples if sample.any()]
             return update
 
         def record_input(cipher: RoundCipher, key_share: Any, index: int, data: bytes) -> bytes:
@@ -133,7 +134,7 @@ class PromiseChecker(RoundChecker):
         expected = sum(np.frombuffer(term, np.int32, offset=HEADER.size) for term in terms)
         require(
             data[HEADER.size :] == expected.tobytes(),
-            f"an aggregator sends a sum that is not that of the manifest of round {call.round_number}",
+            f"an aggregator sends another sum than the manifest's in round {call.round_number}",
         )
 
     def check_served_model(

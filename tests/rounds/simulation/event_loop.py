@@ -69,7 +69,7 @@ class SimulatedLoop(asyncio.AbstractEventLoop):
     def stop_process(self) -> None:
         """Unwind every task. From now on, no timer fires and no job runs."""
         self._is_stopped = True
-        with self._enter_loop():
+        with self.enter_loop():
             # A task can start others while it unwinds.
             while self._tasks:
                 for task in list(self._tasks):
@@ -158,7 +158,7 @@ class SimulatedLoop(asyncio.AbstractEventLoop):
 
     def _run_step(self) -> None:
         self._is_scheduled = True
-        with self._enter_loop():
+        with self.enter_loop():
             self._run_ready()
         self._is_scheduled = False
         if self._failure is not None:
@@ -173,7 +173,7 @@ class SimulatedLoop(asyncio.AbstractEventLoop):
         raise InvariantError(f"{self.machine.name} is in a busy loop")
 
     @contextlib.contextmanager
-    def _enter_loop(self) -> Iterator[None]:
+    def enter_loop(self) -> Iterator[None]:
         previous = asyncio._get_running_loop()
         asyncio._set_running_loop(self)
         try:

@@ -198,8 +198,10 @@ class OperatorFaults:
         self._simulation.call_later(delay_seconds, undo, *arguments)
 
     def _affect_operators(self, inject_fault: Callable[[ClientMachine], None]) -> None:
-        count = self._random.choice([1, 1, 1, 2, 2, 4, 4, 5, 14])
-        for operator in self._random.sample(self._alliance.operators, count):
+        operators = self._alliance.operators
+        spare_count = len(operators) - QUORUM
+        counts = [1, 1, 1, 2, spare_count, spare_count, spare_count + 1, len(operators)]
+        for operator in self._random.sample(operators, self._random.choice(counts)):
             inject_fault(operator)
 
     def _crash_operator(self, operator: ClientMachine) -> None:

@@ -90,7 +90,7 @@ class SimulatedAggregator:
         links = AggregatorLinks(context.alliance, context.tls.peer_client, get_address)
         chunks = ChunkService(replica, links, ChunkStore(context.data_directory / "chunks"))
         self.dispatcher = CallDispatcher(replica, links, chunks)
-        await run_all(run_leader_duties(replica, links), chunks.delete_finished_rounds())
+        await run_all(run_leader_duties(replica, links), chunks.maintain_store())
 
 
 class ClientMachine:
@@ -203,6 +203,9 @@ class CheckedModelServer:
 
     async def run(self) -> None:
         await asyncio.Future()
+
+    def get_status(self) -> dict[str, object]:
+        return {}
 
     async def publish_model(self, certificate: Certificate, inference_data: bytes) -> None:
         self._alliance.checker.check_served_model(self._operator_index, certificate, inference_data)

@@ -44,14 +44,14 @@ _CHECK_INTERVAL_SECONDS = 0.25
 _OPERATOR_COUNTS = (11, 12, 12, 14)
 
 
-async def run_administrator(alliance: SimulatedAlliance) -> None:
+async def run_administrator(alliance: SimulatedAlliance, mean_gap_seconds: float) -> None:
     """Retry rounds, download models and rotate the key, at random."""
     generator, checker = alliance.simulation.random, alliance.checker
     client = RoundClient(
         alliance.manifest, cast(Any, None), get_address=get_address, timeout_seconds=3
     )
     while True:
-        await asyncio.sleep(generator.uniform(0, 3))
+        await asyncio.sleep(generator.uniform(0, 2 * mean_gap_seconds))
         with contextlib.suppress(UnavailableError, InputError):
             if generator.random() < 0.04:
                 await client.rotate_key(timeout_seconds=3)
@@ -67,6 +67,8 @@ def find_missing_progress(alliance: SimulatedAlliance, healed_round: int) -> str
     """Return what the alliance has not recovered since `healed_round`, or None."""
     checker = alliance.checker
     models = {key: item for key, item in checker.model_by_round.items() if key > healed_round}
+    if any(alliance.directory.glob("operator-*/*/*.tmp")):
+        return "an operator keeps the temporary file of an interrupted write"
     if not models:
         return "no model is published"
     if all(len(model.contributor_indexes) < len(alliance.operators) for model in models.values()):
@@ -75,8 +77,6 @@ def find_missing_progress(alliance: SimulatedAlliance, healed_round: int) -> str
         return "an operator does not serve the latest model"
     if not alliance.group.is_converged():
         return "the aggregators have not converged"
-    if any(alliance.directory.glob("operator-*/*/*.tmp")):
-        return "an operator keeps the temporary file of an interrupted write"
     return None
 
 
@@ -122,9 +122,9 @@ def wait_for_recovery(alliance: SimulatedAlliance) -> None:
     alliance.checker.check_final_state(states[0])
 
 
-def start_administrator(alliance: SimulatedAlliance) -> None:
+def start_administrator(alliance: SimulatedAlliance, mean_gap_seconds: float = 1.5) -> None:
     administrator = ClientMachine(
-        alliance, ADMINISTRATOR_NAME, partial(run_administrator, alliance)
+        alliance, ADMINISTRATOR_NAME, partial(run_administrator, alliance, mean_gap_seconds)
     )
     alliance.clients.append(administrator)
     administrator.start()
@@ -148,14 +148,13 @@ def disable_minority(alliance: SimulatedAlliance) -> Counter[str]:
     """Disable as many aggregators and operators as a round tolerates. Return the fault counts."""
     generator, nodes = alliance.simulation.random, alliance.group.nodes
     counts: Counter[str] = Counter()
+    # An epoch that waits for its first round may lack some operators, and then tolerates fewer.
+    epochs = alliance.get_leader_state().epochs
+    holder_count = min(len(item.summary.holder_indexes) for item in epochs)
     for node in generator.sample(nodes, len(nodes) // 2):
         kind = generator.choice(PERMANENT_FAULT_KINDS)
         counts[f"permanent_{kind}"] += 1
         disable_aggregator(alliance, node, kind)
-    # An epoch that waits for its first round may lack some operators, and then tolerates fewer.
-    holder_count = min(
-        len(item.summary.holder_indexes) for item in alliance.get_leader_state().epochs
-    )
     for operator in generator.sample(alliance.operators, holder_count - QUORUM):
         generator.choice([operator.crash, operator.pause])()
     return counts
@@ -180,6 +179,6 @@ def run_seed(seed: int, fault_seconds: float = FAULT_SECONDS) -> tuple[Counter[s
         return counts, alliance.traffic_hash.hexdigest()
 
 
-def run_random_scenario(seed: int) -> Counter[str]:
+def run_random_scenario(seed: int, fault_seconds: float = FAULT_SECONDS) -> Counter[str]:
     """Run one seed. Return the counts of faults and outcomes."""
-    return run_seed(seed)[0]
+    return run_seed(seed, fault_seconds)[0]

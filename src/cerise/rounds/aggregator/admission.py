@@ -1,6 +1,8 @@
 """The leader's checks on a contribution before it enters the log."""
 
 import asyncio
+import contextlib
+from functools import partial
 
 from cerise.concurrency import map_concurrently, run_all
 from cerise.crypto import CiphertextError, RoundCipher
@@ -65,17 +67,22 @@ async def _verify_chunks(
     if infos is None:
         raise MissingChunkError(f"not every chunk is stored on {bucket.copy_count} aggregators")
 
-    async def verify_chunk(chunk_index: int) -> None:
-        if chunk_index < cipher.threshold_chunk_count:
-            digest = header.chunk_digests[chunk_index]
-            try:
-                data = await chunks.read_or_fetch_chunk(bucket, chunk_index, digest)
-            except UnavailableError as error:
-                raise MissingChunkError(str(error)) from None
-        else:
-            # Any coefficients form a valid body, so its size and prefix suffice.
-            data = infos[chunk_index].prefix.ljust(infos[chunk_index].size, b"\0")
-        await asyncio.to_thread(cipher.verify_chunk, header.operator_index, chunk_index, data)
+    async def verify_chunk(chunk_index: int) -> int:
+        verify_data = partial(cipher.verify_chunk, header.operator_index, chunk_index)
+        if chunk_index >= cipher.threshold_chunk_count:
+            # Any coefficients form a valid body, so its size and prefix suffice to accept it. They
+            # may describe a damaged copy, so only the bytes that the operator signed can refuse it.
+            info = infos[chunk_index]
+            with contextlib.suppress(CiphertextError):
+                verify_data(info.prefix.ljust(info.size, b"\0"))
+                return info.size
+        digest = header.chunk_digests[chunk_index]
+        try:
+            data = await chunks.read_or_fetch_chunk(bucket, chunk_index, digest)
+        except UnavailableError as error:
+            raise MissingChunkError(str(error)) from None
+        await asyncio.to_thread(verify_data, data)
+        return len(data)
 
-    await map_concurrently(verify_chunk, range(cipher.chunk_count), _CONCURRENT_PROOF_COUNT)
-    return sum(info.size for info in infos)
+    chunk_indexes = range(cipher.chunk_count)
+    return sum(await map_concurrently(verify_chunk, chunk_indexes, _CONCURRENT_PROOF_COUNT))

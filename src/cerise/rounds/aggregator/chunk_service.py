@@ -1,6 +1,7 @@
-"""An aggregator's chunk calls: uploads, downloads, sums and the deletion of finished rounds."""
+"""An aggregator's chunk calls: uploads, downloads, sums, and the upkeep of its store."""
 
 import asyncio
+import contextlib
 import time
 from collections import Counter
 from collections.abc import Mapping
@@ -11,9 +12,12 @@ from cerise.errors import InputError, UnavailableError
 from cerise.learning.model import ModelLayout
 from cerise.rounds import protocol
 from cerise.rounds.aggregator.chunk_store import ChunkStore
+from cerise.rounds.aggregator.disk_jobs import DiskJobs
 from cerise.rounds.aggregator.replica import LogReplica
-from cerise.rounds.chunk_client import WINDOW_CHUNK_COUNT, fetch_chunk
+from cerise.rounds.certificates import ModelStatement
+from cerise.rounds.chunk_client import WINDOW_CHUNK_COUNT, fetch_chunk, get_rotation
 from cerise.rounds.links import AggregatorLinks
+from cerise.rounds.log.state import PublishedModel
 from cerise.rounds.protocol import Bucket
 from cerise.rounds.signing import Signed, decode_statement
 from cerise.rounds.statements import Header
@@ -29,6 +33,7 @@ _CACHED_SUM_COUNT = 64
 _QUOTA_BYTES_PER_PARAMETER = 256
 _QUOTA_BASE_BYTES = 16 << 20
 _MIN_CHARGE_BYTES = 64 << 10
+_REPAIR_INTERVAL_SECONDS = 5.0
 
 
 @dataclass
@@ -44,6 +49,9 @@ class ChunkService:
         self._replica = replica
         self._links = links
         self._store = store
+        # Separate, because reads from the page cache still finish while writes are stalled.
+        self._reads = DiskJobs(replica.context.node.name)
+        self._writes = DiskJobs(replica.context.node.name)
         self._uploaded_bytes: Counter[tuple[Bucket, int]] = Counter()
         self._claim_by_operator: dict[int, _Claim] = {}
         self._sum_tasks: dict[tuple[bytes, int], asyncio.Task[bytes]] = {}
@@ -65,27 +73,24 @@ class ChunkService:
         if not context.has_free_disk:
             raise UnavailableError(f"the disk of {context.node.name} is nearly full")
         self._uploaded_bytes[call.bucket, operator_index] += max(len(call.data), _MIN_CHARGE_BYTES)
-        try:
-            await asyncio.to_thread(self._store.write_chunk, call.bucket, call.digest, call.data)
-        except OSError as error:
-            raise UnavailableError(f"{context.node.name} cannot store a chunk: {error}") from None
+        await self._writes.run_job(self._store.write_chunk, call.bucket, call.digest, call.data)
 
     async def get_chunk(self, call: protocol.GetChunk) -> bytes:
         """Return a stored chunk, or raise UnavailableError."""
-        data = await asyncio.to_thread(self._store.read_chunk, call.bucket, call.digest)
+        data = await self._reads.run_job(self._store.read_chunk, call.bucket, call.digest)
         if data is None:
             raise UnavailableError(f"chunk {call.digest.hex()} is not stored here")
         return data
 
     async def inspect_chunks(self, call: protocol.InspectChunks) -> list[protocol.ChunkInfo | None]:
         """Describe the stored chunks."""
-        return await asyncio.to_thread(self._store.inspect_chunks, call.bucket, call.digests)
+        return await self._reads.run_job(self._store.inspect_chunks, call.bucket, call.digests)
 
     async def claim_chunks(self, operator_index: int, call: protocol.ClaimChunks) -> list[bytes]:
         """Assign a few missing chunks to the operator, in place of its previous claim."""
         # Read before the listing: a claim that is replaced meanwhile has its chunks on disk.
         taken = self._list_claimed_digests(operator_index)
-        taken |= await asyncio.to_thread(self._store.list_digests, call.bucket)
+        taken |= await self._reads.run_job(self._store.list_digests, call.bucket)
         taken |= self._list_claimed_digests(operator_index)
         digests = [digest for digest in call.digests if digest not in taken][:WINDOW_CHUNK_COUNT]
         self._claim_by_operator[operator_index] = _Claim(digests, time.monotonic() + _CLAIM_SECONDS)
@@ -113,11 +118,15 @@ class ChunkService:
 
     async def read_or_fetch_chunk(self, bucket: Bucket, chunk_index: int, digest: bytes) -> bytes:
         """Return a chunk from this disk or from another aggregator."""
-        data = await asyncio.to_thread(self._store.read_chunk, bucket, digest)
+        data = await self._reads.run_job(self._store.read_chunk, bucket, digest)
         return await fetch_chunk(self._links, bucket, chunk_index, digest) if data is None else data
 
-    async def delete_finished_rounds(self) -> None:
-        """For ever: delete finished rounds' ciphertexts, and models that are not retained."""
+    async def maintain_store(self) -> None:
+        """For ever: delete the chunks that are no longer needed, and replace lost ones."""
+        await run_all(self._delete_finished_rounds(), self._repair_models())
+
+    async def _delete_finished_rounds(self) -> None:
+        """Delete finished rounds' ciphertexts, and models that are not retained."""
         while True:
             state = self._replica.state
             last_round = self._get_last_finished_round()
@@ -127,6 +136,36 @@ class ChunkService:
                 if bucket.round_number <= last_round and not is_retained:
                     await asyncio.to_thread(self._store.delete_bucket, bucket)
             await self._wait_for_finish_after(last_round)
+
+    async def _repair_models(self) -> None:
+        """Fetch what this slot lacks after a lost disk, or after a publication that it missed."""
+        verified_rounds: set[int] = set()
+        while True:
+            await asyncio.sleep(_REPAIR_INTERVAL_SECONDS)
+            models = self._replica.state.models
+            verified_rounds &= {model.round_number for model in models}
+            for model in reversed(models):
+                with contextlib.suppress(UnavailableError):
+                    await self._repair_model(model, model.round_number not in verified_rounds)
+                    verified_rounds.add(model.round_number)
+
+    async def _repair_model(self, model: PublishedModel, should_verify: bool) -> None:
+        """Store this slot's chunks of `model`. With `should_verify`, also replace damaged ones."""
+        context, bucket = self._replica.context, Bucket(model.round_number, "model")
+        statement = decode_statement(model.certificate.payload, ModelStatement)
+        stored = await self._reads.run_job(self._store.list_digests, bucket)
+        for digest in sorted(stored) if should_verify else ():
+            if await self._reads.run_job(self._store.read_chunk, bucket, digest) is None:
+                stored.remove(digest)
+        for file in (statement.training_file, statement.inference_file):
+            for chunk_index, digest in enumerate(file.chunk_digests):
+                offset = context.node.index - get_rotation(bucket, chunk_index)
+                is_assigned = offset % self._links.slot_count < bucket.copy_count
+                if is_assigned and digest not in stored and context.has_free_disk:
+                    # The next pass tries again.
+                    with contextlib.suppress(UnavailableError):
+                        data = await fetch_chunk(self._links, bucket, chunk_index, digest)
+                        await self._writes.run_job(self._store.write_chunk, bucket, digest, data)
 
     def _list_claimed_digests(self, excluded_index: int) -> set[bytes]:
         return {
@@ -170,4 +209,5 @@ class ChunkService:
                     for header in headers
                 )
             )
-            return await asyncio.to_thread(cipher.add_chunks, chunk_index, chunks)
+            # Stalled writes can occupy every worker thread.
+            return await self._reads.run_job(cipher.add_chunks, chunk_index, chunks)

@@ -168,7 +168,7 @@ async def run_aggregator(context: NodeContext) -> None:
         await run_until_first(
             driver.run_until(context.stop_event),
             run_leader_duties(replica, links),
-            chunks.delete_finished_rounds(),
+            chunks.maintain_store(),
         )
     finally:
         listener.close()

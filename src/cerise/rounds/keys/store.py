@@ -108,7 +108,8 @@ class KeyStore:
         latest_epoch = self._certificates[-1].epoch if self._certificates else 0
         pending = [key for key, s in self._shares.items() if s.public_key.epoch > latest_epoch]
         certified = [certificate.public_key.digest for certificate in self._certificates]
-        self._erase_shares(self._shares.keys() - {*certified, *pending[-_MAX_PENDING_COUNT:]})
+        unused = self._shares.keys() - {*certified, *pending[-_MAX_PENDING_COUNT:]}
+        self._erase_shares(sorted(unused))
 
     def _erase_shares(self, digests: Iterable[bytes]) -> None:
         for digest in digests:

@@ -61,7 +61,7 @@ async def collect_first_chunks(session: RoundSession) -> dict[Header, bytes]:
         )
         if active.manifest_digest is not None:
             break
-        unseen = set(active.headers.values()) - seen
+        unseen = [signed for signed in active.headers.values() if signed not in seen]
         seen.update(unseen)
         await map_concurrently(collect_chunk, unseen, WINDOW_CHUNK_COUNT)
     return chunk_by_header

@@ -21,7 +21,7 @@ from cerise.rounds.operator.models import ModelCache
 from cerise.rounds.operator.restart_rule import RestartRule
 from cerise.rounds.operator.services import OperatorServices, RoundSession
 from cerise.rounds.operator.signing_record import SigningRecord
-from cerise.rounds.operator.trainers import create_trainer
+from cerise.rounds.operator.trainers import MonitoredTrainer, create_trainer
 from cerise.rounds.roster import create_roster, create_signer
 from cerise.rounds.schedule import create_schedule
 from cerise.rounds.update_format import create_update_format
@@ -43,6 +43,9 @@ class Operator:
         self._model_server = ModelServer(context)
         directory = context.data_directory / "rounds"
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        # A crash during a write leaves its temporary file, which can hold a whole ciphertext.
+        for path in directory.glob(".*.tmp"):
+            path.unlink()
         signer = create_signer(context)
         links = AggregatorLinks(context.alliance, context.tls.peer_client, context.get_address)
         mirror = LogMirror(links, create_roster(context.alliance))
@@ -50,6 +53,10 @@ class Operator:
         if not settings.is_secure:
             context.logger.warning("updates are not private", parameter_set=settings.parameter_set)
         layout = ModelLayout(settings.hidden_width)
+        self._trainer = MonitoredTrainer(
+            create_trainer(context.alliance, signer.operator_index, context.data_directory),
+            context.registry,
+        )
         self._services = OperatorServices(
             signer=signer,
             links=links,
@@ -57,7 +64,7 @@ class Operator:
             record=SigningRecord(directory / "signed.json"),
             restart_rule=RestartRule(signer, self._get_clock_round()),
             models=ModelCache(links, mirror, layout, directory / "model.safetensors"),
-            trainer=create_trainer(context.alliance, signer.operator_index, context.data_directory),
+            trainer=self._trainer,
             trainer_executor=ThreadPoolExecutor(1, "trainer"),
             upload_path=directory / "upload",
         )
@@ -96,6 +103,7 @@ class Operator:
             "key_epoch": None if key_share is None else key_share.public_key.epoch,
             "contributed_round": self._services.record.get_latest_round("contribution"),
             "model_round": self._services.models.model_round,
+            "networks_without_data": self._trainer.networks_without_data,
             **self._model_server.get_status(),
         }
 

@@ -4,6 +4,8 @@ from pathlib import Path
 from typing import Protocol
 
 import numpy as np
+import structlog
+from prometheus_client import CollectorRegistry, Gauge
 
 from cerise.config.alliance import LOCAL_HOSTS, Alliance, Role
 from cerise.errors import InputError
@@ -13,6 +15,7 @@ from cerise.learning.optimizer import ModelState
 # Each operator's observations deviate from the true parameters by this much, relatively.
 _OBSERVATION_NOISE = 0.5
 _TRUE_PARAMETER_BOUND = 0.05
+_logger = structlog.get_logger(__name__)
 
 
 class Trainer(Protocol):
@@ -23,6 +26,42 @@ class Trainer(Protocol):
 
         It is called at most once per round, from one thread.
         """
+
+
+class MonitoredTrainer:
+    """Reports the networks without training data in this operator's own log, status and metrics.
+
+    The update is passed on as it is, so aggregators and other operators learn nothing from this.
+    """
+
+    def __init__(self, trainer: Trainer, registry: CollectorRegistry) -> None:
+        self._trainer = trainer
+        # Of the latest update. None before the first.
+        self.networks_without_data: list[Network] | None = None
+        self._gauge = Gauge(
+            "cerise_has_training_data",
+            "Whether this operator's latest update had training data for the network.",
+            ["network"],
+            registry=registry,
+        )
+
+    def compute_update(self, state: ModelState, round_number: int) -> FloatArray:
+        update = self._trainer.compute_update(state, round_number)
+        # A step weight depends on the time spans of the series, never on their readings.
+        networks = []
+        for network, weight in zip(Network, update[state.layout.parameter_count :], strict=False):
+            self._gauge.labels(network).set(int(weight != 0))
+            if weight == 0:
+                networks.append(network)
+        if networks and networks != self.networks_without_data:
+            _logger.warning(
+                "no training data",
+                round=round_number,
+                networks=", ".join(networks),
+                correction="import prices and recent meter readings with `cerise data import`",
+            )
+        self.networks_without_data = networks
+        return update
 
 
 class RegressionTrainer:

@@ -1,0 +1,114 @@
+"""Scripted faults of real operators and aggregators, in simulated time."""
+
+import shutil
+
+import msgspec
+import pytest
+
+from cerise.learning.history.series import SeriesKind
+from cerise.learning.history.store import HistoryStore
+from cerise.learning.synthetic import generate_history
+from cerise.rounds.aggregator import admission
+from tests.rounds.simulation.alliance import SETTINGS, simulate_alliance
+from tests.rounds.simulation.faults import (
+    MODEL_COPY_COUNT,
+    count_model_copies,
+    disable_aggregator,
+    truncate_ciphertexts,
+)
+from tests.rounds.simulation.scenario import REPAIR_SECONDS, wait_for_model, wait_for_progress
+
+
+@pytest.mark.parametrize(("aggregator_count", "kind"), [(3, "crash"), (5, "stalled_disk")])
+def test_failed_minority_of_aggregators_neither_stops_nor_slows_rounds(
+    aggregator_count: int, kind: str
+) -> None:
+    with simulate_alliance(0, aggregator_count, 10) as alliance:
+        alliance.simulation.run_until(alliance.get_phase)
+        followers = [node for node in alliance.group.nodes if not node.raft.is_leader]
+        for node in followers[: aggregator_count // 2]:
+            disable_aggregator(alliance, node, kind)
+        wait_for_model(alliance)
+
+        summary = alliance.checker.outcome_by_round[wait_for_model(alliance)]
+
+        assert summary.finished_ms - summary.opened_ms < 1000 * SETTINGS.period_seconds
+
+
+def test_model_survives_the_loss_of_every_disk_in_turn() -> None:
+    with simulate_alliance(0, 5, 10) as alliance:
+        round_number = wait_for_model(alliance)
+        for operator in alliance.operators:
+            operator.crash()
+
+        def find_problem() -> str | None:
+            is_repaired = count_model_copies(alliance) >= MODEL_COPY_COUNT
+            return None if is_repaired and alliance.group.is_healthy() else "a copy is missing"
+
+        for node in alliance.group.nodes:
+            node.wipe_disk()
+            directory = alliance.directory / node.name
+            if node.slot % 2:
+                shutil.rmtree(directory)
+            for path in directory.glob("chunks/*/*"):
+                path.write_bytes(b"damaged")
+            node.start()
+            wait_for_progress(alliance, find_problem, REPAIR_SECONDS)
+
+        assert alliance.get_leader_state().find_model().round_number == round_number
+        assert count_model_copies(alliance) == MODEL_COPY_COUNT
+
+
+def test_damaged_copy_is_not_blamed_on_its_operator(monkeypatch: pytest.MonkeyPatch) -> None:
+    with simulate_alliance(0, 3, 10) as alliance:
+        inspect_chunks = admission.inspect_replicated_chunks
+
+        async def damage_and_inspect_chunks(*arguments: object) -> object:
+            # Slots 2 and 0 store the bodies of round 1.
+            truncate_ciphertexts(alliance, alliance.group.nodes[0])
+            return await inspect_chunks(*arguments)
+
+        monkeypatch.setattr(admission, "inspect_replicated_chunks", damage_and_inspect_chunks)
+
+        alliance.simulation.run_until(lambda: alliance.get_phase() == "endorsing")
+
+        summary = alliance.get_leader_state().active.summary
+        assert (summary.round_number, summary.refusals) == (1, {})
+
+
+def test_restart_deletes_the_file_of_an_interrupted_write() -> None:
+    with simulate_alliance(0, 3, 10) as alliance:
+        operator = alliance.operators[0]
+        alliance.simulation.run_for(SETTINGS.period_seconds - 0.1)
+        # The signing record takes two calls of fsync, and the upload follows.
+        operator.remaining_sync_count = 2
+        alliance.simulation.run_until(lambda: not operator.is_running)
+        (path,) = operator.directory.glob("rounds/.upload.*.tmp")
+
+        operator.start()
+        alliance.simulation.run_for(0.1)
+
+        assert not path.exists()
+
+
+def test_only_the_operator_without_history_reports_it() -> None:
+    settings = msgspec.structs.replace(SETTINGS, trainer="policy")
+    with simulate_alliance(0, 3, 10, settings) as alliance:
+        newcomer, *others = alliance.operators
+        history = generate_history("op", "north", alliance.manifest.start_time_seconds, 1, 10)
+        prices = [series for series in history if series.kind is SeriesKind.PRICE]
+        for operator in others:
+            HistoryStore(operator.directory / "history").append_series(prices)
+
+        alliance.simulation.run_until(lambda: alliance.get_phase() == "endorsing")
+
+        for operator in alliance.operators:
+            with operator.loop.enter_loop():
+                status = alliance.status_callback_by_name[operator.name]()
+            expected = ["price", "meter"] if operator is newcomer else ["meter"]
+            assert status["networks_without_data"] == expected
+        (warning,) = [line for line in alliance.log_lines if "price, meter" in line]
+        assert newcomer.name in warning and "cerise data import" in warning
+        # To the aggregators it is a contributor like the others.
+        summary = alliance.get_leader_state().active.summary
+        assert (summary.contributor_indexes, summary.refusals) == (tuple(range(10)), {})
