@@ -7,7 +7,7 @@ from pathlib import Path
 import click
 
 from cerise.cli.common import format_option, format_table, print_result
-from cerise.cluster.local import START_TIMEOUT_SECONDS, LocalCluster
+from cerise.cluster.local import START_TIMEOUT_SECONDS, LocalCluster, ProcessStatus
 from cerise.cluster.rolling_restart import restart_nodes
 from cerise.config.alliance import Role
 
@@ -24,6 +24,12 @@ role_option = click.option(
 )
 
 
+def _format_remark(process: ProcessStatus) -> str:
+    if networks := process.details.get("networks_without_data"):
+        return f"no {' or '.join(networks)} data to train on; see `cerise data import`"
+    return "leader" if process.leader else ""
+
+
 def print_status(cluster: LocalCluster) -> None:
     """Print every node of `cluster`."""
     processes = cluster.get_status()
@@ -34,7 +40,7 @@ def print_status(cluster: LocalCluster) -> None:
             process.region,
             process.pid,
             "stopped" if process.pid is None else "ready" if process.ready else "not ready",
-            "leader" if process.leader else "",
+            _format_remark(process),
         )
         for process in processes
     ]
