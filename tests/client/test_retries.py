@@ -122,6 +122,7 @@ def create_request(source: str = "north") -> ShiftRequest:
     ("steps", "expected"),
     [
         ([UNKNOWN, OVERLOADED, "disconnect", "silence", ACCEPTED], ("accepted", None)),
+        (["silence"], ("unknown", None)),
         ([OVERLOADED], ("rejected", "overloaded")),
         ([UNKNOWN, OVERLOADED], ("unknown", None)),
         ([OVERLOADED, "disconnect", {"reason": Reason.NO_LEADER}], ("unknown", None)),

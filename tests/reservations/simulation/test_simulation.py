@@ -225,3 +225,18 @@ def test_planted_bug_is_caught(plant_bug, expected_message, monkeypatch):
     with pytest.raises(AssertionError, match=expected_message):
         for seed in range(20):
             run_random_scenario(seed)
+
+
+def test_followers_route_on_the_logged_reachability_only(monkeypatch):
+    def request_shift_to_cut_off_region():
+        grid = SimulatedGrid(0, lines=TRIANGLE)
+        isolate_region(grid, CENTRAL)
+        for _ in range(2):
+            shift = grid.request_shift(NORTH, CENTRAL, 1)
+            grid.simulation.run_for(0.3)
+        return get_outcome(shift)
+
+    assert request_shift_to_cut_off_region() == (Status.REFUSED, Reason.REGION_UNREACHABLE)
+    plant_routing_on_local_state(monkeypatch)
+    with pytest.raises(AssertionError, match="diverge"):
+        request_shift_to_cut_off_region()
