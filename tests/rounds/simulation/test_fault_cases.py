@@ -1,6 +1,7 @@
 """Scripted faults of real operators and aggregators, in simulated time."""
 
 import shutil
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -9,6 +10,8 @@ from cerise.learning.history.series import SeriesKind
 from cerise.learning.history.store import HistoryStore
 from cerise.learning.synthetic import generate_history
 from cerise.rounds.aggregator import admission
+from cerise.rounds.operator import process
+from cerise.rounds.operator.trainers import RegressionTrainer
 from tests.rounds.simulation.alliance import SETTINGS, simulate_alliance
 from tests.rounds.simulation.faults import (
     MODEL_COPY_COUNT,
@@ -89,6 +92,27 @@ def test_restart_deletes_the_file_of_an_interrupted_write() -> None:
         alliance.simulation.run_for(0.1)
 
         assert not path.exists()
+
+
+def test_exception_in_one_trainer_costs_only_its_update(monkeypatch: pytest.MonkeyPatch) -> None:
+    def fail_training(*_arguments: object) -> None:
+        raise KeyError("private reading")
+
+    trainers = [
+        SimpleNamespace(compute_update=fail_training),
+        *map(RegressionTrainer, range(1, 11)),
+    ]
+    monkeypatch.setattr(process, "create_trainer", lambda _alliance, index, _path: trainers[index])
+    with simulate_alliance(0, 3, 11) as alliance:
+        alliance.simulation.run_until(lambda: alliance.get_phase() == "endorsing")
+        # The round now needs operator 0 as its tenth holder.
+        alliance.operators[1].crash()
+
+        alliance.simulation.run_until(lambda: alliance.checker.model_by_round)
+
+        assert alliance.checker.model_by_round[1].contributor_indexes == tuple(range(1, 11))
+        log_text = "\n".join(alliance.log_lines)
+        assert "KeyError" in log_text and "private reading" not in log_text
 
 
 def test_only_the_operator_without_history_reports_it() -> None:
