@@ -163,9 +163,12 @@ def disable_minority(alliance: SimulatedAlliance) -> Counter[str]:
 def run_seed(seed: int, fault_seconds: float = FAULT_SECONDS) -> tuple[Counter[str], str]:
     """Return the counts of faults and outcomes, and a digest of all calls with their times.
 
-    Odd seeds have 5 aggregators and even ones 3. One seed in 7 uses the direct layout.
+    Odd seeds have 5 aggregators and even ones 3. One seed in 7 uses the direct layout, and one in
+    5 rotates its key every third round.
     """
     settings = msgspec.structs.replace(SETTINGS, layout="direct" if seed % 7 == 6 else "hybrid")
+    if seed % 5 == 4:
+        settings = msgspec.structs.replace(settings, key_rotation_round_count=3)
     operator_count = _OPERATOR_COUNTS[seed // 2 % len(_OPERATOR_COUNTS)]
     with simulate_alliance(seed, 3 + seed % 2 * 2, operator_count, settings) as alliance:
         counts = run_faults(alliance, fault_seconds)
