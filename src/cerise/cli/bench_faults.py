@@ -8,8 +8,9 @@ import click
 import msgspec
 
 from cerise.bench.faults.catalog import FAULT_KINDS
-from cerise.bench.faults.control_room import MAX_RUN_SECONDS
+from cerise.bench.faults.control_room import MAX_RUN_SECONDS, WINDOW_COUNT
 from cerise.bench.faults.disks import read_booking_digest
+from cerise.bench.faults.load_pool import MAX_SITE_COUNT
 from cerise.bench.faults.record import Fault, Record, load_record
 from cerise.bench.faults.report import FaultReport, check_record
 from cerise.bench.faults.run import (
@@ -48,7 +49,7 @@ _check_times_option = click.option(
     help="Mean seconds between the starts of two faults.",
 )
 @click.option("--rate", type=click.FloatRange(10, 250_000), default=500, help="Requests a second.")
-@click.option("--sites", "site_count", type=click.IntRange(32, 100_000), default=120)
+@click.option("--sites", "site_count", type=click.IntRange(32, MAX_SITE_COUNT), default=120)
 @click.option(
     "--limit-gap",
     "limit_gap_seconds",
@@ -71,6 +72,19 @@ _check_times_option = click.option(
     help="Seconds of load, with --cluster.",
 )
 @click.option(
+    "--window",
+    "window_index",
+    type=click.IntRange(0, WINDOW_COUNT - 1),
+    default=0,
+    help="Chooses the intervals and sites. Each run on one cluster needs its own.",
+)
+@click.option(
+    "--models/--no-models",
+    "should_check_models",
+    default=True,
+    help="Follow and check the training rounds. One of several concurrent runs is enough.",
+)
+@click.option(
     "--record",
     "record_directory",
     type=click.Path(file_okay=False, resolve_path=True, path_type=Path),
@@ -91,6 +105,8 @@ def command(
     topology_path: Path | None,
     cluster_directory: Path | None,
     duration_seconds: float,
+    window_index: int,
+    should_check_models: bool,
     record_directory: Path | None,
     should_check_times: bool,
 ) -> None:
@@ -116,6 +132,8 @@ def command(
         site_count=site_count,
         seed=seed,
         limit_gap_seconds=limit_gap_seconds,
+        window_index=window_index,
+        should_check_models=should_check_models,
         record_directory=record_directory,
     )
     if cluster_directory is None:

@@ -36,6 +36,7 @@ _INTERVAL_SECONDS = 300
 _HORIZON_INTERVAL_COUNT = 570
 # The window starts this far ahead, so that no interval passes during a run.
 _LEAD_INTERVAL_COUNT = 48
+WINDOW_COUNT = (_HORIZON_INTERVAL_COUNT - _LEAD_INTERVAL_COUNT) // WINDOW_INTERVAL_COUNT - 1
 MAX_RUN_SECONDS = (_LEAD_INTERVAL_COUNT - 12) * _INTERVAL_SECONDS
 
 
@@ -59,19 +60,19 @@ class ControlRoom:
         self._topology = self._alliance.topology
         self._directions = range(self._topology.direction_count)
 
-    async def find_empty_window(self) -> int:
-        """Return the first interval of a window in which no line is booked."""
-        first = int(time.time()) // _INTERVAL_SECONDS + _LEAD_INTERVAL_COUNT
-        count = _HORIZON_INTERVAL_COUNT - _LEAD_INTERVAL_COUNT
-        lines = await self.read_lines(first, count)
-        load_kw = np.sum([np.add(line.booked_kw, line.held_kw) for line in lines], axis=0)
-        for offset in range(count - WINDOW_INTERVAL_COUNT):
-            if not load_kw[offset : offset + WINDOW_INTERVAL_COUNT].any():
-                return first + offset
-        raise InputError(
-            f"the cluster has no {WINDOW_INTERVAL_COUNT} consecutive intervals without bookings; "
-            "use a new cluster"
-        )
+    async def locate_window(self, window_index: int) -> int:
+        """Return the first interval of window `window_index`, in which no line may be booked.
+
+        Windows are aligned in absolute time, so runs that start at different times do not overlap.
+        """
+        earliest = int(time.time()) // _INTERVAL_SECONDS + _LEAD_INTERVAL_COUNT
+        period = WINDOW_COUNT * WINDOW_INTERVAL_COUNT
+        first = earliest + (window_index * WINDOW_INTERVAL_COUNT - earliest) % period
+        if any(any(line.booked_kw) or any(line.held_kw) for line in await self.read_lines(first)):
+            raise InputError(
+                f"--window {window_index} has bookings; choose another, or use a new cluster"
+            )
+        return first
 
     async def read_lines(self, first: int, count: int = WINDOW_INTERVAL_COUNT) -> list[LineTotals]:
         async with self._connect_client(TokenRole.VIEWER, 0) as client:

@@ -22,12 +22,13 @@ from cerise.identity.credentials import find_signing_key_path
 from cerise.identity.keys import load_signing_key
 from cerise.identity.tokens import TokenRole, issue_token
 
+MAX_SITE_COUNT = 100_000
 _WORKER_RATE = 4500
 # Above the indexes of real sites, whose revocations the load must not acknowledge.
 _FIRST_SITE_INDEX = 15_000_000
 
 
-def issue_sites(cluster_directory: Path, site_count: int) -> list[Site]:
+def issue_sites(cluster_directory: Path, site_count: int, window_index: int = 0) -> list[Site]:
     """Return sites that are spread over every operator and region."""
     alliance = load_alliance(cluster_directory)
     keys = [
@@ -36,7 +37,8 @@ def issue_sites(cluster_directory: Path, site_count: int) -> list[Site]:
     ]
     sites = []
     for number in range(site_count):
-        operator_index, site_index = number % len(keys), _FIRST_SITE_INDEX + number
+        operator_index = number % len(keys)
+        site_index = _FIRST_SITE_INDEX + window_index * MAX_SITE_COUNT + number
         region = number % len(alliance.topology.regions)
         token = issue_token(
             alliance,
@@ -62,10 +64,10 @@ class LoadPool:
         observations: Observations,
         *,
         rate: float,
-        site_count: int,
+        sites: list[Site],
         seed: int,
     ) -> None:
-        sites = issue_sites(cluster_directory, site_count)
+        site_count = len(sites)
         worker_count = min(math.ceil(rate / _WORKER_RATE), site_count)
         self._lock = threading.Lock()
         self._prefixes = [output_directory / f"worker-{index}" for index in range(worker_count)]

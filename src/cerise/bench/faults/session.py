@@ -14,7 +14,7 @@ from typing import Any, TypeVar
 
 from cerise.bench.faults.control_room import ControlRoom
 from cerise.bench.faults.injector import RECOVERY_TIMEOUT_SECONDS
-from cerise.bench.faults.load_pool import LoadPool
+from cerise.bench.faults.load_pool import LoadPool, issue_sites
 from cerise.bench.faults.record import ModelRecord, Observations, Record
 from cerise.bench.workers import WorkerProcess
 from cerise.config.alliance import load_alliance
@@ -34,6 +34,9 @@ class RunOptions:
     seed: int
     # The mean time between two changes of one direction's limit.
     limit_gap_seconds: float = 2.0
+    # Runs with different indexes share no interval and no site, so they can run concurrently.
+    window_index: int = 0
+    should_check_models: bool = True
     record_directory: Path | None = None
 
 
@@ -50,7 +53,7 @@ class ClientSession:
             topology=load_alliance(cluster_directory).topology,
             # The two highest bits are the UUID's variant.
             marker=0b10 << 30 | secrets.randbits(30),
-            first_interval=self._run_call(self._control_room.find_empty_window()),
+            first_interval=self._run_call(self._control_room.locate_window(options.window_index)),
             unix_offset_seconds=time.time() - time.monotonic(),
         )
         observations.initial_lines = self._run_call(
@@ -62,11 +65,11 @@ class ClientSession:
             directory,
             observations,
             rate=options.rate,
-            site_count=options.site_count,
+            sites=issue_sites(cluster_directory, options.site_count, options.window_index),
             seed=options.seed,
         )
         self._observer = None
-        if observations.topology.training.enabled:
+        if observations.topology.training.enabled and options.should_check_models:
             self._observer = stack.enter_context(WorkerProcess("cerise.bench.faults.models"))
             self._observer.send_message((str(cluster_directory), str(directory)))
             self._observer.receive_message(bool)
