@@ -1,5 +1,7 @@
 """One scripted test for each kind of fault that replicated logs have shipped."""
 
+import dataclasses
+
 import pytest
 
 from cerise.raft.messages import Append, VoteRequest
@@ -8,6 +10,7 @@ from tests.raft import planted_bugs
 from tests.raft.scenario import Scenario
 from tests.simulation.events import InvariantError
 from tests.simulation.faults import DAY_MS
+from tests.simulation.simulation import SIMULATION_OPTIONS
 
 member_counts = pytest.mark.parametrize("member_count", [3, 5])
 
@@ -303,6 +306,40 @@ def test_dead_follower_costs_neither_latency_nor_memory(is_power_loss: bool) -> 
     assert inflight_bytes <= options.max_inflight_bytes + options.max_message_bytes
     dead.start()
     scenario.check_progress()
+
+
+def test_wiped_follower_catches_up_through_a_small_window() -> None:
+    scenario = Scenario()
+    leader, _, wiped = scenario.list_nodes_leader_first()
+    for number in range(100):
+        scenario.commit_payload(b"%d." % number + bytes(500))
+    wiped.wipe_disk()
+    wiped.start()
+    progress = leader.raft.core.leader.progress_by_slot[wiped.slot]
+    inflight_sizes = []
+
+    def has_caught_up() -> bool:
+        inflight_sizes.append(progress.inflight_bytes)
+        return scenario.group.is_converged()
+
+    scenario.run_until(has_caught_up)
+
+    # A message ends with the entry that fills the window.
+    assert 0 < max(inflight_sizes) < 2 * scenario.group.options.catch_up_window_bytes
+
+
+def test_follower_catches_up_although_the_log_grows_faster_than_its_window() -> None:
+    options = dataclasses.replace(SIMULATION_OPTIONS, max_message_bytes=32_768)
+    scenario = Scenario(options=options)
+    leader, _, wiped = scenario.list_nodes_leader_first()
+    wiped.wipe_disk()
+    for number in range(1000):
+        if number == 100:
+            wiped.start()
+        leader.call_later(0, leader.application.propose, b"%d." % number + bytes(2100))
+        scenario.run_for(0.0005)
+
+    assert wiped.raft.applied_index > 0.95 * leader.raft.applied_index
 
 
 @member_counts

@@ -13,6 +13,7 @@ from tests.simulation.node import SimulatedNode
 SIMULATION_OPTIONS = RaftOptions(
     max_message_bytes=4096,
     max_inflight_bytes=32_768,
+    catch_up_window_bytes=2048,
     max_cached_bytes=8192,
     max_retained_bytes=12_000,
     transfer_retry_seconds=0.05,

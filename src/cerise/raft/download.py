@@ -7,12 +7,9 @@ from functools import partial
 import structlog
 
 from cerise.raft.host import Host
-from cerise.raft.messages import ChunkRequest, ChunkResponse, FileInfo, Manifest
+from cerise.raft.messages import CHUNK_BYTES, ChunkRequest, ChunkResponse, FileInfo, Manifest
 from cerise.raft.snapshots import SnapshotStore, is_chunk_valid
 from cerise.raft.state import MemberState
-
-# Chunks requested or waiting for the disk. This bounds what queues ahead of heartbeats.
-_WINDOW_CHUNK_COUNT = 4
 
 _logger = structlog.get_logger(__name__)
 
@@ -89,7 +86,8 @@ class Download:
                 if (file.name, chunk_index) not in self._received:
                     self._request_chunk(leader_slot, file, chunk_index)
         while self._missing_files and (
-            len(self._requested) + self._unwritten_count < _WINDOW_CHUNK_COUNT
+            (len(self._requested) + self._unwritten_count) * CHUNK_BYTES
+            < state.options.catch_up_window_bytes
         ):
             file = self._missing_files[0]
             self._requested.append((file, self._next_chunk_index))

@@ -55,7 +55,7 @@ class EntryReader:
                 self.read_entries(
                     progress.slot,
                     progress.next_index,
-                    self._core.state.options.max_message_bytes,
+                    leader.get_max_message_bytes(progress),
                     partial(self._send_records, leader, progress),
                 )
 

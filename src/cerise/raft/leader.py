@@ -3,13 +3,15 @@
 from collections import deque
 from collections.abc import Mapping, Sequence
 
-from cerise.raft.log import take_records
+from cerise.raft.log import get_record_size, take_records
 from cerise.raft.messages import Append, AppendResponse, Record, TimeoutNow, VoteResponse
 from cerise.raft.quorum import Victory, compute_majority_value
 from cerise.raft.state import MemberState
 
 # Stepping down is needed only for liveness, so check-quorum waits longer than followers do.
 _QUORUM_TIMEOUT_FACTOR = 3
+# Whatever its window, a follower may catch up this many times as fast as the log grows.
+_CATCH_UP_RATE_FACTOR = 2
 
 
 class Progress:
@@ -27,6 +29,10 @@ class Progress:
         # Until a probe succeeds, only empty appends are sent.
         self.is_probing = False
         self.needs_snapshot = False
+        # From a probe until the last entry has been sent.
+        self.is_catching_up = False
+        # What may be sent beyond `catch_up_window_bytes`, because the log has grown meanwhile.
+        self.credit_bytes = 0
         # (last index, size) of each message whose entries are not yet acknowledged.
         self.inflight: deque[tuple[int, int]] = deque()
         self.inflight_bytes = 0
@@ -41,10 +47,10 @@ class Progress:
         """Abandon what is in flight and probe at `next_index`."""
         self.next_index = next_index
         self.generation += 1
-        self.is_probing = True
+        self.is_probing = self.is_catching_up = True
         self.needs_snapshot = False
         self.inflight.clear()
-        self.inflight_bytes = 0
+        self.inflight_bytes = self.credit_bytes = 0
 
 
 class Leader:
@@ -79,7 +85,11 @@ class Leader:
     ) -> None:
         state = self._state
         time_ms = max(state.log.last_time_ms, self._compute_majority_time_ms())
-        state.log.append(Record(state.hard_state.term, time_ms, payload, nonces, is_unanimous))
+        record = Record(state.hard_state.term, time_ms, payload, nonces, is_unanimous)
+        state.log.append(record)
+        for progress in self._followers:
+            if progress.is_catching_up and not progress.is_probing:
+                progress.credit_bytes += _CATCH_UP_RATE_FACTOR * get_record_size(record)
 
     def handle_response(self, message: AppendResponse) -> None:
         state = self._state
@@ -147,9 +157,10 @@ class Leader:
             while log.first_cached_index <= progress.next_index <= log.last_index and (
                 self.has_window(progress)
             ):
-                self._send_append(
-                    progress, *log.get_records(progress.next_index, options.max_message_bytes)
-                )
+                max_bytes = self.get_max_message_bytes(progress)
+                self._send_append(progress, *log.get_records(progress.next_index, max_bytes))
+            if progress.next_index > log.last_index and not progress.is_probing:
+                progress.is_catching_up = False
             interval_seconds = options.heartbeat_seconds
             if not progress.is_probing and progress.sent_commit_index < state.commit_index:
                 interval_seconds = options.commit_delay_seconds
@@ -187,10 +198,20 @@ class Leader:
         return self._resignation_deadline is None and 2 * current_count > self._state.member_count
 
     def has_window(self, progress: Progress) -> bool:
+        options = self._state.options
+        if progress.is_probing or progress.inflight_bytes >= options.max_inflight_bytes:
+            return False
         return (
-            not progress.is_probing
-            and progress.inflight_bytes < self._state.options.max_inflight_bytes
+            not (progress.is_catching_up and progress.inflight)
+            or progress.credit_bytes >= options.catch_up_window_bytes
         )
+
+    def get_max_message_bytes(self, progress: Progress) -> int:
+        options = self._state.options
+        if progress.is_catching_up:
+            window_bytes = max(options.catch_up_window_bytes, progress.credit_bytes)
+            return min(options.max_message_bytes, window_bytes)
+        return options.max_message_bytes
 
     def send_stored_records(
         self, progress: Progress, first_index: int, records: Sequence[Record]
@@ -200,7 +221,7 @@ class Leader:
             progress
         ):
             self._send_append(
-                progress, *take_records(records, self._state.options.max_message_bytes)
+                progress, *take_records(records, self.get_max_message_bytes(progress))
             )
 
     def may_continue(self) -> bool:
@@ -285,3 +306,4 @@ class Leader:
             progress.next_index += len(records)
             progress.inflight.append((progress.next_index - 1, size))
             progress.inflight_bytes += size
+            progress.credit_bytes = max(0, progress.credit_bytes - size)

@@ -30,6 +30,9 @@ class RaftOptions:
     max_message_bytes: int = 1 << 20
     # Per follower: entries sent and not yet acknowledged as durable.
     max_inflight_bytes: int = 8 << 20
+    # The same for a follower that is catching up, by entries or by snapshot chunks. New entries
+    # and answers queue behind these bytes on the leader's link (journal/answer-times.md).
+    catch_up_window_bytes: int = 256 << 10
     # Older entries leave memory and are read back from the log files.
     max_cached_bytes: int = 16 << 20
     # Entries that a snapshot covers stay, up to this size, until every member has them. A member
@@ -44,6 +47,7 @@ WIDE_AREA_OPTIONS = RaftOptions(
     commit_delay_seconds=0.0,
     disk_stall_seconds=5.0,
     transfer_retry_seconds=1.0,
+    catch_up_window_bytes=1 << 20,
     max_retained_bytes=64 << 20,
 )
 
