@@ -36,6 +36,8 @@ _MAX_FLUSH_INTERVAL_SECONDS = 0.005
 _FULL_BATCH_RATE = 100_000
 # A slower answer lowers the admission limit before any request misses the deadline.
 _CONGESTED_DEADLINE_SHARE = 0.6
+# A `cancelling` answer is already durable, so it waits only this long for `cancelled`.
+_CANCELLING_DEADLINE_SHARE = 0.75
 # Up to this size, finding that all senders differ is cheaper than sorting by sender.
 _SMALL_BATCH_SIZE = 128
 _SITE_KEY_MASK = (1 << 32) - 1
@@ -80,6 +82,7 @@ class Dispatcher:
             deadline_seconds - _DEADLINE_MARGIN_SECONDS, deadline_seconds / 2
         )
         self._congested_seconds = deadline_seconds * _CONGESTED_DEADLINE_SHARE
+        self._cancelling_seconds = deadline_seconds * _CANCELLING_DEADLINE_SHARE
         self._table = RequestTable()
         self._receivers: dict[int, Callable[[bytes], None]] = {}
         self._sender_number = 0
@@ -88,6 +91,8 @@ class Dispatcher:
         self._sent_sequence = self._table.end_sequence
         # (deadline, end sequence number) of each batch, oldest first.
         self._deadlines: deque[tuple[float, int]] = deque()
+        self._cancelling_deadlines: deque[tuple[float, int]] = deque()
+        self._cancelling_sequence = self._table.end_sequence
         self._tags_to_repeat: list[Slots] = []
         self._queued_requests: list[bytes] = []
         self._queued_sender_ids: list[int] = []
@@ -158,9 +163,11 @@ class Dispatcher:
             sender_ids = np.repeat(sender_ids, [len(frame) // _REQUEST_SIZE for frame in frames])
         self._queued_requests, self._queued_sender_ids, self._queued_count = [], [], 0
         operations = self._table.append_requests(b"".join(frames), sender_ids, now)
-        self._deadlines.append((now + self._timeout_seconds, self._table.end_sequence))
+        end_sequence = self._table.end_sequence
+        self._deadlines.append((now + self._timeout_seconds, end_sequence))
+        self._cancelling_deadlines.append((now + self._cancelling_seconds, end_sequence))
         if self._send is not None:
-            self._sent_sequence = self._table.end_sequence
+            self._sent_sequence = end_sequence
             self._send_operations(operations)
 
     def set_leader(self, send: SendOperations | None) -> None:
@@ -191,9 +198,8 @@ class Dispatcher:
     def handle_tick(self, now: float) -> None:
         """Answer the requests whose deadline has come, and repeat those that must be repeated."""
         table = self._table
-        end_sequence = table.start_sequence
-        while self._deadlines and self._deadlines[0][0] <= now:
-            end_sequence = self._deadlines.popleft()[1]
+        self._deliver_cancelling_answers(now)
+        end_sequence = self._pop_due_sequence(self._deadlines, now)
         if self.admission.in_flight_count and end_sequence > table.start_sequence:
             boundary = min(self._sent_sequence, end_sequence)
             self._expire_requests(table.start_sequence, boundary, Status.UNKNOWN, Reason.NONE, now)
@@ -208,6 +214,23 @@ class Dispatcher:
         self.admission.increase_limit(TICK_SECONDS)
         self.statistics.count_statuses()
         self.flush_if_due(now)
+
+    def _pop_due_sequence(self, deadlines: deque[tuple[float, int]], now: float) -> int:
+        """Remove the batches that are due from `deadlines`, and return their end sequence."""
+        end_sequence = self._table.start_sequence
+        while deadlines and deadlines[0][0] <= now:
+            end_sequence = deadlines.popleft()[1]
+        return end_sequence
+
+    def _deliver_cancelling_answers(self, now: float) -> None:
+        start_sequence = max(self._cancelling_sequence, self._table.start_sequence)
+        end_sequence = self._pop_due_sequence(self._cancelling_deadlines, now)
+        if end_sequence > start_sequence:
+            self._cancelling_sequence = end_sequence
+            slots = self._table.find_live_slots(start_sequence, end_sequence)
+            if len(slots):
+                answers, is_stored = self._table.find_cancelling(slots)
+                self._deliver_answers(answers.compress(is_stored), slots[is_stored], now)
 
     def _send_operations(self, operations: Records) -> None:
         for start in range(0, len(operations), MAX_REQUESTS_PER_FRAME):
@@ -255,7 +278,8 @@ class Dispatcher:
             return
         operations = self._table.operations.take(slots)
         answers = create_answers(operations, self._region_index, status, reason)
-        self._table.restore_cancelling(answers, slots)
+        stored_answers, is_stored = self._table.find_cancelling(slots)
+        answers[is_stored] = stored_answers[is_stored]
         if np.count_nonzero(answers["status"] == Status.UNKNOWN):
             self.admission.decrease_limit(now)
         self._deliver_answers(answers, slots, now)

@@ -148,8 +148,8 @@ class RequestTable:
         """Keep CANCELLING answers for the deadline."""
         self._cancelling_answers.put(slots, answers)
 
-    def restore_cancelling(self, answers: Records, slots: Slots) -> None:
-        """Overwrite those `answers` for whose slot `store_cancelling` was called."""
+    def find_cancelling(self, slots: Slots) -> tuple[Records, NDArray[np.bool_]]:
+        """Return each slot's stored answer, and whether that belongs to its unanswered request."""
         stored = self._cancelling_answers.take(slots)
-        is_stored = (stored["tag"] == answers["tag"]) & (stored["status"] == Status.CANCELLING)
-        answers[is_stored] = stored[is_stored]
+        is_current = stored["tag"] == self._live_tags[slots]
+        return stored, is_current & (stored["status"] == Status.CANCELLING)
