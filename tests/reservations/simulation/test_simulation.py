@@ -81,6 +81,22 @@ def test_cut_off_region_gives_final_refusals_in_time_and_delays_nobody_else():
     grid.check_final_state()
 
 
+def test_shifts_that_await_a_region_are_refused_once_it_is_unreachable():
+    grid = SimulatedGrid(0, lines=TRIANGLE)
+    isolate_region(grid, CENTRAL)
+    grid.simulation.run_for(0.1)
+    waiting = grid.request_shift(NORTH, CENTRAL, 1)
+    unaffected = []
+    for _ in range(10):
+        unaffected.append(grid.request_shift(NORTH, SOUTH, 1))
+        grid.simulation.run_for(0.01)
+    grid.simulation.run_for(0.1)
+
+    assert get_outcome(waiting) == (Status.REFUSED, Reason.TIMEOUT)
+    assert waiting.answer_seconds < 0.09
+    assert {shift.last_status for shift in unaffected} == {Status.ACCEPTED}
+
+
 def test_one_way_partition_stops_the_outbox_from_growing():
     grid = SimulatedGrid(0)
     grid.simulation.network.partition(

@@ -201,12 +201,9 @@ class Leader:
         for channel in self.channels.values():
             channel.handle_tick(now)
         self._update_reachability(now)
-        for keys in (
-            self._timeouts.take_expired_keys(now),
-            self._timeouts.take_ended_revocations(),
-        ):
-            if len(keys) > 0:
-                self._directives += create_directives(Kind.TIME_OUT, self._machine.region, keys)
+        # A hold ends at the last tick before its timeout, since the refusal must still commit.
+        self._time_out_shifts(self._timeouts.take_expired_keys(now + TICK_SECONDS))
+        self._time_out_shifts(self._timeouts.take_ended_revocations())
         if not self._directives and (directive := self._bulk_work.take_directive(now)):
             self._directives.append(directive)
         if now >= self._next_hint_seconds:
@@ -222,10 +219,17 @@ class Leader:
         is_sealing_behind = self._machine.store.frozen_table_count > _MAX_FROZEN_TABLE_COUNT
         return self._host.has_free_disk and not is_sealing_behind
 
+    def _time_out_shifts(self, keys: Records) -> None:
+        if len(keys) > 0:
+            self._directives += create_directives(Kind.TIME_OUT, self._machine.region, keys)
+
     def _update_reachability(self, now: float) -> None:
-        mask = -1 << len(self._alliance.topology.regions)
+        mask = 0
         for peer, channel in self.channels.items():
             mask |= (not channel.is_reachable(now)) << peer
+        if lost_mask := mask & ~self._unreachable_mask:
+            self._time_out_shifts(self._timeouts.find_waiting_keys(lost_mask))
+        mask |= -1 << len(self._alliance.topology.regions)
         self._unreachable_mask = mask & ((1 << len(self._epochs)) - 1)
 
     def _send_hints(self) -> None:
