@@ -5,8 +5,9 @@ from typing import Any
 import numpy as np
 
 from cerise.bench.shifts.history import REQUEST_DTYPE, Action
+from cerise.config.routes import MAX_ROUTE_LENGTH
 from cerise.config.topology_file import parse_topology
-from cerise.reservations.codes import MAX_ROUTE_LENGTH, NO_DIRECTION, Status
+from cerise.reservations.codes import NO_DIRECTION, Status
 from cerise.reservations.records import Records
 from tests.support.clusters import format_topology
 

@@ -12,11 +12,11 @@ from numpy.typing import NDArray
 from cerise.client.changes import convert_to_interval
 from cerise.client.lines import get_operator_name
 from cerise.client.shifts import ShiftCodec, get_unix_seconds
+from cerise.config.routes import MAX_ROUTE_LENGTH
 from cerise.config.topology import MAX_OPERATOR_COUNT, MAX_REGION_COUNT, Topology
 from cerise.reservations.codes import (
     INTERVAL_MS,
     INTERVAL_SECONDS,
-    MAX_ROUTE_LENGTH,
     SITE_INDEX_BITS,
     STAMP_COUNTER_BITS,
     Reason,

@@ -8,6 +8,7 @@ from collections.abc import Collection
 
 from cerise.config.topology import Topology
 
+# The width of the `route` field of every shift record, so part of the wire and disk formats.
 MAX_ROUTE_LENGTH = 10
 
 # Line directions from the source region to the destination region.

@@ -7,7 +7,6 @@ INTERVAL_MS = INTERVAL_SECONDS * 1000
 # A shift ends at most this many intervals after the end of the current interval.
 HORIZON_INTERVAL_COUNT = 576
 MAX_POWER_KW = 2**31 - 1
-MAX_ROUTE_LENGTH = 10
 # Pads a route, and marks an answer that names no line.
 NO_DIRECTION = 255
 # A site key is `operator_index << SITE_INDEX_BITS | site_index`.

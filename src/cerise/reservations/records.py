@@ -10,7 +10,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from cerise.reservations.codes import MAX_ROUTE_LENGTH, NO_DIRECTION
+from cerise.config.routes import MAX_ROUTE_LENGTH
+from cerise.reservations.codes import NO_DIRECTION
 
 Records = NDArray[Any]
 

@@ -5,10 +5,10 @@ Applying reads nothing but the batch and its log time, so every replica reaches 
 
 import numpy as np
 
+from cerise.config.routes import MAX_ROUTE_LENGTH
 from cerise.reservations.batch import Batch, Chunk, Configuration
 from cerise.reservations.codes import (
     INTERVAL_MS,
-    MAX_ROUTE_LENGTH,
     NO_DIRECTION,
     STAMP_COUNTER_BITS,
 )

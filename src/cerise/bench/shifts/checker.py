@@ -14,8 +14,9 @@ from cerise.bench.shifts.history import (
     is_not_found,
     take_rows,
 )
+from cerise.config.routes import MAX_ROUTE_LENGTH
 from cerise.config.topology import Topology
-from cerise.reservations.codes import MAX_ROUTE_LENGTH, NO_DIRECTION, Reason, Status
+from cerise.reservations.codes import NO_DIRECTION, Reason, Status
 from cerise.reservations.records import Records
 
 # A change in the load of a route: positive at an acceptance, negative at a cancellation.

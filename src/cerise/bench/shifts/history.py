@@ -15,9 +15,9 @@ from typing import Literal
 import numpy as np
 from numpy.typing import NDArray
 
+from cerise.config.routes import MAX_ROUTE_LENGTH
 from cerise.reservations.codes import (
     INTERVAL_SECONDS,
-    MAX_ROUTE_LENGTH,
     SITE_INDEX_BITS,
     Kind,
     Reason,

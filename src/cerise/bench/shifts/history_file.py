@@ -22,9 +22,9 @@ from cerise.bench.shifts.history import (
     take_rows,
 )
 from cerise.client.export import format_shift_ids
+from cerise.config.routes import MAX_ROUTE_LENGTH
 from cerise.config.topology import Topology
 from cerise.reservations.codes import (
-    MAX_ROUTE_LENGTH,
     NO_DIRECTION,
     SITE_INDEX_BITS,
     Reason,

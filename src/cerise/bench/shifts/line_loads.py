@@ -11,10 +11,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cerise.bench.shifts.history import INTERVAL_US, Action, RunStart, iterate_in_time_order
-from cerise.config.routes import compute_routes
+from cerise.config.routes import MAX_ROUTE_LENGTH, compute_routes
 from cerise.config.topology import Topology
 from cerise.jit import compile_kernel
-from cerise.reservations.codes import HORIZON_INTERVAL_COUNT, MAX_ROUTE_LENGTH, NO_DIRECTION
+from cerise.reservations.codes import HORIZON_INTERVAL_COUNT, NO_DIRECTION
 from cerise.reservations.records import Records, join_records
 
 LoadTable = NDArray[np.int64]

@@ -6,8 +6,9 @@ free capacity in `power_kw`. The line is the one by which the route leaves the s
 
 from typing import Any
 
+from cerise.config.routes import MAX_ROUTE_LENGTH
 from cerise.jit import compile_loop_kernel, compile_subroutine
-from cerise.reservations.codes import MAX_ROUTE_LENGTH, NO_DIRECTION, Kind, Reason, Status
+from cerise.reservations.codes import NO_DIRECTION, Kind, Reason, Status
 from cerise.reservations.kernels.effects import (
     answer_waiter,
     finish_message,

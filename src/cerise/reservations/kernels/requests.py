@@ -4,11 +4,11 @@ from typing import Any
 
 import numpy as np
 
+from cerise.config.routes import MAX_ROUTE_LENGTH
 from cerise.jit import compile_loop_kernel, compile_subroutine
 from cerise.reservations.codes import (
     HORIZON_INTERVAL_COUNT,
     MAX_POWER_KW,
-    MAX_ROUTE_LENGTH,
     NO_DIRECTION,
     Defect,
     Kind,
