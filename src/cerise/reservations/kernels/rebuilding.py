@@ -11,7 +11,11 @@ from cerise.reservations.kernels.effects import send_message, send_to_participan
 from cerise.reservations.kernels.layout import State
 from cerise.reservations.kernels.ledger import set_status
 from cerise.reservations.kernels.memory import Record
-from cerise.reservations.kernels.outcomes import revoke_shift, start_cancellation
+from cerise.reservations.kernels.outcomes import (
+    complete_revocation,
+    revoke_shift,
+    start_cancellation,
+)
 from cerise.reservations.kernels.shifts import CURTAILING_FLAG, find_hop, is_holding, was_accepted
 from cerise.reservations.kernels.table import insert_row, load_row
 
@@ -77,6 +81,17 @@ def apply_restore(state: State, source: int, message: Record) -> None:
 
 
 @compile_subroutine
+def _restore_ending(state: State, shift: Record, reported_status: int) -> None:
+    """Repeat the lost cancellation or revocation for which a participant has released the shift."""
+    if reported_status == Status.CANCELLED:
+        start_cancellation(state, shift)
+    else:
+        # The release shows that the site has acknowledged. A report lacks the original reason.
+        shift.reason = Reason.REGION_RECOVERED.value
+        complete_revocation(state, shift)
+
+
+@compile_subroutine
 def apply_report(state: State, participant: int, report: Record) -> None:
     """Bring the source's record and a participant's into agreement."""
     region = state.registers[0].region
@@ -86,7 +101,7 @@ def apply_report(state: State, participant: int, report: Record) -> None:
     if row_index >= 0:
         shift = state.table.rows[row_index]
         if has_ended and shift.status == Status.ACCEPTED:
-            start_cancellation(state, shift)
+            _restore_ending(state, shift, reported_status)
         elif not has_ended and not is_holding(shift):
             _send_outcome(state, participant, shift)
         return
@@ -102,4 +117,4 @@ def apply_report(state: State, participant: int, report: Record) -> None:
     elif reported_status == Status.PENDING:
         revoke_shift(state, shift, Reason.REGION_RECOVERED.value)
     else:
-        start_cancellation(state, shift)
+        _restore_ending(state, shift, reported_status)
