@@ -54,6 +54,10 @@ groups:
         expr: cerise_stream_halted == 1
         labels: {severity: critical}
         annotations: {summary: "The stream with region {{ $labels.peer }} has lost messages."}
+      - alert: CeriseLinesUnconfirmed
+        expr: cerise_unconfirmed_lines > 0 and on (instance) cerise_raft_is_leader == 1
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} lines of {{ $labels.instance }} await confirmation."}
   - name: cerise-training
     rules:
       - alert: CeriseModelStale

@@ -18,6 +18,7 @@ TRIANGLE = (*CHAIN, (NORTH, SOUTH))
 NORTH_TO_CENTRAL, CENTRAL_TO_NORTH, CENTRAL_TO_SOUTH, SOUTH_TO_CENTRAL, NORTH_TO_SOUTH = range(5)
 
 _id_counter = itertools.count(1)
+_change_ids = map(str, itertools.count())
 
 
 def create_alliance(lines=CHAIN, limit_kw=400_000, replica_count=3, revision=1, **settings):
@@ -51,6 +52,12 @@ def create_request(
     request["start_interval"] = start_interval
     request["interval_count"] = interval_count
     return request
+
+
+def create_change(change_type, direction=CENTRAL_TO_SOUTH, **fields):
+    return change_type(
+        change_id=next(_change_ids), direction=direction, actor="test", reason="test", **fields
+    )
 
 
 def change_fields(request, **values):

@@ -1,7 +1,5 @@
 """Limit changes, curtailment, closures and quotas."""
 
-import itertools
-
 import pytest
 
 from cerise.errors import InputError
@@ -10,20 +8,12 @@ from cerise.reservations.control import ChangeResult, Excess, SetClosed, SetLimi
 from cerise.reservations.lines import MAX_CHANGE_COUNT
 from cerise.reservations.validation import check_change
 from tests.reservations.scripted import START_INTERVAL, ScriptedGrid
-from tests.reservations.support import CENTRAL_TO_SOUTH, NORTH_TO_CENTRAL, SOUTH
-
-_change_ids = map(str, itertools.count())
+from tests.reservations.support import CENTRAL_TO_SOUTH, NORTH_TO_CENTRAL, SOUTH, create_change
 
 
 @pytest.fixture
 def grid():
     return ScriptedGrid()
-
-
-def create_change(change_type, direction=CENTRAL_TO_SOUTH, **fields):
-    return change_type(
-        change_id=next(_change_ids), direction=direction, actor="test", reason="test", **fields
-    )
 
 
 def commit_change(region, change):

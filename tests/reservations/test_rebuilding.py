@@ -1,10 +1,24 @@
-"""A region that was forced to recover from an old state rebuilds its bookings from its peers."""
+"""After a forced recovery, a region gets its bookings from its peers and limits from owners."""
 
 import pytest
 
-from cerise.reservations.codes import Kind, Reason, Status
+from cerise.errors import InputError
+from cerise.reservations.batch import create_configuration
+from cerise.reservations.codes import INTERVAL_MS, Kind, Reason, Status
+from cerise.reservations.control import ConfirmLimits, SetClosed, SetLimit
+from cerise.reservations.validation import check_change
 from tests.reservations.scripted import ScriptedGrid
-from tests.reservations.support import CENTRAL_TO_SOUTH, NORTH_TO_CENTRAL, SOUTH
+from tests.reservations.support import (
+    CENTRAL,
+    CENTRAL_TO_SOUTH,
+    NORTH,
+    NORTH_TO_CENTRAL,
+    NORTH_TO_SOUTH,
+    SOUTH,
+    TRIANGLE,
+    create_alliance,
+    create_change,
+)
 
 
 @pytest.fixture
@@ -23,6 +37,26 @@ def resend_records(grid, excluded=()):
     for region in grid.regions:
         region.run_bulk_work()
     grid.exchange_messages(excluded)
+
+
+def confirm_direction(region, direction):
+    confirmation = create_change(ConfirmLimits, direction, recovery_epoch=region.epoch)
+    check_change(confirmation, region.machine.lines)
+    region.commit(changes=[confirmation])
+    return confirmation
+
+
+def recover_without_loss(grid, region):
+    force_recovery(region, region.take_snapshot())
+    resend_records(grid)
+
+
+def request_shift(grid, source, destination):
+    """Return the decision on a small shift in the next interval."""
+    request = grid.create_request(destination, 1, grid.time_ms // INTERVAL_MS + 1)
+    grid.regions[source].submit(request)
+    grid.exchange_messages()
+    return grid.regions[source].get_last_answer(request)
 
 
 @pytest.mark.parametrize("lost_index", range(3))
@@ -46,6 +80,8 @@ def test_lost_acceptances_and_cancellations_are_rebuilt(grid, lost_index):
         == 300_000
     )
     assert grid.count_open_shifts() == 0
+    for direction in grid.regions[lost_index].machine.lines.initial_limits_kw:
+        confirm_direction(grid.regions[lost_index], direction)
     grid.book_shift(north, south, 100_000)
 
 
@@ -62,6 +98,7 @@ def test_lines_stay_closed_until_every_peer_has_resent(grid):
         Reason.REBUILDING,
     )
     resend_records(grid)
+    confirm_direction(central, CENTRAL_TO_SOUTH)
     assert central.submit(request)[["status", "reason"]].item() == (Status.REFUSED, Reason.CAPACITY)
 
 
@@ -96,6 +133,25 @@ def test_shift_whose_acceptance_reached_only_its_site_keeps_its_capacity(grid, h
     assert grid.count_open_shifts() == 0
 
 
+@pytest.mark.parametrize("is_acceptance_lost", [True, False])
+def test_lost_revocation_is_not_rebuilt_as_a_cancellation(grid, is_acceptance_lost):
+    north, _, south = grid.regions
+    snapshot = north.take_snapshot()
+    request = grid.book_shift(north, south, 300_000)
+    if not is_acceptance_lost:
+        snapshot = north.take_snapshot()
+    north.commit(changes=[create_change(SetLimit, NORTH_TO_CENTRAL, limit_kw=0, curtail=True)])
+    north.run_bulk_work()
+    north.submit(request, Kind.ACKNOWLEDGE_REVOCATION)
+    grid.exchange_messages()
+
+    force_recovery(north, snapshot)
+    resend_records(grid)
+
+    assert north.get_status(request) == Status.REVOKED
+    assert north.get_reserved_kw(NORTH_TO_CENTRAL) == grid.count_open_shifts() == 0
+
+
 def test_hold_of_a_forgotten_refusal_is_released_and_creates_no_shift(grid):
     north, central, _ = grid.regions
     request = grid.create_request(SOUTH, 300_000)
@@ -128,3 +184,98 @@ def test_lost_vote_is_not_counted(grid):
 
     assert north.get_status(request) == Status.REFUSED
     assert grid.count_open_shifts() == 0
+
+
+def test_each_direction_from_the_recovered_region_refuses_until_it_is_confirmed(grid):
+    central = grid.regions[CENTRAL]
+    recover_without_loss(grid, central)
+
+    for source in (CENTRAL, NORTH):
+        answer = request_shift(grid, source, SOUTH)[["status", "reason", "limiting_direction"]]
+        assert answer.item() == (Status.REFUSED, Reason.LINE_UNCONFIRMED, CENTRAL_TO_SOUTH)
+    assert request_shift(grid, NORTH, CENTRAL)["status"] == Status.ACCEPTED
+    assert not central.machine.lines.compute_free_kw().any()
+
+    confirm_direction(central, CENTRAL_TO_SOUTH)
+    assert request_shift(grid, NORTH, SOUTH)["status"] == Status.ACCEPTED
+    assert request_shift(grid, CENTRAL, NORTH)["reason"] == Reason.LINE_UNCONFIRMED
+
+
+def test_confirmation_is_independent_of_limits_and_closures(grid):
+    central = grid.regions[CENTRAL]
+    recover_without_loss(grid, central)
+
+    central.commit(
+        changes=[create_change(SetLimit, limit_kw=1000), create_change(SetClosed, closed=False)]
+    )
+    assert request_shift(grid, CENTRAL, SOUTH)["reason"] == Reason.LINE_UNCONFIRMED
+
+    central.commit(changes=[create_change(SetClosed, closed=True)])
+    confirm_direction(central, CENTRAL_TO_SOUTH)
+    assert request_shift(grid, CENTRAL, SOUTH)["reason"] == Reason.LINE_CLOSED
+
+
+@pytest.mark.parametrize("elapsed_interval_count", [0, 1, 3000])
+def test_confirmation_state_survives_a_restart_and_retention(grid, elapsed_interval_count):
+    central = grid.regions[CENTRAL]
+    recover_without_loss(grid, central)
+    confirm_direction(central, CENTRAL_TO_SOUTH)
+
+    central.restore_snapshot(central.take_snapshot())
+    grid.time_ms += elapsed_interval_count * INTERVAL_MS
+
+    assert request_shift(grid, CENTRAL, SOUTH)["status"] == Status.ACCEPTED
+    assert request_shift(grid, CENTRAL, NORTH)["reason"] == Reason.LINE_UNCONFIRMED
+
+
+def test_confirmation_does_not_apply_to_a_later_recovery(grid):
+    central = grid.regions[CENTRAL]
+    recover_without_loss(grid, central)
+    confirmation = confirm_direction(central, CENTRAL_TO_SOUTH)
+
+    recover_without_loss(grid, central)
+
+    assert request_shift(grid, CENTRAL, SOUTH)["reason"] == Reason.LINE_UNCONFIRMED
+    with pytest.raises(InputError, match="recovery_epoch=1 is not the region's latest"):
+        check_change(confirmation, central.machine.lines)
+
+
+def test_line_that_was_lost_with_its_limit_returns_unconfirmed(grid):
+    north = grid.regions[NORTH]
+    snapshot = north.take_snapshot()
+    configuration = create_configuration(create_alliance(TRIANGLE, revision=2), NORTH)
+    change = create_change(SetLimit, NORTH_TO_SOUTH, limit_kw=0)
+    north.commit(configuration=configuration, changes=[change])
+    force_recovery(north, snapshot)
+    resend_records(grid)
+
+    north.commit(configuration=configuration)
+
+    answer = request_shift(grid, NORTH, SOUTH)[["reason", "limiting_direction"]]
+    assert answer.item() == (Reason.LINE_UNCONFIRMED, NORTH_TO_SOUTH)
+
+
+def test_full_audit_trail_admits_only_an_awaited_confirmation(grid, monkeypatch):
+    monkeypatch.setattr("cerise.reservations.validation.MAX_CHANGE_COUNT", 0)
+    central = grid.regions[CENTRAL]
+    recover_without_loss(grid, central)
+
+    confirm_direction(central, CENTRAL_TO_SOUTH)
+
+    assert request_shift(grid, CENTRAL, SOUTH)["status"] == Status.ACCEPTED
+    with pytest.raises(InputError, match="line changes"):
+        confirm_direction(central, CENTRAL_TO_SOUTH)
+
+
+def test_shift_that_needs_a_lost_increase_of_the_limit_is_curtailed(grid):
+    _, central, south = grid.regions
+    snapshot = central.take_snapshot()
+    central.commit(changes=[create_change(SetLimit, limit_kw=500_000)])
+    request = grid.book_shift(central, south, 500_000)
+    force_recovery(central, snapshot)
+    resend_records(grid)
+
+    central.run_bulk_work()
+
+    answer = central.submit(request, Kind.LOOKUP)[["status", "reason"]]
+    assert answer.item() == (Status.REVOKED, Reason.CURTAILED)

@@ -20,7 +20,7 @@ from cerise.cli.client_options import (
     window_options,
 )
 from cerise.cli.common import format_table, print_result
-from cerise.client import ClosureChange, LimitChange, QuotaChange
+from cerise.client import ClosureChange, LimitChange, LimitConfirmation, QuotaChange
 from cerise.client.changes import LineChange
 from cerise.client.lines import LineChangeResult, LineListing, LineStatus, select_directions
 from cerise.config.units import format_power, parse_power_kw
@@ -55,11 +55,22 @@ def _parse_range(
     return start_time, math.ceil(end_time.timestamp() / INTERVAL_SECONDS) - first_interval
 
 
+def _format_state(**conditions: bool) -> str:
+    return ", ".join(name for name, is_true in conditions.items() if is_true) or "open"
+
+
+def _format_confirmation_hint(status: LineStatus) -> str:
+    return (
+        f"A forced recovery of {status.source} may have lost changes to {status.line}. It takes no "
+        f"new shifts until {status.owner} repeats them and runs "
+        f"`cerise line confirm {status.line} --from {status.source}`."
+    )
+
+
 def _format_listing(listing: LineListing) -> str:
     rows = []
     for status in listing.lines:
         is_closed = any(interval.closed for interval in status.intervals)
-        states = ["closed"] * is_closed + ["pending"] * status.pending
         rows.append(
             (
                 status.line,
@@ -69,11 +80,14 @@ def _format_listing(listing: LineListing) -> str:
                 format_power(min(each.limit_kw for each in status.intervals)),
                 format_power(max(each.booked_kw + each.held_kw for each in status.intervals)),
                 format_power(min(each.free_kw for each in status.intervals)),
-                ", ".join(states) or "open",
+                _format_state(
+                    unconfirmed=status.unconfirmed, closed=is_closed, pending=status.pending
+                ),
             )
         )
     header = ("LINE", "FROM", "TO", "OWNER", "MIN LIMIT", "MAX RESERVED", "MIN FREE", "STATE")
-    return format_table(header, rows)
+    hints = [_format_confirmation_hint(status) for status in listing.lines if status.unconfirmed]
+    return "\n".join([format_table(header, rows), *hints])
 
 
 def _format_status(status: LineStatus) -> str:
@@ -81,7 +95,7 @@ def _format_status(status: LineStatus) -> str:
         (
             format_moment(each.start),
             *map(format_power, (each.limit_kw, each.booked_kw, each.held_kw, each.free_kw)),
-            ", ".join(["closed"] * each.closed + ["pending"] * each.pending) or "open",
+            _format_state(unconfirmed=status.unconfirmed, closed=each.closed, pending=each.pending),
         )
         for each in status.intervals
     ]
@@ -110,7 +124,22 @@ def _format_status(status: LineStatus) -> str:
         ]
         header = ("CHANGED", "ACTION", "POWER", "START", "END", "ACTOR", "REASON")
         parts.append(format_table(header, changes))
+    if status.unconfirmed:
+        parts.append(_format_confirmation_hint(status))
     return "\n".join(parts)
+
+
+def _fetch_statuses(
+    access: ClusterAccess, direction: int, start: datetime | None, interval_count: int
+) -> list[LineStatus]:
+    """Return the status of `direction`, or nothing if its region does not know it yet."""
+    owned = access.topology.get_direction(direction)
+    region = access.topology.regions[owned.source].name
+    token = access.find_token(TokenRole.CONTROL, *_READ_ROLES, owner_index=owned.owner_index)
+    listing = access.run_client(
+        token, lambda client: client.list_lines(start, interval_count, region)
+    )
+    return [status for status in listing.lines if status.line == owned.line_name]
 
 
 @command.command("list")
@@ -149,16 +178,12 @@ def show_line(
 ) -> None:
     """Show each interval of LINE. Its owner also sees changes and unacknowledged sites."""
     line_range = _parse_range(start, end, duration)
-
-    def fetch_statuses(direction: int) -> list[LineStatus]:
-        owned = access.topology.get_direction(direction)
-        region = access.topology.regions[owned.source].name
-        token = access.find_token(TokenRole.CONTROL, *_READ_ROLES, owner_index=owned.owner_index)
-        listing = access.run_client(token, lambda client: client.list_lines(*line_range, region))
-        return [status for status in listing.lines if status.line == owned.line_name]
-
     directions = select_directions(access.topology, line, source)
-    statuses = [status for direction in directions for status in fetch_statuses(direction)]
+    statuses = [
+        status
+        for direction in directions
+        for status in _fetch_statuses(access, direction, *line_range)
+    ]
     print_result(LineListing(statuses), lambda: "\n\n".join(map(_format_status, statuses)))
 
 
@@ -167,7 +192,6 @@ def _change_options(function: Callable[..., None]) -> Callable[..., None]:
         click.option("--preview", is_flag=True, help="Show the result without changing anything."),
         click.option("--reason", default="", help="Why, for the audit trail."),
         click.option("--actor", default=_get_user_name, help="Who. Default: the login name."),
-        _source_option,
         click.argument("line"),
         access_options,
     ):
@@ -236,6 +260,7 @@ def _apply_change(access: ClusterAccess, line: str, source: str | None, change: 
 
 @command.command("set-limit")
 @_change_options
+@_source_option
 @click.option("--limit", required=True, help="Power with a unit, such as 250MW.")
 @window_options
 @click.option("--curtail", is_flag=True, help="Revoke the newest shifts that no longer fit.")
@@ -258,6 +283,7 @@ def set_limit(
 def _add_closure_command(name: str, description: str, *, closed: bool) -> None:
     @command.command(name, help=description)
     @_change_options
+    @_source_option
     @window_options
     def change_closure(
         access: ClusterAccess,
@@ -278,6 +304,7 @@ _add_closure_command("open", "Accept new shifts on a closed LINE again.", closed
 
 @command.command("set-quota")
 @_change_options
+@_source_option
 @click.option("--for", "subject", required=True, help="The operator that the quota applies to.")
 @click.option("--quota", required=True, help="Power with a unit, or none to remove the quota.")
 def set_quota(
@@ -286,3 +313,19 @@ def set_quota(
     """Cap what one operator may reserve on LINE in each interval. Accepted shifts stay."""
     quota_kw = None if quota.strip().lower() == "none" else parse_power_kw(quota, allow_zero=True)
     _apply_change(access, line, source, QuotaChange(operator=subject, quota_kw=quota_kw, **fields))
+
+
+@command.command("confirm")
+@_change_options
+@click.option("--from", "source", required=True, help="The region that was recovered.")
+def confirm_limits(access: ClusterAccess, line: str, source: str, **fields: Any) -> None:
+    """Accept new shifts on LINE again after a forced recovery.
+
+    First repeat every limit, closure and quota that `cerise line show` no longer lists.
+    """
+    (direction,) = select_directions(access.topology, line, source)
+    statuses = _fetch_statuses(access, direction, None, 1)
+    if not statuses:
+        raise UnavailableError(f"region {source} does not have line {line} yet; repeat the command")
+    confirmation = LimitConfirmation(recovery_epoch=statuses[0].recovery_epoch, **fields)
+    _apply_change(access, line, source, confirmation)

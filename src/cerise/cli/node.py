@@ -126,7 +126,8 @@ def force_recovery(directory: NodeDirectory, confirm: bool) -> None:
     loss = (
         f"This disk ends at term {report.last_term}, index {report.last_index}, written at "
         f"{last_time}. Whatever the group acknowledged later is lost, except for the shifts that "
-        "other regions recorded. Later changes of limits, closures and quotas must be repeated."
+        "other regions recorded. The lines that leave a recovered region take no new shifts until "
+        "their owners repeat any later limits, closures and quotas, and run `cerise line confirm`."
     )
     next_step = (
         f"The group now has epoch {report.epoch}. Move the data directories of "

@@ -2,7 +2,7 @@
 
 from cerise.client.async_client import AsyncClient
 from cerise.client.blocking import Client
-from cerise.client.changes import ClosureChange, LimitChange, QuotaChange
+from cerise.client.changes import ClosureChange, LimitChange, LimitConfirmation, QuotaChange
 from cerise.client.shifts import Shift, ShiftRequest, create_shift_id
 from cerise.config.alliance import load_alliance
 
@@ -11,6 +11,7 @@ __all__ = [
     "Client",
     "ClosureChange",
     "LimitChange",
+    "LimitConfirmation",
     "QuotaChange",
     "Shift",
     "ShiftRequest",

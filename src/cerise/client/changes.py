@@ -15,6 +15,7 @@ from cerise.reservations.codes import INTERVAL_SECONDS, MAX_POWER_KW
 MAX_ACTOR_LENGTH = 128
 MAX_REASON_LENGTH = 500
 MAX_CHANGE_ID_LENGTH = 64
+_MAX_EPOCH = 2**32 - 1
 
 _PowerKw = Annotated[int, msgspec.Meta(ge=0, le=MAX_POWER_KW)]
 _Time = Annotated[datetime, msgspec.Meta(tz=True)]
@@ -58,7 +59,16 @@ class QuotaChange(_Change, frozen=True, kw_only=True, tag_field="action", tag="s
     quota_kw: _PowerKw | None
 
 
-LineChange = LimitChange | ClosureChange | QuotaChange
+class LimitConfirmation(_Change, frozen=True, kw_only=True, tag_field="action", tag="confirm"):
+    """Take new shifts again after a forced recovery. Repeat every lost change first.
+
+    `recovery_epoch` is that of the line's status, so a repetition cannot confirm a later recovery.
+    """
+
+    recovery_epoch: Annotated[int, msgspec.Meta(ge=0, le=_MAX_EPOCH)]
+
+
+LineChange = LimitChange | ClosureChange | QuotaChange | LimitConfirmation
 
 
 def convert_to_interval(name: str, moment: datetime | None, *, round_up: bool) -> int | None:
@@ -73,6 +83,8 @@ def encode_change(topology: Topology, direction: int, change: LineChange) -> con
     """Return the call for `change`. A range covers every interval that it touches."""
     fields: dict[str, Any] = {name: getattr(change, name) for name in _Change.__struct_fields__}
     fields["direction"] = direction
+    if isinstance(change, LimitConfirmation):
+        return control.ConfirmLimits(**fields, recovery_epoch=change.recovery_epoch)
     if isinstance(change, QuotaChange):
         operator_index = topology.get_operator_index(change.operator)
         return control.SetQuota(**fields, operator_index=operator_index, quota_kw=change.quota_kw)

@@ -32,7 +32,7 @@ class LineChangeEntry(msgspec.Struct, frozen=True, kw_only=True):
     """A change in the audit trail. Only the line's owner sees `actor` and `reason`."""
 
     time: datetime
-    action: Literal["set-limit", "close", "open", "set-quota"]
+    action: Literal["set-limit", "close", "open", "set-quota", "confirm"]
     actor: str
     reason: str
     pending: bool
@@ -43,13 +43,19 @@ class LineChangeEntry(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class LineStatus(msgspec.Struct, frozen=True, kw_only=True):
-    """One direction of a line. `pending` is true while any new limit is not yet in force."""
+    """One direction of a line. `pending` is true while any new limit is not yet in force.
+
+    An `unconfirmed` direction takes no new shifts until its owner confirms the limits.
+    `recovery_epoch` identifies the last forced recovery of `source`, and is 0 if it had none.
+    """
 
     line: str
     source: str
     destination: str
     owner: str
     pending: bool
+    unconfirmed: bool
+    recovery_epoch: int
     intervals: list[LineInterval]
     quota_kw_by_operator: dict[str, int]
     # `operator/site_index` of each site that has yet to acknowledge a revocation.
@@ -156,7 +162,7 @@ def _describe_direction(
             limit_kw,
             booked_kw,
             held_kw,
-            0 if closed else max(limit_kw - booked_kw - held_kw, 0),
+            0 if closed or report.unconfirmed else max(limit_kw - booked_kw - held_kw, 0),
             closed,
             booked_kw + held_kw > limit_kw,
         )
@@ -169,6 +175,8 @@ def _describe_direction(
         destination=destination,
         owner=get_operator_name(topology, topology.get_direction(report.direction).owner_index),
         pending=any(record.pending for record in report.changes),
+        unconfirmed=report.unconfirmed,
+        recovery_epoch=report.recovery_epoch,
         intervals=intervals,
         quota_kw_by_operator={
             get_operator_name(topology, index): quota_kw
@@ -191,6 +199,8 @@ def _describe_change(topology: Topology, record: control.ChangeRecord) -> LineCh
         reason=change.reason,
         pending=record.pending,
     )
+    if isinstance(change, control.ConfirmLimits):
+        return msgspec.structs.replace(entry, action="confirm")
     if isinstance(change, control.SetQuota):
         operator = get_operator_name(topology, change.operator_index)
         return msgspec.structs.replace(entry, power_kw=change.quota_kw, operator=operator)

@@ -35,6 +35,9 @@ MAX_INTERVAL = 253_402_300_800 // INTERVAL_SECONDS - 2**16 - 1
 _HORIZON_HOURS = HORIZON_INTERVAL_COUNT * INTERVAL_SECONDS // 3600
 _STATUS_NAMES = {status.value: cast(ShiftStatus, status.name.lower()) for status in Status}
 _REASON_NAMES = {reason.value: reason.name.lower() for reason in Reason if reason}
+_LINE_REASONS = frozenset(
+    (Reason.CAPACITY, Reason.CONTENDED, Reason.QUOTA, Reason.LINE_CLOSED, Reason.LINE_UNCONFIRMED)
+)
 _DEFECT_DETAILS = {
     Defect.KIND: "the request kind is unknown",
     Defect.ID_VERSION: "id is not a version 7 UUID; omit it, or use `cerise shift new-id`",
@@ -240,7 +243,7 @@ class ShiftCodec:
             return "the window has passed, so the shift can no longer be cancelled"
         if answer.reason == Reason.INVALID:
             return _DEFECT_DETAILS.get(cast(Defect, answer.defect))
-        if Reason.CAPACITY <= answer.reason <= Reason.LINE_CLOSED:
+        if answer.reason in _LINE_REASONS:
             return _describe_limit(
                 answer.reason,
                 self.get_line_name(answer.limiting_direction),
@@ -257,6 +260,11 @@ def _describe_limit(reason: int, line: str, interval: int, free_kw: int) -> str:
     moment = format_time(interval * INTERVAL_SECONDS)
     if reason == Reason.LINE_CLOSED:
         return f"line {line} is closed at {moment}"
+    if reason == Reason.LINE_UNCONFIRMED:
+        return (
+            f"line {line} takes no new shifts until its owner confirms its limits after a forced "
+            "recovery; try later with a new id"
+        )
     if reason == Reason.QUOTA:
         return f"the operator's quota on line {line} leaves {format_power(free_kw)} at {moment}"
     description = f"line {line} has {format_power(free_kw)} free at {moment}"

@@ -70,6 +70,8 @@ class Reason(IntEnum):
     REGION_UNREACHABLE = 5
     TIMEOUT = 6
     EXPIRED = 7
+    # The line's owner has not confirmed its limits since a forced recovery.
+    LINE_UNCONFIRMED = 8
     # Status.REVOKED
     CURTAILED = 16
     REGION_RECOVERED = 17

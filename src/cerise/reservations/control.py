@@ -50,7 +50,13 @@ class SetQuota(Change, frozen=True, kw_only=True):
     quota_kw: int | None
 
 
-LineChange = SetLimit | SetClosed | SetQuota
+class ConfirmLimits(Change, frozen=True, kw_only=True):
+    """Declare the limits, closures and quotas complete after the recovery `recovery_epoch`."""
+
+    recovery_epoch: int
+
+
+LineChange = SetLimit | SetClosed | SetQuota | ConfirmLimits
 
 
 class Excess(msgspec.Struct, frozen=True):
@@ -98,6 +104,9 @@ class DirectionReport(msgspec.Struct, frozen=True):
     changes: list[ChangeRecord]
     # Sites whose shifts were selected for revocation and still hold capacity.
     unacknowledged_site_keys: list[int]
+    # The direction takes no new shifts until a ConfirmLimits names `recovery_epoch`.
+    unconfirmed: bool = False
+    recovery_epoch: int = 0
 
 
 class LineReport(msgspec.Struct, frozen=True):
@@ -184,6 +193,8 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
     # Shifts from any source that are undecided, being cancelled, or revoked and unacknowledged.
     open_count: int
     streams: list[StreamStatus]
+    # Names of the lines whose direction from this region awaits a ConfirmLimits.
+    unconfirmed_lines: list[str] = []
 
 
 ControlCall = LineChange | ListLines | ScanShifts | ReadEvents | GetStatus

@@ -10,7 +10,7 @@ from cerise.errors import CeriseError, InputError, UnavailableError
 from cerise.reservations import control
 from cerise.reservations.codes import HORIZON_INTERVAL_COUNT, Flag
 from cerise.reservations.events import read_events
-from cerise.reservations.kernels.layout import NO_QUOTA_KW, PAST_INTERVAL_COUNT
+from cerise.reservations.kernels.layout import CLOSED_BIT, NO_QUOTA_KW, PAST_INTERVAL_COUNT
 from cerise.reservations.kernels.scanning import ANY, MAX_INTEGER, REFUSED_MASK, Selection
 from cerise.reservations.lines import FUTURE_INTERVAL_COUNT
 from cerise.reservations.records import view_bytes
@@ -38,6 +38,8 @@ def handle_call(replica: Replica, call: control.ControlCall, reply: Reply) -> No
                 not is_current
                 or replica.leader is None
                 or replica.machine.configuration.revision < 0
+                # Until its first batch, a recovered region's state does not show the recovery.
+                or replica.machine.streams.get_own_epoch() < replica.raft.epoch
             ):
                 raise UnavailableError("this replica is not the leader; repeat the call")
             _serve_call(replica, call, reply)
@@ -51,6 +53,7 @@ def get_status(replica: Replica) -> control.ReplicaStatus:
     machine = replica.machine
     now = replica.host.get_monotonic_seconds()
     channels = {} if replica.leader is None else replica.leader.channels
+    topology = replica.alliance.topology
     return control.ReplicaStatus(
         is_leader=replica.leader is not None,
         is_recovering=replica.raft.is_recovering,
@@ -68,6 +71,11 @@ def get_status(replica: Replica) -> control.ReplicaStatus:
                 peer in machine.streams.halted_regions,
             )
             for peer, channel in channels.items()
+        ],
+        unconfirmed_lines=[
+            topology.get_direction(direction).line_name
+            for direction in machine.lines.initial_limits_kw
+            if direction < topology.direction_count and machine.lines.is_unconfirmed(direction)
         ],
     )
 
@@ -93,6 +101,11 @@ def _serve_call(replica: Replica, call: control.ControlCall, reply: Reply) -> No
         replica.host.run_job("queries", lambda: read_events(view, stamp), reply)
     elif isinstance(call, control.LineChange) and replica.leader is not None:
         check_change(call, machine.lines)
+        if machine.get_register("rebuilding_mask") != 0:
+            # A limit would be reported as in force although bookings yet to be restored exceed it.
+            raise UnavailableError(
+                "the region is rebuilding its bookings from the other regions; repeat the change"
+            )
         if call.preview:
             reply(machine.lines.evaluate_change(call, stamp))
         else:
@@ -160,7 +173,7 @@ def _report_direction(
         limit_kw=cells["limit_kw"].tolist(),
         booked_kw=cells["booked_kw"].tolist(),
         held_kw=cells["held_kw"].tolist(),
-        closed=(cells["closed"] != 0).tolist(),
+        closed=(cells["closed"] & CLOSED_BIT != 0).tolist(),
         quota_kw_by_operator={
             operator: quota for operator, quota in quotas if quota != NO_QUOTA_KW
         },
@@ -169,4 +182,6 @@ def _report_direction(
             for record in records[-_REPORTED_CHANGE_COUNT:]
         ],
         unacknowledged_site_keys=site_keys,
+        unconfirmed=lines.is_unconfirmed(direction),
+        recovery_epoch=lines.get_recovery_epoch(),
     )

@@ -1,5 +1,7 @@
 """The limits, closures and quotas of the line directions that a region owns."""
 
+from collections.abc import Callable
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -9,6 +11,7 @@ from cerise.reservations.codes import INTERVAL_MS, NO_DIRECTION, STAMP_COUNTER_B
 from cerise.reservations.control import (
     ChangeRecord,
     ChangeResult,
+    ConfirmLimits,
     Excess,
     LineChange,
     SetLimit,
@@ -16,10 +19,12 @@ from cerise.reservations.control import (
 )
 from cerise.reservations.kernels.layout import (
     CELL_DTYPE,
+    CLOSED_BIT,
     NO_QUOTA_KW,
     PAST_INTERVAL_COUNT,
     RING_LENGTH,
     RING_MASK,
+    UNCONFIRMED_BIT,
     Ledger,
 )
 from cerise.reservations.records import Records
@@ -33,7 +38,7 @@ def _get_range(record: ChangeRecord) -> tuple[int, int]:
     """Return the intervals that a change covers. It never covers those that passed before it."""
     change = record.change
     first_interval = (record.stamp >> STAMP_COUNTER_BITS) // INTERVAL_MS
-    if isinstance(change, SetQuota):
+    if isinstance(change, SetQuota | ConfirmLimits):
         return first_interval, _UNBOUNDED_INTERVAL
     return max(
         change.start_interval or 0, first_interval
@@ -46,10 +51,15 @@ def _get_subject(change: LineChange) -> object:
 
 
 class OwnedLines:
-    """The ledger with its audit trail. Limits are the initial ones with every change replayed."""
+    """The ledger with its audit trail. Limits are the initial ones with every change replayed.
 
-    def __init__(self, region: int) -> None:
+    A forced recovery may lose changes, and even whole directions. From then on, a direction takes
+    new shifts only if its audit trail has a ConfirmLimits for the region's current epoch.
+    """
+
+    def __init__(self, region: int, get_recovery_epoch: Callable[[], int]) -> None:
         self._region = region
+        self.get_recovery_epoch = get_recovery_epoch
         self.current_interval = 0
         # By direction, in the order of the ledger's arrays.
         self.initial_limits_kw: dict[int, int] = {}
@@ -75,7 +85,7 @@ class OwnedLines:
         previous, self.ledger = self.ledger, self._create_ledger()
         self.ledger.cells[: len(previous.cells)] = previous.cells
         self.ledger.operator_kw[: len(previous.cells)] = previous.operator_kw
-        self._replay_changes()
+        self.replay_changes()
 
     def advance_interval(self, current_interval: int, retention_floor_interval: int) -> None:
         """Recycle the ring positions of the oldest intervals."""
@@ -89,13 +99,18 @@ class OwnedLines:
         if len(self.records) > MAX_CHANGE_COUNT // 2:
             # A full audit trail would keep the control room from lowering a limit.
             self._drop_ineffective_records(oldest_interval)
-        self._replay_changes()
+        self.replay_changes()
 
     def read_cells(self, direction: int, start_interval: int, end_interval: int) -> Records:
         """Return a copy of the direction's cells in a range that the ring covers."""
         positions = np.arange(start_interval, end_interval) & RING_MASK
         cells: Records = self.ledger.cells[self.ledger.owned_indexes[direction]].take(positions)
         return cells
+
+    def is_unconfirmed(self, direction: int) -> bool:
+        """Return whether the owned `direction` awaits a ConfirmLimits."""
+        cell = self.ledger.cells[self.ledger.owned_indexes[direction], 0]
+        return bool(cell["closed"] & UNCONFIRMED_BIT)
 
     def compute_free_kw(self) -> NDArray[np.int64]:
         """Return the capacity left for new shifts, as [owned index, ring position]."""
@@ -143,10 +158,11 @@ class OwnedLines:
             self._write_change(record)
         return result
 
-    def _replay_changes(self) -> None:
+    def replay_changes(self) -> None:
+        """Derive the ledger's limits, closures, confirmations and quotas from the audit trail."""
         for owned_index, limit_kw in enumerate(self.initial_limits_kw.values()):
             self.ledger.cells["limit_kw"][owned_index] = limit_kw
-        self.ledger.cells["closed"] = False
+        self.ledger.cells["closed"] = UNCONFIRMED_BIT if self.get_recovery_epoch() > 0 else 0
         self.ledger.quota_kw[:] = NO_QUOTA_KW
         for record in self.records.values():
             self._write_change(record)
@@ -158,14 +174,21 @@ class OwnedLines:
             quota_kw = NO_QUOTA_KW if change.quota_kw is None else change.quota_kw
             self.ledger.quota_kw[owned_index, change.operator_index] = quota_kw
             return
+        closed_bits = self.ledger.cells["closed"][owned_index]
+        if isinstance(change, ConfirmLimits):
+            if change.recovery_epoch == self.get_recovery_epoch():
+                closed_bits &= ~UNCONFIRMED_BIT
+            return
         start, end = _get_range(record)
         start = max(start, self.current_interval - PAST_INTERVAL_COUNT)
         end = min(end, self.current_interval + FUTURE_INTERVAL_COUNT)
         positions = np.arange(start, end) & RING_MASK
         if isinstance(change, SetLimit):
             self.ledger.cells["limit_kw"][owned_index, positions] = change.limit_kw
+        elif change.closed:
+            closed_bits[positions] |= CLOSED_BIT
         else:
-            self.ledger.cells["closed"][owned_index, positions] = change.closed
+            closed_bits[positions] &= ~CLOSED_BIT
 
     def _drop_ineffective_records(self, floor_interval: int) -> None:
         """Forget the changes that decide no interval from `floor_interval` on."""

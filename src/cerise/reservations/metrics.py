@@ -53,6 +53,10 @@ class ReplicaCollector(Collector):
                 "1 while bookings are rebuilt after a forced recovery",
                 machine.get_register("rebuilding_mask") != 0,
             ),
+            "unconfirmed_lines": (
+                "Line directions that refuse new shifts until their owners confirm the limits",
+                len(status.unconfirmed_lines),
+            ),
         }
         for name, (description, value) in gauges.items():
             yield GaugeMetricFamily(f"cerise_{name}", description, value=float(value))

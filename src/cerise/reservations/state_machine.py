@@ -65,8 +65,8 @@ class StateMachine:
         # A view, so writes reach the array.
         self.registers = self.register_array[0]
         self.registers["region"] = region
-        self.lines = OwnedLines(region)
         self.streams = Streams(region)
+        self.lines = OwnedLines(region, self.streams.get_own_epoch)
         self.store = ShiftStore(np.empty(0, SHIFT_DTYPE), ())
         self.routing = _create_routing(self.configuration)
         self.outputs = _create_outputs(0, 0)
@@ -169,6 +169,8 @@ class StateMachine:
     def _start_rebuilding(self, epoch: int) -> None:
         """Begin the first batch after a forced recovery, which may have lost committed entries."""
         self.streams.epochs[self.region] = epoch
+        # No confirmation names the new epoch, so this marks every direction as unconfirmed.
+        self.lines.replay_changes()
         for peer in range(len(self.streams.epochs)):
             if peer != self.region:
                 self._restart_stream(peer)

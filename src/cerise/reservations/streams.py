@@ -44,6 +44,10 @@ class Streams:
         streams = np.zeros(region_count, STREAM_DTYPE)
         return Outboxes(streams, np.empty(shape, OPERATION_DTYPE), np.empty(shape, np.uint64))
 
+    def get_own_epoch(self) -> int:
+        """Return 0, or the epoch of the region's last forced recovery that this log has applied."""
+        return self.epochs[self._region] if self.epochs else 0
+
     def get_epochs(self, peer: int) -> tuple[int, int]:
         """Return the epochs that a current Chunk from `peer` carries."""
         return self.epochs[peer], self.epochs[self._region]

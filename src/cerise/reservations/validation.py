@@ -4,7 +4,7 @@ from cerise.config.topology import MAX_OPERATOR_COUNT
 from cerise.errors import InputError
 from cerise.reservations.batch import StreamFrame
 from cerise.reservations.codes import MAX_POWER_KW, NO_DIRECTION
-from cerise.reservations.control import LineChange, SetLimit, SetQuota
+from cerise.reservations.control import ConfirmLimits, LineChange, SetLimit, SetQuota
 from cerise.reservations.kernels.layout import RING_LENGTH
 from cerise.reservations.lines import MAX_CHANGE_COUNT, OwnedLines
 from cerise.reservations.records import OPERATION_DTYPE
@@ -52,16 +52,25 @@ def check_change(change: LineChange, lines: OwnedLines) -> None:
         )
     for name in ("change_id", "actor", "reason"):
         check_range(f"length of {name}", len(getattr(change, name)), 0, MAX_TEXT_LENGTH)
+    if isinstance(change, ConfirmLimits) and change.recovery_epoch != lines.get_recovery_epoch():
+        raise InputError(
+            f"recovery_epoch={change.recovery_epoch} is not the region's latest recovery; check "
+            f"the line's limits again, then use recovery_epoch={lines.get_recovery_epoch()}"
+        )
     known = lines.records.get(change.change_id)
     if known is not None:
         if known.change != change and not change.preview:
             raise InputError(f"change_id={change.change_id!r} names another change; use a new ID")
         return
-    if len(lines.records) >= MAX_CHANGE_COUNT:
+    # A full audit trail must not keep a direction unconfirmed.
+    is_awaited = isinstance(change, ConfirmLimits) and lines.is_unconfirmed(change.direction)
+    if len(lines.records) >= MAX_CHANGE_COUNT and not is_awaited:
         raise InputError(
             f"the region holds {MAX_CHANGE_COUNT} line changes; repeat the change once some "
             "have decided no interval for a day"
         )
+    if isinstance(change, ConfirmLimits):
+        return
     if isinstance(change, SetQuota):
         check_range("operator_index", change.operator_index, 0, MAX_OPERATOR_COUNT - 1)
         check_range("quota_kw", change.quota_kw, 0, MAX_POWER_KW)

@@ -3,7 +3,8 @@
 The record is kept from answers alone, so it shares no logic with the replicas.
 """
 
-from collections import Counter
+import itertools
+from collections import Counter, deque
 from dataclasses import dataclass, field
 
 import msgspec
@@ -11,7 +12,7 @@ import numpy as np
 
 from cerise.errors import CeriseError
 from cerise.reservations.codes import NO_DIRECTION, Flag, Kind, Reason, Status
-from cerise.reservations.control import SetLimit
+from cerise.reservations.control import ConfirmLimits, ListLines, SetLimit
 from cerise.reservations.gateway_protocol import FrameKind, Leadership
 from cerise.reservations.records import ANSWER_DTYPE
 from tests.reservations.simulation.nodes import get_gateway_name
@@ -195,42 +196,72 @@ class Gateway:
 
 
 class ControlRoom:
-    """Changes one limit at a time. A lower one is in force once the owner reports it applied."""
+    """Makes one call at a time. A lower limit is in force once the owner reports it applied.
+
+    It stays in force if a forced recovery loses it, because the physical line has not changed.
+    """
 
     def __init__(self, grid):
         self._grid = grid
         self._endpoint = grid.simulation.add_endpoint("control-room", self._handle_message)
-        self.change = None
-        self.applied_count = 0
+        self._change_ids = map(str, itertools.count())
+        self._requested_limits_kw = {}
+        # (region, call) pairs. The first is repeated until it succeeds.
+        self.calls = deque()
+        self.applied_count = self.confirmation_count = 0
 
     def set_limit(self, direction, limit_kw):
         history = self._grid.history
         history.set_limit(direction, max(limit_kw, history.get_limit_kw(direction)))
-        change_id = str(self.applied_count)
-        self.change = SetLimit(
-            change_id=change_id,
-            direction=direction,
-            actor="",
-            reason="",
-            limit_kw=limit_kw,
-            curtail=True,
-        )
-        self._repeat_change(self.change)
+        self._requested_limits_kw[direction] = limit_kw
+        self._submit_change(SetLimit, direction, limit_kw=limit_kw, curtail=True)
 
-    def _repeat_change(self, change):
-        if self.change is change:
-            owner = self._grid.alliance.topology.get_direction(change.direction).source
-            for node in self._grid.groups[owner].nodes:
-                self._endpoint.send(node.name, ("call", change))
-            self._grid.simulation.call_later(_RETRY_SECONDS, lambda: self._repeat_change(change))
+    def confirm_lines(self, region):
+        """Read the region's lines, repeat the limits that it has lost, and confirm."""
+        self._submit_call(region, ListLines())
+
+    def _submit_change(self, change_type, direction, **fields):
+        change = change_type(
+            change_id=next(self._change_ids), direction=direction, actor="", reason="", **fields
+        )
+        self._submit_call(self._grid.alliance.topology.get_direction(direction).source, change)
+
+    def _submit_call(self, region, call):
+        self.calls.append((region, call))
+        self._repeat_call(region, call)
+
+    def _is_current(self, call):
+        return bool(self.calls) and self.calls[0][1] is call
+
+    def _repeat_call(self, region, call):
+        if self._is_current(call):
+            for node in self._grid.groups[region].nodes:
+                self._endpoint.send(node.name, ("call", call))
+            self._grid.simulation.call_later(_RETRY_SECONDS, self._repeat_call, region, call)
 
     def _handle_message(self, _source_name, message):
-        change, result = message
-        if (
-            change is self.change
-            and not isinstance(result, CeriseError)
-            and result.status == "applied"
-        ):
-            self._grid.history.set_limit(change.direction, change.limit_kw)
-            self.change = None
+        call, result = message
+        if not self._is_current(call) or isinstance(result, CeriseError):
+            return
+        if isinstance(call, ListLines):
+            for report in result.directions:
+                self._confirm_direction(report)
+        elif result.status != "applied":
+            return
+        elif isinstance(call, SetLimit):
+            self._grid.history.set_limit(call.direction, call.limit_kw)
             self.applied_count += 1
+        else:
+            self.confirmation_count += 1
+        self.calls.popleft()
+        if self.calls:
+            self._repeat_call(*self.calls[0])
+
+    def _confirm_direction(self, report):
+        limit_kw = self._requested_limits_kw.get(report.direction)
+        if limit_kw not in (None, report.limit_kw[0]):
+            self.set_limit(report.direction, limit_kw)
+        if report.unconfirmed:
+            self._submit_change(
+                ConfirmLimits, report.direction, recovery_epoch=report.recovery_epoch
+            )

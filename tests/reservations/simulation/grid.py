@@ -105,7 +105,7 @@ class SimulatedGrid:
             machines = [self.get_machine(region) for region in range(len(self.groups))]
             return (
                 not any(gateway.unanswered for gateways in self.gateways for gateway in gateways)
-                and self.control_room.change is None
+                and not self.control_room.calls
                 and not any(
                     machine.get_register(name)
                     for machine in machines
@@ -120,6 +120,7 @@ class SimulatedGrid:
                 )
                 and not any(
                     np.any(machine.lines.compute_excess_kw(direction) > 0)
+                    or machine.lines.is_unconfirmed(direction)
                     for machine in machines
                     for direction in machine.lines.initial_limits_kw
                 )

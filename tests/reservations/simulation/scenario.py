@@ -12,9 +12,11 @@ from tests.simulation.faults import RandomFaults
 
 _LIMIT_KW = 1000
 _FAULT_SECONDS = 1.5
+# Long enough for requests both before and after the control room confirms the lines.
+_RECOVERY_SECONDS = 3.0
 
 
-def _generate_requests(grid, end_seconds, changes_limits):
+def _generate_requests(grid, end_seconds):
     generator, simulation = grid.generator, grid.simulation
     if simulation.now > end_seconds:
         return
@@ -39,12 +41,10 @@ def _generate_requests(grid, end_seconds, changes_limits):
             generator.choice(shifts[-generator.choice([2, 100]) :]),
             generator.choice([Kind.RESERVE, Kind.LOOKUP]),
         )
-    elif changes_limits and grid.control_room.change is None:
+    elif not grid.control_room.calls:
         direction = generator.randrange(grid.alliance.topology.direction_count)
         grid.control_room.set_limit(direction, generator.choice([0, 300, _LIMIT_KW]))
-    simulation.call_later(
-        generator.expovariate(100), _generate_requests, grid, end_seconds, changes_limits
-    )
+    simulation.call_later(generator.expovariate(100), _generate_requests, grid, end_seconds)
 
 
 def _run_with_forced_recovery(grid):
@@ -57,6 +57,8 @@ def _run_with_forced_recovery(grid):
     simulation.run_for(generator.uniform(0, 0.5))
     grid.force_recovery(region, survivor, old_disk)
     grid.history.excuse_lost_answers(region)
+    simulation.run_for(generator.uniform(0, 1.5))
+    grid.control_room.confirm_lines(region)
     return Counter(forced_recovery=1)
 
 
@@ -86,12 +88,16 @@ def run_random_scenario(seed):
             replica_count=5 if seed % 7 == 0 else 3,
             snapshot_interval_seconds=0.4,
         )
-        end_seconds = grid.simulation.now + _FAULT_SECONDS
-        _generate_requests(grid, end_seconds, changes_limits=not has_forced_recovery)
+        duration_seconds = _RECOVERY_SECONDS if has_forced_recovery else _FAULT_SECONDS
+        end_seconds = grid.simulation.now + duration_seconds
+        _generate_requests(grid, end_seconds)
         counts = _run_with_forced_recovery(grid) if has_forced_recovery else _run_with_faults(grid)
         grid.simulation.run_for(end_seconds + 0.06 - grid.simulation.now)
         grid.check_final_state()
     counts.update(
         f"{shift.last_status.name.lower()}_shifts" for shift in grid.history.shifts.values()
     )
-    return counts + Counter(limit_changes=grid.control_room.applied_count)
+    return counts + Counter(
+        limit_changes=grid.control_room.applied_count,
+        confirmations=grid.control_room.confirmation_count,
+    )

@@ -145,6 +145,50 @@ def test_limit_stays_pending_while_the_source_is_cut_off():
     assert (grid.control_room.applied_count, shift.last_status) == (1, Status.REVOKED)
 
 
+def copy_first_disk(grid, region):
+    """Return the arguments of `force_recovery` that roll `region` back to this moment."""
+    survivor = grid.groups[region].nodes[0]
+    return region, survivor, survivor.copy_disk()
+
+
+def test_lost_limit_is_not_exceeded_before_or_after_the_confirmation():
+    grid = SimulatedGrid(0)
+    backup = copy_first_disk(grid, CENTRAL)
+    grid.control_room.set_limit(CENTRAL_TO_SOUTH, 100_000)
+    grid.settle()
+    grid.force_recovery(*backup)
+    grid.simulation.run_for(3)
+
+    early = grid.request_shift(NORTH, SOUTH, 300_000)
+    grid.simulation.run_for(0.2)
+    grid.control_room.confirm_lines(CENTRAL)
+    grid.settle()
+    large, small = (grid.request_shift(NORTH, SOUTH, power_kw) for power_kw in (300_000, 100_000))
+    grid.check_final_state()
+
+    assert get_outcome(early) == (Status.REFUSED, Reason.LINE_UNCONFIRMED)
+    assert get_outcome(large) == (Status.REFUSED, Reason.CAPACITY)
+    assert small.last_status == Status.ACCEPTED
+
+
+def test_limit_is_not_in_force_before_the_lost_bookings_are_rebuilt():
+    grid = SimulatedGrid(0)
+    backup = copy_first_disk(grid, CENTRAL)
+    shift = grid.request_shift(NORTH, SOUTH, 300_000)
+    grid.settle()
+    isolate_region(grid, CENTRAL)
+    grid.force_recovery(*backup)
+
+    grid.control_room.set_limit(CENTRAL_TO_SOUTH, 100_000)
+    grid.simulation.run_for(3)
+    assert grid.control_room.applied_count == 0
+    grid.simulation.network.heal()
+    grid.control_room.confirm_lines(CENTRAL)
+    grid.check_final_state()
+
+    assert (grid.control_room.applied_count, shift.last_status) == (1, Status.REVOKED)
+
+
 def plant_acceptance_without_votes(monkeypatch):
     deliver_results = Leader.deliver_results
 
@@ -224,4 +268,12 @@ def test_planted_bug_is_caught(plant_bug, expected_message, monkeypatch):
 
     with pytest.raises(AssertionError, match=expected_message):
         for seed in range(20):
+            run_random_scenario(seed)
+
+
+def test_booking_against_unconfirmed_limits_is_caught(monkeypatch):
+    monkeypatch.setattr("cerise.reservations.lines.UNCONFIRMED_BIT", 0)
+
+    with pytest.raises(AssertionError, match="overloaded"):
+        for seed in range(9, 400, 10):
             run_random_scenario(seed)

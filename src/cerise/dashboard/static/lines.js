@@ -14,6 +14,7 @@ function getReservedKw(interval) {
 function describeLoad(line, intervals) {
   if (!line) return { ratio: 0, className: "muted", text: "unknown" };
   const ratio = Math.max(...intervals.map((each) => getReservedKw(each) / (each.limit_kw || 1)));
+  if (line.unconfirmed) return { ratio: Math.min(ratio, 1), className: "bad", text: "unconfirmed" };
   if (intervals.some((each) => each.pending)) return { ratio: 1, className: "bad", text: "curtailing" };
   if (intervals.some((each) => each.closed)) return { ratio, className: "bad", text: "closed" };
   return { ratio, className: ratio >= 0.9 ? "warning" : "load", text: `${Math.floor(100 * ratio)}%` };

@@ -13,6 +13,9 @@ RING_LENGTH = 1024
 RING_MASK = RING_LENGTH - 1
 PAST_INTERVAL_COUNT = 256
 NO_QUOTA_KW = 2**62
+# Bits of a cell's `closed`. They share the field so that a request tests both at once.
+CLOSED_BIT = 1
+UNCONFIRMED_BIT = 2
 
 REGISTERS_DTYPE = np.dtype(
     [

@@ -8,6 +8,7 @@ from cerise.config.topology import MAX_OPERATOR_COUNT
 from cerise.jit import compile_subroutine
 from cerise.reservations.codes import SITE_INDEX_BITS, Reason, Status
 from cerise.reservations.kernels.layout import (
+    CLOSED_BIT,
     PAST_INTERVAL_COUNT,
     RING_LENGTH,
     RING_MASK,
@@ -62,7 +63,9 @@ def check_capacity(state: State, direction: int, shift: Record) -> tuple[int, An
     for interval in range(start, end):
         cell = ledger.cells[owned_index, interval & RING_MASK]
         if cell.closed:
-            return Reason.LINE_CLOSED.value, interval, 0
+            if cell.closed & CLOSED_BIT:
+                return Reason.LINE_CLOSED.value, interval, 0
+            return Reason.LINE_UNCONFIRMED.value, interval, 0
         free_kw = cell.limit_kw - cell.booked_kw - cell.held_kw
         if power_kw > free_kw + cell.held_kw:
             return Reason.CAPACITY.value, interval, max(free_kw, 0)

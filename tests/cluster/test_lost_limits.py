@@ -1,0 +1,99 @@
+"""A region is restored from a backup that lacks a lower limit, on real processes."""
+
+import shutil
+from pathlib import Path
+
+from cerise.cluster.local import LocalCluster
+from cerise.identity.tokens import TokenRole
+from tests.cluster.shifts import create_client, request_shift
+from tests.gateway.support import call_api
+from tests.support.clusters import (
+    format_topology,
+    issue_test_token,
+    run_cerise,
+    run_cerise_json,
+    run_cluster,
+)
+
+# North is the transit region, and operator 1 owns both directions that leave it.
+TOPOLOGY = format_topology(("west", "north", "south"))
+NORTH_INDEX = OWNER_INDEX = 1
+
+
+def run_line_command(cluster: LocalCluster, *arguments: str) -> str:
+    options = ("--cluster", cluster.path, "--from", "north", "--timeout", "30s")
+    return run_cerise("line", *arguments, *options).stdout
+
+
+def recover_from_backup(cluster: LocalCluster, backup_path: Path) -> None:
+    names = [f"north-replica-{index}" for index in range(3)]
+    cluster.kill_node(*names)
+    for name in names:
+        shutil.rmtree(cluster.get_node_directory(name).data_directory)
+    node_path = cluster.get_node_directory(names[0]).path
+    run_cerise("node", "restore", backup_path, node_path)
+    output = run_cerise("node", "force-recover", node_path, "--confirm").stdout
+    assert "cerise line confirm" in output
+    cluster.start()
+
+
+def check_monitoring(cluster: LocalCluster, expected_lines: list[str]) -> None:
+    leader_name = cluster.wait_for_leader(NORTH_INDEX)
+    status = run_cerise_json("node", "status", cluster.get_node_directory(leader_name).path)
+    assert status["unconfirmed_lines"] == expected_lines
+    metrics = (cluster.fetch_admin_page(leader_name, "/metrics") or b"").decode()
+    assert f"cerise_unconfirmed_lines {len(expected_lines)}.0" in metrics
+
+
+def confirm_over_http(cluster: LocalCluster, line_name: str) -> None:
+    token = issue_test_token(cluster, TokenRole.CONTROL, OWNER_INDEX)
+    lines = call_api(cluster, token, "GET", "/v1/lines")[1]["lines"]
+    (line,) = (line for line in lines if line["line"] == line_name)
+    interval = line["intervals"][0]
+    assert (line["unconfirmed"], interval["free_kw"], interval["closed"]) == (True, 0, False)
+    path = f"/v1/lines/{line_name}/changes"
+    body = {"action": "confirm", "recovery_epoch": line["recovery_epoch"]}
+
+    other_token = issue_test_token(cluster, TokenRole.CONTROL)
+    assert call_api(cluster, other_token, "POST", path, body)[0] == 403
+    assert call_api(cluster, token, "POST", path, body | {"recovery_epoch": 0})[0] == 400
+    assert call_api(cluster, token, "POST", path, body)[1]["status"] == "applied"
+
+
+def test_lines_take_no_shifts_until_the_owner_confirms_the_limits(tmp_path: Path) -> None:
+    backup_path = tmp_path / "backup"
+    with run_cluster(tmp_path / "grid", TOPOLOGY) as cluster, create_client(cluster.path) as client:
+        shift = request_shift(client, power_kw=40_000)
+        run_cerise(
+            "node", "backup", cluster.get_node_directory("north-replica-0").path, backup_path
+        )
+        run_line_command(cluster, "set-limit", "north-south", "--limit", "100MW")
+
+        recover_from_backup(cluster, backup_path)
+
+        for source in ("north", "west"):
+            refusal = request_shift(client, source, power_kw=300_000)
+            assert (refusal.reason, refusal.line) == ("line_unconfirmed", "north-south")
+            assert "until its owner confirms" in (refusal.detail or "")
+        assert client.get_shift(shift.id, "north").status == "accepted"
+        assert request_shift(client, "south", "north").status == "accepted"
+        assert run_line_command(cluster, "list").count("unconfirmed") == 2
+        output = run_line_command(cluster, "show", "north-south")
+        assert "`cerise line confirm north-south --from north`" in output
+        assert "set-limit" not in output
+
+        run_line_command(cluster, "set-limit", "north-south", "--limit", "100MW")
+        run_line_command(cluster, "confirm", "north-south", "--preview")
+        check_monitoring(cluster, ["west-north", "north-south"])
+        run_line_command(cluster, "confirm", "north-south", "--reason", "Limits compared")
+
+        refusal = request_shift(client, power_kw=300_000)
+        assert (refusal.reason, refusal.free_kw) == ("capacity", 60_000)
+        assert request_shift(client, "west", power_kw=60_000).status == "accepted"
+        assert "Limits compared" in run_line_command(cluster, "show", "north-south")
+        assert request_shift(client, "north", "west").reason == "line_unconfirmed"
+
+        confirm_over_http(cluster, "west-north")
+
+        assert request_shift(client, "north", "west").status == "accepted"
+        check_monitoring(cluster, [])
