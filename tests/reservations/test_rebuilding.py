@@ -152,6 +152,22 @@ def test_lost_revocation_is_not_rebuilt_as_a_cancellation(grid, is_acceptance_lo
     assert north.get_reserved_kw(NORTH_TO_CENTRAL) == grid.count_open_shifts() == 0
 
 
+def test_acknowledgement_restores_a_revocation_that_reached_only_its_site(grid):
+    north, central, south = grid.regions
+    request = grid.book_shift(north, south, 300_000)
+    assert north.submit(request, Kind.ACKNOWLEDGE_REVOCATION)["status"] == Status.ACCEPTED
+    snapshot = north.take_snapshot()
+    north.commit(changes=[create_change(SetLimit, NORTH_TO_CENTRAL, limit_kw=0, curtail=True)])
+    north.run_bulk_work()
+    force_recovery(north, snapshot)
+    resend_records(grid)
+
+    assert north.submit(request, Kind.ACKNOWLEDGE_REVOCATION)["status"] == Status.REVOKED
+    grid.exchange_messages()
+
+    assert north.get_reserved_kw(NORTH_TO_CENTRAL) == central.get_reserved_kw(CENTRAL_TO_SOUTH) == 0
+
+
 def test_hold_of_a_forgotten_refusal_is_released_and_creates_no_shift(grid):
     north, central, _ = grid.regions
     request = grid.create_request(SOUTH, 300_000)

@@ -139,7 +139,7 @@ class StateMachine:
                 for change in batch.changes
             ]
             if batch.requests:
-                apply_requests(self.arrays, view_operations(batch.requests))
+                apply_requests(self.arrays, view_operations(batch.requests), batch.epoch)
         except OSError:
             self.store.discard_damaged_file()
             raise

@@ -43,7 +43,7 @@ from cerise.reservations.records import Records
 
 
 @compile_loop_kernel
-def apply_requests(state: State, requests: Records) -> None:
+def apply_requests(state: State, requests: Records, recovery_epoch: int) -> None:
     """Apply each request, whose `reason` has one bit for each route that appeared to have room."""
     region = state.registers[0].region
     for request_index, request in enumerate(requests):
@@ -54,7 +54,7 @@ def apply_requests(state: State, requests: Records) -> None:
             continue
         row_index = load_row(state, request, region)
         if row_index >= 0:
-            _apply_to_known_shift(state, request, state.table.rows[row_index])
+            _apply_to_known_shift(state, request, state.table.rows[row_index], recovery_epoch)
         else:
             _apply_to_unseen_id(state, request)
 
@@ -98,7 +98,9 @@ def _has_conflict(request: Record, shift: Record) -> Any:
 
 
 @compile_subroutine
-def _apply_to_known_shift(state: State, request: Record, shift: Record) -> None:
+def _apply_to_known_shift(
+    state: State, request: Record, shift: Record, recovery_epoch: int
+) -> None:
     if request.kind == Kind.RESERVE and _has_conflict(request, shift):
         _reject_invalid(state, request, Defect.ID_CONFLICT.value)
         return
@@ -113,6 +115,14 @@ def _apply_to_known_shift(state: State, request: Record, shift: Record) -> None:
             reason = Reason.EXPIRED.value
         elif shift.status == Status.ACCEPTED or shift.status == Status.PENDING:
             start_cancellation(state, shift)
+    elif (
+        request.kind == Kind.ACKNOWLEDGE_REVOCATION
+        and shift.status == Status.ACCEPTED
+        and recovery_epoch > 0
+    ):
+        # The site has stopped the load for a revocation that the forced recovery lost.
+        shift.reason = reason = Reason.REGION_RECOVERED.value
+        complete_revocation(state, shift)
 
     if shift.status == Status.PENDING or shift.status == Status.CANCELLING:
         # A row has room for one waiter, so the previous one must ask again.
