@@ -48,7 +48,8 @@ client use memory buffers, which put no system error in that queue. The load gen
 ## Caveats that remain
 - A forced recovery loses the limit changes in the lost part of the log, and the region books against
   the older limits until they are repeated. The procedure now has that step. Closing every line of
-  the region until its owner reopens it would be safer; I only considered it.
+  the region until its owner reopens it would be safer; I only considered it. It was built later
+  (`lost-limits.md`).
 - Sites trust a replaced gateway's certificate until it expires, because they check the authority
   and the name, not the manifest's key.
 
