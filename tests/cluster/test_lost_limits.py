@@ -1,9 +1,10 @@
-"""A region is restored from a backup that lacks a lower limit, on real processes."""
+"""A region is restored from a backup that lacks a lower limit or a whole line, on real processes."""
 
 import shutil
 from pathlib import Path
 
 from cerise.cluster.local import LocalCluster
+from cerise.config.alliance import load_alliance
 from cerise.identity.tokens import TokenRole
 from tests.cluster.shifts import create_client, request_shift
 from tests.gateway.support import call_api
@@ -97,3 +98,30 @@ def test_lines_take_no_shifts_until_the_owner_confirms_the_limits(tmp_path: Path
 
         assert request_shift(client, "north", "west").status == "accepted"
         check_monitoring(cluster, [])
+
+
+def test_backup_from_before_a_region_joined_recovers_its_line_and_shifts(tmp_path: Path) -> None:
+    names = [f"north-replica-{index}" for index in range(3)]
+    with run_cluster(tmp_path / "grid", format_topology(("west", "north"))) as cluster:
+        directories = {name: cluster.get_node_directory(name) for name in names}
+        for name, directory in directories.items():
+            run_cerise("node", "backup", directory.path, tmp_path / name)
+        (cluster.path / "topology.toml").write_text(TOPOLOGY)
+        run_cerise("member", "apply", "--cluster", cluster.path)
+        cluster.start()
+        with create_client(cluster.path) as client:
+            shift = request_shift(client)
+            cluster.kill_node(*names)
+            for name, directory in directories.items():
+                shutil.rmtree(directory.path)
+                run_cerise("node", "restore", tmp_path / name, directory.path)
+            survivor, *others = directories.values()
+            for directory in others:
+                shutil.rmtree(directory.data_directory)
+
+            run_cerise("node", "force-recover", survivor.path, "--confirm")
+
+            assert load_alliance(survivor.path).revision == cluster.alliance.revision
+            cluster.start()
+            assert client.get_shift(shift.id, "north").status in ("accepted", "revoked")
+            assert request_shift(client).reason == "line_unconfirmed"

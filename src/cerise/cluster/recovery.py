@@ -1,15 +1,16 @@
 """Forced recovery of a Raft group from one node's disk."""
 
 import asyncio
+import contextlib
 
 from cerise.cluster.roles import RAFT_ROLES, get_group_key
-from cerise.config.alliance import Node
+from cerise.config.alliance import Node, Role
 from cerise.config.layout import NodeDirectory
 from cerise.errors import InputError, UnavailableError
 from cerise.raft.force_recovery import force_recover
 from cerise.raft.inspection import StorageReport
 from cerise.runtime.context import NodeContext
-from cerise.runtime.gossip import pull_update
+from cerise.runtime.gossip import install_update, pull_update
 from cerise.runtime.lock import check_data_owner, lock_node_directory
 
 
@@ -29,8 +30,20 @@ def recover_group(
         check_data_owner(directory)
         if is_confirmed:
             asyncio.run(_check_peers_are_stopped(context, peers))
+            asyncio.run(_install_latest_manifest(context))
         report = force_recover(directory.raft_directory, is_dry_run=not is_confirmed)
     return report, [peer.name for peer in peers]
+
+
+async def _install_latest_manifest(context: NodeContext) -> None:
+    """Update a backup's manifest. A region rebuilds only from the regions that it knows of."""
+
+    async def pull_from_replica(replica: Node) -> None:
+        with contextlib.suppress(UnavailableError):
+            update = await pull_update(context.alliance, replica, context.tls.peer_client)
+            install_update(context.directory.path, update)
+
+    await asyncio.gather(*map(pull_from_replica, context.alliance.list_nodes(Role.REPLICA)))
 
 
 async def _check_peers_are_stopped(context: NodeContext, peers: list[Node]) -> None:
