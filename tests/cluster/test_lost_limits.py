@@ -15,6 +15,7 @@ from tests.support.clusters import (
     run_cerise_json,
     run_cluster,
 )
+from tests.support.recovery import recover_north_from_backup
 
 # North is the transit region, and operator 1 owns both directions that leave it.
 TOPOLOGY = format_topology(("west", "north", "south"))
@@ -24,18 +25,6 @@ NORTH_INDEX = OWNER_INDEX = 1
 def run_line_command(cluster: LocalCluster, *arguments: str) -> str:
     options = ("--cluster", cluster.path, "--from", "north", "--timeout", "30s")
     return run_cerise("line", *arguments, *options).stdout
-
-
-def recover_from_backup(cluster: LocalCluster, backup_path: Path) -> None:
-    names = [f"north-replica-{index}" for index in range(3)]
-    cluster.kill_node(*names)
-    for name in names:
-        shutil.rmtree(cluster.get_node_directory(name).data_directory)
-    node_path = cluster.get_node_directory(names[0]).path
-    run_cerise("node", "restore", backup_path, node_path)
-    output = run_cerise("node", "force-recover", node_path, "--confirm").stdout
-    assert "cerise line confirm" in output
-    cluster.start()
 
 
 def check_monitoring(cluster: LocalCluster, expected_lines: list[str]) -> None:
@@ -70,7 +59,7 @@ def test_lines_take_no_shifts_until_the_owner_confirms_the_limits(tmp_path: Path
         )
         run_line_command(cluster, "set-limit", "north-south", "--limit", "100MW")
 
-        recover_from_backup(cluster, backup_path)
+        recover_north_from_backup(cluster, backup_path)
 
         for source in ("north", "west"):
             refusal = request_shift(client, source, power_kw=300_000)

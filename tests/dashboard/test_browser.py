@@ -14,6 +14,7 @@ from selenium.webdriver.common.by import By
 
 from cerise.identity.tokens import TokenRole
 from tests.support.clusters import issue_test_token, run_cerise, wait_until
+from tests.support.recovery import recover_north_from_backup
 
 
 @pytest.fixture(scope="module")
@@ -108,3 +109,14 @@ def test_page_follows_a_booking_and_a_failure_and_loads_nothing_from_outside(clu
     assert loaded
     assert all(name.startswith(url) for name in loaded)
     assert browser.get_log("browser") == []
+
+
+def test_page_marks_the_lines_of_a_recovered_region(cluster, url, browser, tmp_path):
+    backup_path = tmp_path / "backup"
+    run_cerise("node", "backup", cluster.get_node_directory("north-replica-0").path, backup_path)
+    recover_north_from_backup(cluster, backup_path)
+
+    browser.get(f"{url}#token={issue_test_token(cluster, TokenRole.VIEWER)}")
+
+    wait_for_text(browser, "lines", "MW, unconfirmed")
+    wait_for_text(browser, "map", "unconfirmed")
