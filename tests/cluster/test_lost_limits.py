@@ -1,4 +1,4 @@
-"""A region is restored from a backup that lacks a lower limit or a whole line, on real processes."""
+"""A real region is restored from a backup that lacks a lower limit or a whole line."""
 
 import shutil
 from pathlib import Path
