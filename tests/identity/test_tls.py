@@ -139,3 +139,12 @@ def test_only_public_files_are_readable_by_others(stopped_cluster: LocalCluster)
     }
 
     assert readable_names <= {"alliance.json", "ca.pem", "node.pem"}
+
+
+def test_new_administrator_key_reaches_a_node_that_lacks_its_revision(tmp_path: Path) -> None:
+    server_tls = load_tls(create_cluster(tmp_path), SERVER)
+
+    alliance = renew_certificates(ClusterDirectory(tmp_path))
+
+    _, server = perform_handshake(create_admin_context(alliance, tmp_path), server_tls.peer_server)
+    assert get_peer_identity(server).role is Role.ADMIN

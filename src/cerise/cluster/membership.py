@@ -27,7 +27,12 @@ from cerise.identity.authority import (
     compute_cluster_id,
     verify_first_manifest,
 )
-from cerise.identity.keys import compute_key_fingerprint, load_signing_key, load_tls_key
+from cerise.identity.keys import (
+    compute_key_fingerprint,
+    generate_tls_key,
+    load_signing_key,
+    load_tls_key,
+)
 from cerise.identity.manifests import lock_public_files
 
 
@@ -74,10 +79,12 @@ def apply_topology(directory: ClusterDirectory, topology: Topology) -> Alliance:
 def renew_certificates(
     directory: ClusterDirectory, lifetime: timedelta = CERTIFICATE_LIFETIME
 ) -> Alliance:
-    """Certify every node's current key again, and renew the credentials inside `directory`."""
+    """Certify every node's current key again, and renew the credentials inside `directory`.
+
+    The administrator gets a new key, which revokes the previous one.
+    """
 
     def renew_all(authority: Authority, alliance: Alliance) -> Alliance:
-        write_admin_credential(directory, authority, alliance)
         for index, operator in enumerate(alliance.topology.operators):
             key_path = directory.get_signing_key_path(operator.name)
             if operator.active and key_path.exists():
@@ -90,7 +97,7 @@ def renew_certificates(
         )
         return replace(alliance, nodes=nodes)
 
-    return _revise_manifest(directory, renew_all)
+    return _revise_manifest(directory, renew_all, admin_key=generate_tls_key())
 
 
 def load_certificate(node: Node) -> x509.Certificate:
@@ -99,7 +106,9 @@ def load_certificate(node: Node) -> x509.Certificate:
 
 
 def _revise_manifest(
-    directory: ClusterDirectory, revise: Callable[[Authority, Alliance], Alliance]
+    directory: ClusterDirectory,
+    revise: Callable[[Authority, Alliance], Alliance],
+    admin_key: ec.EllipticCurvePrivateKey | None = None,
 ) -> Alliance:
     key = load_tls_key(directory.authority_key_path)
     with lock_public_files(directory.path):
@@ -111,10 +120,26 @@ def _revise_manifest(
             )
         authority = Authority(key, current.ca_certificate_pem)
         revised = revise(authority, current)
+        if admin_key is not None:
+            fingerprint = compute_key_fingerprint(admin_key.public_key())
+            revised = replace(revised, admin_key_fingerprint=fingerprint)
         if revised != current:
-            revised = replace(revised, revision=current.revision + 1)
+            removed = sorted(_collect_fingerprints(current) - _collect_fingerprints(revised))
+            revised = replace(
+                revised,
+                revision=current.revision + 1,
+                revoked_key_fingerprints=(*current.revoked_key_fingerprints, *removed),
+            )
             store_manifest(directory, revised, authority.sign_manifest(revised))
+        if admin_key is not None:
+            # After the manifest: a key that no revision lists could never be revoked.
+            write_admin_credential(directory, authority, revised, admin_key)
         return revised
+
+
+def _collect_fingerprints(alliance: Alliance) -> set[str]:
+    fingerprints = (node.key_fingerprint for node in alliance.nodes)
+    return {alliance.admin_key_fingerprint, *fingerprints} - {""}
 
 
 def _approve_request(
@@ -130,6 +155,10 @@ def _approve_request(
     fingerprint = compute_key_fingerprint(public_key)
     if node.key_fingerprint == fingerprint:
         return alliance
+    if fingerprint in alliance.revoked_key_fingerprints:
+        raise InputError(
+            f"the key in the request of {node.name} is revoked; request from a new directory"
+        )
     if node.key_fingerprint and not allow_replacement:
         raise InputError(
             f"node {node.name} has already joined with another key; once its old machine is "

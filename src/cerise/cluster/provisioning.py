@@ -53,6 +53,7 @@ def initialize_cluster(
         raise InputError(f"{path} is not empty; choose a new directory, or delete this one")
     directory = ClusterDirectory(path)
     authority = create_authority()
+    admin_key = generate_tls_key()
     alliance = Alliance(
         cluster_id=compute_cluster_id(authority.key.public_key()),
         revision=1,
@@ -61,10 +62,11 @@ def initialize_cluster(
         nodes=place_nodes(topology),
         ca_certificate_pem=authority.certificate_pem,
         operator_public_keys=(b"",) * len(topology.operators),
+        admin_key_fingerprint=compute_key_fingerprint(admin_key.public_key()),
     )
     try:
         save_private_key(directory.authority_key_path, authority.key)
-        write_admin_credential(directory, authority, alliance)
+        write_admin_credential(directory, authority, alliance, admin_key)
         alliance = generate_missing_keys(directory, authority, alliance, generate_remote_keys)
         store_manifest(directory, alliance, authority.sign_manifest(alliance))
     except BaseException:
@@ -170,10 +172,12 @@ def write_default_tokens(
 
 
 def write_admin_credential(
-    directory: ClusterDirectory, authority: Authority, alliance: Alliance
+    directory: ClusterDirectory,
+    authority: Authority,
+    alliance: Alliance,
+    key: ec.EllipticCurvePrivateKey,
 ) -> None:
-    """Write a new key and certificate for commands that run in `directory`."""
-    key = generate_tls_key()
+    """Write `key` and a certificate for it, for commands that run in `directory`."""
     identity = PeerIdentity(alliance.cluster_id, Role.ADMIN, 0, 0)
     certificate = authority.issue_certificate(identity, key.public_key())
     write_file_atomically(directory.admin_credential_path, encode_private_key(key), certificate)

@@ -86,6 +86,9 @@ class Alliance(msgspec.Struct, frozen=True):
     operator_public_keys: tuple[bytes, ...]
     # Stored beside the manifest. They change without a new revision.
     revoked_tokens: tuple[Revocation, ...] = ()
+    admin_key_fingerprint: str = ""
+    # Every TLS key that an earlier revision listed and this one does not.
+    revoked_key_fingerprints: tuple[str, ...] = ()
 
     def list_nodes(self, role: Role, region_index: int | None = None) -> list[Node]:
         """Return the nodes of `role` by region and index, optionally those of one region."""

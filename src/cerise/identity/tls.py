@@ -25,9 +25,17 @@ class PeerIdentity(msgspec.Struct, frozen=True):
     index: int
 
 
-class _AllianceContext(ssl.SSLContext):
-    # The manifest's current key of every node, or None to accept any certified key.
+class AllianceContext(ssl.SSLContext):
+    """A context with the keys that `get_peer_identity` accepts on its connections."""
+
+    # The manifest's current key of every node. With None, a key that is newer than the manifest is
+    # accepted too, so that a client survives the replacement of a gateway.
     key_fingerprints: dict[PeerIdentity, str] | None = None
+    revoked_fingerprints: frozenset[str] = frozenset()
+
+    def add_revoked_keys(self, alliance: Alliance) -> None:
+        """Refuse the keys that `alliance` revokes. An older revision reinstates none."""
+        self.revoked_fingerprints |= frozenset(alliance.revoked_key_fingerprints)
 
 
 def get_node_identity(alliance: Alliance, node: Node) -> PeerIdentity:
@@ -50,13 +58,13 @@ def get_peer_identity(ssl_object: ssl.SSLObject | ssl.SSLSocket) -> PeerIdentity
 
     Raises AuthorizationError if it has none, or if the manifest has replaced the peer's key.
     """
-    names = (ssl_object.getpeercert() or {}).get("subjectAltName", ())
-    for name in names:
-        if name[0] == "URI" and (match := _IDENTITY_URI.fullmatch(str(name[1]))):
-            break
-    else:
-        raise AuthorizationError("the peer presented no alliance certificate")
+    match = _match_identity_uri(ssl_object)
     identity = PeerIdentity(match[1], Role(match[2]), int(match[3]), int(match[4]))
+    if is_peer_key_revoked(ssl_object):
+        raise AuthorizationError(
+            f"the key of {identity.role} {identity.index} in region {identity.region_index} was "
+            "replaced, and the manifest revokes it"
+        )
     fingerprints = getattr(ssl_object.context, "key_fingerprints", None)
     if identity.role is not Role.ADMIN and fingerprints and fingerprints.get(identity) != match[5]:
         raise AuthorizationError(
@@ -66,8 +74,26 @@ def get_peer_identity(ssl_object: ssl.SSLObject | ssl.SSLSocket) -> PeerIdentity
     return identity
 
 
-def _create_context(alliance: Alliance, *, is_server: bool) -> _AllianceContext:
-    context = _AllianceContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
+def is_peer_key_revoked(ssl_object: ssl.SSLObject | ssl.SSLSocket) -> bool:
+    """Return whether the connection's context refuses the peer's key, after the handshake."""
+    fingerprints = getattr(ssl_object.context, "revoked_fingerprints", ())
+    try:
+        return bool(fingerprints) and _match_identity_uri(ssl_object)[5] in fingerprints
+    except ValueError:
+        # The certificate is unavailable after a fatal TLS error.
+        return True
+
+
+def _match_identity_uri(ssl_object: ssl.SSLObject | ssl.SSLSocket) -> re.Match[str]:
+    for name in (ssl_object.getpeercert() or {}).get("subjectAltName", ()):
+        if name[0] == "URI" and (match := _IDENTITY_URI.fullmatch(str(name[1]))):
+            return match
+    raise AuthorizationError("the peer presented no alliance certificate")
+
+
+def _create_context(alliance: Alliance, *, is_server: bool) -> AllianceContext:
+    context = AllianceContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
+    context.add_revoked_keys(alliance)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     context.load_verify_locations(cadata=alliance.ca_certificate_pem)
     # A system that prefers P-384 makes handshakes ten times slower (journal/identity.md). From 3.5,
@@ -92,7 +118,7 @@ def _load_credential(context: ssl.SSLContext, certificate_path: Path, key_path: 
         ) from None
 
 
-def create_site_context(alliance: Alliance) -> ssl.SSLContext:
+def create_site_context(alliance: Alliance) -> AllianceContext:
     """Return a client context without a certificate, which trusts only the alliance's authority."""
     return _create_context(alliance, is_server=False)
 
@@ -137,6 +163,7 @@ class NodeTls:
 
     def update_trusted_keys(self, alliance: Alliance) -> None:
         """Make `get_peer_identity` accept exactly the node keys that `alliance` lists."""
+        self.peer_server.add_revoked_keys(alliance)
         self.peer_server.key_fingerprints = self.peer_client.key_fingerprints = {
             get_node_identity(alliance, node): node.key_fingerprint for node in alliance.nodes
         }
