@@ -23,11 +23,13 @@ REQUEST_RECORD = struct.Struct("<QQIIIHBB")
 ANSWER_RECORD = struct.Struct("<QQIIIHBBIxB10sBBBBIIxxBB")
 # The call number that starts a CALL, RESULT or CALL_ERROR payload.
 CALL_HEADER = struct.Struct("<I")
+# The client's revision, which is the payload of its MANIFEST frame.
+MANIFEST_REQUEST = struct.Struct("<Q")
 
 MAX_HELLO_BYTES = 4096
 MAX_CALL_BYTES = 16_384
 MAX_RECORDS_PER_FRAME = 4096
-# CALL and PING frames that a client may send without waiting for a reply.
+# CALL, PING and MANIFEST frames that a client may send without waiting for a reply.
 MAX_PIPELINED_FRAME_COUNT = 32
 # Bounds every frame that a gateway sends.
 MAX_RESPONSE_BYTES = 32 << 20
@@ -61,6 +63,9 @@ class SiteFrame(IntEnum):
     # Gateway: empty. The gateway is stopping, but serves this connection for a little longer. The
     # client should connect to another gateway, and then close this connection once it is idle.
     GOAWAY = 11
+    # Client: MANIFEST_REQUEST. Gateway: the signed manifest if its revision is higher than the
+    # client's and than any sent on this connection, and otherwise empty.
+    MANIFEST = 12
 
 
 class FailureCode(StrEnum):
@@ -111,6 +116,7 @@ class Welcome(msgspec.Struct, frozen=True):
 
     region: str
     site_key: int | None
+    manifest_revision: int = 0
 
 
 def encode_frame(kind: SiteFrame, payload: bytes = b"") -> bytes:

@@ -6,6 +6,7 @@ import msgspec
 
 from cerise.client import wire
 from cerise.client.wire import FailureCode, SiteFrame, encode_frame
+from cerise.config.alliance import read_manifest
 from cerise.errors import AuthorizationError, CeriseError, InputError
 from cerise.gateway.authorization import get_site_key
 from cerise.gateway.services import MAX_CONCURRENT_CALL_COUNT, GatewayServices
@@ -27,6 +28,7 @@ _LIMITS_AFTER_HELLO = {
     _REQUESTS: wire.MAX_RECORDS_PER_FRAME * _REQUEST_SIZE,
     SiteFrame.CALL.value: wire.MAX_CALL_BYTES,
     SiteFrame.PING.value: 0,
+    SiteFrame.MANIFEST.value: wire.MANIFEST_REQUEST.size,
 }
 
 
@@ -46,6 +48,7 @@ class SiteConnection:
         "_limits",
         "_principal",
         "_sender_id",
+        "_sent_revision",
         "_services",
         "_stream",
     )
@@ -62,6 +65,7 @@ class SiteConnection:
         self._principal: Principal | None = None
         # Not 0 while the connection is open with a site's token.
         self._sender_id = 0
+        self._sent_revision = 0
         self._call_tasks: list[asyncio.Task[None]] = []
 
     def handle_data(self, data: bytes) -> None:
@@ -162,6 +166,8 @@ class SiteConnection:
                 self._stream.write(encode_frame(SiteFrame.PING))
         elif kind == SiteFrame.CALL:
             self._handle_call(self._principal, payload)
+        elif kind == SiteFrame.MANIFEST:
+            self._send_manifest(payload)
         else:
             get_site_key(self._principal)
             raise _FrameError(
@@ -177,7 +183,7 @@ class SiteConnection:
         self._stream.mark_authenticated()
         self._connections.add(self)
         site_key = get_site_key(principal) if principal.role is TokenRole.SITE else None
-        welcome = wire.Welcome(services.region_name, site_key)
+        welcome = wire.Welcome(services.region_name, site_key, services.context.alliance.revision)
         self._stream.write(encode_frame(SiteFrame.WELCOME, msgspec.json.encode(welcome)))
         if site_key is not None and not self._stream.is_closed:
             services.site_connection_count += 1
@@ -210,6 +216,19 @@ class SiteConnection:
         else:
             await self._stream.drain()
             self._stream.write(encode_frame(SiteFrame.RESULT, header + result))
+
+    def _send_manifest(self, request: bytes) -> None:
+        if len(request) != wire.MANIFEST_REQUEST.size:
+            raise _FrameError(FailureCode.MALFORMED_FRAME, "a MANIFEST frame lacks its revision")
+        (client_revision,) = wire.MANIFEST_REQUEST.unpack(request)
+        context, manifest = self._services.context, b""
+        if context.alliance.revision > max(client_revision, self._sent_revision):
+            self._sent_revision = context.alliance.revision
+            try:
+                manifest = read_manifest(context.directory.path)
+            except InputError:
+                raise _FrameError(FailureCode.UNAVAILABLE, "cannot read the manifest") from None
+        self._stream.write(encode_frame(SiteFrame.MANIFEST, manifest))
 
     def _send_answers(self, records: bytes) -> None:
         self._stream.write(_pack_header(len(records), _ANSWERS, wire.PROTOCOL_VERSION) + records)
