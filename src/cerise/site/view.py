@@ -18,7 +18,7 @@ from cerise.site.freshness import Model
 class AllianceView:
     """What the sites of one process share: the manifest, TLS state and decoded models.
 
-    `on_manifest` gets the bytes of each higher revision that an operator serves.
+    `on_manifest` gets the bytes of each higher revision that an operator or a gateway serves.
     """
 
     def __init__(
@@ -38,6 +38,7 @@ class AllianceView:
         alliance = verify_manifest(content, "the served manifest", self.alliance.ca_certificate_pem)
         if alliance.revision > self.alliance.revision:
             self.alliance, self.roster = alliance, create_roster(alliance)
+            self.tls_context.add_revoked_keys(alliance)
             self._destinations.clear()
             self._on_manifest(content)
 

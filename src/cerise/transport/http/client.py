@@ -9,6 +9,7 @@ from typing import Any, cast
 import httptools
 
 from cerise.errors import UnavailableError
+from cerise.identity.tls import is_peer_key_revoked
 from cerise.transport.http.server import MAX_HEAD_BYTES
 
 
@@ -25,6 +26,7 @@ class HttpsConnection(asyncio.Protocol):
     """Sends one request at a time. The `on_` methods are the callbacks that httptools requires."""
 
     _transport: asyncio.Transport
+    _ssl_object: ssl.SSLObject
 
     def __init__(self, server_name: str) -> None:
         self.is_closed = False
@@ -55,10 +57,14 @@ class HttpsConnection(asyncio.Protocol):
     ) -> ClientResponse:
         """Return the response to GET `target`. A period of `timeout_seconds` without data ends it.
 
-        The connection is closed after an incomplete response or a cancellation.
+        The connection is closed after an incomplete response or a cancellation. Nothing is sent to
+        a server whose key is revoked.
         """
         if self.is_closed:
             return ClientResponse(error="the connection is closed")
+        if is_peer_key_revoked(self._ssl_object):
+            self.close()
+            return ClientResponse(error=f"the manifest revokes the key of {self._server_name}")
         response = self._response = ClientResponse()
         self._remaining_bytes = max_body_bytes + MAX_HEAD_BYTES
         self._finished.clear()
@@ -89,6 +95,7 @@ class HttpsConnection(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
+        self._ssl_object = transport.get_extra_info("ssl_object")
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._fail_response("the server closed the connection")
