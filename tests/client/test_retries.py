@@ -44,7 +44,8 @@ class ScriptedConnection:
     def handle_data(self, data: bytes) -> None:
         _, kind, _ = wire.FRAME_HEADER.unpack_from(data)
         if kind == SiteFrame.HELLO:
-            self._stream.write(encode_frame(SiteFrame.WELCOME, b"{}"))
+            welcome = msgspec.json.encode(wire.Welcome("north", 0))
+            self._stream.write(encode_frame(SiteFrame.WELCOME, welcome))
             return
         request = data[wire.FRAME_HEADER.size :]
         self._received.append(request)

@@ -62,7 +62,7 @@ class ClusterAccess:
         return tokens or [self.find_token(role)]
 
     def create_client(self, token: str) -> AsyncClient:
-        return AsyncClient(self.alliance, token, timeout_seconds=self._timeout_seconds)
+        return AsyncClient(self._directory, token, timeout_seconds=self._timeout_seconds)
 
     def run_client(self, token: str, use: Callable[[AsyncClient], Awaitable[_Result]]) -> _Result:
         """Return `await use(client)` for a new client."""

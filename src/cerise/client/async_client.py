@@ -1,9 +1,9 @@
 """The asyncio client."""
 
 import asyncio
-import ssl
-from collections.abc import AsyncIterator, Iterable, Sequence
+from collections.abc import AsyncIterator, Callable, Iterable, Sequence
 from datetime import datetime
+from pathlib import Path
 from typing import Self, TypeVar
 
 import msgspec
@@ -12,20 +12,19 @@ from cerise.client import events, lines
 from cerise.client.changes import LineChange, convert_to_interval, encode_change
 from cerise.client.channel import RegionChannel
 from cerise.client.health import RegionHealth
+from cerise.client.manifest import ManifestTracker
 from cerise.client.revocations import RevocationCallback, RevocationHandler
 from cerise.client.shifts import (
     RequestFields,
     Shift,
-    ShiftCodec,
     ShiftRequest,
     encode_reference,
     get_unix_seconds,
 )
 from cerise.concurrency import cancel_tasks
-from cerise.config.alliance import Alliance, Role
+from cerise.config.alliance import Alliance
 from cerise.errors import AuthorizationError, InputError, UnavailableError
 from cerise.identity.principal import TokenRole, read_unverified_principal
-from cerise.identity.tls import create_site_context
 from cerise.reservations import control
 from cerise.reservations.codes import Kind
 
@@ -34,8 +33,6 @@ _BATCH_SIZE = 500
 _CONCURRENT_BATCH_COUNT = 4
 
 _Result = TypeVar("_Result")
-# Loading the authority's certificate takes milliseconds, and a process may have many clients.
-_tls_contexts: dict[str, ssl.SSLContext] = {}
 
 
 def _raise_for_caller_error(shift: Shift) -> Shift:
@@ -59,25 +56,33 @@ class AsyncClient:
     Shift methods report an outage as status `unknown` or `rejected` after `timeout_seconds`; the
     other methods raise UnavailableError. `on_revocation` gets each revoked shift at least once.
     The client acknowledges the revocation, which frees the capacity, when the callback returns.
+
+    The client adopts newer manifests from the gateways, and passes each file to `on_manifest`. If
+    `alliance` is the directory of a manifest, it also stores them there.
     """
 
     def __init__(
         self,
-        alliance: Alliance,
+        alliance: Alliance | Path,
         token: str,
         *,
         on_revocation: RevocationCallback | None = None,
+        on_manifest: Callable[[bytes], object] | None = None,
         timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
     ) -> None:
-        self.alliance = alliance
         self.timeout_seconds = timeout_seconds
         self._token = token.strip()
         self._principal = read_unverified_principal(self._token)
-        self._codec = ShiftCodec(alliance.topology)
+        self._tracker = ManifestTracker(alliance, self._handle_revision, on_manifest)
         self._channels: dict[int, RegionChannel] = {}
         self._revocations = RevocationHandler(
             on_revocation, lambda shift: self.acknowledge_revocation(shift.id, shift.source)
         )
+
+    @property
+    def alliance(self) -> Alliance:
+        """The highest revision of the manifest that the client knows."""
+        return self._tracker.alliance
 
     async def __aenter__(self) -> Self:
         self.subscribe([self.alliance.topology.regions[self._principal.region_index].name])
@@ -92,13 +97,17 @@ class AsyncClient:
         for channel in self._channels.values():
             channel.close()
 
+    def adopt_alliance(self, alliance: Alliance) -> None:
+        """Switch to `alliance`, which the caller has verified, if its revision is higher."""
+        self._tracker.adopt_alliance(alliance)
+
     def subscribe(self, regions: Iterable[str]) -> None:
         """With `on_revocation`, stay connected to the source `regions`.
 
         The home region and every source that this client uses are subscribed automatically.
         """
         for name in regions:
-            self._subscribe_region(self._codec.get_region_index(name))
+            self._subscribe_region(self._tracker.codec.get_region_index(name))
 
     async def request_shift(self, request: ShiftRequest) -> Shift:
         """Return the decision on `request`, or raise InputError if it is invalid."""
@@ -113,10 +122,10 @@ class AsyncClient:
         encoded = []
         for request in requests:
             window = get_unix_seconds("start", request.start), get_unix_seconds("end", request.end)
-            fields = self._codec.encode_reservation(
+            fields = self._tracker.codec.encode_reservation(
                 request.id, request.destination, request.power_kw, window
             )
-            encoded.append((self._codec.get_region_index(request.source), fields))
+            encoded.append((self._tracker.codec.get_region_index(request.source), fields))
         return await self._resolve_requests(encoded)
 
     async def get_shift(self, shift_id: str, source: str | None = None) -> Shift:
@@ -152,7 +161,7 @@ class AsyncClient:
         """Change the direction of `line` that leaves `source`, with its owner's control token."""
         topology = self.alliance.topology
         call = encode_change(topology, lines.find_direction(topology, line, source), change)
-        channel = self._get_channel(self._codec.get_region_index(source))
+        channel = self._get_channel(self._tracker.codec.get_region_index(source))
         try:
             result = await channel.call(call, control.ChangeResult, self.timeout_seconds)
         except UnavailableError as error:
@@ -189,14 +198,14 @@ class AsyncClient:
             for index in self._select_regions(source)
         }
         pages, errors = await self._call_regions(calls, control.EventPage)
-        batch = events.merge_pages(self._codec, stamps, pages, limit)
+        batch = events.merge_pages(self._tracker.codec, stamps, pages, limit)
         return msgspec.structs.replace(batch, unavailable_regions=errors)
 
     async def scan_shifts(
         self, region: str, shift_filter: control.ShiftFilter
     ) -> AsyncIterator[bytes]:
         """Yield pages of the region's stored `records.SHIFT_DTYPE` rows that the token may read."""
-        channel = self._get_channel(self._codec.get_region_index(region))
+        channel = self._get_channel(self._tracker.codec.get_region_index(region))
         page = control.ShiftPage(b"", b"", has_more=True)
         while page.has_more:
             call = control.ScanShifts(filter=shift_filter, cursor=page.next_cursor)
@@ -206,27 +215,27 @@ class AsyncClient:
 
     async def get_health(self, region: str) -> RegionHealth:
         """Return the state of the region's replicas, and the counters of one of its gateways."""
-        channel = self._get_channel(self._codec.get_region_index(region))
+        channel = self._get_channel(self._tracker.codec.get_region_index(region))
         return await channel.call(control.GetStatus(), RegionHealth, self.timeout_seconds)
 
     def _select_regions(self, source: str | None) -> Sequence[int]:
         if source is None:
             return range(len(self.alliance.topology.regions))
-        return [self._codec.get_region_index(source)]
+        return [self._tracker.codec.get_region_index(source)]
+
+    def _handle_revision(self) -> None:
+        for channel in self._channels.values():
+            channel.handle_revision()
 
     def _get_channel(self, region_index: int) -> RegionChannel:
         channel = self._channels.get(region_index)
         if channel is None:
-            authority = self.alliance.ca_certificate_pem
-            if authority not in _tls_contexts:
-                _tls_contexts[authority] = create_site_context(self.alliance)
             channel = self._channels[region_index] = RegionChannel(
-                self.alliance.list_nodes(Role.GATEWAY, region_index),
-                self._codec,
-                _tls_contexts[authority],
+                region_index,
+                self._tracker,
                 self._token,
                 lambda answer: self._revocations.handle_revocation(
-                    self._codec.decode_answer(answer)
+                    self._tracker.codec.decode_answer(answer)
                 ),
             )
         return channel
@@ -277,7 +286,7 @@ class AsyncClient:
             source = (await self.get_shift(shift_id)).source
         if source is not None:
             (shift,) = await self._resolve_requests(
-                [(self._codec.get_region_index(source), request)]
+                [(self._tracker.codec.get_region_index(source), request)]
             )
             return _raise_for_caller_error(shift)
         tasks = [

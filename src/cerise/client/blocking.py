@@ -4,6 +4,7 @@ import asyncio
 import functools
 import threading
 from collections.abc import Callable, Coroutine, Iterable
+from pathlib import Path
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 from cerise.client.async_client import DEFAULT_TIMEOUT_SECONDS, AsyncClient
@@ -35,7 +36,7 @@ class Client:
 
     def __init__(
         self,
-        alliance: Alliance,
+        alliance: Alliance | Path,
         token: str,
         *,
         on_revocation: Callable[[Shift], None] | None = None,

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import random
-import ssl
 import time
 from collections.abc import Callable, Sequence
 from typing import TypeVar
@@ -11,9 +10,10 @@ from typing import TypeVar
 import msgspec
 
 from cerise.client.connection import GatewayConnection
-from cerise.client.shifts import RequestFields, Shift, ShiftCodec, format_shift_id
+from cerise.client.manifest import ManifestTracker
+from cerise.client.shifts import RequestFields, Shift, format_shift_id
 from cerise.client.wire import Answer
-from cerise.config.alliance import Node
+from cerise.config.alliance import Node, Role
 from cerise.errors import AuthorizationError, CeriseError, UnavailableError
 from cerise.reservations.codes import Defect, Reason, Status
 from cerise.reservations.control import ControlCall
@@ -32,6 +32,8 @@ _LEAVE_INTERVAL_SECONDS = 2.0
 _MAX_CONCURRENT_CALL_COUNT = 4
 _PING_INTERVAL_SECONDS = 5.0
 _PING_TIMEOUT_SECONDS = 3.0
+# Each check costs another gateway a handshake.
+MANIFEST_CHECK_SECONDS = 300.0
 _TRANSIENT_REASONS = (Reason.OVERLOADED, Reason.NO_LEADER, Reason.REBUILDING)
 
 
@@ -73,24 +75,23 @@ class RegionChannel:
 
     def __init__(
         self,
-        gateways: Sequence[Node],
-        codec: ShiftCodec,
-        tls_context: ssl.SSLContext,
+        region_index: int,
+        tracker: ManifestTracker,
         token: str,
         handle_revocation: Callable[[Answer], None],
     ) -> None:
-        self._gateways = gateways
-        self._gateway_index = random.randrange(len(gateways))
-        self._codec = codec
-        self._region_name = codec.topology.regions[gateways[0].region_index].name
-        self._attempt_seconds = (
-            codec.topology.reservations.deadline_ms / 1000 + _NETWORK_MARGIN_SECONDS
-        )
-        self._tls_context = tls_context
+        topology = tracker.alliance.topology
+        self._region_index = region_index
+        self._tracker = tracker
+        self._gateways = tracker.alliance.list_nodes(Role.GATEWAY, region_index)
+        self._gateway_index = random.randrange(len(self._gateways))
+        self._region_name = topology.regions[region_index].name
+        self._attempt_seconds = topology.reservations.deadline_ms / 1000 + _NETWORK_MARGIN_SECONDS
         self._token = token
         self._handle_revocation = handle_revocation
         self._connection: GatewayConnection | None = None
         self._migration_tasks: set[asyncio.Task[None]] = set()
+        self._manifest_task: asyncio.Task[None] | None = None
         self._leave_time = float("-inf")
         self._connect_lock = asyncio.Lock()
         self._call_slots = asyncio.Semaphore(_MAX_CONCURRENT_CALL_COUNT)
@@ -133,7 +134,7 @@ class RegionChannel:
         return [
             self._create_unanswered_shift(requests[index], index in uncertain_indexes, error)
             if answer is None
-            else self._codec.decode_answer(answer)
+            else self._tracker.codec.decode_answer(answer)
             for index, answer in enumerate(answers)
         ]
 
@@ -170,11 +171,36 @@ class RegionChannel:
             except UnavailableError:
                 await backoff.wait_for_retry()
 
+    def handle_revision(self) -> None:
+        """Follow the tracker's new manifest."""
+        self._gateways = self._tracker.alliance.list_nodes(Role.GATEWAY, self._region_index)
+        if self._connection is not None:
+            self._connection.close_if_revoked()
+
     def close(self) -> None:
+        if self._manifest_task is not None:
+            self._manifest_task.cancel()
         if self._connection is not None:
             self._connection.close()
         for task in self._migration_tasks:
             task.cancel()
+
+    async def _poll_manifest(self) -> None:
+        """Ask two gateways for a newer manifest, because one with a revoked key would hide it."""
+        while True:
+            await asyncio.sleep(MANIFEST_CHECK_SECONDS * random.uniform(0.5, 1.0))
+            connection = self._connection
+            if connection is None:
+                continue
+            # The connected gateway goes first: it may know that the other must not get the token.
+            with contextlib.suppress(CeriseError):
+                await connection.update_manifest(self._tracker, _MAX_CONNECT_TIMEOUT_SECONDS)
+            gateways = self._gateways
+            if len(gateways) == 1:
+                gateways = self._tracker.alliance.list_nodes(Role.GATEWAY)
+            gateway = random.choice([each for each in gateways if each.name != connection.name])
+            with contextlib.suppress(CeriseError):
+                (await self._open_connection(gateway, _MAX_CONNECT_TIMEOUT_SECONDS)).close()
 
     def _start_migration(self, connection: GatewayConnection) -> None:
         task = asyncio.create_task(self._migrate_connection(connection))
@@ -243,13 +269,19 @@ class RegionChannel:
         self._gateway_index = (self._gateway_index + 1) % len(self._gateways)
         timeout_seconds = self._connect_timeout_seconds
         self._connect_timeout_seconds = min(2 * timeout_seconds, _MAX_CONNECT_TIMEOUT_SECONDS)
-        connection = await GatewayConnection.open(
-            self._gateways[self._gateway_index],
-            self._tls_context,
+        gateway = self._gateways[self._gateway_index]
+        connection = await self._open_connection(gateway, timeout_seconds)
+        self._connect_timeout_seconds = _MIN_CONNECT_TIMEOUT_SECONDS
+        if self._manifest_task is None:
+            self._manifest_task = asyncio.create_task(self._poll_manifest())
+        return connection
+
+    async def _open_connection(self, gateway: Node, timeout_seconds: float) -> GatewayConnection:
+        return await GatewayConnection.open(
+            gateway,
+            self._tracker,
             self._token,
             self._handle_revocation,
             self._start_migration,
             timeout_seconds,
         )
-        self._connect_timeout_seconds = _MIN_CONNECT_TIMEOUT_SECONDS
-        return connection

@@ -7,11 +7,12 @@ from collections.abc import Awaitable, Callable, Sequence
 import msgspec
 
 from cerise.client import wire
+from cerise.client.manifest import ManifestTracker
 from cerise.client.shifts import RequestFields
 from cerise.client.wire import Answer, FailureCode, SiteFrame, encode_frame
 from cerise.config.alliance import Node
 from cerise.errors import AuthorizationError, CeriseError, InputError, UnavailableError
-from cerise.identity.tls import get_server_name
+from cerise.identity.tls import get_server_name, is_peer_key_revoked
 
 _TAG_MASK = (1 << 32) - 1
 _ERROR_TYPES = {
@@ -46,17 +47,18 @@ class GatewayConnection(asyncio.Protocol):
         handle_revocation: Callable[[Answer], None],
         handle_goaway: Callable[["GatewayConnection"], None],
     ) -> None:
-        self._name = name
+        self.name = name
         self._handle_goaway = handle_goaway
         self._is_draining = False
         self._handle_revocation = handle_revocation
         self._loop = asyncio.get_running_loop()
         self._transport: asyncio.Transport | None = None
+        self._ssl_object: ssl.SSLObject | None = None
         self._input = bytearray()
         self._next_tag = 0
         self._exchanges_by_tag: dict[int, _Exchange] = {}
         self._call_number = 0
-        # By call number. WELCOME and PING use the negated frame kind.
+        # By call number. WELCOME, PING and MANIFEST use the negated frame kind.
         self._replies: dict[int, asyncio.Future[bytes | CeriseError]] = {}
         # Why the connection closed, or None while it is open.
         self.error: CeriseError | None = None
@@ -66,13 +68,16 @@ class GatewayConnection(asyncio.Protocol):
     async def open(
         cls,
         gateway: Node,
-        tls_context: ssl.SSLContext,
+        tracker: ManifestTracker,
         token: str,
         handle_revocation: Callable[[Answer], None],
         handle_goaway: Callable[["GatewayConnection"], None],
         timeout_seconds: float,
     ) -> "GatewayConnection":
-        """Connect and authenticate. Raise UnavailableError or AuthorizationError."""
+        """Connect, authenticate, and give `tracker` a newer manifest if the gateway has one.
+
+        Raises UnavailableError or AuthorizationError. A revoked key never receives `token`.
+        """
         connection = cls(gateway.name, handle_revocation, handle_goaway)
         try:
             async with asyncio.timeout(timeout_seconds):
@@ -80,14 +85,22 @@ class GatewayConnection(asyncio.Protocol):
                     lambda: connection,
                     gateway.host,
                     gateway.port,
-                    ssl=tls_context,
+                    ssl=tracker.tls_context,
                     server_hostname=get_server_name(gateway),
                 )
+            connection.close_if_revoked()
             hello = encode_frame(SiteFrame.HELLO, token.encode())
-            await connection._fetch_reply(-SiteFrame.WELCOME, hello, timeout_seconds)
+            reply = await connection._fetch_reply(-SiteFrame.WELCOME, hello, timeout_seconds)
+            welcome = msgspec.json.decode(reply, type=wire.Welcome)
+            if welcome.manifest_revision > tracker.alliance.revision:
+                await connection.update_manifest(tracker, timeout_seconds)
+            # Another connection may have delivered a revision in the meantime.
+            connection.close_if_revoked()
+            if connection.error is not None:
+                raise connection.error
         except BaseException as error:
             connection.close()
-            if isinstance(error, OSError):
+            if isinstance(error, OSError | msgspec.DecodeError):
                 raise UnavailableError(
                     f"cannot connect to {gateway.name} at {gateway.host}:{gateway.port} "
                     f"({str(error) or 'timeout'}); check that the cluster is running"
@@ -127,11 +140,28 @@ class GatewayConnection(asyncio.Protocol):
         """Raise UnavailableError unless the gateway responds."""
         await self._fetch_reply(-SiteFrame.PING, encode_frame(SiteFrame.PING), timeout_seconds)
 
+    async def update_manifest(self, tracker: ManifestTracker, timeout_seconds: float) -> None:
+        """Give `tracker` the gateway's manifest if it is newer. Close on an invalid one."""
+        request = wire.MANIFEST_REQUEST.pack(tracker.alliance.revision)
+        frame = encode_frame(SiteFrame.MANIFEST, request)
+        if content := await self._fetch_reply(-SiteFrame.MANIFEST, frame, timeout_seconds):
+            try:
+                tracker.adopt_manifest(content, self.name)
+            except CeriseError as error:
+                # Not an AuthorizationError, which would end the caller's attempts.
+                self.close(UnavailableError(str(error)))
+
+    def close_if_revoked(self) -> None:
+        """Close the connection if a manifest has revoked the gateway's key."""
+        if self.error is None and self._ssl_object and is_peer_key_revoked(self._ssl_object):
+            message = f"{self.name} presented a key that the manifest revokes"
+            self.close(UnavailableError(f"{message}; stop its old machine"))
+
     def close(self, error: CeriseError | None = None) -> None:
         """Close the connection and wake everything that waits on it."""
         if self.error is not None:
             return
-        self.error = error or UnavailableError(f"the connection to {self._name} closed")
+        self.error = error or UnavailableError(f"the connection to {self.name} closed")
         self.closed.set()
         if self._transport is not None:
             self._transport.abort()
@@ -149,6 +179,7 @@ class GatewayConnection(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = transport  # type: ignore[assignment]
+        self._ssl_object = transport.get_extra_info("ssl_object")
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.close()
@@ -158,7 +189,7 @@ class GatewayConnection(asyncio.Protocol):
         while len(self._input) >= wire.FRAME_HEADER.size and self.error is None:
             length, kind, version = wire.FRAME_HEADER.unpack_from(self._input)
             if version != wire.PROTOCOL_VERSION or length > wire.MAX_RESPONSE_BYTES:
-                message = f"{self._name} sent {length} bytes of version={version}; upgrade cerise"
+                message = f"{self.name} sent {length} bytes of version={version}; upgrade cerise"
                 self.close(UnavailableError(message))
                 return
             end = wire.FRAME_HEADER.size + length
@@ -187,7 +218,7 @@ class GatewayConnection(asyncio.Protocol):
             timer.cancel()
 
     def _handle_timeout(self, timeout_seconds: float) -> None:
-        error = UnavailableError(f"{self._name} did not respond within {timeout_seconds:.3g} s")
+        error = UnavailableError(f"{self.name} did not respond within {timeout_seconds:.3g} s")
         self.close(error)
 
     async def _fetch_reply(self, key: int, frame: bytes, timeout_seconds: float) -> bytes:

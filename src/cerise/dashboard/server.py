@@ -93,7 +93,7 @@ class Dashboard:
             self._reader_revision = alliance.revision
             await self._close_readers(0)
         token = request.principal
-        reader = self._readers.pop(token, None) or StateReader(alliance, token)
+        reader = self._readers.pop(token, None) or StateReader(self._directory, token)
         self._readers[token] = reader
         await self._close_readers(_MAX_READER_COUNT)
         return Response(msgspec.json.encode(await reader.read_state()), headers=_HEADERS)

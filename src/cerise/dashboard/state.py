@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections.abc import Awaitable
+from pathlib import Path
 from typing import TypeVar
 
 import msgspec
@@ -10,7 +11,7 @@ import msgspec
 from cerise.client import AsyncClient
 from cerise.client.health import LATENCY_BOUNDS_SECONDS, RegionHealth
 from cerise.client.lines import LineListing
-from cerise.config.alliance import Alliance, Node, Role
+from cerise.config.alliance import Node, Role
 from cerise.errors import UnavailableError
 from cerise.identity.tls import create_site_context, get_server_name
 from cerise.rounds.distribution.protocol import SITES_PATH
@@ -59,11 +60,11 @@ async def _await_if_available(result: Awaitable[Result]) -> Result | None:
 class StateReader:
     """Keeps one token's connections. The cluster authorizes every read."""
 
-    def __init__(self, alliance: Alliance, token: str) -> None:
-        self._alliance = alliance
+    def __init__(self, directory: Path, token: str) -> None:
         self._headers = {"authorization": f"Bearer {token}"}
-        self._client = AsyncClient(alliance, token, timeout_seconds=_TIMEOUT_SECONDS)
-        self._tls_context = create_site_context(alliance)
+        self._client = AsyncClient(directory, token, timeout_seconds=_TIMEOUT_SECONDS)
+        self._alliance = self._client.alliance
+        self._tls_context = create_site_context(self._alliance)
         self._connections: dict[str, HttpsConnection] = {}
         self._gateway_index = 0
         self._lock = asyncio.Lock()

@@ -125,7 +125,13 @@ class Site:
         self._bookings = Bookings(
             self._state, self.region, settings.interval_seconds, self._save_state
         )
-        self._client = self._create_client()
+        self._client = AsyncClient(
+            view.alliance,
+            self._token,
+            on_revocation=self._handle_revocation,
+            on_manifest=view.adopt_manifest,
+            timeout_seconds=SHIFT_TIMEOUT_SECONDS,
+        )
         self._planning_lock = asyncio.Lock()
         self._setpoint_lock = asyncio.Lock()
         self._applied_setpoints: list[Setpoint] | None = None
@@ -136,7 +142,7 @@ class Site:
             self._start_task(self.follower.run())
         if self._state.bookings:
             self._start_task(self._confirm_stored_shifts())
-        await self._connect_client()
+        self._connect_client()
         return self
 
     async def __aexit__(self, *_exception: object) -> None:
@@ -178,7 +184,7 @@ class Site:
         self._raise_task_errors()
         async with self._planning_lock:
             self._check_start(start)
-            await self._connect_client()
+            self._connect_client()
             missed_kwh = self._workload.remove_expired_jobs(start)
             self._bookings.remove_ended(start - self.settings.interval_seconds)
             await self._bookings.settle_bookings(self._client)
@@ -303,19 +309,9 @@ class Site:
                     _logger.error("setpoints_not_applied", reason=repr(error))
                     await asyncio.sleep(_RETRY_SECONDS)
 
-    def _create_client(self) -> AsyncClient:
-        return AsyncClient(
-            self._view.alliance,
-            self._token,
-            on_revocation=self._handle_revocation,
-            timeout_seconds=SHIFT_TIMEOUT_SECONDS,
-        )
-
-    async def _connect_client(self) -> None:
+    def _connect_client(self) -> None:
         """Follow the gateways of the latest manifest, if the site can hold a shift."""
-        if self._client.alliance is not self._view.alliance:
-            await self._client.close()
-            self._client = self._create_client()
+        self._client.adopt_alliance(self._view.alliance)
         if self.settings.movable_kw or self._state.bookings:
             self._client.subscribe([self.region])
 
