@@ -5,7 +5,18 @@
 The design noised both networks. But all sites of a zone have the same price example, so removing
 one site's block hides no price: the noise would cost utility and protect nothing. The price gradient
 is now computed from the price series alone, and a test checks that it is identical with and without
-meter readings. The cost is a rule for users: a confidential tariff must not be imported as a price.
+meter readings. The cost was a rule for users: a confidential tariff must not be imported as a price.
+
+That rule made a leak the default. Any column in EUR/MWh was stored as a price, even beside the meter
+columns of an export, and then trained without noise in every round.
+
+| Option | Outcome |
+| --- | --- |
+| Noise on the price network (considered) | An operator has one series, so about 45 blocks a year against about 17,000 of meters. The whole-site unit below learns almost nothing from 643 |
+| Train only on publishers' formats (considered) | Market prices from any other source could never train |
+| **A price is confidential unless a publisher's format or `--public-prices` says otherwise** | A forgotten flag costs training data, which the import reports, and leaks nothing |
+
+The mark is on the column, not the file, because a user may add a contract price to a SMARD export.
 
 ## The step shrinks with the signal
 
@@ -36,8 +47,15 @@ blocks and reuse their hours. The ledger holds only the last round and the setti
 Noise derived from a key and the round number, so that a repeated round repeats its update, was
 considered and rejected: the same noise over slightly different data reveals the difference exactly.
 
-One gap remains. The same readings imported under two names are two sites. Detecting that would make
-one block's use depend on another's readings, which the accounting does not cover.
+The same readings imported under two names are two sites. Detecting that in training would make one
+block's use depend on another's readings, which the accounting does not cover, so the
+[import refuses them](history-import.md#one-meter-under-two-names).
+
+Only the ledger told an operator that the settings had changed, and its error message suggested
+deleting it. `cerise member apply` already refused such a change, but an authority restored with a
+manifest from before training was enabled could still sign one. Keeping the settings in the round log
+(considered) would trust the aggregators. Every node now refuses such a revision, so the check no
+longer depends on one disk.
 
 ## What each setting costs
 

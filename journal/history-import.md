@@ -56,7 +56,7 @@ The first change cannot affect Parquet or NEM12, so those cells show the noise. 
 
 ## Privacy
 
-NEM12 gives one site several consumption channels. Stored as separate series, each would get its own privacy budget, so import adds them up. The same site imported under two names has the same effect and cannot be detected; the manual warns of it.
+NEM12 gives one site several consumption channels. Stored as separate series, each would get its own privacy budget, so import adds them up.
 
 ## One meter under two names
 
@@ -71,3 +71,26 @@ Privacy blocks are keyed by the site's name, so a second import under another na
 Of the days of 17 real homes, 99.8% qualify, and no two agree. Of 78 SimBench profiles, 75% of the days qualify. With day hashes alone, 12 sparse charger profiles had no day that did, so the chunk hash was added. It reported `APLS_0.5202` and `APLS_0.1014`, which looked like a false positive: the two columns have equal hourly means all year. Importing both needs `--allow-duplicates`.
 
 Removing a series and importing it under another name can also use a live reading in two blocks, one after the other, so recent hashes outlive the series.
+
+### Altered copies
+
+Equal hashes missed the likelier accidents: kWh read as kW, a transformer ratio, another time zone, interval ends read as starts, a portal that rounds. Training normalises each window, so a scaled copy gives the same examples.
+
+| Option | Outcome |
+| --- | --- |
+| Correlate all pairs at all lags | Considered: quadratic in the sites |
+| Hash normalised values | Considered: rounding changes the hash, and a shift moves the day |
+| One budget for all of an operator's meters | Considered: sound for any copy, but the design's prototype learned nothing with it |
+| **One bit an hour, compared in windows of 48** | Chosen: the bit says whether the load changed by more than on the day before. Two disjoint windows must agree at one lag |
+
+We assumed that 96 equal bits could not be chance. The first version matched 43 pairs of SimBench profiles. Five are heat pump variants whose matching windows have a median correlation of 1.0000. The other 38 are high-voltage profiles, with correlations down to -0.06. Their bits come in long runs, so a window now needs a least number of transitions between 0 and 1:
+
+| Least transitions, of 47 | 0 | 16 | 20 | **22** | 24 | 28 |
+| --- | --- | --- | --- | --- | --- | --- |
+| High-voltage pairs that match | 38 | 14 | 1 | **0** | 0 | 0 |
+| SimBench chunks whose copy is detected | 75% | 75% | 67% | **55%** | 45% | 39% |
+| The same for 17 real homes | 89% | 89% | 89% | **89%** | 89% | 85% |
+
+The threshold was chosen on these profiles, so their zero is no independent test. A false match costs a refusal that names both series.
+
+Importing a year of 1,000 sites from Parquet took 11.6, 10.2 and 10.2 s before, and 12.2, 14.5 and 13.9 s after, in alternating runs on the busy machine.

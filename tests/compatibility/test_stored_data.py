@@ -1,6 +1,7 @@
 """This release opens the whole data directory of every earlier format version."""
 
 import json
+from dataclasses import replace
 
 import msgspec
 import numpy as np
@@ -8,8 +9,10 @@ import pytest
 
 from cerise.client import wire
 from cerise.client.shifts import ShiftCodec
+from cerise.errors import InputError
 from cerise.identity.authority import verify_first_manifest
 from cerise.learning.forecast import load_policy
+from cerise.learning.history.series import SeriesKind
 from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
 from cerise.learning.ledger import load_ledger
 from cerise.learning.optimizer import decode_state
@@ -139,6 +142,14 @@ def test_operator_has_its_history_ledger_and_signing_record(stored: Fixture) -> 
     assert ledger.last_round >= record.get_latest_round("contribution") > first_round
     model = decode_state((directory / "rounds" / "model.safetensors").read_bytes())
     assert model.layout.hidden_width == 4
+
+
+def test_upgraded_history_detects_a_copy_of_an_earlier_import(stored: Fixture) -> None:
+    store = HistoryStore(stored.operator.data_directory / DIRECTORY_NAME)
+    meter = store.read_series(store.list_series(SeriesKind.LOAD)[0].name)
+
+    with pytest.raises(InputError, match="two privacy budgets"):
+        store.append_series([replace(meter, name="copy", values=2 * meter.values)])
 
 
 def test_site_has_its_settings_progress_and_model(stored: Fixture) -> None:

@@ -11,6 +11,7 @@ from cerise.config.alliance import Role
 from cerise.errors import InputError
 from cerise.learning.history.series import Series, SeriesKind
 from cerise.learning.history.store import CHUNK_SECONDS, HistoryStore
+from cerise.learning.synthetic import generate_history, generate_meter
 from tests.support.clusters import create_cluster, format_topology, run_cerise
 
 DAY_SECONDS = 86_400
@@ -76,6 +77,72 @@ def test_copy_of_a_mostly_idle_load_is_refused(store: HistoryStore) -> None:
 
     with pytest.raises(InputError, match="two privacy budgets"):
         store.append_series([charger, replace(charger, name="b")])
+
+
+def create_month(name: str, start: int = START) -> Series:
+    return replace(generate_meter("depot", "", start, start + 30 * DAY_SECONDS, 900), name=name)
+
+
+MONTH = create_month("copy")
+
+
+@pytest.mark.parametrize(
+    "copy",
+    [
+        replace(MONTH, values=MONTH.values / 4),
+        replace(MONTH, values=1.03 * MONTH.values + 12),
+        replace(MONTH, values=MONTH.values.round()),
+        replace(MONTH, first_start=START + 900),
+        replace(MONTH.resample(3600), first_start=START - 10 * 3600),
+        replace(MONTH, first_start=START + 7 * DAY_SECONDS, values=(0.4 * MONTH.values).round(1)),
+    ],
+    ids=["scaled", "offset", "rounded", "interval_end", "hourly_in_another_zone", "all"],
+)
+def test_altered_copy_is_refused(store: HistoryStore, copy: Series) -> None:
+    store.append_series([create_month("depot")])
+
+    with pytest.raises(InputError, match=r"'copy' is a .* copy of 'depot'"):
+        store.append_series([copy])
+
+    assert list_names(store) == ["depot"]
+
+
+def test_altered_copy_is_refused_in_daily_parts_and_after_a_removal(store: HistoryStore) -> None:
+    start = (int(time.time()) // CHUNK_SECONDS - 1) * CHUNK_SECONDS
+    meter = replace(MONTH, name="depot", first_start=start)
+    copy = replace(meter, name="copy", values=2 * meter.values)
+    store.append_series([meter])
+    store.remove_series(["depot"])
+
+    with pytest.raises(InputError, match="copy of 'depot'"):
+        for day_start in range(start, start + 7 * DAY_SECONDS, DAY_SECONDS):
+            store.append_series([copy.select_range(day_start, day_start + DAY_SECONDS)])
+
+
+def test_allowed_copy_does_not_block_later_readings(store: HistoryStore) -> None:
+    middle = START + 15 * DAY_SECONDS
+    copy = replace(MONTH, values=2 * MONTH.values).select_range(START, middle)
+    store.append_series([create_month("depot"), copy], allow_duplicates=True)
+
+    (result,) = store.append_series([create_meter("copy", 1, middle)])
+
+    assert result.added_count == 4 * 96
+
+
+def test_meters_that_share_a_calendar_or_the_weather_are_accepted(store: HistoryStore) -> None:
+    hours = np.arange(28 * 24)
+    generator = np.random.default_rng(0)
+    weather = np.interp(hours, hours[::12], generator.normal(size=56))
+    calendar = 100.0 * ((hours % 24 > 8) & (hours % 168 < 120))
+    loads = [weather, np.exp(weather / 9), *(calendar + generator.random((50, len(hours))))]
+    meters = [
+        Series(str(index), SeriesKind.LOAD, "kW", 720 * CHUNK_SECONDS, 3600, values)
+        for index, values in enumerate(loads)
+    ]
+
+    store.append_series(meters + generate_history("a", "north", START, 500, 60)[1:])
+
+    assert len(list_names(store)) == 552
 
 
 def test_equal_prices_are_accepted(store: HistoryStore) -> None:

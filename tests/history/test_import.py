@@ -1,5 +1,6 @@
 """The store, and imports into it through the library and the command line."""
 
+import shutil
 import sqlite3
 import stat
 from collections.abc import Iterator
@@ -20,7 +21,7 @@ from tests.history.support import (
     parse_time,
     write_text,
 )
-from tests.support.clusters import run_cerise, run_cerise_json
+from tests.support.clusters import create_cluster, run_cerise, run_cerise_json
 
 # One hour before a chunk boundary.
 START = 720 * CHUNK_SECONDS - 3600
@@ -95,8 +96,8 @@ def test_removal_erases_the_values_from_the_file(store: HistoryStore) -> None:
 def test_newer_or_damaged_store_is_refused(store: HistoryStore) -> None:
     store.append_series([create_load([1])])
     with closing(sqlite3.connect(store.path)) as connection:
-        connection.execute("PRAGMA user_version = 2")
-    with pytest.raises(StorageError, match="format version 2"):
+        connection.execute("PRAGMA user_version = 99")
+    with pytest.raises(StorageError, match="format version 99"):
         store.list_series()
     store.path.write_bytes(b"x" * 20_000)
     with pytest.raises(StorageError, match="not a database"):
@@ -113,6 +114,32 @@ def test_import_converts_to_kw_and_price_per_mwh(store: HistoryStore, tmp_path: 
         ("c", "EUR/MWh", START, 15, [300, -10]),
     ]
     assert [each.region for each in store.list_series(SeriesKind.PRICE)] == ["north"]
+
+
+def test_price_is_public_only_if_all_of_its_values_are(store: HistoryStore, tmp_path: Path) -> None:
+    path = write_text(tmp_path, format_table("price [EUR/MWh]", "30", "40"))
+    import_files(store, [path], name="market", public_prices=True)
+    import_files(store, [path], name="tariff")
+
+    import_files(store, [path], name="tariff", public_prices=True)
+    with pytest.raises(InputError, match="stored as a public price"):
+        import_files(store, [path], name="market")
+
+    actual = {summary.name: summary.is_public for summary in store.list_series()}
+    assert actual == {"market": True, "tariff": False}
+
+
+def test_command_reports_the_prices_that_training_leaves_out(tmp_path: Path) -> None:
+    shutil.copy(create_cluster(tmp_path / "cluster").path / "alliance.json", tmp_path)
+    path = write_text(tmp_path, format_table("price [EUR/MWh]", "30", "40"))
+    arguments = ("data", "import", path, "--directory", tmp_path, "--name")
+
+    reports = [
+        run_cerise_json(*arguments, "tariff"),
+        run_cerise_json(*arguments, "market", "--public-prices"),
+    ]
+
+    assert [report["confidential_price_names"] for report in reports] == [["tariff"], []]
 
 
 def test_consumption_channels_of_a_meter_point_are_one_site(

@@ -91,8 +91,21 @@ def test_european_layouts_across_the_autumn_clock_change(
     expected_values = np.repeat(1000.5 + np.arange(5), 60 // minutes).tolist()
     start = parse_time("2024-10-26T22:00Z")
     assert describe_series(series)[1:] == ("EUR/MWh", start, minutes, expected_values)
-    assert series.kind is SeriesKind.PRICE
+    assert series.kind is SeriesKind.PRICE and series.is_public
     assert series.name in ("Frankreich", "France", "BZN|FR")
+
+
+@pytest.mark.parametrize(
+    "header",
+    [
+        "Datum von;Belgien [€/MWh];Vertrag [€/MWh]",
+        "MTU (UTC);Day-ahead Price [EUR/MWh];Contract [EUR/MWh]",
+    ],
+)
+def test_column_added_to_a_publishers_file_is_not_public(tmp_path: Path, header: str) -> None:
+    text = "\n".join([header, "01.01.2024 01:00;5;6", "01.01.2024 02:00;7;8"])
+
+    assert [series.is_public for series in read_text(tmp_path, text)] == [True, False]
 
 
 def test_smard_daily_export_is_too_coarse(tmp_path: Path) -> None:
@@ -118,7 +131,7 @@ def test_aemo_half_hourly_stamps_mark_the_interval_end(tmp_path: Path) -> None:
     )
     start = parse_time("2018-12-31T14:00Z")
     assert describe_series(price) == ("VIC1 RRP", "AUD/MWh", start, 30, [1.0, 2.0])
-    assert demand.kind is SeriesKind.OTHER
+    assert price.is_public and demand.kind is SeriesKind.OTHER
 
 
 def format_entsoe(*periods: tuple[str, int, dict[int, float]], curve: str = "A03") -> str:
@@ -156,6 +169,12 @@ def test_entsoe_second_resolution_is_separate_only_if_it_overlaps(
     text = format_entsoe(("PT60M", 0, {1: 5}), ("PT15M", hour, {1: 6}))
     actual = [(series.name, series.values.sum()) for series in read_text(tmp_path, text)]
     assert actual == [(name, 48), ("France", 10)]
+
+
+def test_entsoe_document_has_public_prices(tmp_path: Path) -> None:
+    (series,) = read_text(tmp_path, format_entsoe(("PT60M", 0, {1: 5.0})))
+
+    assert series.is_public
 
 
 def format_green_button(*reading_types: str, duration: int = 900) -> str:

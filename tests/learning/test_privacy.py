@@ -7,10 +7,15 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from msgspec import structs
 from scipy import optimize, stats
 
+from cerise.config.alliance import load_alliance
 from cerise.config.privacy import PrivacySettings
-from cerise.errors import InputError, StorageError
+from cerise.errors import AuthorizationError, InputError, StorageError
+from cerise.identity.authority import Authority
+from cerise.identity.keys import load_tls_key
+from cerise.identity.manifests import install_manifest
 from cerise.learning import update as update_module
 from cerise.learning.accounting import calibrate_sampling_rate, compute_epsilon
 from cerise.learning.budget import compute_budget
@@ -35,6 +40,7 @@ from tests.learning.builders import (
     create_schedule,
     flatten_arrays,
 )
+from tests.support.clusters import create_cluster, format_topology
 
 KEY = bytes(range(32))
 STATE = create_random_state()
@@ -234,8 +240,44 @@ def test_changed_schedule_is_refused(tmp_path: Path) -> None:
     import_history(tmp_path)
     start_producer(tmp_path).compute_update(STATE, 0)
 
-    with pytest.raises(InputError, match="restore those values"):
+    with pytest.raises(InputError, match="budget was spent under"):
         start_producer(tmp_path, backlog_first_round=288).compute_update(STATE, 288)
+
+
+@pytest.mark.parametrize(
+    ("table", "changes"),
+    [
+        ("privacy", {"backlog_first_round": 288}),
+        ("privacy", {"unit": "none"}),
+        ("training", {"period_seconds": 600.0}),
+        ("training", {"enabled": False}),
+    ],
+)
+def test_operator_without_a_ledger_refuses_a_manifest_with_another_schedule(
+    tmp_path: Path, table: str, changes: dict[str, object]
+) -> None:
+    cluster = create_cluster(tmp_path, format_topology(operator_count=10, settings="[training]"))
+    alliance, path = cluster.alliance, cluster.get_node_directory("operator-op0").path
+    settings = structs.replace(getattr(alliance.topology, table), **changes)
+    topology = structs.replace(alliance.topology, **{table: settings})
+    authority = Authority(load_tls_key(tmp_path / "authority.key"), alliance.ca_certificate_pem)
+    manifest = authority.sign_manifest(structs.replace(alliance, revision=2, topology=topology))
+
+    with pytest.raises(AuthorizationError, match="second privacy budget"):
+        install_manifest(path, manifest, "test")
+
+    assert load_alliance(path) == alliance
+
+
+@pytest.mark.parametrize("is_public", [False, True])
+def test_only_a_public_price_enters_the_update(tmp_path: Path, is_public: bool) -> None:
+    (price,) = generate_history("a", "north", START_SECONDS, 0, 40)
+    HistoryStore(tmp_path / DIRECTORY_NAME).append_series([replace(price, is_public=is_public)])
+
+    update = start_producer(tmp_path).compute_update(STATE, 0)
+
+    update[METER_SLICE] = 0
+    assert update.any() == is_public
 
 
 def test_damaged_ledger_is_not_taken_for_an_empty_one(tmp_path: Path) -> None:

@@ -17,6 +17,7 @@ from cerise.config.units import format_time
 from cerise.errors import InputError
 from cerise.learning.history.importer import import_files
 from cerise.learning.history.readers import ReadOptions, stream_file
+from cerise.learning.history.series import SeriesKind
 from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
 
 _FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
@@ -144,7 +145,12 @@ def inspect_file(file: Path, options: ReadOptions) -> None:
 @click.option(
     "--allow-duplicates",
     is_flag=True,
-    help="Accept equal readings under two names, for different meters. Each has its own budget.",
+    help="Accept readings that repeat another meter's. Each meter has its own privacy budget.",
+)
+@click.option(
+    "--public-prices",
+    is_flag=True,
+    help="The prices are published market prices, so training may use them. They get no noise.",
 )
 @format_option
 def import_history(
@@ -155,11 +161,22 @@ def import_history(
         load_alliance(directory.path).topology.get_region_index(arguments["region"])
     store = HistoryStore(directory.data_directory / DIRECTORY_NAME)
     report = import_files(store, files, options, **arguments)
-    skipped_text = ", ".join(report.skipped_names)
+    imported_names = {result.name for result in report.series}
+    confidential_names = [
+        summary.name
+        for summary in store.list_series(SeriesKind.PRICE)
+        if summary.name in imported_names and not summary.is_public
+    ]
+    notes = {
+        "Not imported (neither a site's load nor a price)": report.skipped_names,
+        "Kept out of training as confidential (to train on a market price, remove it and import "
+        "it with --public-prices)": confidential_names,
+    }
     _print_series(
         [dataclasses.asdict(result) for result in report.series],
-        skipped_text and f"Not imported (neither a site's load nor a price): {skipped_text}",
+        "\n".join(f"{note}: {', '.join(names)}" for note, names in notes.items() if names),
         skipped_names=report.skipped_names,
+        confidential_price_names=confidential_names,
     )
 
 
@@ -177,6 +194,7 @@ def list_history(directory: NodeDirectory) -> None:
             "interval_minutes": summary.interval_seconds // 60,
             "first_start": format_time(summary.first_start),
             "end": format_time(summary.end),
+            "public": summary.is_public,
         }
         for summary in HistoryStore(directory.data_directory / DIRECTORY_NAME).list_series()
     ]

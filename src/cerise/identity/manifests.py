@@ -8,6 +8,7 @@ from pathlib import Path
 
 from cerise.config.alliance import MANIFEST_FILE_NAME, Alliance, load_alliance
 from cerise.config.layout import CA_CERTIFICATE_FILE_NAME, NodeDirectory
+from cerise.errors import AuthorizationError
 from cerise.files import write_file_atomically
 from cerise.identity.authority import verify_manifest
 from cerise.identity.keys import compute_key_fingerprint, load_tls_key
@@ -40,14 +41,31 @@ def write_manifest(path: Path, alliance: Alliance, manifest: bytes) -> None:
 def install_manifest(path: Path, manifest: bytes, source: object) -> int:
     """Install `manifest` unless `path` has a higher revision. Returns the revision now there.
 
-    Raises AuthorizationError unless the authority that `path` already trusts signed it.
+    Raises AuthorizationError unless the authority that `path` already trusts signed it, or if it
+    changes the privacy schedule.
     """
     with lock_public_files(path):
         current = load_alliance(path)
         alliance = verify_manifest(manifest, source, current.ca_certificate_pem)
         if alliance.revision >= current.revision:
+            _check_privacy_schedule(current, alliance, source)
             write_manifest(path, alliance, manifest)
         return max(alliance.revision, current.revision)
+
+
+def _check_privacy_schedule(current: Alliance, revised: Alliance, source: object) -> None:
+    """Keep retired readings retired, also at an operator that has lost its ledger."""
+
+    def get_schedule(alliance: Alliance) -> tuple[object, ...]:
+        training, privacy = alliance.topology.training, alliance.topology.privacy
+        return training.enabled, alliance.start_time_seconds, training.period_seconds, privacy
+
+    if current.topology.training.enabled and get_schedule(revised) != get_schedule(current):
+        raise AuthorizationError(
+            f"{source}: revision {revised.revision} changes [privacy] or the rounds' schedule, "
+            "which would grant readings a second privacy budget; restore the authority's "
+            f"{MANIFEST_FILE_NAME} from a node that has revision {current.revision}"
+        )
 
 
 def _write_public_file(path: Path, content: bytes) -> None:

@@ -49,8 +49,8 @@ def charge_round(data_directory: Path, schedule: PrivacySchedule, round_number: 
     elif ledger.schedule != schedule:
         raise InputError(
             f"{path}: the budget was spent under {msgspec.json.encode(ledger.schedule).decode()}, "
-            f"but the alliance now has {msgspec.json.encode(schedule).decode()}; restore those "
-            "values, or delete this file to grant the same readings a second budget"
+            f"but the alliance now has {msgspec.json.encode(schedule).decode()}; install the "
+            "manifest that has those values"
         )
     elif round_number <= ledger.last_round:
         return False

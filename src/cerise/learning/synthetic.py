@@ -26,7 +26,16 @@ def generate_prices(region: str, start: int, end: int, interval_seconds: int = 3
     values += np.where(is_weekend, 0.4 * peaks - 1.6 * solar - 12, peaks - 0.6 * solar)
     name = f"{region} prices"
     first_start = start - start % interval_seconds
-    return Series(name, SeriesKind.PRICE, "EUR/MWh", first_start, interval_seconds, values, region)
+    return Series(
+        name,
+        SeriesKind.PRICE,
+        "EUR/MWh",
+        first_start,
+        interval_seconds,
+        values,
+        region,
+        is_public=True,
+    )
 
 
 def generate_meter(

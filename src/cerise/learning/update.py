@@ -47,7 +47,7 @@ class UpdateProducer:
         )
 
     def _load_history(self, round_number: int) -> TrainingHistory:
-        """Return all prices and the meter readings not yet retired. Reads only after a change."""
+        """Return public prices and the readings not yet retired. Reads only after a change."""
         first_hour = 0
         if self._schedule.settings.unit != "none":
             cohorts = self._schedule.list_cohorts(round_number)
@@ -66,7 +66,7 @@ class UpdateProducer:
                 prices=[
                     self._read_series(summary.name, summary.first_start)
                     for summary in summaries
-                    if summary.kind is SeriesKind.PRICE
+                    if summary.kind is SeriesKind.PRICE and summary.is_public
                 ],
             )
             self._history_key = key

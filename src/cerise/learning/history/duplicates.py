@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from cerise.config.units import format_time
 from cerise.errors import InputError
 from cerise.learning.history.series import Series
+from cerise.learning.history.shapes import ShapeIndex
 
 # Different meters can agree on a period with fewer distinct hourly means: idle, constant and
 # switched loads, and meters with a coarse resolution.
@@ -45,11 +46,13 @@ class DuplicateDetector:
 
     def __init__(self, connection: sqlite3.Connection) -> None:
         self._connection = connection
+        self._shapes = ShapeIndex(connection)
         # By chunk start and series name: a mask of the periods whose fingerprint is new.
         self._changed_periods: defaultdict[int, dict[str, NDArray[np.bool_]]] = defaultdict(dict)
 
     def record_chunk(self, chunk: Series) -> None:
         """Store the fingerprints of `chunk`, which holds all of the stored chunk's values."""
+        self._shapes.record_chunk(chunk)
         key = (chunk.first_start, chunk.name)
         fingerprints = compute_fingerprints(chunk)
         is_changed = fingerprints != 0
@@ -63,7 +66,13 @@ class DuplicateDetector:
         )
 
     def check_duplicates(self) -> None:
-        """Raise InputError if a period that `record_chunk` changed equals another series's."""
+        """Raise InputError if `record_chunk` has made one series a copy of another."""
+        self._check_equal_periods()
+        for name, other_name, start in self._shapes.find_new_copies():
+            relation = "is a scaled, rounded or shifted copy of"
+            raise _create_error(name, relation, other_name, start)
+
+    def _check_equal_periods(self) -> None:
         for start, changed_periods in self._changed_periods.items():
             query = "SELECT name, hashes FROM fingerprints WHERE start = ?"
             names, rows = zip(*self._connection.execute(query, (start,)), strict=True)
@@ -80,12 +89,15 @@ class DuplicateDetector:
                     other_name = name_by_fingerprint.setdefault(fingerprint, name)
                     if is_changed and fingerprint and other_name != name:
                         day_index = column % (table.shape[1] - 1)
-                        raise _create_error(name, other_name, start + day_index * _DAY_SECONDS)
+                        period_start = start + day_index * _DAY_SECONDS
+                        raise _create_error(
+                            name, "has the same readings as", other_name, period_start
+                        )
 
 
-def _create_error(name: str, other_name: str, period_start: int) -> InputError:
+def _create_error(name: str, relation: str, other_name: str, period_start: int) -> InputError:
     return InputError(
-        f"series {name!r} has the same readings as {other_name!r} in the period from "
+        f"series {name!r} {relation} {other_name!r} in the period from "
         f"{format_time(period_start)}, so they would spend two privacy budgets; if it is the same "
         f"meter, import it with --name {other_name!r}; if the meters differ, pass "
         "--allow-duplicates"

@@ -37,10 +37,12 @@ def import_files(
     region: str | None = None,
     replace_values: bool = False,
     allow_duplicates: bool = False,
+    public_prices: bool = False,
 ) -> ImportReport:
     """Append the loads and prices in `paths` to `store`, or raise and import nothing.
 
     `name` renames the one series in each file. `region` applies to series that name none.
+    `public_prices` declares every price a published market price, whatever the file's format.
     """
     skipped_names: dict[str, None] = {}
     for text in (name, region):
@@ -49,7 +51,9 @@ def import_files(
     def read_paths() -> Iterator[Series]:
         for path in paths:
             rates = _convert_series(stream_file(path, options), skipped_names)
-            yield from _assign_names(path, _sum_channels(rates), name, region)
+            for series in _assign_names(path, _sum_channels(rates), name, region):
+                is_declared_public = public_prices and series.kind is SeriesKind.PRICE
+                yield replace(series, is_public=True) if is_declared_public else series
 
     results = store.append_series(
         read_paths(), replace_values=replace_values, allow_duplicates=allow_duplicates

@@ -12,10 +12,10 @@ import numpy as np
 
 from cerise.config.units import format_time
 from cerise.errors import InputError, StorageError
-from cerise.learning.history import duplicates
+from cerise.learning.history import duplicates, shapes
 from cerise.learning.history.series import Series, SeriesKind, Values
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 # Below the data directory of an operator or a site.
 DIRECTORY_NAME = "history"
 FILE_NAME = "history.sqlite3"
@@ -23,7 +23,7 @@ FILE_NAME = "history.sqlite3"
 CHUNK_SECONDS = 28 * 86_400
 LOCK_TIMEOUT_SECONDS = 60.0
 
-_SCHEMA = (
+_VERSION_1_SCHEMA = (
     """CREATE TABLE series (
         name TEXT PRIMARY KEY, kind TEXT NOT NULL, unit TEXT NOT NULL, region TEXT NOT NULL,
         interval_seconds INTEGER NOT NULL, first_start INTEGER NOT NULL, "end" INTEGER NOT NULL)""",
@@ -31,7 +31,6 @@ _SCHEMA = (
         name TEXT NOT NULL, start INTEGER NOT NULL, "values" BLOB NOT NULL,
         PRIMARY KEY (name, start))""",
     duplicates.SCHEMA,
-    f"PRAGMA user_version = {FORMAT_VERSION}",
 )
 
 
@@ -46,6 +45,8 @@ class SeriesSummary:
     interval_seconds: int
     first_start: int
     end: int
+    # Whether every value is a published market price.
+    is_public: bool = False
 
 
 @dataclass(frozen=True)
@@ -125,6 +126,7 @@ class HistoryStore:
         same values again changes nothing. A value that differs from the stored one raises
         InputError unless `replace_values` is set. A missing value never erases a stored one.
         A load that repeats another load's readings raises InputError unless `allow_duplicates`.
+        A price is public only if all of its values are, and a public one refuses other values.
         """
         self.path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
         if not self.path.exists():
@@ -177,20 +179,36 @@ class HistoryStore:
         if version == 0:
             connection.execute("PRAGMA page_size = 16384")
             connection.execute("PRAGMA journal_mode = WAL")
+        if version in (0, 1):
             connection.execute("BEGIN IMMEDIATE")
-            if connection.execute("PRAGMA user_version").fetchone() == (0,):
-                for statement in _SCHEMA:
-                    connection.execute(statement)
+            _upgrade_schema(connection)
             connection.execute("COMMIT")
         elif version != FORMAT_VERSION:
             raise StorageError(
                 f"{self.path}: format version {version} is not supported "
-                f"(this release reads version {FORMAT_VERSION}); upgrade cerise"
+                f"(this release reads up to version {FORMAT_VERSION}); upgrade cerise"
             )
 
 
-def _decode_summary(row: tuple[str, str, str, str, int, int, int]) -> SeriesSummary:
-    return SeriesSummary(row[0], SeriesKind(row[1]), *row[2:])
+def _upgrade_schema(connection: sqlite3.Connection) -> None:
+    # Another process may have upgraded the file before this transaction began.
+    (version,) = connection.execute("PRAGMA user_version").fetchone()
+    if version == 0:
+        for statement in _VERSION_1_SCHEMA:
+            connection.execute(statement)
+    if version < 2:
+        connection.execute("ALTER TABLE series ADD COLUMN is_public INTEGER NOT NULL DEFAULT 0")
+        connection.execute(shapes.SCHEMA)
+        index = shapes.ShapeIndex(connection)
+        query = 'SELECT name, start, "values" FROM chunks JOIN series USING (name) WHERE kind = ?'
+        for name, start, data in connection.execute(query, (SeriesKind.LOAD.value,)):
+            template = Series(name, SeriesKind.LOAD, "", 0, 0, np.empty(0))
+            index.record_chunk(_decode_chunk(template, start, data))
+        connection.execute("PRAGMA user_version = 2")
+
+
+def _decode_summary(row: tuple[str, str, str, str, int, int, int, int]) -> SeriesSummary:
+    return SeriesSummary(row[0], SeriesKind(row[1]), *row[2:7], bool(row[7]))
 
 
 def _find_summary(connection: sqlite3.Connection, name: str) -> SeriesSummary | None:
@@ -229,8 +247,13 @@ def _merge_summary(connection: sqlite3.Connection, series: Series) -> None:
             f"series {series.name!r} is stored as a {stored.kind} in {stored.unit}, but the new "
             f"values are a {series.kind} in {series.unit}; import them under another name"
         )
+    if stored.is_public and not series.is_public:
+        raise InputError(
+            f"series {series.name!r} is stored as a public price, which training uses without "
+            "noise; pass --public-prices if the new values are published too, or use --name"
+        )
     connection.execute(
-        "INSERT OR REPLACE INTO series VALUES (?, ?, ?, ?, ?, ?, ?)",
+        "INSERT OR REPLACE INTO series VALUES (?, ?, ?, ?, ?, ?, ?, ?)",
         (
             series.name,
             series.kind.value,
@@ -239,6 +262,7 @@ def _merge_summary(connection: sqlite3.Connection, series: Series) -> None:
             math.gcd(series.interval_seconds, stored.interval_seconds),
             min(series.first_start, stored.first_start),
             max(series.end, stored.end),
+            stored.is_public and series.kind is SeriesKind.PRICE,
         ),
     )
 

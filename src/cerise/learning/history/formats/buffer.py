@@ -24,6 +24,7 @@ class SeriesKey(NamedTuple):
     interval_seconds: int = 0
     region: str = ""
     channel: str = ""
+    is_public: bool = False
 
 
 class ReadingBuffer:

@@ -84,7 +84,7 @@ def _build_key(time_series: Element, period: Element) -> SeriesKey:
     if match is None:
         raise InputError(f"resolution {resolution!r} is too coarse; request PT60M or finer")
     interval_seconds = int(match[1]) * (60 if match[2] == "M" else 3600)
-    return SeriesKey(name, classify_unit(unit), unit, interval_seconds)
+    return SeriesKey(name, classify_unit(unit), unit, interval_seconds, is_public=True)
 
 
 def _read_period(

@@ -53,7 +53,15 @@ def build_series(key: SeriesKey, starts: Timestamps, values: Values) -> Iterator
     grid = np.full(indices[-1] + 1, np.nan)
     grid[indices] = values
     yield Series(
-        key.name, key.kind, key.unit, int(starts[0]), step_seconds, grid, key.region, key.channel
+        key.name,
+        key.kind,
+        key.unit,
+        int(starts[0]),
+        step_seconds,
+        grid,
+        key.region,
+        key.channel,
+        key.is_public,
     )
 
 

@@ -42,6 +42,8 @@ class ValueColumn:
     label: str
     unit: str
     is_excluded: bool = False
+    # Whether the header is a publisher's, as opposed to one that a user added to its file.
+    is_public: bool = False
 
 
 @dataclass(frozen=True)

@@ -38,7 +38,7 @@ def apply_publisher_conventions(layout: Layout) -> Layout:
 
 
 def _apply_aemo(layout: Layout, names: list[str]) -> Layout:
-    columns = [ValueColumn(names.index("rrp"), "RRP", "AUD/MWh")]
+    columns = [ValueColumn(names.index("rrp"), "RRP", "AUD/MWh", is_public=True)]
     columns += [
         ValueColumn(index, "TOTALDEMAND", "MW", is_excluded=True)
         for index, name in enumerate(names)
@@ -56,7 +56,11 @@ def _apply_aemo(layout: Layout, names: list[str]) -> Layout:
 def _apply_smard(layout: Layout, default_decimal: str) -> Layout:
     # "∅" marks an average over zones. Columns in MWh are national totals, not sites.
     columns = tuple(
-        replace(column, is_excluded=column.label.startswith("∅") or "/" not in column.unit)
+        replace(
+            column,
+            is_excluded=column.label.startswith("∅") or "/" not in column.unit,
+            is_public=bool(_SMARD_HEADER.fullmatch(layout.headers[column.index])),
+        )
         for column in layout.value_columns
     )
     return replace(
@@ -72,6 +76,7 @@ def _apply_entsoe(layout: Layout, names: list[str], timezone: str) -> Layout:
             column,
             label=zone_headers[0] if zone_headers else column.label,
             is_excluded="/" not in column.unit,
+            is_public=names[column.index].startswith("day ahead"),
         )
         for column in layout.value_columns
         if column.unit and "intraday" not in names[column.index]

@@ -201,4 +201,5 @@ def _build_key(
         unit,
         60 * (options.interval_minutes or 0),
         "" if layout.region_index is None else cells[layout.region_index],
+        is_public=column.is_public,
     )
