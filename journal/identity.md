@@ -36,11 +36,9 @@ contains them: approval and renewal are each one new revision, and a node that f
 for its own key loads it into its live TLS contexts. This adds about 1 KB for each node to the
 manifest.
 
-Listing each node's key also removes the need for a revocation list: a replaced machine's
-certificate is still valid, but nodes refuse a key that the manifest does not list. Sites check only
-the authority's signature and the name, so that a site with an old manifest survives a gateway
-replacement. A stolen gateway key can therefore impersonate that gateway to sites until its
-certificate expires.
+A replaced machine's certificate is still valid, but nodes refuse a key that the manifest does not
+list. We took that to remove the need for a revocation list. It did not for clients or for the
+administrator: see [key-revocation.md](key-revocation.md).
 
 The cluster ID is a hash of the authority's key instead of a random value, so comparing one short
 string authenticates the first manifest.

@@ -1,5 +1,6 @@
 """`cerise member`."""
 
+import base64
 from pathlib import Path
 
 import click
@@ -203,8 +204,14 @@ def list_members(cluster_directory: Path) -> None:
         }
         for node in alliance.nodes
     ]
+    # The form of curl's --pinnedpubkey. It is too wide for the table.
+    pins = (base64.b64encode(bytes.fromhex(node.key_fingerprint)) for node in alliance.nodes)
+    nodes = [
+        row | {"key_pin": f"sha256//{pin.decode()}" if pin else None}
+        for row, pin in zip(rows, pins, strict=True)
+    ]
     print_result(
-        {"cluster_id": alliance.cluster_id, "revision": alliance.revision, "nodes": rows},
+        {"cluster_id": alliance.cluster_id, "revision": alliance.revision, "nodes": nodes},
         lambda: (
             f"Cluster {alliance.cluster_id}, revision {alliance.revision}\n"
             + format_table([key.upper() for key in rows[0]], [list(row.values()) for row in rows])
