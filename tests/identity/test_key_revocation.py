@@ -22,6 +22,9 @@ from cerise.errors import InputError, UnavailableError
 from cerise.identity.principal import TokenRole
 from cerise.identity.tls import NodeTls, create_admin_context, get_server_name
 from cerise.runtime.gossip import pull_update
+from cerise.site.controller import Site
+from cerise.site.forecasts import ForecastSource
+from cerise.site.settings import SiteSettings
 from cerise.site.view import AllianceView
 from cerise.transport.http.client import HttpsConnection
 from cerise.transport.tls_server import AcceptedStream, TlsServer
@@ -211,6 +214,46 @@ async def test_open_https_connection_of_a_site_sends_nothing_after_the_revocatio
 
         response = await connection.fetch("/", {"authorization": replacement.token}, 1, 1)
     assert "revokes the key" in response.error
+    assert gateway.received == b""
+
+
+def create_site(view: AllianceView, token: str) -> Site:
+    return Site(
+        view,
+        token,
+        SiteSettings(kind="data_center", power_cap_kw=100, movable_kw=50),
+        prices=ForecastSource(lambda _: {}, 300, is_meter=False),
+        meter=ForecastSource(lambda _: {}, 300, is_meter=True),
+        apply_setpoints=lambda _: asyncio.sleep(0),
+    )
+
+
+@run_in_loop
+async def test_site_without_a_model_server_gets_the_manifest_from_a_gateway(
+    replacement: Replacement,
+) -> None:
+    received = asyncio.get_running_loop().create_future()
+    view = AllianceView(replacement.old_cluster.alliance, received.set_result)
+
+    async with create_site(view, issue_test_token(replacement.cluster)):
+        actual = await asyncio.wait_for(received, TIMEOUT_SECONDS)
+
+    assert actual == read_manifest(replacement.cluster.path)
+
+
+@run_in_loop
+async def test_site_applies_its_operators_manifest_to_the_gateways(
+    replacement: Replacement,
+) -> None:
+    view = AllianceView(replacement.old_cluster.alliance)
+    south_index = view.alliance.topology.get_region_index("south")
+    site = create_site(view, issue_test_token(replacement.cluster, region_index=south_index))
+
+    view.adopt_manifest(read_manifest(replacement.cluster.path))
+
+    with contextlib.closing(OldGateway(replacement.old_cluster)) as gateway:
+        async with site:
+            await asyncio.wait_for(gateway.closed.wait(), TIMEOUT_SECONDS)
     assert gateway.received == b""
 
 

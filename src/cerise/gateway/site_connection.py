@@ -90,7 +90,9 @@ class SiteConnection:
                 elif (other_frame_count := other_frame_count + 1) <= wire.MAX_PIPELINED_FRAME_COUNT:
                     self._handle_frame(kind, payload)
                 else:
-                    message = f"more than {other_frame_count - 1} CALL and PING frames came at once"
+                    message = (
+                        f"more than {other_frame_count - 1} frames besides REQUESTS came at once"
+                    )
                     raise _FrameError(FailureCode.UNAVAILABLE, f"{message}; wait for their replies")
         except _FrameError as error:
             # The requests read together with the bad frame could not be answered, so none is run.
