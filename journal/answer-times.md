@@ -38,8 +38,8 @@ their gains, except that the two for a cut were measured together. Cells are mis
 
 The catch-up window shows no gain beyond the noise. It stays because it removed the leader's stall, and
 it costs 1 to 4 s of a rejoin here. Its first version never spent the credit for the log's growth, so
-the first "after" run paced only snapshots; a unit test found that. That run's 67 misses came before and
-after the transfer, not during it.
+the first "after" run paced only snapshots; a unit test found that. Of that run's 67 misses, 37 came about
+when a transfer began, and 30 five seconds after the replica was ready.
 
 ## What remains
 The hosts took up to 18% of a machine's CPU time from it, and a leader's log write took 2 to 5.5 ms on
