@@ -35,6 +35,7 @@ from tests.support.clusters import (
     issue_test_token,
     run_cerise,
     run_cerise_json,
+    run_cluster,
     wait_until,
 )
 from tests.support.event_loop import run_in_loop
@@ -53,17 +54,21 @@ class Replacement:
     token: str
 
 
+def replace_node(cluster: LocalCluster, name: str) -> None:
+    directory = cluster.get_node_directory(name)
+    shutil.rmtree(directory.path)
+    request = create_request(directory, read_manifest(cluster.path), name, None)
+    approve_requests(ClusterDirectory(cluster.path), [request], allow_replacement=True)
+    install_approval(directory, read_manifest(cluster.path), "test")
+
+
 @pytest.fixture(scope="module")
 def replacement(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Replacement]:
     path = tmp_path_factory.mktemp("replacement")
     with create_cluster(path / "new") as cluster:
         shutil.copytree(cluster.path, path / "old")
         for name in (RUNNING_NAME, STOLEN_NAME):
-            directory = cluster.get_node_directory(name)
-            shutil.rmtree(directory.path)
-            request = create_request(directory, read_manifest(cluster.path), name, None)
-            approve_requests(ClusterDirectory(cluster.path), [request], allow_replacement=True)
-            install_approval(directory, read_manifest(cluster.path), "test")
+            replace_node(cluster, name)
         cluster.start_node(RUNNING_NAME, wait=False)
         wait_until(lambda: "site_connection_count" in cluster.get_node_status(RUNNING_NAME))
         south_index = cluster.alliance.topology.get_region_index("south")
@@ -281,6 +286,20 @@ def test_old_request_cannot_reinstate_a_revoked_key(replacement: Replacement) ->
 
     with pytest.raises(InputError, match="is revoked"):
         approve_requests(authority, [request], allow_replacement=True)
+
+
+def test_forced_recovery_skips_a_replica_with_a_newer_key(tmp_path: Path) -> None:
+    with run_cluster(tmp_path, format_topology(("north", "south"))) as cluster:
+        cluster.kill_node(*(f"north-replica-{index}" for index in range(3)), "south-replica-0")
+        old_manifest = read_manifest(cluster.path)
+        replace_node(cluster, "south-replica-0")
+        cluster.start_node("south-replica-0")
+        survivor_path = cluster.get_node_directory("north-replica-0").path
+        (survivor_path / "alliance.json").write_bytes(old_manifest)
+
+        run_cerise("node", "force-recover", survivor_path, "--confirm")
+
+        assert load_alliance(survivor_path).revision == cluster.alliance.revision
 
 
 def test_removing_a_node_revokes_its_key(tmp_path: Path) -> None:

@@ -6,7 +6,7 @@ import contextlib
 from cerise.cluster.roles import RAFT_ROLES, get_group_key
 from cerise.config.alliance import Node, Role
 from cerise.config.layout import NodeDirectory
-from cerise.errors import InputError, UnavailableError
+from cerise.errors import AuthorizationError, InputError, UnavailableError
 from cerise.raft.force_recovery import force_recover
 from cerise.raft.inspection import StorageReport
 from cerise.runtime.context import NodeContext
@@ -39,7 +39,8 @@ async def _install_latest_manifest(context: NodeContext) -> None:
     """Update a backup's manifest. A region rebuilds only from the regions that it knows of."""
 
     async def pull_from_replica(replica: Node) -> None:
-        with contextlib.suppress(UnavailableError):
+        # A replica that was replaced after the backup has a key that this manifest does not list.
+        with contextlib.suppress(UnavailableError, AuthorizationError):
             update = await pull_update(context.alliance, replica, context.tls.peer_client)
             install_update(context.directory.path, update)
 
