@@ -168,6 +168,16 @@ def test_acknowledgement_restores_a_revocation_that_reached_only_its_site(grid):
     assert north.get_reserved_kw(NORTH_TO_CENTRAL) == central.get_reserved_kw(CENTRAL_TO_SOUTH) == 0
 
 
+def test_acknowledgement_does_not_revoke_a_finished_shift(grid):
+    north, central, _ = grid.regions
+    request = grid.book_shift(north, central, 1000)
+    recover_without_loss(grid, north)
+    grid.time_ms += 3 * INTERVAL_MS
+
+    assert north.submit(request, Kind.ACKNOWLEDGE_REVOCATION)["status"] == Status.ACCEPTED
+    assert north.get_reserved_kw(NORTH_TO_CENTRAL) == 1000
+
+
 def test_hold_of_a_forgotten_refusal_is_released_and_creates_no_shift(grid):
     north, central, _ = grid.regions
     request = grid.create_request(SOUTH, 300_000)

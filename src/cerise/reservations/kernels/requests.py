@@ -105,12 +105,12 @@ def _apply_to_known_shift(
         _reject_invalid(state, request, Defect.ID_CONFLICT.value)
         return
     had_waiter = shift.status == Status.PENDING or shift.status == Status.CANCELLING
+    has_ended = get_end_interval(shift) <= state.registers[0].current_interval
     reason = shift.reason
     if is_unacknowledged(shift):
         if request.kind == Kind.CANCEL or request.kind == Kind.ACKNOWLEDGE_REVOCATION:
             complete_revocation(state, shift)
     elif request.kind == Kind.CANCEL:
-        has_ended = get_end_interval(shift) <= state.registers[0].current_interval
         if shift.status == Status.ACCEPTED and has_ended:
             reason = Reason.EXPIRED.value
         elif shift.status == Status.ACCEPTED or shift.status == Status.PENDING:
@@ -119,6 +119,7 @@ def _apply_to_known_shift(
         request.kind == Kind.ACKNOWLEDGE_REVOCATION
         and shift.status == Status.ACCEPTED
         and recovery_epoch > 0
+        and not has_ended
     ):
         # The site has stopped the load for a revocation that the forced recovery lost.
         shift.reason = reason = Reason.REGION_RECOVERED.value
