@@ -119,6 +119,15 @@ def test_altered_copy_is_refused_in_daily_parts_and_after_a_removal(store: Histo
             store.append_series([copy.select_range(day_start, day_start + DAY_SECONDS)])
 
 
+def test_old_readings_of_a_removed_meter_are_not_compared_by_shape(store: HistoryStore) -> None:
+    store.append_series([create_month("depot")])
+    store.remove_series(["depot"])
+
+    store.append_series([create_month("renamed")])
+
+    assert list_names(store) == ["renamed"]
+
+
 def test_allowed_copy_does_not_block_later_readings(store: HistoryStore) -> None:
     middle = START + 15 * DAY_SECONDS
     copy = replace(MONTH, values=2 * MONTH.values).select_range(START, middle)

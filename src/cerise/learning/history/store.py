@@ -155,10 +155,11 @@ class HistoryStore:
             for table in ("series", "chunks"):
                 connection.executemany(f"DELETE FROM {table} WHERE name = ?", zip(names))
             # Under another name, recent readings would fall into other blocks and train again.
-            connection.executemany(
-                "DELETE FROM fingerprints WHERE name = ? AND start < ?",
-                ((name, time.time() - 2 * CHUNK_SECONDS) for name in names),
-            )
+            for table in ("fingerprints", "shapes"):
+                connection.executemany(
+                    f"DELETE FROM {table} WHERE name = ? AND start < ?",
+                    ((name, time.time() - 2 * CHUNK_SECONDS) for name in names),
+                )
 
     @contextmanager
     def _open_transaction(self, mode: str) -> Iterator[sqlite3.Connection]:
