@@ -1,10 +1,11 @@
 """One simulated group that runs the ledger, and the randomized run of a seed."""
 
+import dataclasses
 import functools
 from collections import Counter
 
 from cerise.raft.messages import CHUNK_BYTES
-from cerise.raft.timing import RaftOptions
+from cerise.raft.timing import WIDE_AREA_OPTIONS, RaftOptions
 from tests.raft.ledger import Ledger, chain_digest
 from tests.simulation.events import InvariantError
 from tests.simulation.faults import RandomFaults
@@ -12,6 +13,10 @@ from tests.simulation.node import SimulatedNode
 from tests.simulation.simulation import SIMULATION_OPTIONS, Simulation
 
 NO_SNAPSHOTS = 10**9
+# The aggregators' window, which holds several snapshot chunks.
+_LARGE_WINDOW_OPTIONS = dataclasses.replace(
+    SIMULATION_OPTIONS, catch_up_window_bytes=WIDE_AREA_OPTIONS.catch_up_window_bytes
+)
 
 
 class Scenario:
@@ -104,6 +109,7 @@ def run_random_scenario(seed: int) -> Counter[str]:
         member_count=5 if seed % 2 else 3,
         snapshot_interval=(7, 30, NO_SNAPSHOTS)[seed % 3],
         file_size=(0, 100, 100, 100, 100, 100, 2 * CHUNK_BYTES + 1)[seed % 7] if seed % 3 else 50,
+        options=_LARGE_WINDOW_OPTIONS if seed // 18 % 2 else SIMULATION_OPTIONS,
     )
     scenario.start_load(mean_gap_seconds=0.008)
     faults = RandomFaults(scenario.simulation, mean_gap_seconds=(0.03, 0.1, 0.2)[seed // 6 % 3])
