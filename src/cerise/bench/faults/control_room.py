@@ -74,10 +74,10 @@ class ControlRoom:
             )
         return first
 
-    async def read_lines(self, first: int, count: int = WINDOW_INTERVAL_COUNT) -> list[LineTotals]:
+    async def read_lines(self, first: int) -> list[LineTotals]:
         async with self._connect_client(TokenRole.VIEWER, 0) as client:
             lines = [
-                await self._read_intervals(client, direction, first, count)
+                await self._read_intervals(client, direction, first, WINDOW_INTERVAL_COUNT)
                 for direction in self._directions
             ]
         return [
