@@ -48,10 +48,11 @@ class Timeouts:
     def find_waiting_keys(self, region_mask: int) -> Records:
         """Return the keys of the shifts that await the vote of a region in `region_mask`."""
         pending = select_open_shifts(self._machine, Status.PENDING)
+        # These three are indexed by [shift, hop].
         regions = self._machine.routing.importers[pending["route"]].astype(np.int64)
-        is_awaited = pending["awaited_mask"][:, None] >> np.arange(regions.shape[1])
-        is_waiting = (is_awaited & region_mask >> regions & 1).any(axis=1)
-        return copy_prefixes(pending[is_waiting], OPERATION_DTYPE)
+        is_awaited = (pending["awaited_mask"][:, None] >> np.arange(regions.shape[1])) & 1
+        is_selected = (region_mask >> regions) & 1
+        return copy_prefixes(pending[(is_awaited & is_selected).any(axis=1)], OPERATION_DTYPE)
 
     def take_ended_revocations(self) -> Records:
         """Return, once in each interval, the unacknowledged revoked shifts that have ended."""
