@@ -145,7 +145,7 @@ class RequestTable:
         return self._resent_tags[slots] == self._live_tags[slots]  # type: ignore[no-any-return]
 
     def store_cancelling(self, answers: Records, slots: Slots) -> None:
-        """Keep CANCELLING answers for the deadline."""
+        """Keep CANCELLING answers, in case no final answer arrives in time."""
         self._cancelling_answers.put(slots, answers)
 
     def find_cancelling(self, slots: Slots) -> tuple[Records, NDArray[np.bool_]]:
