@@ -71,3 +71,40 @@ In that failure, `test_round_publishes_after_an_operator_is_killed[store]`, the 
 operator then exited without a traceback while the test restarted the others. Probably it reached the
 step at which it kills itself after `restore_nodes` had found it alive. The test now waits for
 that operator to be dead before it restores the nodes. The cause was inferred and not reproduced.
+
+## Second review
+It covered the changes since the first, which nobody else had read: the catch-up window, earlier
+timeouts and `cancelling` answers, unconfirmed lines, key revocation (which removes the second caveat
+above), confidential prices and the detection of copied meters. I also read the request path and the
+largest files again.
+
+### Bugs
+Each was found by reading, and has a test that failed before the fix.
+
+| Bug | Fix |
+| --- | --- |
+| `force-recover --confirm` stopped with an authorization error if a replica of another region had been replaced since the backup. The step that fetches a newer manifest failed on the key that only the newer manifest lists | That replica is skipped |
+| For ever after a forced recovery, a site could turn its finished shifts into revoked ones by acknowledging them. Cancelling a finished shift is refused | An acknowledgement ends only a shift whose window has not passed |
+| `data remove` never deleted a meter's name and shape windows, although the manual limits that to 56 days. Old readings were then refused as a copy of a series that no longer existed | They are deleted with the fingerprints |
+
+### Changed tests
+| Test | As strict as before? |
+| --- | --- |
+| The dispatcher's `cancelling` test | Stricter. It bounds the answer to 140-160 ms, and still covers one that is stored until the deadline |
+| `SIMULATION_OPTIONS` | No. Its window of 2,048 bytes cut snapshot downloads from four chunks to one, while aggregators still use four. In the 84 Raft seeds no chunk waited for an earlier one. Now 36 of them use the aggregators' window, and a chunk waits in 28 steps |
+| The recovery seeds | Yes. The checks of answers are unchanged, and limits are checked too. In 30 seeds, shifts ended accepted / cancelled / revoked 1,009 / 540 / 19 times before, and 867 / 735 / 516 times after |
+
+### Design
+The detector of repeated lines found 83 pairs in `src`, 78 by shape alone. The identical ones that I
+opened are signatures and option lists. Vulture's findings are callbacks, serialized fields and
+documented functions. A search for parameters that no caller passes found three; two in `bench` are
+removed, and `quorum` of `Roster.verify_certificate` remains.
+
+| Declined | Reason |
+| --- | --- |
+| Lift the catch-up window while the follower is needed for a majority | The region then commits nothing until the transfer ends, so the window protects no request and prolongs the outage. Only considered: it needs a measurement on separate machines |
+| Let an acknowledgement end only shifts from before the recovery | The state does not hold the recovery's log time, and the site may cancel such a shift anyway |
+| Check whether a gateway knows the MANIFEST frame | No released gateway lacks it |
+| One queue for the dispatcher's two deadlines | The earlier one would need an index into a deque, which is no simpler |
+| One class for `AllianceView` and `ManifestTracker` | The first is shared by a process's sites and imports `rounds` and `learning`. The second belongs to one client. They share about four lines |
+| Call `get_record_size` in `take_records` | It would add a call for each entry sent or applied |
