@@ -41,6 +41,9 @@ it costs 1 to 4 s of a rejoin here. Its first version never spent the credit for
 the first "after" run paced only snapshots; a unit test found that. Of that run's 67 misses, 37 came about
 when a transfer began, and 30 five seconds after the replica was ready.
 
+A review noted that the window also held back a follower without which nothing could commit. Such a
+follower now gets entries at full speed. Only the simulator tests that.
+
 ## What remains
 The hosts took up to 18% of a machine's CPU time from it, and a leader's log write took 2 to 5.5 ms on
 average. While one replica of three is down, a delay of either other delays every commit. Some

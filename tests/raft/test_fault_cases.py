@@ -328,6 +328,25 @@ def test_wiped_follower_catches_up_through_a_small_window() -> None:
     assert 0 < max(inflight_sizes) < 2 * scenario.group.options.catch_up_window_bytes
 
 
+def test_follower_that_the_majority_needs_catches_up_at_full_speed() -> None:
+    scenario = Scenario()
+    leader, current, lagging = scenario.list_nodes_leader_first()
+    scenario.network.partition([lagging.name], [leader.name, current.name])
+    for number in range(200):
+        scenario.commit_payload(b"%d." % number + bytes(500))
+    current.crash()
+    scenario.network.heal()
+    progress = leader.raft.core.leader.progress_by_slot[lagging.slot]
+    window_bytes = scenario.group.options.catch_up_window_bytes
+
+    scenario.run_until(
+        lambda: progress.is_catching_up and progress.inflight_bytes > 2 * window_bytes
+    )
+
+    scenario.commit_payload(b"after catching up")
+    assert scenario.get_leader() is leader
+
+
 def test_follower_catches_up_although_the_log_grows_faster_than_its_window() -> None:
     options = dataclasses.replace(SIMULATION_OPTIONS, max_message_bytes=32_768)
     scenario = Scenario(options=options)

@@ -202,13 +202,13 @@ class Leader:
         if progress.is_probing or progress.inflight_bytes >= options.max_inflight_bytes:
             return False
         return (
-            not (progress.is_catching_up and progress.inflight)
+            not (progress.inflight and self._is_throttled(progress))
             or progress.credit_bytes >= options.catch_up_window_bytes
         )
 
     def get_max_message_bytes(self, progress: Progress) -> int:
         options = self._state.options
-        if progress.is_catching_up:
+        if self._is_throttled(progress):
             window_bytes = max(options.catch_up_window_bytes, progress.credit_bytes)
             return min(options.max_message_bytes, window_bytes)
         return options.max_message_bytes
@@ -260,6 +260,19 @@ class Leader:
             and progress.next_index > state.commit_index
             and state.now - progress.contact_time < state.options.election_timeout_seconds
         ]
+
+    def _is_throttled(self, progress: Progress) -> bool:
+        """Whether the follower is catching up while a majority commits without it."""
+        if not progress.is_catching_up:
+            return False
+        state = self._state
+        current_count = sum(
+            other.is_voter
+            and not other.is_catching_up
+            and state.now - other.contact_time < state.options.election_timeout_seconds
+            for other in self._followers
+        )
+        return current_count >= state.member_count // 2
 
     def _continue_transfer(self) -> None:
         state = self._state
