@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import dataclasses
+import gc
 import tempfile
 from collections import deque
 from collections.abc import Callable, Iterator
@@ -55,6 +56,8 @@ _RAFT_OPTIONS = dataclasses.replace(
 )
 _SNAPSHOT_ENTRY_COUNT = 48
 _REPORTED_LOG_LINE_COUNT = 40
+# A run allocates many futures and timers, so the garbage collector runs less often than by default.
+_COLLECTION_THRESHOLD = 100_000
 
 
 class SimulatedAlliance:
@@ -161,6 +164,8 @@ def simulate_alliance(
 ) -> Iterator[SimulatedAlliance]:
     """Yield an alliance. An exception gets the seed and the processes' last log lines as notes."""
     with contextlib.ExitStack() as stack:
+        stack.callback(gc.set_threshold, *gc.get_threshold())
+        gc.set_threshold(_COLLECTION_THRESHOLD)
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="cerise-")))
         alliance = SimulatedAlliance(seed, directory, aggregator_count, operator_count, settings)
         replacement_by_target = {

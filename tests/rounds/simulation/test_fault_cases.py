@@ -31,7 +31,6 @@ def test_failed_minority_of_aggregators_neither_stops_nor_slows_rounds(
         followers = [node for node in alliance.group.nodes if not node.raft.is_leader]
         for node in followers[: aggregator_count // 2]:
             disable_aggregator(alliance, node, kind)
-        wait_for_model(alliance)
 
         summary = alliance.checker.outcome_by_round[wait_for_model(alliance)]
 

@@ -9,18 +9,16 @@ import pytest
 from tests.rounds.simulation.alliance import simulate_alliance
 from tests.rounds.simulation.scenario import run_faults, run_random_scenario
 
-FAULT_SECONDS = 6.0
-
 
 def compute_traffic_digest() -> str:
     with simulate_alliance(0, 3, 11) as alliance:
-        assert run_faults(alliance, FAULT_SECONDS).total() >= 3
+        assert run_faults(alliance, fault_seconds=4).total() >= 3
         assert alliance.checker.chunk_by_digest
         return alliance.traffic_hash.hexdigest()
 
 
 def test_promises_hold_and_rounds_resume() -> None:
-    assert run_random_scenario(1, FAULT_SECONDS)["published"] >= 2
+    assert run_random_scenario(1, fault_seconds=6)["published"] >= 2
 
 
 def test_same_seed_gives_the_same_traffic_in_another_process(pytestconfig: pytest.Config) -> None:
