@@ -100,20 +100,17 @@ class Roster:
         return decode_statement(signed.payload, statement_type)
 
     def verify_certificate(
-        self,
-        certificate: Certificate,
-        statement_type: type[StatementType],
-        quorum: int = THRESHOLD,
+        self, certificate: Certificate, statement_type: type[StatementType]
     ) -> StatementType:
-        """Return the statement if `quorum` operators signed it, or raise VerificationError."""
+        """Return the statement if THRESHOLD operators signed it, or raise VerificationError."""
         valid_count = 0
         for operator_index, signature in certificate.signatures.items():
             valid_count += self.is_signature_valid(operator_index, certificate.payload, signature)
-            if valid_count >= quorum:
+            if valid_count >= THRESHOLD:
                 return decode_statement(certificate.payload, statement_type)
         raise VerificationError(
             f"the {statement_type.__name__} certificate has {valid_count} valid signatures by "
-            f"operators of alliance {self.alliance_id} and needs {quorum}"
+            f"operators of alliance {self.alliance_id} and needs {THRESHOLD}"
         )
 
 
