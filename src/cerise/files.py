@@ -1,7 +1,9 @@
 """Durable file operations."""
 
 import os
+from collections.abc import Iterable
 from pathlib import Path
+from typing import BinaryIO
 
 _WRITE_STEP_BYTES = 256 * 1024
 
@@ -30,15 +32,29 @@ def write_file_atomically(path: Path, *parts: bytes | memoryview, mode: int = 0o
     sync_directory(path.parent)
 
 
+def write_in_steps(
+    file: BinaryIO, parts: Iterable[bytes | memoryview], step_byte_count: int
+) -> None:
+    """Write `parts` durably, syncing whenever `step_byte_count` bytes are unsynced.
+
+    The fsync of a log on the same disk waits behind every write submitted before it.
+    """
+    unsynced_byte_count = 0
+    for part in map(memoryview, parts):
+        for start in range(0, len(part), step_byte_count):
+            if unsynced_byte_count >= step_byte_count:
+                os.fdatasync(file.fileno())
+                unsynced_byte_count = 0
+            unsynced_byte_count += file.write(part[start : start + step_byte_count])
+            file.flush()
+    os.fdatasync(file.fileno())
+
+
 def overwrite_file_in_steps(path: Path, data: bytes) -> None:
     """Replace the content of `path`, not atomically, without stalling a log on the same disk.
 
-    A log's fsync waits behind every write submitted before it, so each step is synced before the
-    next, and the file's blocks are reused (journal/shift-benchmark.md).
+    The file's blocks are reused (journal/shift-benchmark.md).
     """
     with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
-        for start in range(0, len(data), _WRITE_STEP_BYTES):
-            file.write(memoryview(data)[start : start + _WRITE_STEP_BYTES])
-            file.flush()
-            os.fdatasync(file.fileno())
+        write_in_steps(file, [data], _WRITE_STEP_BYTES)
         file.truncate()

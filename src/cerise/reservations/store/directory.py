@@ -6,11 +6,10 @@ from collections.abc import Iterable
 from pathlib import Path
 
 from cerise.errors import StorageError
-from cerise.files import sync_directory
+from cerise.files import sync_directory, write_in_steps
 from cerise.reservations.host import Payload
 from cerise.reservations.records import Records, view_bytes
 
-# The log shares the disk, and its fsync waits behind whatever was submitted before it.
 _SYNC_BYTE_COUNT = 1 << 20
 
 
@@ -40,15 +39,7 @@ class DirectoryStorage:
 
     def write_file(self, name: str, parts: Iterable[Payload]) -> None:
         with (self._directory / name).open("xb") as file:
-            unsynced_byte_count = 0
-            for part in parts:
-                for start in range(0, len(part), _SYNC_BYTE_COUNT):
-                    unsynced_byte_count += file.write(part[start : start + _SYNC_BYTE_COUNT])
-                    if unsynced_byte_count >= _SYNC_BYTE_COUNT:
-                        os.fdatasync(file.fileno())
-                        unsynced_byte_count = 0
-            file.flush()
-            os.fsync(file.fileno())
+            write_in_steps(file, parts, _SYNC_BYTE_COUNT)
         sync_directory(self._directory)
 
     def open_file(self, name: str) -> _MappedFile:
