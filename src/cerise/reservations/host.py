@@ -8,7 +8,7 @@ from cerise.reservations.records import Records
 Result = TypeVar("Result")
 Payload = bytes | memoryview
 # Jobs of one queue run in order. A long query must not delay sealing, so each has its own.
-JobQueue = Literal["sealing", "leader", "queries"]
+JobQueue = Literal["sealing", "leader", "queries", "requests", "entries"]
 # What a request waits for on the leader: its batch to close, that batch to commit, and a peer to
 # commit a message and acknowledge it.
 Stage = Literal["batch", "commit", "peer"]

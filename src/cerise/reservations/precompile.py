@@ -6,7 +6,7 @@ A replica also loads every kernel before it joins its group, so that no request 
 import numpy as np
 
 from cerise.reservations.codes import Kind
-from cerise.reservations.kernels import planning, scanning
+from cerise.reservations.kernels import planning, residency, scanning
 from cerise.reservations.kernels.clock import advance_log_time
 from cerise.reservations.kernels.directives import apply_directives
 from cerise.reservations.kernels.messages import apply_messages
@@ -35,6 +35,12 @@ def load_kernels() -> None:
     planning.add_route_hints(machine.routing.routes, np.empty((0, 0), np.int32), keys)
     planning.retain_pending(machine.store.table, 0, keys)
     planning.select_victims(rows, 0, np.empty(0, np.int64))
+    segments, page_statuses = machine.store.table.segments, np.empty(0, residency.PAGE_STATUS_DTYPE)
+    residency.count_old_ids(np.frombuffer(b"", np.uint64), 0)
+    residency.mark_cold_keys(
+        segments, rows, operations, (0, 0), page_statuses, 0, np.empty(0, bool)
+    )
+    residency.read_pages(segments, rows, keys, (0, 0))
 
 
 if __name__ == "__main__":

@@ -12,11 +12,13 @@ import msgspec
 
 from cerise.config.alliance import Alliance, Role
 from cerise.raft.interface import Entry, RaftHandle, Snapshot
-from cerise.reservations.batch import decode_batch, decode_stream_frame, encode_message
+from cerise.reservations.batch import Batch, decode_batch, decode_stream_frame, encode_message
 from cerise.reservations.gateway_protocol import MAX_REQUESTS_PER_FRAME, FrameKind, Leadership
 from cerise.reservations.host import Host
 from cerise.reservations.inbox import Inbox
+from cerise.reservations.leader.cold_requests import ColdRequests
 from cerise.reservations.leader.leader import Leader
+from cerise.reservations.prefetcher import Prefetcher
 from cerise.reservations.records import OPERATION_DTYPE
 from cerise.reservations.snapshots import Snapshotter, restore_machine
 from cerise.reservations.state_machine import StateMachine
@@ -37,6 +39,9 @@ class Replica:
         self.leader: Leader | None = None
         self.applied_index = 0
         self._snapshotter = Snapshotter(self.machine, raft, host)
+        self._prefetcher = Prefetcher(self.machine, host)
+        self._prefetched_index = 0
+        self._cold_requests: ColdRequests | None = None
         self._inboxes: dict[int, Inbox] = defaultdict(Inbox)
         self._tick_count = 0
 
@@ -47,8 +52,8 @@ class Replica:
                 f"a request frame of {len(payload)} bytes is not 1 to {MAX_REQUESTS_PER_FRAME} "
                 f"records of {OPERATION_DTYPE.itemsize} bytes"
             )
-        if self.leader is not None:
-            self.leader.submit_requests(gateway_index, payload)
+        if self._cold_requests is not None:
+            self._cold_requests.add_requests(gateway_index, payload)
 
     def handle_stream_frame(self, peer: int, slot: int, payload: bytes) -> None:
         """Take a frame whose sender's certificate names the replica `slot` of the region `peer`."""
@@ -76,6 +81,8 @@ class Replica:
         for entry in entries:
             if entry.payload:
                 batch = decode_batch(entry.payload)
+                if self._defer_if_cold(batch, entry.log_index):
+                    break
                 operation_count = batch.count_operations()
                 if operation_count > self.machine.store.free_row_count:
                     self._snapshotter.start_snapshot(self.applied_index, operation_count)
@@ -98,6 +105,7 @@ class Replica:
         self.applied_index = snapshot.log_index
         self._snapshotter.close()
         self._snapshotter = Snapshotter(self.machine, self.raft, self.host)
+        self._prefetcher = Prefetcher(self.machine, self.host)
 
     def handle_leadership_change(self) -> None:
         if self.leader is not None and self.raft.is_leader and self.leader.term == self.raft.term:
@@ -105,11 +113,17 @@ class Replica:
         self._end_leadership()
         if self.raft.is_leader:
             self.leader = Leader(self.machine, self.raft, self.host, self.alliance, self._inboxes)
+            max_wait_seconds = self.alliance.topology.reservations.deadline_ms / 2000
+            self._cold_requests = ColdRequests(
+                self._prefetcher, self.host, self.leader.submit_requests, max_wait_seconds
+            )
         for gateway_index in self._list_gateway_indexes():
             self.synchronize_gateway(gateway_index)
         self.handle_tick()
 
     def handle_tick(self) -> None:
+        if self._cold_requests is not None:
+            self._cold_requests.handle_tick()
         if self.leader is not None:
             self.host.schedule_tick()
             self.leader.handle_tick()
@@ -134,6 +148,17 @@ class Replica:
         if self.leader is not None:
             self.leader.update_alliance(alliance)
 
+    def _defer_if_cold(self, batch: Batch, log_index: int) -> bool:
+        """Return whether the entry must wait for the disk. It waits at most once."""
+        if log_index == self._prefetched_index:
+            return False
+        groups = self._prefetcher.find_cold_keys(batch)
+        if groups:
+            self._prefetched_index = log_index
+            self.raft.defer_entries(log_index)
+            self._prefetcher.read_keys("entries", groups, self.raft.resume_entries)
+        return bool(groups)
+
     def _list_gateway_indexes(self) -> list[int]:
         return [node.index for node in self.alliance.list_nodes(Role.GATEWAY, self.machine.region)]
 
@@ -142,6 +167,9 @@ class Replica:
         self.host.send_to_gateway(gateway_index, FrameKind.LEADERSHIP, encode_message(leadership))
 
     def _end_leadership(self) -> None:
+        if self._cold_requests is not None:
+            self._cold_requests.close()
+            self._cold_requests = None
         leader, self.leader = self.leader, None
         if leader is not None:
             leader.close()

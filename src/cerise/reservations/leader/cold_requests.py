@@ -1,0 +1,155 @@
+"""Keeps requests for cold keys out of the log until their pages are resident."""
+
+from collections import defaultdict, deque
+from collections.abc import Callable, Iterable
+from typing import NamedTuple
+
+import numpy as np
+
+from cerise.reservations.codes import Kind, Reason, Status
+from cerise.reservations.gateway_protocol import FrameKind
+from cerise.reservations.host import Host
+from cerise.reservations.leader.leader import TICK_SECONDS
+from cerise.reservations.prefetcher import Prefetcher
+from cerise.reservations.records import (
+    OPERATION_DTYPE,
+    Records,
+    create_answers,
+    view_bytes,
+    view_operations,
+)
+
+_RECORD_SIZE = OPERATION_DTYPE.itemsize
+# At most MAX_REQUESTS_PER_FRAME, so that the rejections of all waiting requests fit in one frame.
+_MAX_WAITING_COUNT = 2048
+_MAX_WAITING_COUNT_PER_SITE = 512
+# Followers and participants apply nothing while they read the same group, so groups are small and
+# reading takes only a share of the time.
+_GROUP_SIZE = 16
+_READ_TIME_SHARE = 0.5
+# A participant may need its disk even if this replica does not.
+_MIN_CANCELLATION_SECONDS = 0.0002
+
+
+class _Request(NamedTuple):
+    site_key: int
+    gateway_index: int
+    expiry_seconds: float
+    record: bytes
+
+
+def _join_by_gateway(requests: Iterable[_Request]) -> list[tuple[int, bytes]]:
+    records: dict[int, list[bytes]] = defaultdict(list)
+    for request in requests:
+        records[request.gateway_index].append(request.record)
+    return [(gateway_index, b"".join(parts)) for gateway_index, parts in records.items()]
+
+
+class ColdRequests:
+    """A FIFO for each site, served round-robin. Every request is submitted or rejected."""
+
+    def __init__(
+        self,
+        prefetcher: Prefetcher,
+        host: Host,
+        submit_requests: Callable[[int, bytes], None],
+        max_wait_seconds: float,
+    ) -> None:
+        self._prefetcher = prefetcher
+        self._host = host
+        self._submit_requests = submit_requests
+        self._max_wait_seconds = max_wait_seconds
+        # By site key, in the order of service. No queue is empty.
+        self._queues: dict[int, deque[_Request]] = defaultdict(deque)
+        self._waiting_count = 0
+        # The requests whose pages are being read.
+        self._group: list[_Request] = []
+        self._next_read_seconds = 0.0
+
+    def close(self) -> None:
+        """Drop all requests. The gateways send them to the next leader."""
+        self._queues.clear()
+        self._group.clear()
+
+    def add_requests(self, gateway_index: int, payload: bytes) -> None:
+        """Submit the requests that need no disk, and queue or reject the others."""
+        if not self._prefetcher.has_old_keys(payload):
+            self._submit_requests(gateway_index, payload)
+            return
+        requests = view_operations(payload)
+        must_wait = self._prefetcher.mark_cold_keys(requests, self._prefetcher.region)
+        indexes = self._prefetcher.mark_old_keys(requests).nonzero()[0]
+        site_keys = requests["site_key"][indexes].tolist()
+        reading_site_keys = {request.site_key for request in self._group}
+        expiry_seconds = self._host.get_monotonic_seconds() + self._max_wait_seconds
+        rejected_indexes = []
+        for index, site_key in zip(indexes.tolist(), site_keys, strict=True):
+            queued_count = len(self._queues.get(site_key, ()))
+            # A resident key must not overtake an earlier request for the same shift.
+            if not (queued_count or site_key in reading_site_keys or must_wait[index]):
+                continue
+            must_wait[index] = True
+            if (
+                queued_count < _MAX_WAITING_COUNT_PER_SITE
+                and self._waiting_count < _MAX_WAITING_COUNT
+            ):
+                record = payload[index * _RECORD_SIZE : (index + 1) * _RECORD_SIZE]
+                request = _Request(site_key, gateway_index, expiry_seconds, record)
+                self._queues[site_key].append(request)
+                self._waiting_count += 1
+            else:
+                rejected_indexes.append(index)
+        if ready := requests.compress(~must_wait).tobytes():
+            self._submit_requests(gateway_index, ready)
+        if rejected_indexes:
+            self._reject_requests(gateway_index, requests.take(rejected_indexes))
+        self._start_read()
+
+    def handle_tick(self) -> None:
+        """Reject the requests that have waited `max_wait_seconds`, and continue reading."""
+        now = self._host.get_monotonic_seconds()
+        expired = []
+        for site_key, queue in list(self._queues.items()):
+            while queue and queue[0].expiry_seconds < now:
+                expired.append(queue.popleft())
+            if not queue:
+                del self._queues[site_key]
+        self._waiting_count -= len(expired)
+        for gateway_index, payload in _join_by_gateway(expired):
+            self._reject_requests(gateway_index, view_operations(payload))
+        self._start_read()
+
+    def _start_read(self) -> None:
+        now = self._host.get_monotonic_seconds()
+        if self._group or not self._queues or now < self._next_read_seconds:
+            return
+        while self._queues and len(self._group) < _GROUP_SIZE:
+            site_key = next(iter(self._queues))
+            queue = self._queues.pop(site_key)
+            self._group.append(queue.popleft())
+            if queue:
+                self._queues[site_key] = queue
+        self._waiting_count -= len(self._group)
+        records = bytearray().join(request.record for request in self._group)
+        keys = np.frombuffer(records, OPERATION_DTYPE)
+        self._prefetcher.read_keys(
+            "requests", [(keys, self._prefetcher.region)], lambda: self._finish_read(keys, now)
+        )
+
+    def _finish_read(self, keys: Records, start_seconds: float) -> None:
+        read_seconds = max(
+            self._host.get_monotonic_seconds() - start_seconds,
+            keys["kind"].tolist().count(Kind.CANCEL) * _MIN_CANCELLATION_SECONDS,
+        )
+        # A pause may last until the next tick, so up to one tick of unused time carries over.
+        self._next_read_seconds = max(self._next_read_seconds, start_seconds - TICK_SECONDS)
+        self._next_read_seconds += read_seconds / _READ_TIME_SHARE
+        group, self._group = self._group, []
+        for gateway_index, payload in _join_by_gateway(group):
+            self._submit_requests(gateway_index, payload)
+        self._start_read()
+
+    def _reject_requests(self, gateway_index: int, requests: Records) -> None:
+        region = self._prefetcher.region
+        answers = create_answers(requests, region, Status.REJECTED, Reason.OVERLOADED)
+        self._host.send_to_gateway(gateway_index, FrameKind.ANSWERS, view_bytes(answers))

@@ -1,0 +1,92 @@
+"""Reads the sealed rows of old shifts in the background, so that the event loop never waits.
+
+A key is old if its ID is below the admission floor, and cold if looking it up may need the disk.
+Files with newer IDs have just been written, and count as resident.
+"""
+
+from collections.abc import Callable, Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from cerise.reservations.batch import Batch
+from cerise.reservations.codes import Kind
+from cerise.reservations.host import Host, JobQueue
+from cerise.reservations.kernels import residency
+from cerise.reservations.records import SHIFT_DTYPE, Records, view_operations
+from cerise.reservations.state_machine import StateMachine
+
+# More old keys than this all count as cold, because checking them would delay the loop.
+_MAX_CHECKED_KEY_COUNT = 64
+_PAGE_STATUS_COUNT = 2**15
+_NO_ROWS = np.empty(0, SHIFT_DTYPE)
+
+# OPERATION_DTYPE records, and their source region.
+KeyGroup = tuple[Records, int]
+
+
+class Prefetcher:
+    """Serves one StateMachine, which it never changes."""
+
+    def __init__(self, machine: StateMachine, host: Host) -> None:
+        self.region = machine.region
+        self._machine = machine
+        self._host = host
+        self._page_statuses = np.zeros(_PAGE_STATUS_COUNT, residency.PAGE_STATUS_DTYPE)
+
+    def has_old_keys(self, operations: bytes) -> bool:
+        words = np.frombuffer(operations, np.uint64)
+        return residency.count_old_ids(words, self._get_floor_ms()) > 0
+
+    def mark_old_keys(self, keys: Records) -> NDArray[np.bool_]:
+        return keys["id_high"] >> 16 < self._get_floor_ms()
+
+    def mark_cold_keys(self, keys: Records, source: int) -> NDArray[np.bool_]:
+        is_cold = self.mark_old_keys(keys)
+        if np.count_nonzero(is_cold) <= _MAX_CHECKED_KEY_COUNT:
+            residency.mark_cold_keys(
+                self._machine.store.table.segments,
+                _NO_ROWS,
+                keys,
+                (source, self.region),
+                self._page_statuses,
+                self._machine.get_register("log_time_ms") // 1000,
+                is_cold,
+            )
+        return is_cold
+
+    def find_cold_keys(self, batch: Batch) -> list[KeyGroup]:
+        """Return the keys that must be read before `batch` is applied."""
+        parts, sources = [batch.requests], [self.region]
+        for chunk in batch.chunks:
+            parts.append(chunk.messages)
+            sources.append(chunk.sender)
+        for directive in batch.directives:
+            parts.append(directive.keys)
+            is_own = directive.kind == Kind.RESEND_AS_SOURCE
+            sources.append(self.region if is_own else directive.region)
+        if not self.has_old_keys(b"".join(parts)):
+            return []
+        return [
+            (keys.compress(is_cold), source)
+            for keys, source in zip(map(view_operations, parts), sources, strict=True)
+            if len(keys) > 0 and np.count_nonzero(is_cold := self.mark_cold_keys(keys, source))
+        ]
+
+    def read_keys(
+        self, queue: JobQueue, groups: Sequence[KeyGroup], callback: Callable[[], None]
+    ) -> None:
+        """Call back once the pages of the keys have been read."""
+        store = self._machine.store
+        segments, files = store.table.segments, store.files
+
+        def read_groups() -> object:
+            for keys, source in groups:
+                residency.read_pages(segments, _NO_ROWS, keys, (source, self.region))
+            # `segments` holds bare addresses. This reference keeps replaced files mapped.
+            return files
+
+        self._host.run_job(queue, read_groups, lambda _files: callback())
+
+    def _get_floor_ms(self) -> int:
+        return self._machine.get_register("admission_floor_ms")
