@@ -40,12 +40,12 @@ def write_in_steps(
     The fsync of a log on the same disk waits behind every write submitted before it.
     """
     unsynced_byte_count = 0
-    for part in map(memoryview, parts):
+    for part in parts:
         for start in range(0, len(part), step_byte_count):
             if unsynced_byte_count >= step_byte_count:
                 os.fdatasync(file.fileno())
                 unsynced_byte_count = 0
-            unsynced_byte_count += file.write(part[start : start + step_byte_count])
+            unsynced_byte_count += file.write(memoryview(part)[start : start + step_byte_count])
             file.flush()
     os.fdatasync(file.fileno())
 

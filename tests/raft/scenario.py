@@ -25,13 +25,14 @@ class Scenario:
         file_size: int = 100,
         options: RaftOptions = SIMULATION_OPTIONS,
         is_wide_area: bool = False,
+        deferral_probability: float = 0.0,
     ) -> None:
         self.simulation = Simulation(seed)
         self.network = self.simulation.network
         self.group = self.simulation.add_group(
             "group",
             member_count,
-            lambda node: Ledger(node, snapshot_interval, file_size),
+            lambda node: Ledger(node, snapshot_interval, file_size, deferral_probability),
             options,
             is_wide_area,
         )
@@ -104,6 +105,7 @@ def run_random_scenario(seed: int) -> Counter[str]:
         member_count=5 if seed % 2 else 3,
         snapshot_interval=(7, 30, NO_SNAPSHOTS)[seed % 3],
         file_size=(0, 100, 100, 100, 100, 100, 2 * CHUNK_BYTES + 1)[seed % 7] if seed % 3 else 50,
+        deferral_probability=0.03 if seed % 5 == 2 else 0.0,
     )
     scenario.start_load(mean_gap_seconds=0.008)
     faults = RandomFaults(scenario.simulation, mean_gap_seconds=(0.03, 0.1, 0.2)[seed // 6 % 3])
@@ -111,4 +113,8 @@ def run_random_scenario(seed: int) -> Counter[str]:
     faults.heal()
     scenario.check_progress()
     checker = scenario.group.checker
-    return faults.counts + Counter(entries=len(checker.entries), leaders=len(checker.leaders))
+    return (
+        faults.counts
+        + checker.counts
+        + Counter(entries=len(checker.entries), leaders=len(checker.leaders))
+    )

@@ -1,5 +1,6 @@
 """Raft's safety properties, checked for every group whatever its application."""
 
+from collections import Counter
 from collections.abc import Sequence
 from typing import TYPE_CHECKING
 
@@ -19,6 +20,7 @@ class SafetyChecker:
         self.entries: list[Entry] = []
         # By (epoch, term): the leader's slot and nonce.
         self.leaders: dict[tuple[int, int], tuple[int, int]] = {}
+        self.counts: Counter[str] = Counter()
         # The term of the member that first applied the last entry.
         self._commit_term = 0
 
@@ -74,7 +76,6 @@ class CheckedApplication:
         self._checker = checker
         self._application = application
         self._applied_index = 0
-        self.handle_leadership_change = application.handle_leadership_change
 
     def take_proposal(self) -> bytes | None:
         if not self._node.raft.is_leader:
@@ -82,6 +83,8 @@ class CheckedApplication:
         return self._application.take_proposal()
 
     def apply_entries(self, entries: Sequence[Entry]) -> None:
+        if self._node.raft.is_deferring:
+            raise InvariantError(f"{self._node.name} applies entries during a deferral")
         for entry in entries:
             self._applied_index += 1
             if entry.log_index != self._applied_index:
@@ -90,6 +93,13 @@ class CheckedApplication:
                 )
             self._checker.check_entry(self._node, entry)
         self._application.apply_entries(entries)
+        if self._node.raft.applied_index < self._applied_index:
+            self._applied_index = self._node.raft.applied_index
+            self._checker.counts["deferrals"] += 1
+
+    def handle_leadership_change(self) -> None:
+        self._checker.counts["leadership_changes_in_deferral"] += self._node.raft.is_deferring
+        self._application.handle_leadership_change()
 
     def restore_snapshot(self, snapshot: Snapshot) -> None:
         missing_names = set(snapshot.file_names) - set(self._node.files)
@@ -97,5 +107,6 @@ class CheckedApplication:
             raise InvariantError(f"{self._node.name} restores without files {missing_names}")
         if snapshot.log_index < self._applied_index:
             raise InvariantError(f"{self._node.name} restores a snapshot older than its state")
+        self._checker.counts["restores_in_deferral"] += self._node.raft.is_deferring
         self._application.restore_snapshot(snapshot)
         self._applied_index = snapshot.log_index

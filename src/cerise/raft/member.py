@@ -94,6 +94,10 @@ class RaftMember:
         return self.state.is_recovering
 
     @property
+    def is_deferring(self) -> bool:
+        return self._deferral_start_time is not None
+
+    @property
     def epoch(self) -> int:
         return self.state.hard_state.epoch
 
@@ -355,8 +359,10 @@ class RaftMember:
             self._reads.answer_reads(self.core.leader, self.applied_index)
 
     def _can_apply(self) -> bool:
-        return self._deferral_start_time is None and not (
-            self._snapshots.is_installing or self._slot in self._reader.busy_slots
+        return not (
+            self.is_deferring
+            or self._snapshots.is_installing
+            or self._slot in self._reader.busy_slots
         )
 
     def _apply_committed_entries(self) -> None:

@@ -40,6 +40,7 @@ def load_kernels() -> None:
     residency.mark_cold_keys(
         segments, rows, operations, (0, 0), page_statuses, 0, np.empty(0, bool)
     )
+    residency.is_settled_in_table(machine.store.table, view_operations(bytes(keys.itemsize)), 0)
     residency.read_pages(segments, rows, keys, (0, 0))
 
 

@@ -16,8 +16,8 @@ from cerise.reservations.kernels import residency
 from cerise.reservations.records import SHIFT_DTYPE, Records, view_operations
 from cerise.reservations.state_machine import StateMachine
 
-# More old keys than this all count as cold, because checking them would delay the loop.
-_MAX_CHECKED_KEY_COUNT = 64
+# Further old keys count as cold, because checking them would delay the loop.
+_MAX_CHECKED_KEY_COUNT = 512
 _PAGE_STATUS_COUNT = 2**15
 _NO_ROWS = np.empty(0, SHIFT_DTYPE)
 
@@ -39,15 +39,16 @@ class Prefetcher:
         return residency.count_old_ids(words, self._get_floor_ms()) > 0
 
     def mark_old_keys(self, keys: Records) -> NDArray[np.bool_]:
-        return keys["id_high"] >> 16 < self._get_floor_ms()
+        return np.less(keys["id_high"] >> 16, self._get_floor_ms())
 
     def mark_cold_keys(self, keys: Records, source: int) -> NDArray[np.bool_]:
         is_cold = self.mark_old_keys(keys)
-        if np.count_nonzero(is_cold) <= _MAX_CHECKED_KEY_COUNT:
+        checked_indexes = is_cold.nonzero()[0][:_MAX_CHECKED_KEY_COUNT]
+        if len(checked_indexes) > 0:
             residency.mark_cold_keys(
                 self._machine.store.table.segments,
                 _NO_ROWS,
-                keys,
+                keys[: checked_indexes[-1] + 1],
                 (source, self.region),
                 self._page_statuses,
                 self._machine.get_register("log_time_ms") // 1000,
@@ -72,6 +73,11 @@ class Prefetcher:
             for keys, source in zip(map(view_operations, parts), sources, strict=True)
             if len(keys) > 0 and np.count_nonzero(is_cold := self.mark_cold_keys(keys, source))
         ]
+
+    def is_cancellation_finished(self, record: bytes) -> bool:
+        """Return whether the request has been applied, and every participant has released."""
+        table = self._machine.store.table
+        return residency.is_settled_in_table(table, view_operations(record), self.region)
 
     def read_keys(
         self, queue: JobQueue, groups: Sequence[KeyGroup], callback: Callable[[], None]

@@ -1,15 +1,38 @@
 """The real Replica on a simulated node."""
 
 import random
+from contextlib import contextmanager
+from unittest.mock import patch
 
 from cerise.reservations.control_service import handle_call
+from cerise.reservations.kernels import residency
 from cerise.reservations.leader.leader import TICK_SECONDS
+from cerise.reservations.prefetcher import Prefetcher
 from cerise.reservations.replica import Replica
 from tests.reservations.support import MemoryStorage
 
 
 def get_gateway_name(region, gateway_index):
     return f"gateway{region}-{gateway_index}"
+
+
+@contextmanager
+def simulate_eviction(seed, probability):
+    """Make IDs old after 200 ms, and each check find an old key cold with `probability`."""
+    generator = random.Random(seed)
+
+    def get_floor_ms(prefetcher):
+        return prefetcher._machine.get_register("log_time_ms") - 200
+
+    def mark_cold_keys(*arguments):
+        is_cold = arguments[-1]
+        is_cold &= [generator.random() < probability for _ in is_cold]
+
+    with (
+        patch.object(Prefetcher, "_get_floor_ms", get_floor_ms),
+        patch.object(residency, "mark_cold_keys", mark_cold_keys),
+    ):
+        yield
 
 
 class SimulatedHost:
@@ -81,4 +104,6 @@ class SimulatedReplica(Replica):
     def apply_entries(self, entries):
         for entry in entries:
             super().apply_entries([entry])
+            if self.raft.is_deferring:
+                return
             self._grid.check_agreement(self)

@@ -7,6 +7,7 @@ from cerise.reservations import streams
 from cerise.reservations.codes import Kind
 from cerise.reservations.store import sealing, shift_store, view
 from tests.reservations.simulation.grid import SimulatedGrid
+from tests.reservations.simulation.nodes import simulate_eviction
 from tests.reservations.support import CHAIN, TRIANGLE
 from tests.simulation.faults import RandomFaults
 
@@ -76,6 +77,7 @@ def run_random_scenario(seed):
         patch.object(streams, "MIN_OUTBOX_CAPACITY", 4),
         patch.object(sealing, "MERGE_FILE_COUNT", 3),
         patch.object(view, "_PAGE_ROW_COUNT", 7),
+        simulate_eviction(seed, probability=(0.0, 0.1, 0.5)[seed // 3 % 3]),
     ):
         grid = SimulatedGrid(
             seed,
@@ -94,4 +96,6 @@ def run_random_scenario(seed):
     counts.update(
         f"{shift.last_status.name.lower()}_shifts" for shift in grid.history.shifts.values()
     )
+    for group in grid.groups:
+        counts += group.checker.counts
     return counts + Counter(limit_changes=grid.control_room.applied_count)

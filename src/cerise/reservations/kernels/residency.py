@@ -12,8 +12,10 @@ from numpy.typing import NDArray
 
 from cerise.jit import compile_kernel, compile_loop_kernel, compile_subroutine
 from cerise.reservations.codes import Kind
+from cerise.reservations.kernels.layout import Table
 from cerise.reservations.kernels.memory import Record, get_record_at
-from cerise.reservations.kernels.table import compare_key
+from cerise.reservations.kernels.shifts import is_open
+from cerise.reservations.kernels.table import compare_key, find_live_row
 from cerise.reservations.records import OPERATION_DTYPE, SHIFT_DTYPE, Records
 
 _PAGE_SIZE = mmap.PAGESIZE
@@ -34,6 +36,13 @@ def count_old_ids(operation_words: NDArray[np.uint64], floor_ms: int) -> int:
         if np.int64(operation_words[word_index] >> np.uint64(16)) < floor_ms:
             count += 1
     return count
+
+
+@compile_loop_kernel
+def is_settled_in_table(table: Table, keys: Records, source: int) -> bool:
+    """Return whether the shift of `keys[0]` is in the live table and awaits nothing."""
+    row_index = find_live_row(table, keys[0], source)
+    return row_index >= 0 and not is_open(table.rows[row_index])
 
 
 @compile_subroutine

@@ -1,7 +1,8 @@
 """Keeps requests for cold keys out of the log until their pages are resident."""
 
 from collections import defaultdict, deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
+from itertools import groupby
 from typing import NamedTuple
 
 import numpy as np
@@ -20,6 +21,7 @@ from cerise.reservations.records import (
 )
 
 _RECORD_SIZE = OPERATION_DTYPE.itemsize
+_KIND_OFFSET = OPERATION_DTYPE.fields["kind"][1]  # type: ignore[index]
 # At most MAX_REQUESTS_PER_FRAME, so that the rejections of all waiting requests fit in one frame.
 _MAX_WAITING_COUNT = 2048
 _MAX_WAITING_COUNT_PER_SITE = 512
@@ -27,8 +29,9 @@ _MAX_WAITING_COUNT_PER_SITE = 512
 # reading takes only a share of the time.
 _GROUP_SIZE = 16
 _READ_TIME_SHARE = 0.5
-# A participant may need its disk even if this replica does not.
-_MIN_CANCELLATION_SECONDS = 0.0002
+# A participant may need its disk even if this replica does not. So more old cancellations than this
+# in one frame all wait, and reading pauses while a group's worth of cancellations is unfinished.
+_MAX_UNPACED_CANCELLATION_COUNT = 64
 
 
 class _Request(NamedTuple):
@@ -38,11 +41,9 @@ class _Request(NamedTuple):
     record: bytes
 
 
-def _join_by_gateway(requests: Iterable[_Request]) -> list[tuple[int, bytes]]:
-    records: dict[int, list[bytes]] = defaultdict(list)
-    for request in requests:
-        records[request.gateway_index].append(request.record)
-    return [(gateway_index, b"".join(parts)) for gateway_index, parts in records.items()]
+def _join_by_gateway(requests: Iterable[_Request]) -> Iterator[tuple[int, bytes]]:
+    for gateway_index, run in groupby(requests, lambda request: request.gateway_index):
+        yield gateway_index, b"".join(request.record for request in run)
 
 
 class ColdRequests:
@@ -65,6 +66,8 @@ class ColdRequests:
         # The requests whose pages are being read.
         self._group: list[_Request] = []
         self._next_read_seconds = 0.0
+        # (timeout, record) of the cancellations that were submitted from groups.
+        self._cancellations: list[tuple[float, bytes]] = []
 
     def close(self) -> None:
         """Drop all requests. The gateways send them to the next leader."""
@@ -79,6 +82,9 @@ class ColdRequests:
         requests = view_operations(payload)
         must_wait = self._prefetcher.mark_cold_keys(requests, self._prefetcher.region)
         indexes = self._prefetcher.mark_old_keys(requests).nonzero()[0]
+        cancellation_indexes = indexes[requests["kind"][indexes] == Kind.CANCEL.value]
+        if len(cancellation_indexes) > _MAX_UNPACED_CANCELLATION_COUNT:
+            must_wait[cancellation_indexes] = True
         site_keys = requests["site_key"][indexes].tolist()
         reading_site_keys = {request.site_key for request in self._group}
         expiry_seconds = self._host.get_monotonic_seconds() + self._max_wait_seconds
@@ -117,13 +123,19 @@ class ColdRequests:
         self._waiting_count -= len(expired)
         for gateway_index, payload in _join_by_gateway(expired):
             self._reject_requests(gateway_index, view_operations(payload))
+        self._cancellations = [
+            (timeout_seconds, record)
+            for timeout_seconds, record in self._cancellations
+            if now < timeout_seconds and not self._prefetcher.is_cancellation_finished(record)
+        ]
         self._start_read()
 
     def _start_read(self) -> None:
         now = self._host.get_monotonic_seconds()
-        if self._group or not self._queues or now < self._next_read_seconds:
+        group_size = _GROUP_SIZE - len(self._cancellations)
+        if self._group or not self._queues or group_size == 0 or now < self._next_read_seconds:
             return
-        while self._queues and len(self._group) < _GROUP_SIZE:
+        while self._queues and len(self._group) < group_size:
             site_key = next(iter(self._queues))
             queue = self._queues.pop(site_key)
             self._group.append(queue.popleft())
@@ -133,18 +145,22 @@ class ColdRequests:
         records = bytearray().join(request.record for request in self._group)
         keys = np.frombuffer(records, OPERATION_DTYPE)
         self._prefetcher.read_keys(
-            "requests", [(keys, self._prefetcher.region)], lambda: self._finish_read(keys, now)
+            "requests", [(keys, self._prefetcher.region)], lambda: self._finish_read(now)
         )
 
-    def _finish_read(self, keys: Records, start_seconds: float) -> None:
-        read_seconds = max(
-            self._host.get_monotonic_seconds() - start_seconds,
-            keys["kind"].tolist().count(Kind.CANCEL) * _MIN_CANCELLATION_SECONDS,
-        )
+    def _finish_read(self, start_seconds: float) -> None:
+        now = self._host.get_monotonic_seconds()
+        timeout_seconds = now + self._max_wait_seconds
         # A pause may last until the next tick, so up to one tick of unused time carries over.
-        self._next_read_seconds = max(self._next_read_seconds, start_seconds - TICK_SECONDS)
-        self._next_read_seconds += read_seconds / _READ_TIME_SHARE
+        due_seconds = max(self._next_read_seconds, start_seconds - TICK_SECONDS)
+        cycle_seconds = (now - start_seconds) / _READ_TIME_SHARE
+        self._next_read_seconds = min(due_seconds + cycle_seconds, timeout_seconds)
         group, self._group = self._group, []
+        self._cancellations += [
+            (timeout_seconds, request.record)
+            for request in group
+            if request.record[_KIND_OFFSET] == Kind.CANCEL
+        ]
         for gateway_index, payload in _join_by_gateway(group):
             self._submit_requests(gateway_index, payload)
         self._start_read()
