@@ -12,6 +12,8 @@ from tests.simulation.events import InvariantError
 from tests.simulation.node import SimulatedNode
 
 _RETAINED_FILE_COUNT = 3
+# The longest outlasts a partition and the snapshot transfer that follows it.
+_DEFERRAL_SECONDS = (0.001, 0.001, 0.02, 0.02, 0.2, 2.0)
 
 
 class LedgerState(NamedTuple):
@@ -67,7 +69,7 @@ class Ledger:
         random = self._node.simulation.random
         for entry in entries:
             if self._deferral_probability and random.random() < self._deferral_probability:
-                self.defer_entries(entry.log_index, random.choice([0.001, 0.001, 0.02, 0.02, 0.4]))
+                self.defer_entries(entry.log_index, random.choice(_DEFERRAL_SECONDS))
                 return
             if entry.log_index != self.state.log_index + 1:
                 raise InvariantError(f"{self._node.name} gets entry {entry.log_index} out of order")

@@ -76,7 +76,7 @@ class Application(Protocol):
         """Close the open batch and return it, or None if it is empty. Called only on a leader."""
 
     def apply_entries(self, entries: Sequence[Entry]) -> None:
-        """Apply consecutive committed entries."""
+        """Apply consecutive committed entries, or stop at one with `RaftHandle.defer_entries`."""
 
     def restore_snapshot(self, snapshot: Snapshot) -> None:
         """Replace all state, at start-up or from the leader. The named files are present."""

@@ -39,7 +39,8 @@ class Prefetcher:
         return residency.count_old_ids(words, self._get_floor_ms()) > 0
 
     def mark_old_keys(self, keys: Records) -> NDArray[np.bool_]:
-        return np.less(keys["id_high"] >> 16, self._get_floor_ms())
+        id_times_ms: NDArray[np.uint64] = keys["id_high"] >> 16
+        return id_times_ms < self._get_floor_ms()
 
     def mark_cold_keys(self, keys: Records, source: int) -> NDArray[np.bool_]:
         is_cold = self.mark_old_keys(keys)

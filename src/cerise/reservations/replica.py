@@ -2,7 +2,8 @@
 
 A request's path: `handle_requests` adds it to the leader's open batch, Raft takes the batch with
 `take_proposal` and commits it, and `apply_entries` decides it, answers and sends the prepares. The
-votes come back through `handle_stream_frame` and take the same path.
+votes come back through `handle_stream_frame` and take the same path. Requests and entries that
+name old shifts may first wait for the `Prefetcher`.
 """
 
 from collections import defaultdict

@@ -69,13 +69,16 @@ class SimulatedHost:
         self._node.send(self._grid.groups[region].nodes[slot].name, message)
         return True
 
-    def run_job(self, _queue, job, handle_result):
+    def run_job(self, queue, job, handle_result):
         def report_result(get_result):
             self._node.call_later(
                 self._generator.uniform(0, 0.02), lambda: handle_result(get_result())
             )
 
         delay_seconds = self._generator.choice([0.001, 0.01, 0.1])
+        if queue == "entries" and self._generator.random() < 0.02:
+            # Outlasts a partition and the snapshot transfer that follows it.
+            delay_seconds = 2.0
         self._node.call_later(delay_seconds, self._node.run_in_background, job, report_result)
 
 

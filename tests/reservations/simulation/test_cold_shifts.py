@@ -25,15 +25,16 @@ def old_shift(grid):
     return shift
 
 
-def stall_reads(grid, region, duration_seconds):
-    """Delay every background job of the region."""
-    for node in grid.groups[region].nodes:
+def stall_reads(nodes, duration_seconds):
+    """For `duration_seconds`, delay each new background job of `nodes` by as much."""
+    for node in nodes:
         host = node.application.host
         host.run_job = partial(node.call_later, duration_seconds, host.run_job)
+        node.call_later(duration_seconds, delattr, host, "run_job")
 
 
 def test_new_shift_does_not_wait_for_the_read_of_an_old_one(grid, old_shift):
-    stall_reads(grid, NORTH, 1.0)
+    stall_reads(grid.groups[NORTH].nodes, 1.0)
     grid.submit(old_shift, Kind.CANCEL)
     grid.simulation.run_for(0.01)
 
@@ -45,7 +46,7 @@ def test_new_shift_does_not_wait_for_the_read_of_an_old_one(grid, old_shift):
 
 
 def test_participant_defers_a_release_and_keeps_its_leader(grid, old_shift):
-    stall_reads(grid, SOUTH, 1.0)
+    stall_reads(grid.groups[SOUTH].nodes, 1.0)
     members = [node.raft for node in grid.groups[SOUTH].nodes]
     term = members[0].term
 
@@ -54,6 +55,24 @@ def test_participant_defers_a_release_and_keeps_its_leader(grid, old_shift):
 
     assert old_shift.statuses == {Status.ACCEPTED, Status.CANCELLING}
     assert {(member.is_deferring, member.term) for member in members} == {(True, term)}
+    grid.check_final_state()
+    assert old_shift.last_status == Status.CANCELLED
+
+
+def test_follower_installs_a_snapshot_while_it_defers_a_cancellation(grid, old_shift):
+    group, simulation = grid.groups[NORTH], grid.simulation
+    follower = next(node for node in group.nodes if not node.raft.is_leader)
+    stall_reads([follower], 8.0)
+    grid.submit(old_shift, Kind.CANCEL)
+    simulation.run_until(lambda: follower.raft.is_deferring)
+    simulation.network.partition([follower.name], set(group.node_names) - {follower.name})
+    for _ in range(300):
+        grid.request_shift(NORTH, SOUTH, 1)
+    simulation.run_for(6)
+
+    simulation.network.heal()
+    simulation.run_until(lambda: group.checker.counts["restores_in_deferral"] > 0)
+
     grid.check_final_state()
     assert old_shift.last_status == Status.CANCELLED
 
