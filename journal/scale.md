@@ -56,7 +56,7 @@ the checker's random lookups of old shifts caused up to 11 elections in a region
 mapped, so a cold lookup takes a dozen page faults inside the loop, on every replica at once. That is
 inferred from the resident file pages, which grew by up to 600 MiB; it was not profiled. The fix would
 be for the leader to hold such requests while a thread reads their pages, and to answer lookups by
-ReadIndex instead of through the log. It is not built.
+ReadIndex instead of through the log. [Cold shifts](cold-shifts.md) has what was built.
 
 ## Rolling restart
 Three quiet runs after the GOAWAY change had 0, 14,152 and 51,270 late answers and no lost connection,
