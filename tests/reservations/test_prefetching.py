@@ -98,6 +98,16 @@ def test_batch_waits_for_the_disk_unless_prefetched(grid, cold_lookups, part, is
     assert (count_major_faults() == fault_count) == is_prefetched
 
 
+@pytest.mark.parametrize("new_count", [0, 3, 500])
+def test_one_old_key_is_found_among_new_ones(grid, lookups, new_count):
+    north = grid.regions[NORTH]
+    prefetcher = Prefetcher(north.machine, north)
+    new_keys = grid.create_request(CENTRAL, 1).tobytes() * new_count
+
+    assert not prefetcher.has_old_keys(new_keys)
+    assert prefetcher.has_old_keys(new_keys + lookups[:1].tobytes())
+
+
 class ScriptedLeader:
     """Hosts north's ColdRequests, with a clock and background jobs that the test advances."""
 

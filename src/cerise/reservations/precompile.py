@@ -36,7 +36,6 @@ def load_kernels() -> None:
     planning.retain_pending(machine.store.table, 0, keys)
     planning.select_victims(rows, 0, np.empty(0, np.int64))
     segments, page_statuses = machine.store.table.segments, np.empty(0, residency.PAGE_STATUS_DTYPE)
-    residency.count_old_ids(np.frombuffer(b"", np.uint64), 0)
     residency.mark_cold_keys(
         segments, rows, operations, (0, 0), page_statuses, 0, np.empty(0, bool)
     )

@@ -13,12 +13,15 @@ from cerise.reservations.batch import Batch
 from cerise.reservations.codes import Kind
 from cerise.reservations.host import Host, JobQueue
 from cerise.reservations.kernels import residency
-from cerise.reservations.records import SHIFT_DTYPE, Records, view_operations
+from cerise.reservations.records import OPERATION_DTYPE, SHIFT_DTYPE, Records, view_operations
 from cerise.reservations.state_machine import StateMachine
 
 # Further old keys count as cold, because checking them would delay the loop.
 _MAX_CHECKED_KEY_COUNT = 512
 _PAGE_STATUS_COUNT = 2**15
+# For fewer keys, calling NumPy costs more than it saves.
+_MIN_VECTORIZED_KEY_COUNT = 64
+_OPERATION_WORD_COUNT = OPERATION_DTYPE.itemsize // 8
 _NO_ROWS = np.empty(0, SHIFT_DTYPE)
 
 # OPERATION_DTYPE records, and their source region.
@@ -35,8 +38,12 @@ class Prefetcher:
         self._page_statuses = np.zeros(_PAGE_STATUS_COUNT, residency.PAGE_STATUS_DTYPE)
 
     def has_old_keys(self, operations: bytes) -> bool:
-        words = np.frombuffer(operations, np.uint64)
-        return residency.count_old_ids(words, self._get_floor_ms()) > 0
+        if not operations:
+            return False
+        id_highs = memoryview(operations).cast("Q")[::_OPERATION_WORD_COUNT]
+        is_short = len(id_highs) < _MIN_VECTORIZED_KEY_COUNT
+        min_id_high = min(id_highs) if is_short else int(np.asarray(id_highs).min())
+        return min_id_high >> 16 < self._get_floor_ms()
 
     def mark_old_keys(self, keys: Records) -> NDArray[np.bool_]:
         id_times_ms: NDArray[np.uint64] = keys["id_high"] >> 16

@@ -16,26 +16,15 @@ from cerise.reservations.kernels.layout import Table
 from cerise.reservations.kernels.memory import Record, get_record_at
 from cerise.reservations.kernels.shifts import is_open
 from cerise.reservations.kernels.table import compare_key, find_live_row
-from cerise.reservations.records import OPERATION_DTYPE, SHIFT_DTYPE, Records
+from cerise.reservations.records import SHIFT_DTYPE, Records
 
 _PAGE_SIZE = mmap.PAGESIZE
 _ROW_SIZE = SHIFT_DTYPE.itemsize
-_OPERATION_WORD_COUNT = OPERATION_DTYPE.itemsize // 8
 
 # What mincore last reported for a page, and in which second of log time.
 PAGE_STATUS_DTYPE = np.dtype([("flags", "u1"), ("second", "<i8"), ("page", "<i8")], align=True)
 
 _mincore = types.ExternalFunction("mincore", types.intc(types.intp, types.intp, types.intp))
-
-
-@compile_loop_kernel
-def count_old_ids(operation_words: NDArray[np.uint64], floor_ms: int) -> int:
-    """Count the IDs before `floor_ms`. Numba dispatches on words faster than on records."""
-    count = 0
-    for word_index in range(0, len(operation_words), _OPERATION_WORD_COUNT):
-        if np.int64(operation_words[word_index] >> np.uint64(16)) < floor_ms:
-            count += 1
-    return count
 
 
 @compile_loop_kernel
