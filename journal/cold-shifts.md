@@ -1,0 +1,61 @@
+# Old shifts that are not in the page cache
+
+## The problem
+After the [hour-long run](scale.md), random lookups caused elections. Page faults inside the event loop
+were the guess. `benchmarks/cold_shifts.py` confirmed it by counting the major faults of the replicas'
+main threads: one site sending frames of 4,000 cold IDs stopped a region for the whole run.
+
+Every figure below is from 10,000 ordinary requests in 5 s, on 6 cores of a machine with a load average
+of 35 to 99. Each has three runs, alternating with the version that it is compared to.
+
+| The site sends | Late answers before | After | Elections before | After | Loop faults before | After |
+| --- | --- | --- | --- | --- | --- | --- |
+| Single lookups | 0 | 0 | 0 | 0 | 26,000-27,000 | 0, 1, 0 |
+| Single cancellations | 0 | 0 | 0 | 0 | 22,000-23,000 | 0 |
+| Lookup batches | 5,914, 5,912, 5,891 | 0 | 6, 4, 6 | 0 | 68,000-80,000 | 0 |
+| Cancellation batches | 8,261, 8,068, 8,343 | 0 | 8, 7, 10 | 0 | 136,000-145,000 | 0 |
+| The same, cold only at the destination | 3,987, 3,990, 3,992 | 0 | 3, 2, 3 | 0 | 86,000 | 0 |
+
+Beside single lookups the ordinary p99 went from 90, 114 and 103 ms to 53, 60 and 54. Beside single
+cancellations it did not change: 58, 69 and 65 against 57, 66 and 63. Beside batches the old p99 means
+nothing, because it counts only the few acceptances.
+
+## What each part gains
+Cancellation batches:
+
+| Version | Late answers | Ordinary p99, ms | Elections | Loop faults |
+| --- | --- | --- | --- | --- |
+| Only deferring committed entries | 7,906, 7,666, 7,845 | | 1, 1, 1 | 0 |
+| Only the leader's queue | 0 | 98, 95, 101 | 0 | 22,000-23,000 |
+| Both, in the earlier series | 0 | 69, 79, 84 | 0 | 0 |
+
+The queue gives most of the gain. Deferral alone keeps the loop running, but every request still waits
+behind the entry. Its remaining elections are probably the handover of a leader that has deferred for
+2 s, which exists so that a hung disk cannot stop a region; that was not traced. Deferral stays because
+the source's queue cannot protect a follower or a participant with a slower disk.
+
+`mincore` tells which keys need a thread. Remembering its answers for a second lowered the check from
+13 to 1.9 µs a key, in a file of 500,000 rows.
+
+## What failed
+- **Pacing cancellations at a fixed 2,500 a second.** With a cached source and a cold destination it
+  left 1,573, 1,168 and 1,385 late answers. The source cannot know the other disk's speed, so it now
+  waits for the releases: no late answer, and about 200 cancellations a second.
+- **Queueing every frame with more than 64 old IDs.** Cached lookups in frames of 500 fell to
+  3,900-4,600 a second, since each group of 16 costs a round trip to a thread. Checking up to 512 keys
+  in the loop gives 19,000-29,000.
+
+## What it costs
+- Those cached lookups ran at 44,000-63,000 a second before any of this, and the ordinary p99 beside
+  them was 56-71 ms, against 71-89 now. Single cold lookups fell from 480-510 a second to 350-400.
+- Without old IDs, the test takes 2.5 µs for an entry of 3 operations, 4.2 µs for 60 and 7.2 µs for
+  3,000, and 1.7 to 4.2 µs for each gateway frame.
+- The runs above made that test with a Numba kernel. With no old requests, the ordinary p50 was higher
+  than the old version's in 7 of 9 pairs of runs, by a median of 0.6 ms, while the machine's load moved
+  both between 42 and 52 ms. The test now uses no kernel: 50.5, 54.6 and 58.1 ms against the old
+  version's 52.6, 55.3 and 53.5, at a load average of about 160. Only a quiet machine can settle it.
+
+## Considered, not built
+- Lookups by ReadIndex would spare the followers, but cancellations need the log anyway.
+- Several reads in flight, or a sparse index of each file, would raise the rate of cold requests.
+- Reading when a stream message arrives would overlap a participant's read with its commit.
