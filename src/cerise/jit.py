@@ -6,10 +6,11 @@ import re
 import warnings
 from collections.abc import Callable
 from pathlib import Path
-from typing import ParamSpec, TypeVar, cast
+from typing import Any, ParamSpec, TypeVar, cast
 
 import numba
 from numba.core import caching, errors
+from numba.core.runtime import rtsys
 
 Parameters = ParamSpec("Parameters")
 Result = TypeVar("Result")
@@ -70,15 +71,29 @@ _LOCATOR_NAMES = ",".join(
 )
 
 
+class _KernelCache(caching.FunctionCache):  # type: ignore[misc]
+    """Loads cached machine code without initializing the compiler.
+
+    Numba's own `load_overload` first imports the implementation of every function that it can
+    compile, and with them SciPy's BLAS. After a cache miss, the compiler does that itself.
+    """
+
+    def load_overload(self, sig: Any, target_context: Any) -> Any:
+        rtsys.initialize(target_context)
+        return self._load_overload(sig, target_context)
+
+
 def _create_cached_dispatcher(
     function: Callable[Parameters, Result], **options: bool
 ) -> Callable[Parameters, Result]:
+    dispatcher = numba.njit(**options)(function)
     previous_names = numba.config.CACHE_LOCATOR_CLASSES
     numba.config.CACHE_LOCATOR_CLASSES = _LOCATOR_NAMES
     try:
-        return cast(Callable[Parameters, Result], numba.njit(cache=True, **options)(function))
+        dispatcher._cache = _KernelCache(function)
     finally:
         numba.config.CACHE_LOCATOR_CLASSES = previous_names
+    return cast(Callable[Parameters, Result], dispatcher)
 
 
 def compile_kernel(function: Callable[Parameters, Result]) -> Callable[Parameters, Result]:

@@ -1,6 +1,5 @@
 """Options and output that all commands share."""
 
-import importlib
 import sys
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
@@ -10,6 +9,7 @@ import click
 import msgspec
 
 from cerise.errors import CeriseError
+from cerise.imports import import_entry_point
 
 _selected_format = "text"
 
@@ -55,7 +55,7 @@ class LazyGroup(click.Group):
     def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
         if cmd_name not in self._summaries:
             return None
-        command: click.Command = importlib.import_module(self._module_prefix + cmd_name).command
+        command: click.Command = import_entry_point(f"{self._module_prefix}{cmd_name}:command")
         return command
 
     def format_commands(self, ctx: click.Context, formatter: click.HelpFormatter) -> None:

@@ -1,10 +1,10 @@
 """The entry point of each role, imported only by the process that runs it."""
 
 import os
-import pkgutil
 from typing import TYPE_CHECKING
 
 from cerise.config.alliance import Node, Role
+from cerise.imports import import_entry_point
 
 if TYPE_CHECKING:
     from cerise.runtime.context import NodeContext
@@ -41,5 +41,5 @@ def load_role(context: "NodeContext") -> "RoleFunction":
         os.nice(_TRAINING_NICENESS)
         if not context.alliance.topology.training.enabled:
             return _run_without_role
-    run_role: RoleFunction = pkgutil.resolve_name(_ENTRY_POINT_BY_ROLE[context.node.role])
+    run_role: RoleFunction = import_entry_point(_ENTRY_POINT_BY_ROLE[context.node.role])
     return run_role

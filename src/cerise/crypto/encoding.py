@@ -128,7 +128,11 @@ def _sum_scaled_squares(values: NDArray[Any], factor: float) -> float:
         for index in range(len(batch)):
             scaled = batch[index] * factor
             totals[index] += scaled * scaled
-    return float(totals.sum())
+    # With `totals.sum()`, loading this kernel would import SciPy's BLAS.
+    total = 0.0
+    for subtotal in totals:
+        total += subtotal
+    return total
 
 
 @compile_kernel

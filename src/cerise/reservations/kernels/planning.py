@@ -62,7 +62,11 @@ def select_victims(
         shift = candidates[index]
         start = max(np.int64(shift.start_interval) - first_interval, 0)
         end = max(get_end_interval(shift) - first_interval, 0)
-        if np.any(excess_kw[start:end] > 0):
-            excess_kw[start:end] -= shift.power_kw
-            is_selected[index] = True
+        # With `np.any`, loading this kernel would import SciPy's BLAS.
+        overlap_kw = excess_kw[start:end]
+        for value_kw in overlap_kw:
+            is_selected[index] |= value_kw > 0
+        if is_selected[index]:
+            for offset in range(len(overlap_kw)):
+                overlap_kw[offset] -= shift.power_kw
     return is_selected
