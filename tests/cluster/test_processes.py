@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import shutil
 import signal
 import socket
@@ -11,6 +12,7 @@ from pathlib import Path
 
 import pytest
 
+from cerise.cluster import local
 from cerise.cluster.local import LocalCluster
 from cerise.cluster.placement import list_ports
 from cerise.config.alliance import Role
@@ -35,6 +37,10 @@ def list_node_pids(cluster: LocalCluster) -> list[int]:
             if f"\0node\0run\0{cluster.path}/".encode() in path.read_bytes():
                 pids.append(int(path.parent.name))
     return pids
+
+
+def get_parent_pid(pid: int) -> int:
+    return int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[1])
 
 
 def test_commands_start_report_and_stop_a_cluster(tmp_path: Path) -> None:
@@ -96,6 +102,52 @@ def test_running_and_paused_nodes_end_with_their_killed_parent(tmp_path: Path) -
         arguments = [sys.executable, "-c", program, tmp_path, "north-gateway-0", "south-gateway-0"]
 
         assert subprocess.run(arguments).returncode == -signal.SIGKILL
+        wait_until(lambda: not list_node_pids(cluster))
+
+
+def test_forked_nodes_have_their_own_log_and_command_line(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(local, "_MAX_SPAWNED_NODES_PER_CORE", 0)
+    with create_cluster(tmp_path, TOPOLOGY) as cluster:
+        cluster.start()
+
+        processes = cluster.get_status()
+        assert sorted(each.pid for each in processes) == sorted(list_node_pids(cluster))
+        for process in processes:
+            assert os.getpgid(process.pid) == process.pid
+            assert get_parent_pid(process.pid) != os.getpid()
+            lines = cluster.get_node_directory(process.name).log_path.read_text().splitlines()
+            assert {json.loads(line)["node"] for line in lines} == {process.name}
+        launcher_pids = {get_parent_pid(process.pid) for process in processes}
+    assert list_node_pids(cluster) == []
+    assert not any(Path(f"/proc/{pid}").exists() for pid in launcher_pids)
+
+
+def test_forked_node_that_exits_before_locking_fails_the_start(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(local, "_MAX_SPAWNED_NODES_PER_CORE", 0)
+    monkeypatch.setenv("CERISE_LOG_LEVEL", "verbose")
+    with create_cluster(tmp_path, TOPOLOGY) as cluster:
+        with pytest.raises(CeriseError, match=r"(?s)north-gateway-0 exited.*CERISE_LOG_LEVEL"):
+            cluster.start([Role.GATEWAY])
+        assert list_node_pids(cluster) == []
+
+
+def test_running_and_paused_forked_nodes_end_with_their_killed_parent(tmp_path: Path) -> None:
+    program = (
+        "import os, pathlib, sys; from cerise.cluster import local\n"
+        "local._MAX_SPAWNED_NODES_PER_CORE = 0\n"
+        "cluster = local.LocalCluster(pathlib.Path(sys.argv[1])); cluster.start()\n"
+        "cluster.pause_node('north-gateway-0')\n"
+        "while cluster.get_node_status('north-gateway-0'): pass\n"
+        "os.kill(os.getpid(), 9)"
+    )
+    with create_cluster(tmp_path, TOPOLOGY) as cluster:
+        result = subprocess.run([sys.executable, "-c", program, tmp_path])
+
+        assert result.returncode == -signal.SIGKILL
         wait_until(lambda: not list_node_pids(cluster))
 
 

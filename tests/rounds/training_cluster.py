@@ -56,7 +56,7 @@ class TrainingCluster(LocalCluster):
     """Tracks the model that the published rounds must have produced, in `expected_state`."""
 
     def __init__(self, path: Path, settings: TrainingSettings) -> None:
-        super().__init__(path)
+        super().__init__(path, may_fork=False)
         initialize_cluster(path, msgspec.structs.replace(load_topology(), training=settings))
         write_scenario(path, Scenario())
         self.settings = settings

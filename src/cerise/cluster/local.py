@@ -12,7 +12,7 @@ import time
 from collections.abc import Collection, Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any, Self
+from typing import Any, BinaryIO, Self
 
 import msgspec
 
@@ -32,6 +32,8 @@ _STOP_TIMEOUT_SECONDS = 12.0
 _STREAM_TIMEOUT_SECONDS = 5.0
 _POLL_SECONDS = 0.05
 _LOG_TAIL_BYTES = 3000
+# Imports cost each node about a second of CPU time, so more nodes than this are forked.
+_MAX_SPAWNED_NODES_PER_CORE = 2
 
 
 class ProcessStatus(msgspec.Struct, frozen=True):
@@ -51,12 +53,15 @@ class LocalCluster:
     """Starts, signals and inspects nodes. All methods block. Nodes are addressed by name.
 
     Unless `detached`, the nodes that this object starts stop when this process ends, however it
-    ends. Leaving a `with` block stops every node.
+    ends. Leaving a `with` block stops every node. Without `may_fork`, each node starts a new
+    interpreter, which a `sitecustomize` module that reads the node's arguments needs.
     """
 
-    def __init__(self, path: Path, *, detached: bool = False) -> None:
+    def __init__(self, path: Path, *, detached: bool = False, may_fork: bool = True) -> None:
         self.path = path.resolve()
         self._detached = detached
+        self._may_fork = may_fork
+        self._launchers: list[subprocess.Popen[bytes]] = []
         self._children: dict[str, subprocess.Popen[bytes]] = {}
 
     def __enter__(self) -> Self:
@@ -106,9 +111,13 @@ class LocalCluster:
         stopped_nodes = [node for node in nodes if self.get_pid(node.name) is None]
         _check_ports(stopped_nodes)
         precompile_kernels({node.role for node in stopped_nodes})
+        max_spawned_count = _MAX_SPAWNED_NODES_PER_CORE * len(os.sched_getaffinity(0))
         try:
-            for node in stopped_nodes:
-                self._spawn_node(node.name)
+            if self._may_fork and len(stopped_nodes) > max_spawned_count:
+                self._fork_nodes(stopped_nodes)
+            else:
+                for node in stopped_nodes:
+                    self._spawn_node(node.name)
             self.wait_until_ready([node.name for node in nodes], timeout_seconds)
             for role, region_index in {
                 get_group_key(node) for node in nodes if node.role in RAFT_ROLES
@@ -116,6 +125,7 @@ class LocalCluster:
                 self.wait_for_leader(region_index, role, timeout_seconds)
             self._wait_for_streams([node for node in nodes if node.role is Role.REPLICA])
         except BaseException:
+            self._wait_for_launchers()
             self._signal_and_wait([node.name for node in stopped_nodes], signal.SIGKILL)
             raise
 
@@ -131,6 +141,8 @@ class LocalCluster:
         """Stop every node and return once all have exited."""
         names = {path.parent.name for path in self.path.glob("nodes/*/node.lock")}
         self._signal_and_wait(names | self._children.keys(), signal.SIGTERM)
+        while self._launchers:
+            self._launchers.pop().communicate()
 
     def stop_node(self, name: str) -> None:
         """Stop node `name` gracefully, which hands over leadership, and wait for its exit."""
@@ -261,20 +273,41 @@ class LocalCluster:
 
     def _spawn_node(self, name: str) -> None:
         directory = self.get_node_directory(name)
-        arguments = [sys.executable, "-P", "-m", "cerise", "node", "run", str(directory.path)]
-        log_descriptor = os.open(directory.log_path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
-        try:
+        arguments = get_node_arguments(directory, stop_on_eof=not self._detached)
+        self._children[name] = self._spawn_module(["cerise", *arguments], directory)
+
+    def _spawn_module(
+        self, arguments: list[str], directory: NodeDirectory, stdout: int | None = None
+    ) -> subprocess.Popen[bytes]:
+        """Run `python -m` with `arguments`. Output goes to the log of `directory` by default."""
+        with open_node_log(directory) as log:
             # Its own process group keeps Ctrl-C from a node. It stays in this session, so the
             # kernel resumes a paused node when this process dies, and the node then sees EOF.
-            self._children[name] = subprocess.Popen(
-                arguments if self._detached else [*arguments, "--stop-on-eof"],
+            return subprocess.Popen(
+                [sys.executable, "-P", "-m", *arguments],
                 stdin=subprocess.DEVNULL if self._detached else subprocess.PIPE,
-                stdout=log_descriptor,
-                stderr=log_descriptor,
+                stdout=stdout or log,
+                stderr=log,
                 process_group=0,
             )
-        finally:
-            os.close(log_descriptor)
+
+    def _fork_nodes(self, nodes: list[Node]) -> None:
+        """Start `nodes` through one launcher for each role."""
+        options = [] if self._detached else ["--stop-on-eof"]
+        for role in {node.role for node in nodes}:
+            directories = [
+                self.get_node_directory(node.name) for node in nodes if node.role is role
+            ]
+            paths = [str(directory.path) for directory in directories]
+            arguments = ["cerise.cli.launcher", *options, role.value, *paths]
+            self._launchers.append(self._spawn_module(arguments, directories[0], subprocess.PIPE))
+        self._wait_for_launchers()
+
+    def _wait_for_launchers(self) -> None:
+        """Return once each forked node has exited, or can be found through its lock."""
+        for launcher in self._launchers:
+            assert launcher.stdout is not None
+            launcher.stdout.read()
 
     def _signal_and_wait(self, names: Collection[str], signal_number: int) -> None:
         pids = {pid for name in names if (pid := self.get_pid(name)) is not None}
@@ -294,6 +327,16 @@ class LocalCluster:
                 child.wait()
                 if child.stdin is not None:
                     child.stdin.close()
+
+
+def get_node_arguments(directory: NodeDirectory, *, stop_on_eof: bool) -> list[str]:
+    """Return the arguments of `cerise` that run the node in `directory`."""
+    return ["node", "run", str(directory.path), *(["--stop-on-eof"] if stop_on_eof else [])]
+
+
+def open_node_log(directory: NodeDirectory) -> BinaryIO:
+    """Open the node's log for appending. Only its owner can read a new log."""
+    return open(directory.log_path, "ab", opener=lambda path, flags: os.open(path, flags, 0o600))
 
 
 def _is_process_alive(pid: int) -> bool:

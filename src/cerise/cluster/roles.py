@@ -1,5 +1,6 @@
 """The entry point of each role, imported only by the process that runs it."""
 
+import gc
 import os
 from typing import TYPE_CHECKING
 
@@ -19,6 +20,10 @@ _ENTRY_POINT_BY_ROLE = {
     Role.AGGREGATOR: "cerise.rounds.aggregator:run_aggregator",
     Role.OPERATOR: "cerise.rounds.operator:run_operator",
 }
+_KERNEL_LOADER_BY_ROLE = {
+    Role.REPLICA: "cerise.reservations.precompile:load_kernels",
+    **dict.fromkeys(TRAINING_ROLES, "cerise.crypto.precompile:compile_kernels"),
+}
 _TRAINING_NICENESS = 10
 
 
@@ -32,14 +37,27 @@ async def _run_without_role(context: "NodeContext") -> None:
     await context.stop_event.wait()
 
 
-def load_role(context: "NodeContext") -> "RoleFunction":
-    """Configure this process for the node's role, then import the role."""
+def _import_role(role: Role) -> "RoleFunction":
     # BLAS reads these when NumPy is imported. Its idle threads would spin on other roles' cores.
     for variable in ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS"):
         os.environ.setdefault(variable, "1")
+    run_role: RoleFunction = import_entry_point(_ENTRY_POINT_BY_ROLE[role])
+    return run_role
+
+
+def preload_role(role: Role) -> None:
+    """Import `role` and load its kernels. No thread is started, so the caller may fork."""
+    _import_role(role)
+    if role in _KERNEL_LOADER_BY_ROLE:
+        import_entry_point(_KERNEL_LOADER_BY_ROLE[role])()
+    # A collection in a child would write to every object, and so copy every page.
+    gc.freeze()
+
+
+def load_role(context: "NodeContext") -> "RoleFunction":
+    """Configure this process for the node's role, then import the role."""
     if context.node.role in TRAINING_ROLES:
         os.nice(_TRAINING_NICENESS)
         if not context.alliance.topology.training.enabled:
             return _run_without_role
-    run_role: RoleFunction = import_entry_point(_ENTRY_POINT_BY_ROLE[context.node.role])
-    return run_role
+    return _import_role(context.node.role)

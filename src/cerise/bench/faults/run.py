@@ -39,7 +39,7 @@ def run_local_faults(
         initialize_cluster(directory / "cluster", load_topology(topology_path))
         python_path = filter(None, (os.environ.get("PYTHONPATH"), str(STARTUP_DIRECTORY)))
         stack.enter_context(mock.patch.dict(os.environ, PYTHONPATH=os.pathsep.join(python_path)))
-        cluster = LocalCluster(directory / "cluster")
+        cluster = LocalCluster(directory / "cluster", may_fork=False)
         network = NodeNetwork(stack, cluster, _ROUND_TRIP_MS)
         stack.enter_context(cluster).start()
         session = ClientSession(stack, cluster.path, options)
