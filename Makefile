@@ -1,19 +1,24 @@
 PYTHON ?= python3
 BIN := .venv/bin
 INSTALLED := .venv/installed
-# Tests start clusters of a dozen processes, so each test process gets four cores.
-TEST_PROCESS_COUNT ?= $(shell $(PYTHON) -c \
-	'import os; n = min(8, len(os.sched_getaffinity(0)) // 4); print(n if n > 1 else 0)')
+# Tests start clusters of a dozen processes, so each test process gets four cores. With fewer than
+# eight cores, all clusters run in one of two test processes (tests/conftest.py).
+TEST_PROCESS_COUNT ?= $(shell $(BIN)/python -c \
+	'import os; print(max(2, min(8, len(os.sched_getaffinity(0)) // 4)))')
+PIP_INSTALL := $(BIN)/pip install --quiet --disable-pip-version-check --no-deps --no-compile
+# Unlike pip, this uses every core and omits the packages' own tests.
+COMPILE_BYTECODE := $(BIN)/python -W ignore -m compileall -q -j 0 -x /tests/
+# dp-accounting imports dm-tree only in its own tests, and dm-tree has no wheel for Python 3.15.
+LOCK := uv pip compile pyproject.toml --quiet --universal --python-version 3.11 --no-annotate \
+	--no-emit-package pip --no-emit-package dm-tree --custom-compile-command 'make lock'
 
-.PHONY: demo test lint install
+.PHONY: demo test lint install lock bytecode reservations-kernels crypto-kernels
 
 demo: $(INSTALLED)
 	$(BIN)/cerise demo
 
-test: lint
-	$(BIN)/python -m compileall -q src
-	$(BIN)/python -m cerise.reservations.precompile
-	$(BIN)/python -m cerise.crypto.precompile
+test: $(INSTALLED)-dev
+	$(MAKE) --no-print-directory --jobs reservations-kernels crypto-kernels lint
 	$(BIN)/pytest --numprocesses $(TEST_PROCESS_COUNT) --dist loadfile --durations 15
 
 lint: $(INSTALLED)-dev
@@ -24,16 +29,28 @@ lint: $(INSTALLED)-dev
 
 install: $(INSTALLED)
 
+# Run this after changing the dependencies in pyproject.toml. It needs uv.
+lock:
+	$(LOCK) --output-file requirements.txt
+	$(LOCK) --extra dev --constraints requirements.txt --output-file requirements-dev.txt
+
+bytecode: $(INSTALLED)
+	$(COMPILE_BYTECODE) src
+
+reservations-kernels crypto-kernels: %-kernels: bytecode
+	$(BIN)/python -m cerise.$*.precompile
+
 $(BIN)/pip:
 	@$(PYTHON) -c 'import sys; sys.version_info >= (3, 11) or \
 		sys.exit("Python 3.11 or later is required; run make PYTHON=python3.11")'
 	$(PYTHON) -m venv .venv
 
-$(INSTALLED): pyproject.toml constraints.txt | $(BIN)/pip
-	$(BIN)/pip install --quiet --disable-pip-version-check -c constraints.txt -e .
-	$(BIN)/python -m compileall -q src
+$(INSTALLED): pyproject.toml requirements.txt | $(BIN)/pip
+	$(PIP_INSTALL) -r requirements.txt -e .
+	$(COMPILE_BYTECODE) src .venv/lib
 	touch $@
 
-$(INSTALLED)-dev: pyproject.toml constraints.txt | $(BIN)/pip
-	$(BIN)/pip install --quiet --disable-pip-version-check -c constraints.txt -e '.[dev]'
+$(INSTALLED)-dev: pyproject.toml requirements-dev.txt | $(BIN)/pip
+	$(PIP_INSTALL) -r requirements-dev.txt -e .
+	$(COMPILE_BYTECODE) src .venv/lib
 	touch $@ $(INSTALLED)

@@ -1,5 +1,7 @@
 """`python -m cerise.crypto.precompile` fills Numba's cache, so that no round waits for it."""
 
+import gc
+
 import numpy as np
 
 from cerise.crypto import RoundCipher, UpdateFormat, generate_local_key_shares
@@ -23,4 +25,5 @@ def compile_kernels() -> None:
 
 
 if __name__ == "__main__":
+    gc.disable()
     compile_kernels()

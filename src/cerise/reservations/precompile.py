@@ -3,6 +3,8 @@
 A replica also loads every kernel before it joins its group, so that no request waits for one.
 """
 
+import gc
+
 import numpy as np
 
 from cerise.reservations.codes import Kind
@@ -38,4 +40,5 @@ def load_kernels() -> None:
 
 
 if __name__ == "__main__":
+    gc.disable()
     load_kernels()
