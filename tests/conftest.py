@@ -6,6 +6,8 @@ from collections.abc import Iterator
 from typing import TYPE_CHECKING
 
 import pytest
+from xdist.remote import Producer
+from xdist.scheduler import LoadFileScheduling
 
 if TYPE_CHECKING:
     from cerise.cluster.local import LocalCluster
@@ -15,6 +17,39 @@ for variable in ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS"):
     os.environ.setdefault(variable, "1")
 # A shell's background job ignores SIGINT, and the commands that tests interrupt would inherit that.
 signal.signal(signal.SIGINT, signal.default_int_handler)
+
+# Prefixes of the test files that start node processes. An omitted file only makes the run slower.
+_CLUSTER_TEST_PREFIXES = (
+    "tests/bench/test_bench_",
+    "tests/cluster/",
+    "tests/dashboard/",
+    "tests/demo/",
+    "tests/docs/test_examples",
+    "tests/faults/",
+    "tests/gateway/",
+    "tests/reservations/test_server_",
+    "tests/rounds/test_commands",
+    "tests/rounds/test_process_",
+    "tests/site/test_rounds",
+    "tests/site/test_shifts",
+)
+_MIN_CORE_COUNT_FOR_TWO_CLUSTERS = 8
+
+
+class _SerialClusterScheduling(LoadFileScheduling):
+    """Gives one worker every test that starts a cluster. The others get the remaining files."""
+
+    def _split_scope(self, nodeid: str) -> str:
+        if nodeid.startswith(_CLUSTER_TEST_PREFIXES):
+            return "clusters"
+        return super()._split_scope(nodeid)
+
+
+def pytest_xdist_make_scheduler(config: pytest.Config, log: Producer) -> LoadFileScheduling | None:
+    """Run one cluster at a time on a small machine, where an idle one already takes a core."""
+    if len(os.sched_getaffinity(0)) < _MIN_CORE_COUNT_FOR_TWO_CLUSTERS:
+        return _SerialClusterScheduling(config, log)
+    return None
 
 
 @pytest.fixture(scope="module")
