@@ -6,7 +6,7 @@ from typing import Any
 
 
 def import_entry_point(name: str) -> Any:
-    """Return the object that `name`, of the form "module:attribute", refers to.
+    """Return the object that `name` refers to: "module" or "module:attribute".
 
     Modules live until the process exits. The garbage collector is disabled during the import, and
     later collections, including those at exit, skip every object that exists after it.

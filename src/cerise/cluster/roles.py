@@ -24,6 +24,8 @@ _KERNEL_LOADER_BY_ROLE = {
     Role.REPLICA: "cerise.reservations.precompile:load_kernels",
     **dict.fromkeys(TRAINING_ROLES, "cerise.crypto.precompile:compile_kernels"),
 }
+# An operator imports these when it first trains.
+_TRAINER_MODULE_NAMES = ("cerise.learning.update", "dp_accounting")
 _TRAINING_NICENESS = 10
 
 
@@ -50,6 +52,9 @@ def preload_role(role: Role) -> None:
     _import_role(role)
     if role in _KERNEL_LOADER_BY_ROLE:
         import_entry_point(_KERNEL_LOADER_BY_ROLE[role])()
+    if role is Role.OPERATOR:
+        for name in _TRAINER_MODULE_NAMES:
+            import_entry_point(name)
     # A collection in a child would write to every object, and so copy every page.
     gc.freeze()
 
