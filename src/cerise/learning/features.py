@@ -65,7 +65,7 @@ def compute_features(windows: ArrayLike, start_hours: ArrayLike) -> Features:
     rows = np.arange(len(values))
     inputs[rows, HISTORY_HOURS + hours % 24] = 1
     inputs[rows, HISTORY_HOURS + 24 + (hours // 24 + _EPOCH_WEEKDAY) % 7] = 1
-    return Features(inputs, baseline, scale)
+    return Features(inputs, baseline, np.asarray(scale, np.float32))
 
 
 def create_examples(blocks: FloatArray, start_hours: ArrayLike) -> Examples:
