@@ -1,11 +1,15 @@
-"""The kernel cache must not outlive the source that it was compiled from."""
+"""The kernel cache must not outlive the source that it was compiled from, and loads quickly."""
 
 import shutil
 import subprocess
 import sys
 from pathlib import Path
 
+import pytest
+
 import cerise
+from cerise.cluster.precompile import precompile_kernels
+from cerise.config.alliance import Role
 
 KERNEL_SOURCE = """
 from cerise.jit import compile_kernel
@@ -30,3 +34,15 @@ def test_changed_constant_in_another_directory_recompiles_the_kernel(tmp_path: P
         output = subprocess.check_output([sys.executable, "-c", script], cwd=tmp_path)
 
         assert int(output) == limit_kw
+
+
+@pytest.mark.parametrize("role", [Role.REPLICA, Role.AGGREGATOR])
+def test_preloading_cached_kernels_imports_no_blas_and_starts_no_thread(role: Role) -> None:
+    precompile_kernels([role])
+    script = (
+        "import os, sys; from cerise.cluster.roles import Role, preload_role\n"
+        f"preload_role(Role.{role.name})\n"
+        "print('scipy.linalg' in sys.modules, len(os.listdir('/proc/self/task')))"
+    )
+
+    assert subprocess.check_output([sys.executable, "-c", script]) == b"False 1\n"

@@ -75,13 +75,16 @@ def test_clusters_created_before_either_starts_get_distinct_ports(tmp_path: Path
     assert len(set(ports)) == 2 * 8 * 4
 
 
-def test_interrupted_start_leaves_no_process(tmp_path: Path) -> None:
+# On one core, the four nodes are forked.
+@pytest.mark.parametrize("core_count", [None, 1])
+def test_interrupted_start_leaves_no_process(tmp_path: Path, core_count: int | None) -> None:
     with create_cluster(tmp_path, TOPOLOGY) as cluster:
         # One replica of three can never become ready, so the command is still waiting.
         for name in ("north-replica-1", "north-replica-2", "south-replica-1", "south-replica-2"):
             shutil.rmtree(cluster.get_node_directory(name).path)
         arguments = [sys.executable, "-m", "cerise", "cluster", "start", str(tmp_path)]
         with subprocess.Popen(arguments, stderr=subprocess.DEVNULL) as process:
+            os.sched_setaffinity(process.pid, list(os.sched_getaffinity(0))[:core_count])
             wait_until(lambda: list_node_pids(cluster), timeout_seconds=300)
             process.send_signal(signal.SIGINT)
 

@@ -6,6 +6,7 @@ node holds its lock or has exited. No key or node data is read before the fork.
 
 import ctypes
 import os
+import select
 import signal
 import sys
 import time
@@ -43,7 +44,8 @@ def fork_nodes(stop_on_eof: bool, role: Role, paths: tuple[Path, ...]) -> None:
     os.close(sys.stdout.fileno())
     if stop_on_eof:
         # The kernel resumes a paused node when its parent exits, and the node then sees the EOF.
-        sys.stdin.read()
+        # The nodes make the shared pipe non-blocking, so a read would return at once.
+        select.select([sys.stdin], [], [])
     os._exit(0)
 
 
