@@ -18,7 +18,7 @@ for variable in ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS"):
 # A shell's background job ignores SIGINT, and the commands that tests interrupt would inherit that.
 signal.signal(signal.SIGINT, signal.default_int_handler)
 
-# Prefixes of the test files that start node processes. An omitted file only makes the run slower.
+# Prefixes of the test files that start node processes. Add each new one.
 _CLUSTER_TEST_PREFIXES = (
     "tests/bench/test_bench_",
     "tests/cluster/",
@@ -33,6 +33,7 @@ _CLUSTER_TEST_PREFIXES = (
     "tests/site/test_rounds",
     "tests/site/test_shifts",
 )
+_LARGE_CLUSTER_TEST_PREFIXES = ("tests/demo/", "tests/docs/test_examples", "tests/faults/")
 _MIN_CORE_COUNT_FOR_TWO_CLUSTERS = 8
 
 
@@ -46,10 +47,15 @@ class _SerialClusterScheduling(LoadFileScheduling):
 
 
 def pytest_xdist_make_scheduler(config: pytest.Config, log: Producer) -> LoadFileScheduling | None:
-    """Run one cluster at a time on a small machine, where an idle one already takes a core."""
+    """Run one cluster at a time on a small machine, because even idle nodes use CPU time."""
     if len(os.sched_getaffinity(0)) < _MIN_CORE_COUNT_FOR_TWO_CLUSTERS:
         return _SerialClusterScheduling(config, log)
     return None
+
+
+def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+    """Put the largest clusters last, when the other worker of a small machine has finished."""
+    items.sort(key=lambda item: item.nodeid.startswith(_LARGE_CLUSTER_TEST_PREFIXES))
 
 
 @pytest.fixture(scope="module")
