@@ -8,7 +8,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from hypothesis import given, settings
+from hypothesis import example, given, settings
 from hypothesis import strategies as st
 from hypothesis.extra.numpy import arrays
 from numpy.typing import NDArray
@@ -81,6 +81,7 @@ def test_fourteen_saturated_updates_do_not_overflow_and_are_counted(layout: Layo
     ),
     norm_bound=st.floats(1e-30, 1e30),
 )
+@example(values=np.array([3.33735137e289]), norm_bound=1e-30)
 def test_any_finite_update_is_quantized_within_the_bounds(
     values: NDArray[np.float64], norm_bound: float
 ) -> None:

@@ -99,11 +99,12 @@ class FixedPointGrid:
         inverse_peak = 1 / max(peak, 1e-300)
         relative_norm = math.sqrt(_sum_scaled_squares(values, inverse_peak))
         was_clipped = relative_norm > self._format.norm_bound * inverse_peak
-        clip_factor = self._format.norm_bound * inverse_peak / relative_norm if was_clipped else 1.0
+        factor = 1 / self.step
+        if was_clipped:
+            # `inverse_peak` comes last, because `norm_bound * inverse_peak` can be subnormal.
+            factor = self._format.norm_bound / self.step / relative_norm * inverse_peak
         output = np.empty(expected_shape, np.int32)
-        saturated_count = _round_values(
-            values, clip_factor / self.step, self.coordinate_limit, output
-        )
+        saturated_count = _round_values(values, factor, self.coordinate_limit, output)
         return QuantizedUpdate(output, saturated_count, was_clipped)
 
     def is_within_range(self, values: NDArray[np.int32], contributor_count: int) -> bool:
