@@ -56,7 +56,7 @@ def test_noise_is_gaussian_and_never_repeats() -> None:
         random.add_gaussian_noise(values, 2.0)
     SecureRandom().add_gaussian_noise(second, 2.0)
 
-    assert stats.kstest(keyed, "norm", (0, 2)).pvalue > 0.01
+    assert stats.kstest(keyed, stats.norm(0, 2).cdf).pvalue > 0.01
     assert abs(np.corrcoef(first, second)[0, 1]) < 0.03
     assert len(np.unique(keyed)) > 99_000
 
