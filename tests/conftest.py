@@ -27,6 +27,7 @@ _CLUSTER_TEST_PREFIXES = (
     "tests/docs/test_examples",
     "tests/faults/",
     "tests/gateway/",
+    "tests/identity/test_key_revocation",
     "tests/reservations/test_server_",
     "tests/rounds/test_commands",
     "tests/rounds/test_process_",
