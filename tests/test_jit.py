@@ -37,10 +37,14 @@ def test_changed_constant_in_another_directory_recompiles_the_kernel(tmp_path: P
 
 
 @pytest.mark.parametrize("role", [Role.REPLICA, Role.AGGREGATOR])
-def test_preloading_cached_kernels_imports_no_blas_and_starts_no_thread(role: Role) -> None:
+def test_preloading_cached_kernels_imports_no_blas_and_starts_no_thread(
+    role: Role, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    for variable in ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS"):
+        monkeypatch.delenv(variable)
     precompile_kernels([role])
     script = (
-        "import os, sys; from cerise.cluster.roles import Role, preload_role\n"
+        "import os, sys, cerise.cli.node; from cerise.cluster.roles import Role, preload_role\n"
         f"preload_role(Role.{role.name})\n"
         "print('scipy.linalg' in sys.modules, len(os.listdir('/proc/self/task')))"
     )

@@ -43,6 +43,8 @@ def _import_role(role: Role) -> "RoleFunction":
     # BLAS reads these when NumPy is imported. Its idle threads would spin on other roles' cores.
     for variable in ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS"):
         os.environ.setdefault(variable, "1")
+    # np.unique imports it on its first call, which would pause the loop for 20 to 120 ms.
+    import_entry_point("numpy.ma")
     run_role: RoleFunction = import_entry_point(_ENTRY_POINT_BY_ROLE[role])
     return run_role
 

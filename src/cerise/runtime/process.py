@@ -7,8 +7,6 @@ import resource
 import signal
 from collections.abc import Awaitable, Callable
 
-# np.unique imports it on its first call, which would pause the loop for 20 to 120 ms under load.
-import numpy.ma  # noqa: F401
 import uvloop
 
 from cerise.config.layout import NodeDirectory
