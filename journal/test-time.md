@@ -1,0 +1,71 @@
+# The time of `make test` on two cores
+
+The goal was about 10 minutes, without removing a test or changing a fault test's settings. It was
+missed: a fresh clone went from 28 to under 15 minutes.
+
+Every figure is from two pinned cores of a 32-core virtual machine whose other work was not kept off
+them (load average mostly 45 to 90). Each is one run unless a range is given. CPU time is the sum
+over the run's processes, sampled five times a second, and is steadier than wall time.
+
+| `make test` in a fresh clone, Python 3.11 | Before pytest | pytest | CPU time | Result |
+| --- | --- | --- | --- | --- |
+| Before | 146 s | 1,528 s | 2,430 s | The README's example failed with `refused (timeout)` |
+| After, in one test process | 93 s | 1,275 s | 1,756 s | Passed. Its last third ran at a load average above 100 |
+| After, in two | 96 s | 785 s | 1,434 s | Passed |
+| The same with 58 newer tests | 91 s | 929 s | 1,720 s | Passed, partly under that load |
+
+## Where the time went
+
+The guess was clusters started once per test, but most were already shared. A replica spent 1.35 s
+on imports and on loading cached kernels, and the suite starts about 250 replicas and more other
+nodes. Nodes that are up then take CPU time from those that are still starting. The documentation's
+examples start the default alliance five times, and took 432 s.
+
+## Kept
+
+| Change | Measure | Before | After |
+| --- | --- | --- | --- |
+| No garbage collection during imports | CPU time to load a replica | 1.34 to 1.39 s | 1.13 s |
+| Cached kernels load without Numba's compiler | The same | 1.13 s | 0.83 s |
+| Both | `cerise cluster start`, 49 nodes, three runs in rotating order | 97 to 134 s | 64 to 73 s |
+| Forking each role's nodes from one process | The same | 64 to 73 s | 18 to 28 s |
+| That process also imports the trainer | The demo's test | 36 s | 30 s |
+| All four | The documentation's examples | 432 s | 135 s |
+| Lock files, and bytecode compiled in parallel | Installation | 82 s | 55 to 67 s |
+| Lint beside kernel compilation, which runs without garbage collection | From installation to pytest | 64 s | 29 to 38 s |
+| A second worker for the tests without a cluster | See the first table, which overstates the gain | | |
+
+Skipping Numba's `refresh` gained little at first. A cached kernel names the module of each function
+that it used, and `numba.np.arraymath` imports SciPy's BLAS. One `np.any` and one `sum` became
+loops, and a test now keeps that import out. The new sum was bit-identical on 1,000 random arrays.
+
+Nodes are forked only when there are more than two for each core, so the default alliance on 32
+cores starts as it did when it was measured. A single restarted node is never forked, and neither
+are the fault runner's, whose hooks read each interpreter's arguments. The first launcher crashed
+after forking, and the clusters worked anyway: uvloop made the shared standard input non-blocking,
+and the launcher's read failed. Two tests that read the logs found it.
+
+## Not kept
+
+| Trial | Result |
+| --- | --- |
+| Lowering a training node's priority after its imports instead of before | Cluster start 54 to 45 s without forking, but the short fault run 96 to 107 s |
+| `cerise init` writing `heartbeat_ms = 100` on few cores | The idle alliance still used 1.5 cores, so Raft's heartbeats are not the main idle cost |
+| Keeping structlog from importing `rich` | 0.05 s a process, but only by falsifying `sys.modules` |
+
+## What remains
+
+An idle leader takes about 9% of a core, and a follower or gateway 3%. The untested suspects are the
+20 ms heartbeats between regions, the 5 and 10 ms ticks and each connection's keepalive. They set
+failover times, so they were left alone. While they stay, the README's example nearly fills two
+cores, and its request can still time out there. The two fault runs take 150 s.
+
+## Python 3.15
+
+- The pinned NumPy and SciPy had no wheels, and pip was still compiling after five minutes. The
+  locks now have newer versions from Python 3.12 on.
+- `dm-tree` has no wheel either. `dp-accounting` requires it but imports it only in a test. A
+  constraints file cannot omit a dependency, so the Makefile installs lock files with `--no-deps`.
+- NumPy 2.5's types failed mypy on one line, and SciPy 1.18's `kstest` failed with `args`.
+- Hypothesis drew other examples and found a bug: with a value of 3e289 and a norm bound of 1e-30,
+  the clipping factor passed through a subnormal number, and the update ended one step over its bound.
