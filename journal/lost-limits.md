@@ -46,7 +46,13 @@ Any difference is below the noise.
 | A site acknowledged a lost revocation, and its stopped load stayed booked | 3 of 600 recovery seeds | In a recovered region, an acknowledgement ends an accepted shift. Elsewhere it still does nothing |
 | A node with a backup's manifest would not wait for the records of a newer region | Reading | `force-recover` fetches the manifest |
 
-After these, 1,500 recovery seeds passed.
+After these, 1,500 recovery seeds passed. A review then noted that a site could acknowledge any finished
+shift out of its history, and excluded finished shifts. That failed 34 of 100,800 seeds, and none of the
+100 recovery seeds run with it: a site was told `revoked`, acknowledged after the window, and read
+`accepted`. Now the region records which shifts the lost entries could have named, and an
+acknowledgement ends only those. A site can still disown one of them, because only the site knows of a
+lost revocation. The review's test demanded the opposite for exactly such a shift. It now uses one that
+finished before the loss, and one that was booked after it.
 
 ## What remains
 - If a raised limit is lost, the shifts above the older one are curtailed. Suspending curtailment

@@ -152,7 +152,8 @@ def test_lost_revocation_is_not_rebuilt_as_a_cancellation(grid, is_acceptance_lo
     assert north.get_reserved_kw(NORTH_TO_CENTRAL) == grid.count_open_shifts() == 0
 
 
-def test_acknowledgement_restores_a_revocation_that_reached_only_its_site(grid):
+@pytest.mark.parametrize("delay_ms", [0, 3 * INTERVAL_MS])
+def test_acknowledgement_restores_a_revocation_that_reached_only_its_site(grid, delay_ms):
     north, central, south = grid.regions
     request = grid.book_shift(north, south, 300_000)
     assert north.submit(request, Kind.ACKNOWLEDGE_REVOCATION)["status"] == Status.ACCEPTED
@@ -161,6 +162,7 @@ def test_acknowledgement_restores_a_revocation_that_reached_only_its_site(grid):
     north.run_bulk_work()
     force_recovery(north, snapshot)
     resend_records(grid)
+    grid.time_ms += delay_ms
 
     assert north.submit(request, Kind.ACKNOWLEDGE_REVOCATION)["status"] == Status.REVOKED
     grid.exchange_messages()
@@ -168,13 +170,18 @@ def test_acknowledgement_restores_a_revocation_that_reached_only_its_site(grid):
     assert north.get_reserved_kw(NORTH_TO_CENTRAL) == central.get_reserved_kw(CENTRAL_TO_SOUTH) == 0
 
 
-def test_acknowledgement_does_not_revoke_a_finished_shift(grid):
+def test_acknowledgement_does_not_revoke_a_shift_from_before_or_after_the_lost_entries(grid):
     north, central, _ = grid.regions
-    request = grid.book_shift(north, central, 1000)
-    recover_without_loss(grid, north)
+    finished = grid.book_shift(north, central, 1000)
     grid.time_ms += 3 * INTERVAL_MS
+    north.commit()
+    recover_without_loss(grid, north)
+    confirm_direction(north, NORTH_TO_CENTRAL)
+    grid.time_ms += INTERVAL_MS
+    later = grid.book_shift(north, central, 1, start_interval=grid.time_ms // INTERVAL_MS)
 
-    assert north.submit(request, Kind.ACKNOWLEDGE_REVOCATION)["status"] == Status.ACCEPTED
+    for request in (finished, later):
+        assert north.submit(request, Kind.ACKNOWLEDGE_REVOCATION)["status"] == Status.ACCEPTED
     assert north.get_reserved_kw(NORTH_TO_CENTRAL) == 1000
 
 

@@ -26,7 +26,7 @@ def load_kernels() -> None:
     machine.refresh_arrays()
     operations, keys = view_operations(b""), np.empty(0, OPERATION_DTYPE)
     advance_log_time(machine.register_array, 0, 0, 0, 0)
-    apply_requests(machine.arrays, operations, 0)
+    apply_requests(machine.arrays, operations)
     apply_messages(machine.arrays, 0, operations, np.uint64(0))
     apply_directives(machine.arrays, int(Kind.TIME_OUT), 0, operations)
     revoke_undecided_shifts(machine.arrays)

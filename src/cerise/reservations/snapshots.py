@@ -73,7 +73,8 @@ def restore_machine(region: int, snapshot: Snapshot, storage: FileStorage) -> St
     check_format_version(data, "the snapshot")
     image = msgspec.msgpack.decode(data, type=Image)
     machine = StateMachine(region)
-    machine.register_array[0] = image.registers
+    # Trailing registers that the image lacks stay 0.
+    machine.register_array.view(np.int64)[: len(image.registers)] = image.registers
     lines = machine.lines
     lines.current_interval = machine.get_register("current_interval")
     lines.initial_limits_kw = dict(image.initial_limits_kw)

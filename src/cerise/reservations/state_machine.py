@@ -115,11 +115,12 @@ class StateMachine:
         """Apply `batch`, for which the live table has room. Return the results of its changes."""
         if batch.configuration is not None:
             self.apply_configuration(batch.configuration)
+        previous_interval = self.lines.current_interval
         self._advance_time(time_ms)
         operation_count = batch.count_operations()
         if batch.epoch > self.streams.epochs[self.region]:
             self._reserve_capacity(operation_count + self.get_register("open_count"))
-            self._start_rebuilding(batch.epoch)
+            self._start_rebuilding(batch.epoch, previous_interval)
         elif operation_count > 0:
             self._reserve_capacity(operation_count)
         self.registers["unreachable_mask"] = batch.unreachable_mask
@@ -139,7 +140,7 @@ class StateMachine:
                 for change in batch.changes
             ]
             if batch.requests:
-                apply_requests(self.arrays, view_operations(batch.requests), batch.epoch)
+                apply_requests(self.arrays, view_operations(batch.requests))
         except OSError:
             self.store.discard_damaged_file()
             raise
@@ -166,9 +167,11 @@ class StateMachine:
             self.outputs = _create_outputs(len(self.outputs.answers), 2 * operation_count)
             self.refresh_arrays()
 
-    def _start_rebuilding(self, epoch: int) -> None:
+    def _start_rebuilding(self, epoch: int, previous_interval: int) -> None:
         """Begin the first batch after a forced recovery, which may have lost committed entries."""
         self.streams.epochs[self.region] = epoch
+        self.registers["loss_start_interval"] = previous_interval
+        self.registers["loss_ceiling_ms"] = self.registers["admission_ceiling_ms"]
         # No confirmation names the new epoch, so this marks every direction as unconfirmed.
         self.lines.replay_changes()
         for peer in range(len(self.streams.epochs)):

@@ -39,6 +39,10 @@ REGISTERS_DTYPE = np.dtype(
             "unreachable_mask",
             "rebuilding_mask",
             "resending_mask",
+            # Entries that the last forced recovery may have lost name only shifts that end after
+            # this interval, and whose IDs are not above this time. Both are 0 without a recovery.
+            "loss_start_interval",
+            "loss_ceiling_ms",
         )
     ]
 )

@@ -43,7 +43,7 @@ from cerise.reservations.records import Records
 
 
 @compile_loop_kernel
-def apply_requests(state: State, requests: Records, recovery_epoch: int) -> None:
+def apply_requests(state: State, requests: Records) -> None:
     """Apply each request, whose `reason` has one bit for each route that appeared to have room."""
     region = state.registers[0].region
     for request_index, request in enumerate(requests):
@@ -54,7 +54,7 @@ def apply_requests(state: State, requests: Records, recovery_epoch: int) -> None
             continue
         row_index = load_row(state, request, region)
         if row_index >= 0:
-            _apply_to_known_shift(state, request, state.table.rows[row_index], recovery_epoch)
+            _apply_to_known_shift(state, request, state.table.rows[row_index])
         else:
             _apply_to_unseen_id(state, request)
 
@@ -98,9 +98,17 @@ def _has_conflict(request: Record, shift: Record) -> Any:
 
 
 @compile_subroutine
-def _apply_to_known_shift(
-    state: State, request: Record, shift: Record, recovery_epoch: int
-) -> None:
+def _may_have_lost_revocation(state: State, shift: Record) -> Any:
+    registers = state.registers[0]
+    return (
+        shift.status == Status.ACCEPTED
+        and get_end_interval(shift) > registers.loss_start_interval
+        and get_id_time_ms(shift) <= registers.loss_ceiling_ms
+    )
+
+
+@compile_subroutine
+def _apply_to_known_shift(state: State, request: Record, shift: Record) -> None:
     if request.kind == Kind.RESERVE and _has_conflict(request, shift):
         _reject_invalid(state, request, Defect.ID_CONFLICT.value)
         return
@@ -115,12 +123,7 @@ def _apply_to_known_shift(
             reason = Reason.EXPIRED.value
         elif shift.status == Status.ACCEPTED or shift.status == Status.PENDING:
             start_cancellation(state, shift)
-    elif (
-        request.kind == Kind.ACKNOWLEDGE_REVOCATION
-        and shift.status == Status.ACCEPTED
-        and recovery_epoch > 0
-        and not has_ended
-    ):
+    elif request.kind == Kind.ACKNOWLEDGE_REVOCATION and _may_have_lost_revocation(state, shift):
         # The site has stopped the load for a revocation that the forced recovery lost.
         shift.reason = reason = Reason.REGION_RECOVERED.value
         complete_revocation(state, shift)
