@@ -15,6 +15,7 @@ TRAINING = """[training]
 period_seconds = 2
 grace_seconds = 0.2
 collection_timeout_seconds = 4
+completion_timeout_seconds = 20
 parameter_set = "insecure-test"
 hidden_width = 8
 trainer = "regression"
