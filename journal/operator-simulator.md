@@ -40,6 +40,13 @@ slow link. A deadline for each job would fail a long queue on a slow disk. For b
 across the group was only considered: each short outage would copy all 12 models. The cost of the
 choice is that a chunk has two copies while its third aggregator is down.
 
+## Three failures in 9,600 seeds
+All three failed a check of progress after healing.
+
+| Seed | Bug | Fix |
+| --- | --- | --- |
+| 3000229 | A holder whose disk was full when it stored its share kept polling and reported nothing, so the attempt waited for the 30 s timeout. It was that holder's third failure, and its 90 s exclusion began only then, 29 s after healing | The holder abandons the attempt at once |
+
 ## Determinism
 Four orders did not follow from the seed: two loops over sets of bytes in the operator, directory
 listings, and the modification times by which the key store sorts. The loops are now ordered, and the

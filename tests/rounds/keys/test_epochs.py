@@ -3,6 +3,7 @@
 import shutil
 import stat
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
@@ -10,6 +11,7 @@ from cerise.crypto.parameters import MAX_ROUNDS_PER_EPOCH
 from cerise.crypto.serialization import add_checksum
 from cerise.errors import StorageError
 from cerise.rounds.keys.messages import KeyRequest, Phase, decode_message
+from cerise.rounds.keys.store import KeyStore
 from tests.crypto.harness import assert_key_decrypts
 from tests.rounds.keys.network import (
     GRACE_SECONDS,
@@ -204,3 +206,23 @@ def test_share_of_a_newer_format_is_refused_and_kept(tmp_path: Path) -> None:
     with pytest.raises(StorageError, match="format version 2"):
         network.restart_operator(0)
     assert path.exists()
+
+
+@pytest.mark.parametrize("member_count", [10, 11])
+def test_failed_write_of_a_share_ends_the_attempt_before_its_timeout(
+    tmp_path: Path, member_count: int
+) -> None:
+    network = KeyNetwork(tmp_path, member_count)
+    run_until_posting(network, 0, Phase.CERTIFICATION)
+    with mock.patch.object(KeyStore, "save_share", side_effect=OSError("disk full")) as save_share:
+        network.poll_relay(1)
+    save_share.assert_called_once()
+
+    # The clock does not advance, so no phase can time out.
+    for _ in range(30):
+        for operator_index in network.managers:
+            network.poll_relay(operator_index)
+
+    # With 10 members, the certificate lacks a signature and a second attempt follows.
+    expected_indexes = set(range(10)) if member_count == 10 else set(range(11)) - {1}
+    assert set(network.get_key_shares(0)) == expected_indexes

@@ -146,7 +146,13 @@ class KeyManager:
         if participant.key_share is not None:
             # If the write fails, the signature that the certificate needs must not be sent.
             self._participant = None
-            self._store.save_share(participant.key_share)
+            try:
+                self._store.save_share(participant.key_share)
+            except OSError as error:
+                # Without a report, the relay would wait for this holder until the phase timeout.
+                failure = KeyGenerationError(f"cannot store the key share: {error}")
+                self._abandon_attempt(participant.attempt_digest, participant.phase, failure)
+                return
         self._progress = Progress(participant.attempt_digest, participant.phase, participant.outbox)
         self.poll_interval_seconds = 0.0
 
