@@ -46,6 +46,7 @@ All three failed a check of progress after healing.
 | Seed | Bug | Fix |
 | --- | --- | --- |
 | 3000229 | A holder whose disk was full when it stored its share kept polling and reported nothing, so the attempt waited for the 30 s timeout. It was that holder's third failure, and its 90 s exclusion began only then, 29 s after healing | The holder abandons the attempt at once |
+| 3008326, 3008551 | In the simulator: a planned stop crashes its node 20 ms later. As the last fault, it did so after healing, and the aggregator stayed down for 18 s or more of the 20 s allowed for repair. Every chunk kept two copies | Healing finishes a planned stop and starts the node. The check is unchanged |
 
 ## Determinism
 Four orders did not follow from the seed: two loops over sets of bytes in the operator, directory

@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Callable, Collection
 
+from cerise.raft.member import RaftMember
 from tests.simulation.disk import DiskImage
 from tests.simulation.node import SimulatedNode
 from tests.simulation.simulation import Group, Simulation
@@ -26,6 +27,7 @@ class RandomFaults:
         self._random = simulation.random
         self._mean_gap_seconds = mean_gap_seconds
         self._old_disks: dict[str, list[DiskImage]] = {}
+        self._stopping_member_by_name: dict[str, RaftMember] = {}
         self.counts: Counter[str] = Counter()
         injectors: dict[str, Callable[[SimulatedNode], None]] = {
             "crash": self._crash_node,
@@ -70,6 +72,9 @@ class RandomFaults:
             node.is_disk_stalled = node.disk.is_full = False
             node.clock_offset_ms = 0
             node.sync_seconds = min(node.sync_seconds, 0.001)
+            if self._stopping_member_by_name.get(node.name) is node.raft:
+                # Finish the planned stop now, or its timer would crash the node after healing.
+                node.crash()
             node.resume()
             node.start()
 
@@ -93,6 +98,7 @@ class RandomFaults:
     def _stop_node(self, node: SimulatedNode) -> None:
         if node.is_running:
             node.raft.begin_stop()
+            self._stopping_member_by_name[node.name] = node.raft
             node.call_later(0.02, self._crash_node, node)
 
     def _may_lose_data(self, node: SimulatedNode) -> bool:

@@ -7,6 +7,7 @@ import sys
 import pytest
 
 from tests.rounds.simulation.alliance import simulate_alliance
+from tests.rounds.simulation.faults import AggregatorFaults
 from tests.rounds.simulation.scenario import run_faults, run_random_scenario
 
 
@@ -30,3 +31,16 @@ def test_same_seed_gives_the_same_traffic_in_another_process(pytestconfig: pytes
     )
 
     assert output.strip() == compute_traffic_digest()
+
+
+def test_planned_stop_does_not_crash_an_aggregator_after_healing() -> None:
+    with simulate_alliance(0, 3, 10) as alliance:
+        faults, node = AggregatorFaults(alliance, mean_gap_seconds=1000), alliance.group.nodes[0]
+        alliance.simulation.run_for(0.1)
+        stopping_member = node.raft
+        faults._stop_node(node)
+
+        faults.heal()
+        alliance.simulation.run_for(0.1)
+
+        assert node.is_running and node.raft is not stopping_member
