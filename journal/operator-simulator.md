@@ -54,6 +54,9 @@ listings, and the modification times by which the key store sorts. The loops are
 simulator sets the other two. Seeds 0 to 23 gave identical calls, replies and times in two processes
 with different hash seeds, file systems and orders of the seeds.
 
+A cold Numba cache also changed a run: the compiler draws UUIDs, which consumed the seeded entropy.
+UUIDs now use real entropy.
+
 ## Evidence
 - Seeds 0 to 1,399 after the fixes: 6,155 rounds published, 5,359 aborted, no violation. The first
   200 ran before scheduled key rotation was added.

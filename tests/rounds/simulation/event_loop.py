@@ -211,6 +211,8 @@ def simulate_environment(simulation: EventQueue) -> Iterator[None]:
         for patch in (
             mock.patch.object(Path, "iterdir", lambda path: iter(sorted(list_directory(path)))),
             mock.patch("cerise.crypto.opening.time", search_clock),
+            # Numba draws UUIDs when it compiles, so a cold cache would consume the seeded entropy.
+            mock.patch("uuid.os", SimpleNamespace(urandom=os.urandom)),
             mock.patch("cerise.rounds.keys.manager.X25519PrivateKey", exchange_keys),
             mock.patch.multiple(
                 os, urandom=entropy.randbytes, fsync=sync_file, fdatasync=sync_file

@@ -3,6 +3,7 @@
 import os
 import subprocess
 import sys
+import uuid
 
 import pytest
 
@@ -44,3 +45,11 @@ def test_planned_stop_does_not_crash_an_aggregator_after_healing() -> None:
         alliance.simulation.run_for(0.1)
 
         assert node.is_running and node.raft is not stopping_member
+
+
+def test_uuid_does_not_consume_the_seeded_entropy() -> None:
+    with simulate_alliance(0, 3, 10):
+        expected_bytes = os.urandom(16)
+    with simulate_alliance(0, 3, 10):
+        uuid.uuid4()
+        assert os.urandom(16) == expected_bytes
