@@ -40,11 +40,22 @@ slow link. A deadline for each job would fail a long queue on a slow disk. For b
 across the group was only considered: each short outage would copy all 12 models. The cost of the
 choice is that a chunk has two copies while its third aggregator is down.
 
+## Three failures in 9,600 seeds
+All three failed a check of progress after healing.
+
+| Seed | Bug | Fix |
+| --- | --- | --- |
+| 3000229 | A holder whose disk was full when it stored its share kept polling and reported nothing, so the attempt waited for the 30 s timeout. It was that holder's third failure, and its 90 s exclusion began only then, 29 s after healing | The holder abandons the attempt at once |
+| 3008326, 3008551 | In the simulator: a planned stop crashes its node 20 ms later. As the last fault, it did so after healing, and the aggregator stayed down for 18 s or more of the 20 s allowed for repair. Every chunk kept two copies | Healing finishes a planned stop and starts the node. The check is unchanged |
+
 ## Determinism
 Four orders did not follow from the seed: two loops over sets of bytes in the operator, directory
 listings, and the modification times by which the key store sorts. The loops are now ordered, and the
 simulator sets the other two. Seeds 0 to 23 gave identical calls, replies and times in two processes
 with different hash seeds, file systems and orders of the seeds.
+
+A cold Numba cache also changed a run: the compiler draws UUIDs, which consumed the seeded entropy.
+UUIDs now use real entropy.
 
 ## Evidence
 - Seeds 0 to 1,399 after the fixes: 6,155 rounds published, 5,359 aborted, no violation. The first
