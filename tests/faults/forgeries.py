@@ -7,6 +7,7 @@ from cerise.bench.faults.record import (
     ANSWER_DTYPE,
     CONTENDED_INTERVAL_COUNT,
     REQUEST_DTYPE,
+    ROUTE_PADDING,
     STORED_DTYPE,
     LimitUpdate,
     ModelUse,
@@ -140,6 +141,18 @@ def forge_not_on_majority(record):
     answer, _ = find_booking(record)
     numbers = [np.unique(record.requests["number"])] * len(record.observations.topology.regions)
     numbers[answer["destination"][0]] = np.setdiff1d(numbers[0], answer["number"])
+    record.disk_audits.append((np.inf, numbers))
+
+
+@register_forgery
+def forge_not_on_majority__in_transit_region(record):
+    answers = record.answers
+    has_transit = (answers["status"] == Status.ACCEPTED) & (answers["route"][:, 1] != ROUTE_PADDING)
+    answer = answers[np.flatnonzero(has_transit)[0]]
+    topology = record.observations.topology
+    transit_region = topology.get_direction(int(answer["route"][1])).source
+    numbers = [np.unique(record.requests["number"])] * len(topology.regions)
+    numbers[transit_region] = np.setdiff1d(numbers[0], answer["number"])
     record.disk_audits.append((np.inf, numbers))
 
 

@@ -151,14 +151,20 @@ def check_stored_shifts(history: ShiftHistory) -> Iterator[Violation]:
 
 
 def check_disks(history: ShiftHistory) -> Iterator[Violation]:
-    """Acceptances are on a majority of the disks of both regions, at each crash and at the end."""
+    """Acceptances are on a majority of the disks.
+
+    Each crash covers every region of the route. The final digests cover its two ends.
+    """
     record = history.record
     for audit_time, numbers_by_region in record.disk_audits:
         for region, numbers in enumerate(numbers_by_region):
-            shifts = history.shifts
-            is_missing = (history.accept_time < audit_time) & (
-                (shifts["source"] == region) | (shifts["destination"] == region)
-            )
+            line_indexes = [
+                index
+                for index, line in enumerate(record.observations.topology.lines)
+                if region in line.region_indexes
+            ]
+            is_on_route = np.isin(history.routes // 2, line_indexes).any(axis=1)
+            is_missing = (history.accept_time < audit_time) & is_on_route
             is_missing[numbers[numbers < history.size]] = False
             yield from report_shifts("not_on_majority", np.flatnonzero(is_missing))
     digests = record.observations.disk_digests
