@@ -59,3 +59,15 @@ the source's queue cannot protect a follower or a participant with a slower disk
 - Lookups by ReadIndex would spare the followers, but cancellations need the log anyway.
 - Several reads in flight, or a sparse index of each file, would raise the rate of cold requests.
 - Reading when a stream message arrives would overlap a participant's read with its commit.
+
+## The ordinary path on a quiet machine
+Three alternating runs of `benchmarks/shifts.py`, before and after this change together with those in
+[answer-times.md](answer-times.md). No difference exceeds the noise.
+
+| Measure, ms | Before | After |
+| --- | --- | --- |
+| `accepted`, p50 | 44.2, 42.9, 42.0 | 42.1, 43.1, 42.1 |
+| `accepted`, p99 | 54.5, 50.4, 73.0 | 48.0, 51.8, 48.7 |
+| `refused`, p99 at the source | 6.2, 5.9, 6.1 | 5.8, 7.2, 6.3 |
+| `singles` at 170,000 a second, p99.9 | 171, 112, 118 | 122, 124, 120 |
+| `batches` at 600,000 a second, p99 | 123, 105, 102 | 99, 114, 104 |
