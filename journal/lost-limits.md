@@ -59,3 +59,7 @@ finished before the loss, and one that was booked after it.
   until the confirmation would avoid that, but would also stop one that is needed.
 - If every disk of a region is rolled back without `cerise node restore`, as by machine snapshots, no
   forced recovery takes place. Only lost stream messages reveal that, and limits are not among them.
+- A second review reproduced two edges. A shift booked within 60 s after a recovery can also be
+  disowned, since IDs may be that far ahead. And a lost revocation stays lost if it is still
+  unacknowledged after its window and a second forced recovery. Keeping the first recovery's interval
+  would fix that, but let sites disown every shift between the two. Neither can overload a line.
