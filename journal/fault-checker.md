@@ -63,7 +63,8 @@ On 18 machines, acceptance p99 was 123, 216 and 396 ms in the three successive r
 minute of the last two, answers were late with no fault in force. The previous run's record was being
 analyzed on the load's machine then, which was a mistake, and the generator's lag rose from 44 to 75
 and 118 ms. The servers also held the earlier runs' shifts, and late answers continued for a while
-after the analysis ended. These causes were not separated.
+after the analysis ended. These causes were not separated. `gateway_deadline` failed for 63,
+26,280 and 72,577 requests.
 
 Twice, a machine lost power while its region's wiped replica was still rejoining, and the region stopped
 for 12 s. That is the documented limit of three replicas. No machine was destroyed in the repeat; at
@@ -71,6 +72,46 @@ for 12 s. That is the documented limit of three replicas. No machine was destroy
 
 A change to the reservation simulator's final check was compared with its predecessor on 10 seeds of
 10 planted bugs, four of them false answers to lookups. Both caught each bug on the same seeds.
+
+## The repeat with four load machines
+Every run is listed, and none was repeated. No safety check failed, and no node exited without cause.
+The local seeds precede 0ff53b8 and d0d5fae, so only the 18 machines ran those two fixes.
+
+| Run | Commit | Faults | Requests | Models | `--check-times` |
+| --- | --- | --- | --- | --- | --- |
+| One machine, seeds 31 to 34 | 81efe56 | 504 | 562,689 | 198 | Not applied |
+| Seed 41: wipes, partitions, packet loss | 43105ff | 20 | 7,071,180 | 15 | `gateway_deadline` 70, `late_during_rejoin` 34 |
+| Seed 42: leaders, lost quorums, minorities | 43105ff | 19 | 7,696,832 | 16 | `gateway_deadline` 309 |
+| Seed 43: everything, regions, a replacement, single nodes | 43105ff | 11 | 4,405,171 | 6 | `gateway_deadline` 1,185 |
+
+Each load machine's seed was ten times the run's, plus its window. Each run had a new cluster, and all
+90 digests (18 disks, 5 markers) matched. Only one machine was replaced, with its predecessor's keys,
+and three regions lost power in turn while it was away. Minorities were stopped at one instant and then
+lost power within 3 s.
+
+1. **A forced recovery changes the settlement export.** A restored shift gets the rebuild's time as
+   `decided_at`, so a running shift of 360 MW fell from 81.92 to 79.14 MWh. One that was accepted and
+   cancelled in the lost log (2.03 MWh) left the export, although `shift get` has it. To repeat: back up
+   a replica, book in the current interval, lose the source region's disks, and recover from the backup.
+2. **Losing a follower's machine stopped acceptances in the busiest region for 1.3 s** (seed 43), with
+   11,798 misses and no election. The region had had bursts of late answers, up to 590 ms, since its
+   power loss a minute before. The unconfirmed guess is that its sites gathered on the gateway of the
+   leader's machine: the checker's sites never move back. That would also explain seed 42's second
+   minority, in which five regions missed nearly every request for a second.
+3. **Without a quorum, answers arrive at 192 ms at the median**, so 1.1% passed 200 ms and 310 passed 230.
+4. **Unexplained misses.** Seed 41 had 380 before its first fault, most around an election, and 34 in
+   west while a replica of east finished rejoining. In seed 42, coast answered 334 requests with `unknown`
+   as south lost its quorum.
+5. **A lost limit held.** A line was lowered from 400 to 100 MW after a backup, with 90 MW booked. After
+   the forced recovery it refused every shift, also after `line open` and a restart. Once the limit was
+   repeated and confirmed, it accepted 10 MW and refused 1 kW more.
+
+**`--window` changes no check or threshold.** Windows share no interval or site, so each record is
+complete. Each contended interval gets a quarter of the competing requests, which tests races less, and
+nothing fails if every run passes `--no-models`. No test runs two windows at once.
+
+**`not_on_majority` skipped transit regions**, which the architecture includes. It now covers them, and
+the four local records pass.
 
 ## Bugs found
 1. **A leader with a nearly full disk stopped its region.** Preallocated segments kept its log
@@ -84,7 +125,7 @@ A change to the reservation simulator's final check was compared with its predec
 3. **A new cluster stalled once under its first load.** 15,464 requests missed in the first 4 s, with
    p99 1.2 s. The next new cluster had none. The cause is unknown.
 4. **Answer times are not kept for every request.** [The table](../docs/faults.md#what-clients-see)
-   has the counts. At 143ea6f, isolations and rejoins missed about as often as the time between faults (4 in 10,000),
+   has the current counts. At 143ea6f, isolations and rejoins missed about as often as the time between faults (4 in 10,000),
    so these machines can neither confirm nor refute "no late answer". A silent leader cost 231-334 ms
    in four of five cases, against an election timeout of 60 ms. The timeout rose after stalls. With
    a cap on it, six silent leaders cost 80-135 ms.
