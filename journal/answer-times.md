@@ -49,6 +49,9 @@ The hosts took up to 18% of a machine's CPU time from it, and a leader's log wri
 average. While one replica of three is down, a delay of either other delays every commit. Some
 elections had no stall of any process, so the network paused.
 
+[The fault check that followed](fault-checker.md#the-repeat-with-four-load-machines) met the target for
+cut-off regions, but still had 70 to 1,185 answers over 230 ms in each run.
+
 ## Tried and dropped
 Fewer, larger messages, switched every 1.1 s within one run of 90 s. Figures are for one load machine;
 the other three agree within 3 ms.

@@ -75,11 +75,12 @@ A change to the reservation simulator's final check was compared with its predec
 
 ## The repeat with four load machines
 Every run is listed, and none was repeated. No safety check failed, and no node exited without cause.
-The local seeds precede 0ff53b8 and d0d5fae, so only the 18 machines ran those two fixes.
+Local seeds 31 to 34 precede the fixes 0ff53b8 and d0d5fae. Seeds 41 to 44 include them.
 
 | Run | Commit | Faults | Requests | Models | `--check-times` |
 | --- | --- | --- | --- | --- | --- |
 | One machine, seeds 31 to 34 | 81efe56 | 504 | 562,689 | 198 | Not applied |
+| One machine, seeds 41 to 44 | 49d9d1c | 504 | 518,802 | 259 | Not applied |
 | Seed 41: wipes, partitions, packet loss | 43105ff | 20 | 7,071,180 | 15 | `gateway_deadline` 70, `late_during_rejoin` 34 |
 | Seed 42: leaders, lost quorums, minorities | 43105ff | 19 | 7,696,832 | 16 | `gateway_deadline` 309 |
 | Seed 43: everything, regions, a replacement, single nodes | 43105ff | 11 | 4,405,171 | 6 | `gateway_deadline` 1,185 |
