@@ -95,7 +95,7 @@ class AsyncClient:
         """Close the connections. Unacknowledged revocations go to the site's next client."""
         await self._revocations.cancel_tasks()
         for channel in self._channels.values():
-            channel.close()
+            channel.connector.close()
 
     def adopt_alliance(self, alliance: Alliance) -> None:
         """Switch to `alliance`, which the caller has verified, if its revision is higher."""
@@ -225,7 +225,7 @@ class AsyncClient:
 
     def _handle_revision(self) -> None:
         for channel in self._channels.values():
-            channel.handle_revision()
+            channel.connector.handle_revision()
 
     def _get_channel(self, region_index: int) -> RegionChannel:
         channel = self._channels.get(region_index)
