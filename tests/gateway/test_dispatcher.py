@@ -116,7 +116,7 @@ def test_unsent_request_is_rejected_and_never_sent() -> None:
     harness = Harness(has_leader=False)
     harness.submit_requests(range(1))
 
-    harness.advance_time(0.195)
+    harness.advance_time(0.16)
     harness.elect_leader()
 
     assert harness.list_outcomes() == [(Status.REJECTED, Reason.NO_LEADER)]

@@ -36,8 +36,9 @@ _MAX_FLUSH_INTERVAL_SECONDS = 0.005
 _FULL_BATCH_RATE = 100_000
 # A slower answer lowers the admission limit before any request misses the deadline.
 _CONGESTED_DEADLINE_SHARE = 0.6
-# A `cancelling` answer is already durable, so it waits only this long for `cancelled`.
-_CANCELLING_DEADLINE_SHARE = 0.75
+# A `cancelling` answer is already durable, so it waits only this long for `cancelled`. A request
+# waits no longer for a leader, because the rest of the deadline is too short for a decision.
+_EARLY_DEADLINE_SHARE = 0.75
 # Up to this size, finding that all senders differ is cheaper than sorting by sender.
 _SMALL_BATCH_SIZE = 128
 _SITE_KEY_MASK = (1 << 32) - 1
@@ -82,7 +83,7 @@ class Dispatcher:
             deadline_seconds - _DEADLINE_MARGIN_SECONDS, deadline_seconds / 2
         )
         self._congested_seconds = deadline_seconds * _CONGESTED_DEADLINE_SHARE
-        self._cancelling_seconds = deadline_seconds * _CANCELLING_DEADLINE_SHARE
+        self._early_seconds = min(deadline_seconds * _EARLY_DEADLINE_SHARE, self._timeout_seconds)
         self._table = RequestTable()
         self._receivers: dict[int, Callable[[bytes], None]] = {}
         self._sender_number = 0
@@ -91,8 +92,8 @@ class Dispatcher:
         self._sent_sequence = self._table.end_sequence
         # (deadline, end sequence number) of each batch, oldest first.
         self._deadlines: deque[tuple[float, int]] = deque()
-        self._cancelling_deadlines: deque[tuple[float, int]] = deque()
-        self._cancelling_sequence = self._table.end_sequence
+        self._early_deadlines: deque[tuple[float, int]] = deque()
+        self._early_sequence = self._table.end_sequence
         self._tags_to_repeat: list[Slots] = []
         self._queued_requests: list[bytes] = []
         self._queued_sender_ids: list[int] = []
@@ -165,7 +166,7 @@ class Dispatcher:
         operations = self._table.append_requests(b"".join(frames), sender_ids, now)
         end_sequence = self._table.end_sequence
         self._deadlines.append((now + self._timeout_seconds, end_sequence))
-        self._cancelling_deadlines.append((now + self._cancelling_seconds, end_sequence))
+        self._early_deadlines.append((now + self._early_seconds, end_sequence))
         if self._send is not None:
             self._sent_sequence = end_sequence
             self._send_operations(operations)
@@ -198,12 +199,12 @@ class Dispatcher:
     def handle_tick(self, now: float) -> None:
         """Answer the requests whose deadline has come, and repeat those that must be repeated."""
         table = self._table
-        self._deliver_cancelling_answers(now)
+        self._deliver_early_answers(now)
         end_sequence = self._pop_due_sequence(self._deadlines, now)
-        if self.admission.in_flight_count and end_sequence > table.start_sequence:
-            boundary = min(self._sent_sequence, end_sequence)
-            self._expire_requests(table.start_sequence, boundary, Status.UNKNOWN, Reason.NONE, now)
-            self._expire_requests(boundary, end_sequence, Status.REJECTED, Reason.NO_LEADER, now)
+        if self.admission.in_flight_count:
+            self._expire_requests(
+                table.start_sequence, end_sequence, Status.UNKNOWN, Reason.NONE, now
+            )
         table.start_sequence = end_sequence
         self._sent_sequence = max(self._sent_sequence, end_sequence)
         if self._tags_to_repeat:
@@ -222,11 +223,15 @@ class Dispatcher:
             end_sequence = deadlines.popleft()[1]
         return end_sequence
 
-    def _deliver_cancelling_answers(self, now: float) -> None:
-        start_sequence = max(self._cancelling_sequence, self._table.start_sequence)
-        end_sequence = self._pop_due_sequence(self._cancelling_deadlines, now)
+    def _deliver_early_answers(self, now: float) -> None:
+        start_sequence = max(self._early_sequence, self._table.start_sequence)
+        end_sequence = self._pop_due_sequence(self._early_deadlines, now)
         if end_sequence > start_sequence:
-            self._cancelling_sequence = end_sequence
+            self._early_sequence = end_sequence
+            unsent_sequence = max(self._sent_sequence, start_sequence)
+            self._expire_requests(
+                unsent_sequence, end_sequence, Status.REJECTED, Reason.NO_LEADER, now
+            )
             slots = self._table.find_live_slots(start_sequence, end_sequence)
             if len(slots):
                 answers, is_stored = self._table.find_cancelling(slots)
