@@ -11,7 +11,7 @@ from cerise.reservations.records import OPERATION_DTYPE
 from cerise.reservations.state_machine import StateMachine
 
 _HEARTBEAT_SECONDS = 0.02
-# After this silence the peer may have a new leader, so frames go to all of its replicas.
+# After this silence the peer may have a new leader, so each tick sends to all of its replicas.
 _LEADER_SILENCE_SECONDS = 0.05
 # These two bound the time that one entry, or one burst of sends, can block the loop.
 _MAX_CHUNK_MESSAGE_COUNT = 4096
@@ -87,13 +87,14 @@ class PeerChannel:
         """Send the unacknowledged messages to `slot` again."""
         self._sent_sequences[slot] = 0
 
-    def send_new_messages(self, now: float, is_heartbeat_due: bool = False) -> None:
-        """Send to the peer's leader or, if it is silent, to every replica."""
-        if now - self._inbox.last_contact_seconds < _LEADER_SILENCE_SECONDS:
-            self._send_outbox(self._inbox.leader_slot, now, is_heartbeat_due)
-        else:
-            for slot in self._slots:
-                self._send_outbox(slot, now, is_heartbeat_due)
+    def send_new_messages(self, now: float) -> None:
+        """Send to the peer's leader.
+
+        The other replicas wait for the tick even if it is silent. Congestion causes silence too,
+        and a frame for each entry and replica would prolong it (journal/gateway-balance.md).
+        """
+        if self._inbox.leader_slot >= 0:
+            self._send_outbox(self._inbox.leader_slot, now, is_heartbeat_due=False)
 
     def send_hint(self, free_kw: dict[int, bytes]) -> None:
         if self._inbox.leader_slot >= 0:
@@ -109,12 +110,15 @@ class PeerChannel:
         ):
             self._rewind_seconds = now
             self.rewind(self._inbox.leader_slot)
-        self.send_new_messages(now, now - self._send_seconds >= _HEARTBEAT_SECONDS)
+        is_heartbeat_due = now - self._send_seconds >= _HEARTBEAT_SECONDS
+        is_silent = now - self._inbox.last_contact_seconds >= _LEADER_SILENCE_SECONDS
         for slot in self._slots:
             unsent_count = next_sequence - max(
                 self._sent_sequences[slot], self._acknowledged_sequence
             )
-            if slot != self._inbox.leader_slot and 0 < unsent_count <= _MAX_COPY_MESSAGE_COUNT:
+            if is_silent or slot == self._inbox.leader_slot:
+                self._send_outbox(slot, now, is_heartbeat_due)
+            elif 0 < unsent_count <= _MAX_COPY_MESSAGE_COUNT:
                 self._send_outbox(slot, now, is_heartbeat_due=False)
 
     def has_messages(self) -> bool:
