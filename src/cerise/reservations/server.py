@@ -52,9 +52,7 @@ class ReplicaServer:
         self._driver = create_driver(context, self._router)
         self._executors = {name: ThreadPoolExecutor(1, name) for name in get_args(JobQueue)}
         self._gateways: dict[int, Connection] = {}
-        # Both by (region, slot).
         self._peer_links: dict[tuple[int, int], Link] = {}
-        self._peer_connections: dict[tuple[int, int], Connection] = {}
         self._stage_histograms = create_stage_histograms(context.registry)
         self._call_count = 0
         self._tick_timer: asyncio.TimerHandle | None = None
@@ -112,11 +110,9 @@ class ReplicaServer:
             connection.send(kind, payload)
 
     def send_to_peer(self, region: int, slot: int, payload: bytes) -> bool:
-        connection = self._peer_connections.get((region, slot))
-        return (
-            connection is not None
-            and connection.buffered_byte_count < _MAX_PEER_BUFFER_BYTE_COUNT
-            and connection.send(STREAM_FRAME_KIND, payload)
+        link = self._peer_links[region, slot]
+        return link.buffered_byte_count < _MAX_PEER_BUFFER_BYTE_COUNT and link.send(
+            STREAM_FRAME_KIND, payload
         )
 
     def run_job(
@@ -143,16 +139,16 @@ class ReplicaServer:
         return is_configured and raft.leader_slot is not None and not raft.is_recovering
 
     def _connect_peers(self, alliance: Alliance) -> None:
-        """Keep a link to every replica of each later region, any of which may come to lead.
-
-        Both directions share it, so that TCP's acknowledgements travel with the stream frames.
-        """
+        """Keep a link to every replica of every other region, any of which may come to lead."""
         context = self._context
         router = Router()
-        router.add_connect_handler(self._adopt_peer_connection)
-        router.add_frame_handler(STREAM_FRAME_KIND, self._handle_stream_frame)
+        router.add_connect_handler(
+            lambda connection: self._replica.handle_peer_connected(
+                connection.peer.region_index, connection.peer.index
+            )
+        )
         for node in alliance.list_nodes(Role.REPLICA):
-            if node.region_index <= self._region:
+            if node.region_index == self._region:
                 continue
             host, port = context.get_address(node)
             link = self._peer_links.get((node.region_index, node.index))
@@ -164,8 +160,6 @@ class ReplicaServer:
 
     def _handle_connect(self, connection: Connection) -> None:
         if connection.peer.role is Role.REPLICA:
-            if connection.peer.region_index < self._region:
-                self._adopt_peer_connection(connection)
             return
         self._check_gateway(connection)
         previous = self._gateways.get(connection.peer.index)
@@ -173,14 +167,6 @@ class ReplicaServer:
             previous.close("replaced by a new connection")
         self._gateways[connection.peer.index] = connection
         self._replica.synchronize_gateway(connection.peer.index)
-
-    def _adopt_peer_connection(self, connection: Connection) -> None:
-        key = (connection.peer.region_index, connection.peer.index)
-        previous = self._peer_connections.get(key)
-        if previous is not None:
-            previous.close("replaced by a new connection")
-        self._peer_connections[key] = connection
-        self._replica.handle_peer_connected(*key)
 
     def _check_gateway(self, connection: Connection) -> None:
         if connection.peer.role is not Role.GATEWAY or connection.peer.region_index != self._region:
