@@ -52,6 +52,7 @@ class SimulatedNode:
         self.sync_seconds = 0.0007
         self.is_disk_stalled = False
         self.is_disk_nearly_full = False
+        self.steal_percent: int | None = None
         # From a disk fault until the member has recovered, the disk may lack acknowledged writes.
         self.has_lost_data = False
         self.is_corrupted = False
@@ -74,6 +75,9 @@ class SimulatedNode:
         time_ms = START_WALL_TIME_MS + int(1000 * self.simulation.now) + self.clock_offset_ms
         self.max_wall_time_ms = max(self.max_wall_time_ms, time_ms)
         return time_ms
+
+    def get_steal_percent(self) -> int | None:
+        return self.steal_percent
 
     def has_free_disk(self) -> bool:
         return not (self.is_disk_nearly_full or self.disk.is_full)

@@ -12,6 +12,8 @@ from cerise.raft.state import MemberState
 _QUORUM_TIMEOUT_FACTOR = 3
 # Whatever its window, a follower may catch up this many times as fast as the log grows.
 _CATCH_UP_RATE_FACTOR = 2
+# A follower that has not measured its steal time yet never counts as faster than the leader.
+_UNKNOWN_STEAL_PERCENT = 100
 
 
 class Progress:
@@ -23,6 +25,7 @@ class Progress:
         # Whether this incarnation has finished recovery and the log admits its nonce.
         self.is_voter = False
         self.is_fit_to_lead = False
+        self.steal_percent = _UNKNOWN_STEAL_PERCENT
         self.match_index = 0
         self.next_index = next_index
         self.generation = 0
@@ -68,7 +71,7 @@ class Leader:
         for progress in self._followers:
             if progress.slot in votes:
                 progress.wall_time_ms = votes[progress.slot].wall_time_ms
-        self._quorum_time = state.now
+        self._start_time = self._quorum_time = state.now
         self.read_sequence = 0
         self._resignation_deadline: float | None = None
         self._is_transfer_sent = False
@@ -107,6 +110,9 @@ class Leader:
             progress.is_voter = True
         progress.contact_time = state.now
         progress.is_fit_to_lead = message.is_fit_to_lead
+        progress.steal_percent = (
+            _UNKNOWN_STEAL_PERCENT if message.steal_percent is None else message.steal_percent
+        )
         progress.wall_time_ms = message.wall_time_ms
         progress.read_sequence = max(progress.read_sequence, message.read_sequence)
         if progress.match_index < message.match_index <= log.last_index:
@@ -248,7 +254,24 @@ class Leader:
         if self._resignation_deadline is None:
             self._resignation_deadline = self._state.now + self._get_quorum_timeout_seconds()
 
-    def list_fit_successors(self) -> list[Progress]:
+    def has_better_successor(self) -> bool:
+        """Whether a follower would serve better. With every disk nearly full, none would."""
+        state = self._state
+        if not state.is_fit_to_lead:
+            return bool(self._list_fit_successors())
+        threshold = state.options.handover_steal_percent
+        return (
+            threshold is not None
+            and (state.steal_percent or 0) >= threshold
+            and state.now - self._start_time >= state.options.steal_handover_delay_seconds
+            and bool(self._list_faster_successors())
+        )
+
+    def _list_faster_successors(self) -> list[Progress]:
+        own_percent = self._state.steal_percent or 0
+        return [p for p in self._list_fit_successors() if 2 * p.steal_percent < own_percent]
+
+    def _list_fit_successors(self) -> list[Progress]:
         """Return the live followers that are up to date and could serve as leader."""
         state = self._state
         return [
@@ -278,9 +301,12 @@ class Leader:
         state = self._state
         if state.commit_index < state.log.last_index:
             return
+        candidates = (
+            self._list_faster_successors() or self._list_fit_successors() or self._followers
+        )
         successors = [
             progress
-            for progress in self.list_fit_successors() or self._followers
+            for progress in candidates
             if progress.is_voter
             and not progress.is_probing
             and progress.match_index == state.log.last_index

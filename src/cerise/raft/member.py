@@ -286,10 +286,8 @@ class RaftMember:
         self.state.is_fit_to_lead = (
             core.is_eligible and self._host.has_free_disk() and not self._is_deferral_overdue()
         )
-        if self.state.is_fit_to_lead or core.leader is None:
-            return
-        # With every disk nearly full, a leader that sheds requests is better than none.
-        if not core.is_eligible or core.leader.list_fit_successors():
+        self.state.steal_percent = self._host.get_steal_percent()
+        if core.leader is not None and (not core.is_eligible or core.leader.has_better_successor()):
             core.leader.resign()
 
     def _is_deferral_overdue(self) -> bool:

@@ -1,8 +1,9 @@
-"""Periodic checks of a node's own files: manifest, revocations, certificate and disk space."""
+"""Periodic checks of a node: manifest, revocations, certificate, disk space and steal time."""
 
 import asyncio
 import contextlib
 import shutil
+import time
 from pathlib import Path
 
 from cryptography import x509
@@ -18,6 +19,7 @@ from cerise.config.alliance import (
 from cerise.errors import CeriseError
 from cerise.identity.authority import verify_manifest
 from cerise.runtime.context import NodeContext
+from cerise.runtime.steal import StealMeter
 
 _CHECK_INTERVAL_SECONDS = 0.5
 
@@ -49,6 +51,9 @@ class NodeMonitor:
         create_gauge("manifest_revision", "The manifest revision in use.").set_function(
             lambda: context.alliance.revision
         )
+        create_gauge(
+            "cpu_steal_ratio", "Share of the machine's CPU demand that its host withheld."
+        ).set_function(lambda: (context.steal_percent or 0) / 100)
         node = context.node
         region_name = context.alliance.topology.regions[node.region_index].name
         Gauge(
@@ -60,9 +65,13 @@ class NodeMonitor:
 
     async def run(self) -> None:
         """Check until cancelled."""
+        steal_meter = StealMeter()
         while True:
             await asyncio.sleep(_CHECK_INTERVAL_SECONDS)
             self.check_files()
+            # A sandbox may hide /proc/stat.
+            with contextlib.suppress(OSError):
+                self._context.steal_percent = steal_meter.measure_percent(time.monotonic())
 
     def check_files(self) -> None:
         """Check once. An unusable file is logged once, and the previous one stays in use."""

@@ -1,0 +1,35 @@
+"""Measures steal time: how long a virtual machine's runnable cores wait for their host."""
+
+import os
+from collections import deque
+from pathlib import Path
+
+_WINDOW_SECONDS = 5.0
+# The kernel counts in clock ticks, so a share of a smaller demand than this would be noise.
+_MIN_DEMAND_CORE_COUNT = 0.5
+
+
+class StealMeter:
+    """Averages over a sliding window, on which all processes of one machine agree."""
+
+    def __init__(self, statistics_path: Path = Path("/proc/stat")) -> None:
+        self._statistics_path = statistics_path
+        # (time, busy ticks, steal ticks), oldest first.
+        self._samples: deque[tuple[float, int, int]] = deque()
+
+    def measure_percent(self, now: float) -> int | None:
+        """Return the stolen share of the demanded CPU time, or None until a window has passed."""
+        with self._statistics_path.open() as file:
+            user, nice, system, _, _, irq, soft_irq, steal = map(int, file.readline().split()[1:9])
+        busy = user + nice + system + irq + soft_irq
+        samples = self._samples
+        samples.append((now, busy, steal))
+        if now - samples[0][0] < _WINDOW_SECONDS:
+            return None
+        while now - samples[1][0] >= _WINDOW_SECONDS:
+            samples.popleft()
+        start_time, start_busy, start_steal = samples[0]
+        # A migration to another host can lower the counter.
+        steal_ticks = max(steal - start_steal, 0)
+        min_demand_ticks = _MIN_DEMAND_CORE_COUNT * (now - start_time) * os.sysconf("SC_CLK_TCK")
+        return round(100 * steal_ticks / max(busy - start_busy + steal_ticks, min_demand_ticks))

@@ -1,0 +1,77 @@
+"""Leadership leaves a machine whose host withholds its cores."""
+
+import dataclasses
+import os
+
+import pytest
+
+from cerise.runtime.steal import StealMeter
+from tests.raft.scenario import Scenario
+from tests.simulation.faults import RandomFaults
+from tests.simulation.simulation import SIMULATION_OPTIONS
+
+OPTIONS = dataclasses.replace(SIMULATION_OPTIONS, steal_handover_delay_seconds=0.1)
+
+
+@pytest.mark.parametrize(
+    ("percents", "expected_index"),
+    [
+        ((30, 20, 5), 2),
+        ((30, 5, 20), 1),
+        ((30, 40, 40, 14, 40), 3),
+        ((14, 0, 0), 0),
+        ((30, 15, 30), 0),
+        ((100, None, None), 0),
+        ((None, 0, 0), 0),
+    ],
+)
+def test_leader_hands_over_once_and_only_to_a_much_faster_follower(percents, expected_index):
+    scenario = Scenario(member_count=len(percents), options=OPTIONS)
+    nodes = scenario.list_nodes_leader_first()
+    for node, percent in zip(nodes, percents, strict=True):
+        node.steal_percent = percent
+
+    scenario.start_load()
+    scenario.run_for(1.0)
+
+    assert scenario.get_leader() is nodes[expected_index]
+    assert len(scenario.group.checker.leaders) == (2 if expected_index else 1)
+
+
+def move_steal_to_leader(scenario):
+    for node in scenario.nodes:
+        node.steal_percent = 50 if node is scenario.group.get_leader() else 0
+    scenario.simulation.call_later(0.01, move_steal_to_leader, scenario)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_steal_that_follows_the_leader_causes_bounded_and_safe_handovers(seed):
+    scenario = Scenario(seed, member_count=5 if seed % 2 else 3, options=OPTIONS)
+    scenario.start_load()
+    move_steal_to_leader(scenario)
+
+    scenario.run_for(1.0)
+    assert 5 <= len(scenario.group.checker.leaders) <= 12
+
+    faults = RandomFaults(scenario.simulation)
+    faults.run(2.0)
+    faults.heal()
+    scenario.check_progress()
+
+
+def test_meter_reports_the_stolen_share_of_the_last_window(tmp_path):
+    path = tmp_path / "stat"
+    meter = StealMeter(path)
+
+    def measure_percent(now, busy_seconds, steal_seconds):
+        busy, steal = (int(os.sysconf("SC_CLK_TCK") * s) for s in (busy_seconds, steal_seconds))
+        path.write_text(f"cpu  {busy} 0 0 {999 * now} {99 * now} 0 0 {steal} 0 0\ncpu0 1\n")
+        return meter.measure_percent(now)
+
+    assert measure_percent(0, 100, 100) is None
+    assert measure_percent(4, 101, 101) is None
+    assert measure_percent(5, 106, 102) == 25
+    assert measure_percent(10, 115, 103) == 10
+    # An idle machine, and a counter that a migration has lowered.
+    assert measure_percent(15, 115, 103.25) == 10
+    assert measure_percent(20, 120, 1) == 0
