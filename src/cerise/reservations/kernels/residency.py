@@ -13,13 +13,12 @@ from numpy.typing import NDArray
 from cerise.jit import compile_kernel, compile_loop_kernel, compile_subroutine
 from cerise.reservations.codes import Kind
 from cerise.reservations.kernels.layout import Table
-from cerise.reservations.kernels.memory import Record, get_record_at
+from cerise.reservations.kernels.memory import Record
 from cerise.reservations.kernels.shifts import is_open
-from cerise.reservations.kernels.table import compare_key, find_live_row
-from cerise.reservations.records import SHIFT_DTYPE, Records
+from cerise.reservations.kernels.table import ROW_SIZE, create_file_search, find_live_row
+from cerise.reservations.records import Records
 
 _PAGE_SIZE = mmap.PAGESIZE
-_ROW_SIZE = SHIFT_DTYPE.itemsize
 
 # What mincore last reported for a page, and in which second of log time.
 PAGE_STATUS_DTYPE = np.dtype([("flags", "u1"), ("second", "<i8"), ("page", "<i8")], align=True)
@@ -47,6 +46,21 @@ def _is_resident(address: int, page_statuses: Records, second: int) -> Any:
 
 
 @compile_subroutine
+def _touch_row(row: Record, address: int, context: tuple[Records, int]) -> Any:
+    """Read the row's last field, or return -1 if a checked page of the row is not resident."""
+    page_statuses, second = context
+    if len(page_statuses) > 0 and not (
+        _is_resident(address, page_statuses, second)
+        and _is_resident(address + ROW_SIZE - 1, page_statuses, second)
+    ):
+        return -1
+    return int(row.ended_stamp != 0)
+
+
+_bisect_file = create_file_search(_touch_row)
+
+
+@compile_subroutine
 def _search_files(
     segments: Records,
     like: Records,
@@ -55,9 +69,9 @@ def _search_files(
     page_statuses: Records,
     second: int,
 ) -> Any:
-    """Read the sealed rows that `load_row` would. With `page_statuses`, return -1 before a fault.
+    """Read the sealed rows that `load_row` would. With `page_statuses`, stop before a page fault.
 
-    Any other result only keeps the compiler from removing the reads.
+    The result is then negative. Any other only keeps the compiler from removing the reads.
     """
     source = sources[1] if key.kind >= Kind.VOTE else sources[0]
     parity = 0
@@ -66,21 +80,9 @@ def _search_files(
             break
         if key.id_high < segment.min_id_high or segment.slots_address != 0:
             continue
-        low, high = 0, segment.row_count
-        while low < high:
-            middle = (low + high) >> 1
-            address = segment.rows_address + middle * _ROW_SIZE
-            if len(page_statuses) > 0 and not (
-                _is_resident(address, page_statuses, second)
-                and _is_resident(address + _ROW_SIZE - 1, page_statuses, second)
-            ):
-                return -1
-            row = get_record_at(like, segment.rows_address, middle)
-            parity ^= row.ended_stamp != 0
-            if compare_key(row, key, source) < 0:
-                low = middle + 1
-            else:
-                high = middle
+        parity ^= _bisect_file(like, segment, key, source, (page_statuses, second))[1]
+        if parity < 0:
+            break
     return parity
 
 

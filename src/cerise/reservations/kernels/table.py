@@ -1,5 +1,6 @@
 """Finds and inserts shift rows. A row's key is its ID, its site and its source region."""
 
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
@@ -18,7 +19,8 @@ from cerise.reservations.kernels.memory import (
 from cerise.reservations.kernels.shifts import is_forgotten, is_open
 from cerise.reservations.records import SHIFT_DTYPE, Records
 
-_WORD_COUNT = SHIFT_DTYPE.itemsize // 8
+ROW_SIZE = SHIFT_DTYPE.itemsize
+_WORD_COUNT = ROW_SIZE // 8
 _TAG_WORD_INDEX = 4
 _PREFETCH_DISTANCE = 8
 
@@ -112,6 +114,41 @@ def _allocate_row(table: Table, key: Record, source: int) -> Any:
     return np.int64(slot.row_number) - 1
 
 
+def create_file_search(visit_row: Callable[[Record, int, Any], Any]) -> Callable[..., Any]:
+    """Return the binary search of a sealed file, with `visit_row(row, address, context)` inlined.
+
+    The search calls it before it reads a row, and stops at a negative result. It returns the index
+    of the first row that is not below the key, and the results combined by exclusive or.
+    """
+
+    @compile_subroutine
+    def bisect_file(
+        like: Records, segment: Record, key: Record, source: int, context: Any
+    ) -> tuple[int, int]:
+        low, high, result = 0, segment.row_count, 0
+        while low < high:
+            middle = (low + high) >> 1
+            row = get_record_at(like, segment.rows_address, middle)
+            result ^= visit_row(row, segment.rows_address + middle * ROW_SIZE, context)
+            if result < 0:
+                break
+            if compare_key(row, key, source) < 0:
+                low = middle + 1
+            else:
+                high = middle
+        return low, result
+
+    return bisect_file
+
+
+@compile_subroutine
+def _ignore_row(_row: Record, _address: int, _context: Any) -> int:
+    return 0
+
+
+_bisect_file = create_file_search(_ignore_row)
+
+
 @compile_subroutine
 def _search_segment(table: Table, segment_index: int, key: Record, source: int) -> Any:
     segment = table.segments[segment_index]
@@ -121,13 +158,7 @@ def _search_segment(table: Table, segment_index: int, key: Record, source: int) 
             table, address, segment.slots_address, segment.slot_count, segment.seed, key, source
         )
         return np.int64(slot.row_number) - 1
-    low, high = 0, segment.row_count
-    while low < high:
-        middle = (low + high) >> 1
-        if compare_key(get_record_at(table.rows, address, middle), key, source) < 0:
-            low = middle + 1
-        else:
-            high = middle
+    low, _ = _bisect_file(table.rows, segment, key, source, None)
     # The search compared `key` with both neighbours of `low`. If those two rows are intact, its
     # result is right whatever else in the file is damaged.
     for row_index in range(max(low - 1, 0), min(low + 1, segment.row_count)):
