@@ -41,9 +41,10 @@ def main() -> None:
     parser.add_argument("--scenario", choices=MODULE_BY_SCENARIO, required=True)
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--count", type=int, default=1000)
+    parser.add_argument("--step", type=int, default=1, help="difference between two seeds")
     parser.add_argument("--processes", type=int, default=os.cpu_count())
     arguments = parser.parse_args()
-    seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)
+    seeds = range(arguments.first_seed, sys.maxsize, arguments.step)[: arguments.count]
     start_time = time.monotonic()
     totals = Counter(seeds=len(seeds), failed_seeds=0)
     run_scenario_seed = functools.partial(run_seed, arguments.scenario)

@@ -19,12 +19,16 @@ def create_client(directory: Path) -> Client:
 
 
 def request_shift(
-    client: Client, source: str = "north", destination: str = "south", power_kw: int = 1000
+    client: Client,
+    source: str = "north",
+    destination: str = "south",
+    power_kw: int = 1000,
+    start_delay: timedelta = timedelta(hours=1),
 ) -> Shift:
     """Return the first decision that does not depend on how fast this machine is."""
-    start = datetime.now(UTC) + timedelta(hours=1)
 
     def request_once() -> Shift | None:
+        start = datetime.now(UTC) + start_delay
         request = ShiftRequest(
             source=source,
             destination=destination,

@@ -1,6 +1,7 @@
-"""A real region is restored from a backup that lacks a lower limit or a whole line."""
+"""A real region is restored from a backup that lacks shifts, a lower limit or a whole line."""
 
 import shutil
+from datetime import timedelta
 from pathlib import Path
 
 from cerise.cluster.local import LocalCluster
@@ -25,6 +26,15 @@ NORTH_INDEX = OWNER_INDEX = 1
 def run_line_command(cluster: LocalCluster, *arguments: str) -> str:
     options = ("--cluster", cluster.path, "--from", "north", "--timeout", "30s")
     return run_cerise("line", *arguments, *options).stdout
+
+
+def export_shifts(cluster: LocalCluster) -> list[list[str]]:
+    """Return the CSV lines of the operators' export, and of the export of north's line."""
+    command = ("shift", "export", "--cluster", cluster.path, "--timeout", "30s")
+    return [
+        sorted(run_cerise(*command, *options).stdout.splitlines())
+        for options in ((), ("--line", "north-south", "--from", "north"))
+    ]
 
 
 def check_monitoring(cluster: LocalCluster, expected_lines: list[str]) -> None:
@@ -58,9 +68,17 @@ def test_lines_take_no_shifts_until_the_owner_confirms_the_limits(tmp_path: Path
             "node", "backup", cluster.get_node_directory("north-replica-0").path, backup_path
         )
         run_line_command(cluster, "set-limit", "north-south", "--limit", "100MW")
+        # These start in the current interval, unless it ends within the delay.
+        start_delay = timedelta(seconds=2)
+        for source in ("north", "west"):
+            client.cancel_shift(request_shift(client, source, start_delay=start_delay).id, source)
+        request_shift(client, "north", "west", start_delay=start_delay)
+        expected_exports = export_shifts(cluster)
+        assert [len(lines) - 1 for lines in expected_exports] == [4, 3]
 
         recover_north_from_backup(cluster, backup_path)
 
+        assert export_shifts(cluster) == expected_exports
         for source in ("north", "west"):
             refusal = request_shift(client, source, power_kw=300_000)
             assert (refusal.reason, refusal.line) == ("line_unconfirmed", "north-south")

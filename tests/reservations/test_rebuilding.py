@@ -5,8 +5,15 @@ import pytest
 from cerise.errors import InputError
 from cerise.reservations.batch import create_configuration
 from cerise.reservations.codes import INTERVAL_MS, Kind, Reason, Status
-from cerise.reservations.control import ConfirmLimits, SetClosed, SetLimit
+from cerise.reservations.control import SetClosed, SetLimit
 from cerise.reservations.validation import check_change
+from tests.reservations.exports import read_export
+from tests.reservations.recovery import (
+    confirm_direction,
+    force_recovery,
+    recover_without_loss,
+    resend_records,
+)
 from tests.reservations.scripted import ScriptedGrid
 from tests.reservations.support import (
     CENTRAL,
@@ -24,31 +31,6 @@ from tests.reservations.support import (
 @pytest.fixture
 def grid():
     return ScriptedGrid()
-
-
-def force_recovery(region, snapshot):
-    region.restore_snapshot(snapshot)
-    region.epoch += 1
-    region.commit()
-
-
-def resend_records(grid, excluded=()):
-    grid.exchange_messages(excluded)
-    for region in grid.regions:
-        region.run_bulk_work()
-    grid.exchange_messages(excluded)
-
-
-def confirm_direction(region, direction):
-    confirmation = create_change(ConfirmLimits, direction, recovery_epoch=region.epoch)
-    check_change(confirmation, region.machine.lines)
-    region.commit(changes=[confirmation])
-    return confirmation
-
-
-def recover_without_loss(grid, region):
-    force_recovery(region, region.take_snapshot())
-    resend_records(grid)
 
 
 def request_shift(grid, source, destination):
@@ -183,6 +165,52 @@ def test_acknowledgement_does_not_revoke_a_shift_from_before_or_after_the_lost_e
     for request in (finished, later):
         assert north.submit(request, Kind.ACKNOWLEDGE_REVOCATION)["status"] == Status.ACCEPTED
     assert north.get_reserved_kw(NORTH_TO_CENTRAL) == 1000
+
+
+def test_acknowledgement_does_not_revoke_a_shift_accepted_directly_after_the_rebuild(grid):
+    north, central, _ = grid.regions
+    recover_without_loss(grid, north)
+    confirm_direction(north, NORTH_TO_CENTRAL)
+    request = grid.book_shift(north, central, 1000)
+
+    assert north.submit(request, Kind.ACKNOWLEDGE_REVOCATION)["status"] == Status.ACCEPTED
+
+
+@pytest.mark.parametrize(("elapsed_interval_count", "expected_mwh"), [(2.5, 5), (4, 10)])
+def test_acknowledgement_keeps_the_energy_before_it(grid, elapsed_interval_count, expected_mwh):
+    north, central, _ = grid.regions
+    acknowledgement_ms = grid.time_ms + int(elapsed_interval_count * INTERVAL_MS)
+    snapshot = north.take_snapshot()
+    request = grid.book_shift(north, central, 120_000)
+    force_recovery(north, snapshot)
+    resend_records(grid)
+    grid.time_ms = acknowledgement_ms
+
+    north.submit(request, Kind.ACKNOWLEDGE_REVOCATION)
+
+    (row,) = read_export(north.machine).values()
+    assert (row.status, row.energy_mwh) == (Status.REVOKED, expected_mwh)
+
+
+@pytest.mark.parametrize("later_recovery_count", [1, 10])
+def test_revocation_lost_in_an_earlier_recovery_can_be_acknowledged(grid, later_recovery_count):
+    north, central, _ = grid.regions
+    revoked = grid.book_shift(north, central, 1000)
+    snapshot = north.take_snapshot()
+    north.commit(changes=[create_change(SetLimit, NORTH_TO_CENTRAL, limit_kw=0, curtail=True)])
+    north.run_bulk_work()
+    force_recovery(north, snapshot)
+    resend_records(grid)
+
+    for _ in range(later_recovery_count):
+        confirm_direction(north, NORTH_TO_CENTRAL)
+        between = grid.book_shift(north, central, 1, start_interval=grid.time_ms // INTERVAL_MS)
+        grid.time_ms += 4 * INTERVAL_MS
+        north.commit()
+        recover_without_loss(grid, north)
+
+    assert north.submit(between, Kind.ACKNOWLEDGE_REVOCATION)["status"] == Status.ACCEPTED
+    assert north.submit(revoked, Kind.ACKNOWLEDGE_REVOCATION)["status"] == Status.REVOKED
 
 
 def test_hold_of_a_forgotten_refusal_is_released_and_creates_no_shift(grid):

@@ -213,7 +213,7 @@ def test_full_disk_delays_sealing_and_loses_nothing(grid, monkeypatch):
 
 
 def test_entry_of_a_newer_format_is_refused_and_not_taken_for_damage():
-    with pytest.raises(CeriseError, match=r"format_version=2.*upgrade") as raised:
-        decode_batch(encode_message([2, "unknown", "fields"]))
+    with pytest.raises(CeriseError, match=r"format_version=3.*upgrade") as raised:
+        decode_batch(encode_message([3, "unknown", "fields"]))
 
     assert not isinstance(raised.value, StorageError)

@@ -26,7 +26,7 @@ _SHIFT_RECORD = struct.Struct(ANSWER_RECORD.format + "QQ")
 
 
 class ShiftEvent(msgspec.Struct, frozen=True, gc=False):
-    """A transition. Reading from `cursor` continues directly after it."""
+    """A transition, at the log time of its source. Reading from `cursor` continues after it."""
 
     time: datetime
     cursor: str
@@ -64,27 +64,33 @@ def get_start_stamps(region_count: int, cursor: str | None, since: str | None) -
     return stamps + [0] * (region_count - len(stamps))
 
 
+def _get_event_time(page: EventPage, row_index: int, stamp: int) -> datetime:
+    time_ms = int.from_bytes(page.times_ms[8 * row_index : 8 * row_index + 8], "little")
+    return get_stamp_time(time_ms << STAMP_COUNTER_BITS or stamp)
+
+
 def merge_pages(
     codec: ShiftCodec, start_stamps: list[int], pages: Mapping[int, EventPage], limit: int
 ) -> EventBatch:
     """Return the `limit` oldest events of `pages`, which are by region index."""
     rows = sorted(
-        (max(fields[-2:]), region_index, fields)
+        (max(fields[-2:]), region_index, row_index, fields)
         for region_index, page in pages.items()
-        for fields in _SHIFT_RECORD.iter_unpack(page.rows[: limit * _SHIFT_RECORD.size])
+        for row_index, fields in enumerate(
+            _SHIFT_RECORD.iter_unpack(page.rows[: limit * _SHIFT_RECORD.size])
+        )
     )
     stamps = list(start_stamps)
     unread_counts = {index: len(page.rows) // _SHIFT_RECORD.size for index, page in pages.items()}
     events = []
-    for stamp, region_index, fields in rows[:limit]:
+    for stamp, region_index, row_index, fields in rows[:limit]:
         stamps[region_index] = stamp
         unread_counts[region_index] -= 1
         answer = Answer(*fields[:-2])
         operator, site_index = split_site_key(codec.topology, answer.site_key)
         shift = codec.decode_answer(answer)
-        events.append(
-            ShiftEvent(get_stamp_time(stamp), format_cursor(stamps), operator, site_index, shift)
-        )
+        time = _get_event_time(pages[region_index], row_index, stamp)
+        events.append(ShiftEvent(time, format_cursor(stamps), operator, site_index, shift))
     for region_index, page in pages.items():
         if not unread_counts[region_index]:
             stamps[region_index] = max(stamps[region_index], page.next_cursor)

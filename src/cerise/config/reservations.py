@@ -10,8 +10,9 @@ _Positive = Annotated[int, msgspec.Meta(gt=0, lt=2**31)]
 class ReservationSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     """Deadlines and retention of load shifts."""
 
-    # An unseen shift ID is executed only while its timestamp is this close to log time.
-    admission_window_seconds: _Positive = 60
+    # An unseen shift ID is executed only while its timestamp is this close to log time. Regions
+    # store a shift's times relative to that timestamp, in 32 bits.
+    admission_window_seconds: Annotated[int, msgspec.Meta(gt=0, le=7 * 86_400)] = 60
     # The source refuses a shift whose votes have not arrived this long after the request.
     prepare_timeout_ms: _Positive = 150
     # The gateway answers every request within this time.

@@ -8,8 +8,9 @@ from cerise.errors import CeriseError
 from cerise.reservations.control import LineChange
 from cerise.reservations.records import OPERATION_DTYPE
 
-FORMAT_VERSION = 1
-STREAM_FRAME_KIND = 32
+FORMAT_VERSION = 2
+# Kind 32 carried the messages of version 1.
+STREAM_FRAME_KIND = 33
 
 
 class Configuration(msgspec.Struct, frozen=True, array_like=True):
@@ -115,13 +116,13 @@ _decode_batch = msgspec.msgpack.Decoder(Batch).decode
 
 
 def check_format_version(data: bytes, description: str) -> None:
-    """Refuse an encoded array whose first element is not this release's FORMAT_VERSION."""
+    """Refuse an encoded array whose first element is not a version that this release reads."""
     version = msgspec.msgpack.decode(data, type=_VersionPrefix).format_version
-    if version != FORMAT_VERSION:
+    if not 1 <= version <= FORMAT_VERSION:
         # Not a StorageError, which would have the data replaced as damaged.
         raise CeriseError(
             f"{description} has format_version={version}, and this release reads "
-            f"{FORMAT_VERSION}; upgrade cerise"
+            f"1 to {FORMAT_VERSION}; upgrade cerise"
         )
 
 

@@ -34,12 +34,15 @@ class Kind(IntEnum):
     COMMIT = 33
     ABORT = 34
     RELEASE = 35
+    # The shift is accepted, or revoked and unacknowledged. It is booked even if it is unknown.
     RESTORE = 36
     # From a participant to the source region.
     VOTE = 48
     RELEASED = 49
     REVOKE = 50
+    # After a forced recovery: the record of a shift that the sender holds, or has released.
     REPORT = 51
+    REPORT_RELEASE = 52
     # In either direction, after a forced recovery: the sender has resent all of its records.
     RESEND_FINISHED = 64
 

@@ -133,7 +133,7 @@ class ScanShifts(Call, frozen=True, kw_only=True):
     """Read the current state of stored shifts in ID order. Returns ShiftPage.
 
     Start with an empty `cursor` and pass each page's `next_cursor` until `has_more` is false. A
-    page may be empty.
+    page may be empty. In every region, a row's stamps have the log times of its source.
     """
 
     filter: ShiftFilter = ShiftFilter()
@@ -165,6 +165,8 @@ class EventPage(msgspec.Struct, frozen=True):
     rows: bytes
     next_cursor: int
     has_more: bool
+    # The source's log time of each event, as little-endian uint64. If absent, that of its stamp.
+    times_ms: bytes = b""
 
 
 class GetStatus(Call, frozen=True, kw_only=True):

@@ -12,6 +12,7 @@ from cerise.reservations.codes import HORIZON_INTERVAL_COUNT, Flag
 from cerise.reservations.events import read_events
 from cerise.reservations.kernels.layout import CLOSED_BIT, NO_QUOTA_KW, PAST_INTERVAL_COUNT
 from cerise.reservations.kernels.scanning import ANY, MAX_INTEGER, REFUSED_MASK, Selection
+from cerise.reservations.kernels.source_times import move_times_to_stamps
 from cerise.reservations.lines import FUTURE_INTERVAL_COUNT
 from cerise.reservations.records import view_bytes
 from cerise.reservations.replica import Replica
@@ -86,6 +87,7 @@ def _serve_call(replica: Replica, call: control.ControlCall, reply: Reply) -> No
     if isinstance(call, control.ListLines):
         reply(_report_lines(machine, call))
     elif isinstance(call, control.ScanShifts):
+        _check_rebuilt(machine, "export")
         start_key = _decode_cursor(call.cursor)
         selection = _create_selection(machine, call.filter)._replace(
             min_id_time_ms=start_key[0] >> 16
@@ -101,16 +103,20 @@ def _serve_call(replica: Replica, call: control.ControlCall, reply: Reply) -> No
         replica.host.run_job("queries", lambda: read_events(view, stamp), reply)
     elif isinstance(call, control.LineChange) and replica.leader is not None:
         check_change(call, machine.lines)
-        if machine.get_register("rebuilding_mask") != 0:
-            # A limit would be reported as in force although bookings yet to be restored exceed it.
-            raise UnavailableError(
-                "the region is rebuilding its bookings from the other regions; repeat the change"
-            )
+        # A limit would be reported as in force although bookings yet to be restored exceed it.
+        _check_rebuilt(machine, "change")
         if call.preview:
             reply(machine.lines.evaluate_change(call, stamp))
         else:
             lost = UnavailableError("the leader changed; repeat the call with the same change_id")
             replica.leader.submit_change(call, lambda result: reply(result or lost))
+
+
+def _check_rebuilt(machine: StateMachine, action: str) -> None:
+    if machine.get_register("rebuilding_mask") != 0:
+        raise UnavailableError(
+            f"the region is rebuilding its bookings from the other regions; repeat the {action}"
+        )
 
 
 def _create_selection(machine: StateMachine, shift_filter: control.ShiftFilter) -> Selection:
@@ -135,6 +141,7 @@ def _decode_cursor(cursor: bytes) -> Key:
 
 def _read_shift_page(view: StoreView, start_key: Key) -> control.ShiftPage:
     rows, next_key = view.read_page(start_key)
+    move_times_to_stamps(rows)
     cursor = b"" if next_key is None else _CURSOR.pack(*next_key)
     return control.ShiftPage(bytes(view_bytes(rows)), cursor, has_more=next_key is not None)
 

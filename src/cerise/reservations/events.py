@@ -2,8 +2,9 @@
 
 import numpy as np
 
-from cerise.reservations.codes import NO_DIRECTION, Reason, Status
+from cerise.reservations.codes import NO_DIRECTION, STAMP_COUNTER_BITS, Reason, Status
 from cerise.reservations.control import MAX_PAGE_ROW_COUNT, EventPage
+from cerise.reservations.kernels.source_times import move_times_to_stamps
 from cerise.reservations.records import Records, join_records, view_bytes
 from cerise.reservations.store.view import StoreView, select_rows
 
@@ -39,6 +40,15 @@ def _expand_events(rows: Records, after_stamp: int, last_stamp: int) -> Records:
     return join_records([decisions, endings])
 
 
+def _extract_times(events: Records) -> bytes:
+    """Return the source's time of each event, and remove it from `events`."""
+    decided_stamps, ended_stamps = events["decided_stamp"].copy(), events["ended_stamp"].copy()
+    move_times_to_stamps(events)
+    stamps = np.where(ended_stamps != 0, events["ended_stamp"], events["decided_stamp"])
+    events["decided_stamp"], events["ended_stamp"] = decided_stamps, ended_stamps
+    return (stamps >> STAMP_COUNTER_BITS).tobytes()
+
+
 def read_events(view: StoreView, latest_stamp: int) -> EventPage:
     """Return the first events after `view.selection.after_stamp`."""
     after_stamp, last_stamp = view.selection.after_stamp, latest_stamp
@@ -65,6 +75,7 @@ def read_events(view: StoreView, latest_stamp: int) -> EventPage:
         for rows in file.iterate_blocks():
             add_events(select_rows(rows, view.selection))
     add_events(view.select_table_rows(view.selection))
+    times_ms = _extract_times(events)
     return EventPage(
-        bytes(view_bytes(events)), max(last_stamp, after_stamp), last_stamp < latest_stamp
+        bytes(view_bytes(events)), max(last_stamp, after_stamp), last_stamp < latest_stamp, times_ms
     )

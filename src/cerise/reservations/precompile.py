@@ -14,6 +14,7 @@ from cerise.reservations.kernels.directives import apply_directives
 from cerise.reservations.kernels.messages import apply_messages
 from cerise.reservations.kernels.rebuilding import revoke_undecided_shifts
 from cerise.reservations.kernels.requests import apply_requests
+from cerise.reservations.kernels.source_times import move_times_to_stamps
 from cerise.reservations.records import OPERATION_DTYPE, view_operations
 from cerise.reservations.state_machine import StateMachine
 from cerise.reservations.store.view import select_rows, sort_current_rows
@@ -29,8 +30,9 @@ def load_kernels() -> None:
     apply_requests(machine.arrays, operations)
     apply_messages(machine.arrays, 0, operations, np.uint64(0))
     apply_directives(machine.arrays, int(Kind.TIME_OUT), 0, operations)
-    revoke_undecided_shifts(machine.arrays)
     rows = sort_current_rows(select_rows(machine.store.live_rows, scanning.Selection()))
+    revoke_undecided_shifts(machine.arrays, rows)
+    move_times_to_stamps(rows)
     scanning.summarize_rows(rows)
     scanning.write_checksums(rows, np.uint64(0), 0)
     scanning.verify_checksums(rows, np.uint64(0), 0)

@@ -54,6 +54,7 @@ OPERATION_DTYPE = np.dtype(_OPERATION_FIELDS)
 # 64 bytes: the state of a shift, with the `kind` and `tag` of the request that it answers.
 ANSWER_DTYPE = np.dtype(_ANSWER_FIELDS)
 # 80 bytes: a stored shift. A stamp is 0 until the shift is decided, or ended after its acceptance.
+# `kernels/source_times.py` describes how a row keeps the times of its source region.
 SHIFT_DTYPE = np.dtype([*_ANSWER_FIELDS, ("decided_stamp", "<u8"), ("ended_stamp", "<u8")])
 
 

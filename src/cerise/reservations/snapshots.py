@@ -28,6 +28,7 @@ from cerise.reservations.store.sealed_file import FileInfo, SealedFile
 from cerise.reservations.store.sealing import compact_files, seal_rows
 from cerise.reservations.store.shift_store import ShiftStore
 from cerise.reservations.streams import StreamImage
+from cerise.reservations.version_1 import check_old_messages
 
 # A restore verifies the newest files, up to this many rows, so that restart time stays bounded.
 # Every other row is verified when it is read.
@@ -56,7 +57,7 @@ def create_image(machine: StateMachine, open_rows: Records) -> Image:
     return Image(
         FORMAT_VERSION,
         machine.configuration,
-        machine.registers.item(),
+        tuple(machine.register_array.view(np.int64).tolist()),
         list(lines.initial_limits_kw.items()),
         list(lines.records.values()),
         bytes(view_bytes(lines.ledger.cells.reshape(-1))),
@@ -72,6 +73,8 @@ def restore_machine(region: int, snapshot: Snapshot, storage: FileStorage) -> St
     data = zlib.decompress(snapshot.data)
     check_format_version(data, "the snapshot")
     image = msgspec.msgpack.decode(data, type=Image)
+    if image.format_version == 1:
+        check_old_messages(stream.messages for stream in image.streams)
     machine = StateMachine(region)
     # Trailing registers that the image lacks stay 0.
     machine.register_array.view(np.int64)[: len(image.registers)] = image.registers

@@ -11,6 +11,7 @@ from cerise.reservations.codes import (
     INTERVAL_MS,
     NO_DIRECTION,
     STAMP_COUNTER_BITS,
+    Status,
 )
 from cerise.reservations.control import ChangeResult
 from cerise.reservations.kernels.clock import advance_log_time
@@ -21,6 +22,7 @@ from cerise.reservations.kernels.rebuilding import revoke_undecided_shifts
 from cerise.reservations.kernels.requests import apply_requests
 from cerise.reservations.kernels.scanning import Selection
 from cerise.reservations.lines import OwnedLines
+from cerise.reservations.losses import close_loss, open_loss
 from cerise.reservations.records import (
     ANSWER_DTYPE,
     OPERATION_DTYPE,
@@ -29,7 +31,9 @@ from cerise.reservations.records import (
     view_operations,
 )
 from cerise.reservations.store.shift_store import ShiftStore
+from cerise.reservations.store.view import select_rows, sort_current_rows
 from cerise.reservations.streams import Streams
+from cerise.reservations.version_1 import check_old_batch
 
 
 def _create_outputs(gateway_count: int, capacity: int) -> Outputs:
@@ -97,6 +101,13 @@ class StateMachine:
             retention_floor_interval=self.get_register("retention_floor_interval"),
         )
 
+    def select_open_shifts(self, status: Status) -> Records:
+        """Return a copy of the region's own open shifts that have `status`."""
+        selection = self.select_retained()._replace(
+            source=self.region, status_mask=1 << status, include_settled=False
+        )
+        return select_rows(self.store.live_rows, selection)
+
     def freeze_table(self, operation_count: int) -> Records:
         """Freeze the live table, leaving room for `operation_count` new rows. Return its rows."""
         rows = self.store.freeze_table(self.get_register("open_count") + operation_count)
@@ -113,20 +124,29 @@ class StateMachine:
 
     def apply_batch(self, batch: Batch, time_ms: int) -> list[ChangeResult]:
         """Apply `batch`, for which the live table has room. Return the results of its changes."""
+        if batch.format_version == 1:
+            check_old_batch(batch, self.streams.get_own_epoch())
+        self.registers["entry_version"] = batch.format_version
         if batch.configuration is not None:
             self.apply_configuration(batch.configuration)
         previous_interval = self.lines.current_interval
         self._advance_time(time_ms)
         operation_count = batch.count_operations()
-        if batch.epoch > self.streams.epochs[self.region]:
-            self._reserve_capacity(operation_count + self.get_register("open_count"))
-            self._start_rebuilding(batch.epoch, previous_interval)
-        elif operation_count > 0:
+        has_new_epoch = batch.epoch > self.streams.epochs[self.region]
+        is_rebuilding = has_new_epoch or self.registers["rebuilding_mask"]
+        if is_rebuilding:
+            # The end of the rebuild revokes open shifts, those of this batch's reports included.
+            operation_count += operation_count + self.get_register("open_count")
+        if operation_count > 0:
             self._reserve_capacity(operation_count)
+        if has_new_epoch:
+            self._start_rebuilding(batch.epoch, previous_interval)
         self.registers["unreachable_mask"] = batch.unreachable_mask
         try:
             for chunk in batch.chunks:
                 self._apply_chunk(chunk)
+            if is_rebuilding and not self.registers["rebuilding_mask"]:
+                self._finish_rebuilding()
             for directive in batch.directives:
                 if directive.epochs in (None, self.streams.get_epochs(directive.region)):
                     apply_directives(
@@ -170,15 +190,22 @@ class StateMachine:
     def _start_rebuilding(self, epoch: int, previous_interval: int) -> None:
         """Begin the first batch after a forced recovery, which may have lost committed entries."""
         self.streams.epochs[self.region] = epoch
-        self.registers["loss_start_interval"] = previous_interval
-        self.registers["loss_ceiling_ms"] = self.registers["admission_ceiling_ms"]
+        open_loss(self.registers, previous_interval)
         # No confirmation names the new epoch, so this marks every direction as unconfirmed.
         self.lines.replay_changes()
         for peer in range(len(self.streams.epochs)):
             if peer != self.region:
                 self._restart_stream(peer)
                 self.registers["rebuilding_mask"] |= 1 << peer
-        revoke_undecided_shifts(self.arrays)
+        # The lost entries may have decided these shifts. With no vote to await, they are in doubt.
+        rows = self.store.live_rows
+        rows["awaited_mask"][rows["status"] == Status.PENDING] = 0
+
+    def _finish_rebuilding(self) -> None:
+        close_loss(self.registers)
+        # The order of the live rows differs between replicas, and would show in the stamps.
+        undecided = sort_current_rows(self.select_open_shifts(Status.PENDING))
+        revoke_undecided_shifts(self.arrays, undecided)
 
     def _restart_stream(self, peer: int) -> None:
         self.streams.reset_stream(peer)

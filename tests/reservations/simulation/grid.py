@@ -2,6 +2,7 @@
 
 from collections import Counter
 from functools import partial
+from operator import attrgetter
 
 import numpy as np
 
@@ -9,6 +10,7 @@ from cerise.reservations.codes import INTERVAL_MS, Kind, Status
 from cerise.reservations.records import join_records
 from tests.reservations.simulation.clients import ControlRoom, Gateway, History, SiteShift
 from tests.reservations.simulation.nodes import SimulatedReplica
+from tests.reservations.simulation.settlement import SettlementChecker
 from tests.reservations.support import create_alliance, create_request
 from tests.simulation.node import START_WALL_TIME_MS
 from tests.simulation.simulation import Simulation
@@ -36,6 +38,7 @@ class SimulatedGrid:
         ]
         self.control_room = ControlRoom(self)
         self._digests = {}
+        self._settlement = SettlementChecker()
         self.simulation.run_until(lambda: all(group.is_healthy() for group in self.groups))
         self.simulation.run_for(0.1)
 
@@ -47,6 +50,13 @@ class SimulatedGrid:
 
     def get_machine(self, region):
         return self.groups[region].get_leader().application.machine
+
+    def list_newest_machines(self):
+        """Return, for each region, the state of the replica that has applied the most."""
+        return [
+            max((node.application for node in group.nodes), key=attrgetter("applied_index")).machine
+            for group in self.groups
+        ]
 
     def create_shift(
         self, source, destination, power_kw, start_interval=START_INTERVAL + 2, interval_count=1
@@ -84,6 +94,7 @@ class SimulatedGrid:
 
     def force_recovery(self, region, survivor, old_disk):
         """Lose every disk of the region but an old copy of one, and recover from that."""
+        self._settlement.record_exports(self.list_newest_machines(), region)
         group = self.groups[region]
         for node in group.nodes:
             node.wipe_disk()
@@ -155,6 +166,7 @@ class SimulatedGrid:
                     )
             for node in group.nodes:
                 _check_replica(node.application.machine, expected_ids, expected_kw)
+        self._settlement.check_exports(self.list_newest_machines())
 
 
 def _check_replica(machine, expected_ids, expected_kw):

@@ -63,6 +63,22 @@ def _run_with_forced_recovery(grid):
     return Counter(forced_recovery=1)
 
 
+def _recover_another_region(grid, first_disks):
+    """Roll a second region back to its start, so that it depends on the first one's rebuild."""
+    region = grid.generator.choice(
+        [
+            machine.region
+            for machine in grid.list_newest_machines()
+            if machine.streams.get_own_epoch() == 0
+        ]
+    )
+    grid.force_recovery(region, grid.groups[region].nodes[0], first_disks[region])
+    grid.history.excuse_lost_answers(region)
+    grid.control_room.confirm_lines(region)
+    grid.check_final_state()
+    return Counter(second_recovery=1)
+
+
 def _run_with_faults(grid):
     faults = RandomFaults(grid.simulation, mean_gap_seconds=grid.generator.choice([0.04, 0.15]))
     faults.run(_FAULT_SECONDS)
@@ -90,12 +106,15 @@ def run_random_scenario(seed):
             replica_count=5 if seed % 7 == 0 else 3,
             snapshot_interval_seconds=0.4,
         )
+        first_disks = [group.nodes[0].copy_disk() for group in grid.groups]
         duration_seconds = _RECOVERY_SECONDS if has_forced_recovery else _FAULT_SECONDS
         end_seconds = grid.simulation.now + duration_seconds
         _generate_requests(grid, end_seconds)
         counts = _run_with_forced_recovery(grid) if has_forced_recovery else _run_with_faults(grid)
         grid.simulation.run_for(end_seconds + 0.06 - grid.simulation.now)
         grid.check_final_state()
+        if seed % 20 == 19:
+            counts += _recover_another_region(grid, first_disks)
     counts.update(
         f"{shift.last_status.name.lower()}_shifts" for shift in grid.history.shifts.values()
     )

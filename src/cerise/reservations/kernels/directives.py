@@ -20,6 +20,7 @@ from cerise.reservations.kernels.shifts import (
     CURTAILING_FLAG,
     get_end_interval,
     is_holding,
+    is_in_doubt,
     is_unacknowledged,
 )
 from cerise.reservations.kernels.table import find_live_row, load_row
@@ -50,7 +51,7 @@ def _time_out(state: State, key: Record) -> None:
     if row_index < 0:
         return
     shift = state.table.rows[row_index]
-    if shift.status == Status.PENDING:
+    if shift.status == Status.PENDING and not is_in_doubt(shift):
         refuse_shift(state, shift, Reason.TIMEOUT.value)
     elif is_unacknowledged(shift) and get_end_interval(shift) <= registers.current_interval:
         complete_revocation(state, shift)

@@ -3,10 +3,11 @@
 from typing import Any
 
 from cerise.jit import compile_subroutine
-from cerise.reservations.codes import NO_DIRECTION
+from cerise.reservations.codes import NO_DIRECTION, Kind
 from cerise.reservations.kernels.layout import State
 from cerise.reservations.kernels.memory import Record, copy_prefix, load_word, mix_word
 from cerise.reservations.kernels.shifts import count_hops
+from cerise.reservations.kernels.source_times import attach_times, clear_offsets
 from cerise.reservations.kernels.table import clear_outcome
 from cerise.reservations.records import OPERATION_DTYPE
 
@@ -52,10 +53,25 @@ def send_message(state: State, peer: int, shift: Record, kind: int, reason: int)
 
 
 @compile_subroutine
+def sends_times(state: State) -> Any:
+    """Return False for an entry of version 1, which must send what it sent before an upgrade."""
+    return state.registers[0].entry_version != 1
+
+
+@compile_subroutine
+def send_shift(state: State, peer: int, shift: Record, kind: int) -> None:
+    """Send `kind` with the stored shift's reason and, if that kind carries them, its times."""
+    message = start_message(state, peer, shift, kind, shift.reason)
+    if kind != Kind.PREPARE and kind != Kind.ABORT and sends_times(state):
+        attach_times(message, shift)
+    finish_message(state, peer, message)
+
+
+@compile_subroutine
 def send_to_participants(state: State, shift: Record, kind: int) -> None:
-    """Send `kind`, with the shift's reason, to the destination and every transit region."""
+    """Send `kind` to the destination and every transit region."""
     for hop in range(count_hops(shift.route)):
-        send_message(state, state.routing.importers[shift.route[hop]], shift, kind, shift.reason)
+        send_shift(state, state.routing.importers[shift.route[hop]], shift, kind)
 
 
 @compile_subroutine
@@ -74,6 +90,7 @@ def answer_with_shift(
     """Answer `request` with the shift's state. A shift can stand for the request it awaits."""
     if request.gateway_index < len(state.outputs.answers):
         answer = _append_answer(state, request.gateway_index, shift)
+        clear_offsets(answer)
         answer.kind = request.kind
         answer.tag = request.tag
         answer.gateway_index = request.gateway_index
@@ -105,7 +122,9 @@ def answer_without_shift(
 def announce_revocation(state: State, shift: Record) -> None:
     outputs = state.outputs
     if len(outputs.answers) > 0:
-        copy_prefix(outputs.revocations[outputs.counts[-2]], shift)
+        revocation = outputs.revocations[outputs.counts[-2]]
+        copy_prefix(revocation, shift)
+        clear_offsets(revocation)
         outputs.counts[-2] += 1
 
 

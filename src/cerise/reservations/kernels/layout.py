@@ -17,33 +17,38 @@ NO_QUOTA_KW = 2**62
 CLOSED_BIT = 1
 UNCONFIRMED_BIT = 2
 
+# Older losses are merged into the last.
+MAX_LOSS_COUNT = 8
+
+_SCALAR_REGISTERS = (
+    "region",
+    "log_time_ms",
+    "current_interval",
+    "stamp",
+    # An unseen ID is executed only if its time is within these two.
+    "admission_floor_ms",
+    "admission_ceiling_ms",
+    # A shift is forgotten once its ID is below the first floor and, if it was accepted, its end is
+    # below the second. Floors never decrease, whatever happens to the settings.
+    "refusal_floor_ms",
+    "retention_floor_interval",
+    "accepted_count",
+    "refused_count",
+    "open_count",
+    # One bit for each peer region.
+    "unreachable_mask",
+    "rebuilding_mask",
+    "resending_mask",
+)
 REGISTERS_DTYPE = np.dtype(
     [
-        (name, "<i8")
-        for name in (
-            "region",
-            "log_time_ms",
-            "current_interval",
-            "stamp",
-            # An unseen ID is executed only if its time is within these two.
-            "admission_floor_ms",
-            "admission_ceiling_ms",
-            # A shift is forgotten once its ID is below the first floor and, if it was accepted, its
-            # end is below the second. Floors never decrease, whatever happens to the settings.
-            "refusal_floor_ms",
-            "retention_floor_interval",
-            "accepted_count",
-            "refused_count",
-            "open_count",
-            # One bit for each peer region.
-            "unreachable_mask",
-            "rebuilding_mask",
-            "resending_mask",
-            # Entries that the last forced recovery may have lost name only shifts that end after
-            # this interval, and whose IDs are not above this time. Both are 0 without a recovery.
-            "loss_start_interval",
-            "loss_ceiling_ms",
-        )
+        *((name, "<i8") for name in _SCALAR_REGISTERS),
+        # Rows of (start_interval, ceiling_ms, last_stamp). The entries that a forced recovery lost
+        # name only shifts that end after the first, whose IDs are not above the second and whose
+        # `decided_stamp` is not above the third. That is 0, for no limit, until the rebuild ends.
+        ("losses", "<i8", (MAX_LOSS_COUNT, 3)),
+        # The format version of the entry that is being applied.
+        ("entry_version", "<i8"),
     ]
 )
 

@@ -87,6 +87,12 @@ def _measure_shares(shift: Record) -> tuple[Any, Any, Any]:
 
 
 @compile_subroutine
+def take_stamp(state: State) -> Any:
+    state.registers[0].stamp += 1
+    return state.registers[0].stamp
+
+
+@compile_subroutine
 def set_status(state: State, shift: Record, status: int, flags: int) -> None:
     """Change the shift's status and flags, and move its capacity and stamps accordingly."""
     registers = state.registers[0]
@@ -99,11 +105,10 @@ def set_status(state: State, shift: Record, status: int, flags: int) -> None:
     registers.open_count += is_open(shift)
 
     if has_changed and status != Status.PENDING and shift.ended_stamp == 0:
-        registers.stamp += 1
         if status == Status.ACCEPTED or status == Status.REFUSED:
-            shift.decided_stamp = registers.stamp
+            shift.decided_stamp = take_stamp(state)
         else:
-            shift.ended_stamp = registers.stamp
+            shift.ended_stamp = take_stamp(state)
 
     new_shares = _measure_shares(shift)
     direction = find_owned_direction(state.ledger, shift)

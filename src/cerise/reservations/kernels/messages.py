@@ -19,14 +19,16 @@ from cerise.reservations.kernels.effects import (
 from cerise.reservations.kernels.layout import State
 from cerise.reservations.kernels.ledger import check_capacity, find_owned_direction, set_status
 from cerise.reservations.kernels.memory import Record
+from cerise.reservations.kernels.merging import insert_lost_shift, merge_record
 from cerise.reservations.kernels.outcomes import (
     accept_shift,
     curtail_shift,
     refuse_shift,
     set_limiting_line,
 )
-from cerise.reservations.kernels.rebuilding import apply_report, apply_restore
+from cerise.reservations.kernels.rebuilding import apply_report
 from cerise.reservations.kernels.shifts import CURTAILING_FLAG, find_hop, is_holding
+from cerise.reservations.kernels.source_times import read_offsets, set_acceptance_offset
 from cerise.reservations.kernels.table import find_live_row, insert_row, load_row, prefetch_slot
 from cerise.reservations.records import Records
 
@@ -46,13 +48,13 @@ def apply_messages(state: State, peer: int, messages: Records, expected_hash: An
         prefetch_slot(state.table, messages, message_index)
         if message.kind == Kind.PREPARE:
             _apply_prepare(state, peer, message)
-        elif Kind.COMMIT <= message.kind <= Kind.RELEASE:
-            _apply_outcome(state, peer, message)
+        elif message.kind == Kind.COMMIT or message.kind == Kind.ABORT:
+            _apply_decision(state, peer, message)
         elif Kind.VOTE <= message.kind <= Kind.REVOKE:
             _apply_reply(state, peer, message)
-        elif message.kind == Kind.RESTORE:
-            apply_restore(state, peer, message)
-        elif message.kind == Kind.REPORT:
+        elif message.kind == Kind.RELEASE or message.kind == Kind.RESTORE:
+            _apply_source_record(state, peer, message)
+        elif message.kind == Kind.REPORT or message.kind == Kind.REPORT_RELEASE:
             apply_report(state, peer, message)
         elif message.kind == Kind.RESEND_FINISHED:
             state.registers[0].rebuilding_mask &= ~(1 << peer)
@@ -93,24 +95,30 @@ def _apply_prepare(state: State, source: int, prepare: Record) -> None:
 
 
 @compile_subroutine
-def _apply_outcome(state: State, source: int, outcome: Record) -> None:
+def _apply_decision(state: State, source: int, decision: Record) -> None:
     """Keep or release a hold, as the source has decided."""
-    row_index = load_row(state, outcome, source)
+    row_index = load_row(state, decision, source)
     if row_index >= 0 and is_holding(state.table.rows[row_index]):
         shift = state.table.rows[row_index]
-        if outcome.kind != Kind.COMMIT:
-            shift.reason = outcome.reason
-            if outcome.kind == Kind.ABORT:
-                status = Status.REFUSED.value
-            elif outcome.reason == Reason.NONE:
-                status = Status.CANCELLED.value
-            else:
-                status = Status.REVOKED.value
-            set_status(state, shift, status, 0)
+        if decision.kind == Kind.ABORT:
+            shift.reason = decision.reason
+            set_status(state, shift, Status.REFUSED.value, 0)
         elif shift.status == Status.PENDING:
+            set_acceptance_offset(shift, read_offsets(decision)[0])
             set_status(state, shift, Status.ACCEPTED.value, shift.flags & CURTAILING_FLAG)
-    if outcome.kind == Kind.RELEASE:
-        send_message(state, source, outcome, Kind.RELEASED.value, Reason.NONE.value)
+
+
+@compile_subroutine
+def _apply_source_record(state: State, source: int, record: Record) -> None:
+    """Apply a RELEASE or RESTORE. If a restored shift exceeds a limit, curtailment follows."""
+    row_index = load_row(state, record, source)
+    acceptance_offset, _ = read_offsets(record)
+    if row_index < 0 and acceptance_offset != 0:
+        row_index = insert_lost_shift(state, record, source)
+    if row_index >= 0:
+        merge_record(state, state.table.rows[row_index], record)
+    if record.kind == Kind.RELEASE:
+        send_message(state, source, record, Kind.RELEASED.value, Reason.NONE.value)
 
 
 @compile_subroutine

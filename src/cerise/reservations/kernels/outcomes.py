@@ -6,11 +6,12 @@ from cerise.reservations.kernels.effects import (
     announce_revocation,
     answer_waiter,
     send_to_participants,
+    sends_times,
 )
 from cerise.reservations.kernels.layout import State
 from cerise.reservations.kernels.ledger import set_status
 from cerise.reservations.kernels.memory import Record
-from cerise.reservations.kernels.shifts import CURTAILING_FLAG, UNACKNOWLEDGED_FLAG, count_hops
+from cerise.reservations.kernels.shifts import REVOKING_FLAGS, count_hops, is_in_doubt, was_accepted
 
 
 @compile_subroutine
@@ -59,8 +60,13 @@ def revoke_shift(state: State, shift: Record, reason: int) -> None:
     """Revoke a holding shift. Its site may still run the load, so every line stays booked."""
     shift.reason = reason
     shift.awaited_mask = 0
-    set_status(state, shift, Status.REVOKED.value, UNACKNOWLEDGED_FLAG | CURTAILING_FLAG)
+    set_status(state, shift, Status.REVOKED.value, REVOKING_FLAGS)
     announce_revocation(state, shift)
+    if not was_accepted(shift):
+        answer_waiter(state, shift)
+    elif sends_times(state):
+        # Without this, a forced recovery would lose every unacknowledged revocation.
+        send_to_participants(state, shift, Kind.RESTORE.value)
 
 
 @compile_subroutine
@@ -74,9 +80,10 @@ def complete_revocation(state: State, shift: Record) -> None:
 @compile_subroutine
 def curtail_shift(state: State, shift: Record, direction: int, interval: int) -> None:
     """End a shift, in any status, that an over-booked line's owner has selected."""
-    if shift.status == Status.PENDING:
-        set_limiting_line(shift, direction, interval, 0)
-        refuse_shift(state, shift, Reason.CAPACITY.value)
-    elif shift.status == Status.ACCEPTED:
-        set_limiting_line(shift, direction, interval, 0)
-        revoke_shift(state, shift, Reason.CURTAILED.value)
+    if shift.status == Status.PENDING or shift.status == Status.ACCEPTED:
+        # `free_kw` is 0, or the time of a restored acceptance.
+        set_limiting_line(shift, direction, interval, shift.free_kw)
+        if shift.status == Status.PENDING and not is_in_doubt(shift):
+            refuse_shift(state, shift, Reason.CAPACITY.value)
+        else:
+            revoke_shift(state, shift, Reason.CURTAILED.value)

@@ -36,6 +36,7 @@ from cerise.reservations.kernels.shifts import (
     count_hops,
     get_end_interval,
     get_id_time_ms,
+    has_waiter,
     is_unacknowledged,
 )
 from cerise.reservations.kernels.table import insert_row, load_row, prefetch_slot
@@ -98,13 +99,18 @@ def _has_conflict(request: Record, shift: Record) -> Any:
 
 
 @compile_subroutine
-def _may_have_lost_revocation(state: State, shift: Record) -> Any:
-    registers = state.registers[0]
-    return (
-        shift.status == Status.ACCEPTED
-        and get_end_interval(shift) > registers.loss_start_interval
-        and get_id_time_ms(shift) <= registers.loss_ceiling_ms
-    )
+def _may_have_lost_revocation(state: State, shift: Record) -> bool:
+    losses = state.registers[0].losses
+    for index in range(len(losses)):
+        start_interval, ceiling_ms, last_stamp = losses[index]
+        if (
+            shift.status == Status.ACCEPTED
+            and get_end_interval(shift) > start_interval
+            and get_id_time_ms(shift) <= ceiling_ms
+            and (last_stamp == 0 or np.int64(shift.decided_stamp) <= last_stamp)
+        ):
+            return True
+    return False
 
 
 @compile_subroutine
@@ -112,7 +118,7 @@ def _apply_to_known_shift(state: State, request: Record, shift: Record) -> None:
     if request.kind == Kind.RESERVE and _has_conflict(request, shift):
         _reject_invalid(state, request, Defect.ID_CONFLICT.value)
         return
-    had_waiter = shift.status == Status.PENDING or shift.status == Status.CANCELLING
+    had_waiter = has_waiter(shift)
     has_ended = get_end_interval(shift) <= state.registers[0].current_interval
     reason = shift.reason
     if is_unacknowledged(shift):
@@ -128,7 +134,7 @@ def _apply_to_known_shift(state: State, request: Record, shift: Record) -> None:
         shift.reason = reason = Reason.REGION_RECOVERED.value
         complete_revocation(state, shift)
 
-    if shift.status == Status.PENDING or shift.status == Status.CANCELLING:
+    if has_waiter(shift):
         # A row has room for one waiter, so the previous one must ask again.
         if had_waiter and (
             shift.tag != request.tag or shift.gateway_index != request.gateway_index

@@ -13,6 +13,7 @@ from cerise.reservations.kernels.memory import Record
 REPEAT_FLAG = int(Flag.REPEAT)
 UNACKNOWLEDGED_FLAG = int(Flag.UNACKNOWLEDGED)
 CURTAILING_FLAG = int(Flag.CURTAILING)
+REVOKING_FLAGS = UNACKNOWLEDGED_FLAG | CURTAILING_FLAG
 
 
 @compile_subroutine
@@ -58,9 +59,21 @@ def is_holding(shift: Record) -> Any:
 
 
 @compile_subroutine
+def is_in_doubt(shift: Record) -> Any:
+    """Return whether the source's PENDING shift awaits no vote, but the end of a rebuild."""
+    return shift.status == Status.PENDING and shift.awaited_mask == 0
+
+
+@compile_subroutine
+def has_waiter(shift: Record) -> Any:
+    """Return whether the shift's status is no final answer."""
+    return shift.status == Status.PENDING or shift.status == Status.CANCELLING
+
+
+@compile_subroutine
 def is_open(shift: Record) -> Any:
     """Return whether the shift awaits a message or a timer. Open shifts are never sealed."""
-    return shift.status == Status.PENDING or shift.status == Status.CANCELLING or shift.flags != 0
+    return has_waiter(shift) or shift.flags != 0
 
 
 @compile_subroutine

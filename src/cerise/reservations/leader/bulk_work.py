@@ -15,6 +15,7 @@ from cerise.reservations.codes import HORIZON_INTERVAL_COUNT, INTERVAL_MS, Flag,
 from cerise.reservations.host import Host
 from cerise.reservations.kernels.planning import select_victims
 from cerise.reservations.kernels.scanning import MAX_INTEGER, REFUSED_MASK
+from cerise.reservations.kernels.source_times import move_times_to_stamps
 from cerise.reservations.records import (
     OPERATION_DTYPE,
     Records,
@@ -47,6 +48,7 @@ def _find_newest_candidates(view: StoreView) -> Records:
     """Return the holding shifts of `view` that are not being revoked: undecided, then newest."""
     candidates = join_records([])
     for rows in view.iterate_pages():
+        move_times_to_stamps(rows)
         is_holding = np.isin(rows["status"], (Status.PENDING, Status.ACCEPTED))
         candidates = join_records(
             [candidates, rows[is_holding & (rows["flags"] & Flag.CURTAILING.value == 0)]]

@@ -25,7 +25,7 @@ from cerise.reservations.kernels.planning import add_route_hints
 from cerise.reservations.leader.bulk_work import BulkWork, create_directives
 from cerise.reservations.leader.intake import Intake
 from cerise.reservations.leader.peer_channel import PeerChannel
-from cerise.reservations.leader.timeouts import Timeouts, select_open_shifts
+from cerise.reservations.leader.timeouts import Timeouts
 from cerise.reservations.records import (
     ANSWER_DTYPE,
     OPERATION_DTYPE,
@@ -192,7 +192,7 @@ class Leader:
     def send_revocations(self, gateway_index: int) -> None:
         """Replace the gateway's set of unacknowledged revocations."""
         self._host.send_to_gateway(gateway_index, FrameKind.RESET_REVOCATIONS, b"")
-        revoked = copy_prefixes(select_open_shifts(self._machine, Status.REVOKED), ANSWER_DTYPE)
+        revoked = copy_prefixes(self._machine.select_open_shifts(Status.REVOKED), ANSWER_DTYPE)
         self._send_records(gateway_index, FrameKind.REVOCATIONS, revoked)
 
     def handle_tick(self) -> None:

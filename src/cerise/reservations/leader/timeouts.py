@@ -8,15 +8,6 @@ from cerise.reservations.codes import Status
 from cerise.reservations.kernels.planning import retain_pending
 from cerise.reservations.records import OPERATION_DTYPE, Records, copy_prefixes, view_bytes
 from cerise.reservations.state_machine import StateMachine
-from cerise.reservations.store.view import select_rows
-
-
-def select_open_shifts(machine: StateMachine, status: Status) -> Records:
-    """Return a copy of the region's own open shifts that have `status`."""
-    selection = machine.select_retained()._replace(
-        source=machine.region, status_mask=1 << status, include_settled=False
-    )
-    return select_rows(machine.store.live_rows, selection)
 
 
 class Timeouts:
@@ -28,7 +19,7 @@ class Timeouts:
         self._holds: deque[tuple[float, bytes]] = deque()
         self._checked_interval = -1
         # Inherited prepares are sent again, so their time starts again.
-        inherited = select_open_shifts(machine, Status.PENDING)
+        inherited = machine.select_open_shifts(Status.PENDING)
         self.add_holds(copy_prefixes(inherited, OPERATION_DTYPE), now)
 
     def add_holds(self, keys: Records, arrival_seconds: float) -> None:
@@ -47,7 +38,7 @@ class Timeouts:
 
     def find_waiting_keys(self, region_mask: int) -> Records:
         """Return the keys of the shifts that await the vote of a region in `region_mask`."""
-        pending = select_open_shifts(self._machine, Status.PENDING)
+        pending = self._machine.select_open_shifts(Status.PENDING)
         # These three are indexed by [shift, hop].
         regions = self._machine.routing.importers[pending["route"]].astype(np.int64)
         is_awaited = (pending["awaited_mask"][:, None] >> np.arange(regions.shape[1])) & 1
@@ -60,6 +51,6 @@ class Timeouts:
         if current_interval == self._checked_interval:
             return np.empty(0, OPERATION_DTYPE)
         self._checked_interval = current_interval
-        revoked = select_open_shifts(self._machine, Status.REVOKED)
+        revoked = self._machine.select_open_shifts(Status.REVOKED)
         has_ended = revoked["start_interval"] + revoked["interval_count"] <= current_interval
         return copy_prefixes(revoked[has_ended], OPERATION_DTYPE)

@@ -17,7 +17,8 @@ from cerise.reservations.host import FileStorage, Payload
 from cerise.reservations.kernels import scanning
 from cerise.reservations.records import SHIFT_DTYPE, Records, view_bytes
 
-FORMAT_VERSION = 1
+# The rows of version 1 have no source times, which is valid in version 2.
+FORMAT_VERSION = 2
 _MAGIC = b"CRSSHIFT"
 # Magic, version and the CRC-32 of both, which tells a newer version from a damaged one.
 _HEADER = struct.Struct("<8sII")
@@ -80,11 +81,11 @@ class SealedFile:
         _, version, _ = _HEADER.unpack(header.ljust(_HEADER.size, b"\0"))
         if header != _encode_header(version):
             self.discard_damaged()
-        if version != FORMAT_VERSION:
+        if not 1 <= version <= FORMAT_VERSION:
             # Not a StorageError, which would have the data replaced as damaged.
             raise CeriseError(
                 f"sealed file {info.name} has format_version={version}, and this release reads "
-                f"{FORMAT_VERSION}; upgrade cerise"
+                f"1 to {FORMAT_VERSION}; upgrade cerise"
             )
         if len(mapping) != _HEADER.size + info.row_count * SHIFT_DTYPE.itemsize:
             self.discard_damaged()

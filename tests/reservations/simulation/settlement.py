@@ -1,0 +1,36 @@
+"""Checks that regions agree on the settlement export, and that a forced recovery preserves it."""
+
+from cerise.reservations.codes import Status
+from tests.reservations.exports import read_export
+
+
+class SettlementChecker:
+    def __init__(self):
+        # By `id_low`, the source's export row whose acceptance, or ending, must stay.
+        self._acceptances = {}
+        self._endings = {}
+
+    def record_exports(self, machines, lost_region):
+        """Record the sources' exports, without the transitions that only `lost_region` has."""
+        exports = list(map(read_export, machines))
+        for region, export in enumerate(exports):
+            for id_low, row in export.items() if region != lost_region else ():
+                source_row = exports[row.source][id_low]
+                self._acceptances.setdefault(id_low, source_row)
+                if row.ended_ms:
+                    self._endings.setdefault(id_low, source_row)
+
+    def check_exports(self, machines):
+        """Check the exports of regions that have nothing left to do."""
+        exports = list(map(read_export, machines))
+        for id_low, expected in self._acceptances.items():
+            assert id_low in exports[expected.source], "the export has lost a shift"
+            actual = exports[expected.source][id_low]
+            assert actual.decided_ms == expected.decided_ms, "the export has another acceptance"
+        for id_low, expected in self._endings.items():
+            status = Status.CANCELLED if expected.status == Status.CANCELLING else expected.status
+            actual = exports[expected.source][id_low]
+            assert actual == expected._replace(status=status), "the export has another ending"
+        for export in exports:
+            for id_low, row in export.items():
+                assert row == exports[row.source].get(id_low), "the exports of two regions differ"
