@@ -25,6 +25,11 @@ class ReservationSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=Tru
     # Shortest routes considered for each pair of regions.
     max_route_count: Annotated[int, msgspec.Meta(ge=1, le=8)] = 3
 
+    @property
+    def max_wait_seconds(self) -> float:
+        """How long a request may wait in a leader's queue: half of the deadline."""
+        return self.deadline_ms / 2000
+
     def __post_init__(self) -> None:
         if self.prepare_timeout_ms >= self.deadline_ms:
             raise ValueError(

@@ -114,7 +114,7 @@ class Replica:
         self._end_leadership()
         if self.raft.is_leader:
             self.leader = Leader(self.machine, self.raft, self.host, self.alliance, self._inboxes)
-            max_wait_seconds = self.alliance.topology.reservations.deadline_ms / 2000
+            max_wait_seconds = self.alliance.topology.reservations.max_wait_seconds
             self._cold_requests = ColdRequests(
                 self._prefetcher, self.host, self.leader.submit_requests, max_wait_seconds
             )

@@ -66,7 +66,7 @@ class Leader:
         self._inboxes = inboxes
         settings = alliance.topology.reservations
         self._timeout_seconds = settings.prepare_timeout_ms / 1000
-        self._intake = Intake(host, settings.deadline_ms / 2000)
+        self._intake = Intake(host, settings.max_wait_seconds)
         self._timeouts = Timeouts(machine, self._timeout_seconds, host.get_monotonic_seconds())
         self._bulk_work = BulkWork(machine, host)
         self._directives: list[Directive] = []
