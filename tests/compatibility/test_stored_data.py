@@ -28,6 +28,7 @@ from cerise.rounds.roster import create_roster
 from cerise.runtime.lock import check_data_owner
 from cerise.site.state import load_state
 from tests.compatibility.support import ARCHIVE_PATHS, Fixture
+from tests.reservations.exports import read_export
 
 SHIFT_FIELDS = ("id", "status", "reason", "source", "destination", "power_kw", "start", "end")
 
@@ -95,6 +96,26 @@ def test_destination_replica_has_the_accepted_shifts(stored: Fixture) -> None:
     actual = [shift for shift in list_shifts(stored.open_replica(1)) if "accepted" in shift]
 
     assert actual == sorted(select_fields(each) for each in shifts if each["status"] == "accepted")
+
+
+def test_replayed_entries_send_the_messages_that_the_peer_received(stored: Fixture) -> None:
+    streams = [stored.open_replica(region).machine.streams for region in range(2)]
+
+    for sender, receiver in ((0, 1), (1, 0)):
+        sent = streams[sender].outboxes.streams[receiver]
+        received = streams[receiver].outboxes.streams[sender]
+        assert sent["next_sequence"] == received["received_sequence"] > 0
+        assert sent["sent_hash"] == received["received_hash"]
+
+
+def test_both_regions_export_the_shifts_with_their_times(stored: Fixture) -> None:
+    source, destination = (read_export(stored.open_replica(region).machine) for region in range(2))
+
+    assert len(source) == 4 and source.keys() == destination.keys()
+    for id_low, row in source.items():
+        # In format version 1, a destination has the times at which the messages arrived.
+        assert 0 <= destination[id_low].decided_ms - row.decided_ms < 1000
+        assert 0 <= destination[id_low].ended_ms - row.ended_ms < 1000
 
 
 def test_aggregator_has_every_round_and_a_whole_model(stored: Fixture) -> None:

@@ -8,10 +8,12 @@ from msgspec.structs import replace
 
 from cerise.reservations import snapshots
 from cerise.reservations.codes import Kind, Reason, Status
+from cerise.reservations.control import ScanShifts
+from cerise.reservations.control_service import handle_call
 from cerise.reservations.gateway_protocol import FrameKind
 from cerise.reservations.leader.leader import Leader
 from cerise.reservations.lines import OwnedLines
-from cerise.reservations.records import ANSWER_DTYPE, view_operations
+from cerise.reservations.records import ANSWER_DTYPE, SHIFT_DTYPE, view_operations
 from cerise.reservations.state_machine import StateMachine
 from cerise.reservations.store.shift_store import ShiftStore
 from tests.reservations.simulation.grid import SimulatedGrid
@@ -203,6 +205,26 @@ def test_limit_is_not_in_force_before_the_lost_bookings_are_rebuilt():
     grid.check_final_state()
 
     assert (grid.control_room.applied_count, shift.last_status) == (1, Status.REVOKED)
+
+
+def test_export_is_unavailable_until_the_lost_bookings_are_rebuilt():
+    grid = SimulatedGrid(0)
+    backup = copy_first_disk(grid, NORTH)
+    grid.request_shift(NORTH, SOUTH, 300_000)
+    grid.settle()
+    isolate_region(grid, NORTH)
+    grid.force_recovery(*backup)
+    results = []
+
+    for _ in range(2):
+        grid.simulation.run_for(2)
+        handle_call(grid.groups[NORTH].get_leader().application, ScanShifts(), results.append)
+        grid.simulation.run_for(0.2)
+        grid.simulation.network.heal()
+
+    error, page = results
+    assert "rebuilding its bookings" in str(error)
+    assert len(page.rows) == SHIFT_DTYPE.itemsize
 
 
 def plant_acceptance_without_votes(monkeypatch):
