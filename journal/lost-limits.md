@@ -63,3 +63,4 @@ finished before the loss, and one that was booked after it.
   disowned, since IDs may be that far ahead. And a lost revocation stays lost if it is still
   unacknowledged after its window and a second forced recovery. Keeping the first recovery's interval
   would fix that, but let sites disown every shift between the two. Neither can overload a line.
+  Both were fixed later (`restored-times.md`).
