@@ -35,6 +35,8 @@ from cerise.reservations.store.view import select_rows, sort_current_rows
 from cerise.reservations.streams import Streams
 from cerise.reservations.version_1 import check_old_batch
 
+_REGISTER_INDEXES = {name: field[1] // 8 for name, field in (REGISTERS_DTYPE.fields or {}).items()}
+
 
 def _create_outputs(gateway_count: int, capacity: int) -> Outputs:
     return Outputs(
@@ -66,8 +68,9 @@ class StateMachine:
         self.region = region
         self.configuration = Configuration()
         self.register_array = np.zeros(1, REGISTERS_DTYPE)
-        # A view, so writes reach the array.
+        # Views, so writes reach the array. Access by index is several times faster than by name.
         self.registers = self.register_array[0]
+        self._register_values = self.register_array.view(np.int64).data
         self.registers["region"] = region
         self.streams = Streams(region)
         self.lines = OwnedLines(region, self.streams.get_own_epoch)
@@ -92,7 +95,10 @@ class StateMachine:
         self.refresh_arrays()
 
     def get_register(self, name: str) -> int:
-        return int(self.registers[name])
+        return self._register_values[_REGISTER_INDEXES[name]]
+
+    def _set_register(self, name: str, value: int) -> None:
+        self._register_values[_REGISTER_INDEXES[name]] = value
 
     def select_retained(self) -> Selection:
         """Return the selection of all shifts that are not forgotten."""
@@ -126,14 +132,14 @@ class StateMachine:
         """Apply `batch`, for which the live table has room. Return the results of its changes."""
         if batch.format_version == 1:
             check_old_batch(batch, self.streams.get_own_epoch())
-        self.registers["entry_version"] = batch.format_version
+        self._set_register("entry_version", batch.format_version)
         if batch.configuration is not None:
             self.apply_configuration(batch.configuration)
         previous_interval = self.lines.current_interval
         self._advance_time(time_ms)
         operation_count = batch.count_operations()
         has_new_epoch = batch.epoch > self.streams.epochs[self.region]
-        is_rebuilding = has_new_epoch or self.registers["rebuilding_mask"]
+        is_rebuilding = has_new_epoch or self.get_register("rebuilding_mask") != 0
         if is_rebuilding:
             # The end of the rebuild revokes open shifts, those of this batch's reports included.
             operation_count += operation_count + self.get_register("open_count")
@@ -141,11 +147,11 @@ class StateMachine:
             self._reserve_capacity(operation_count)
         if has_new_epoch:
             self._start_rebuilding(batch.epoch, previous_interval)
-        self.registers["unreachable_mask"] = batch.unreachable_mask
+        self._set_register("unreachable_mask", batch.unreachable_mask)
         try:
             for chunk in batch.chunks:
                 self._apply_chunk(chunk)
-            if is_rebuilding and not self.registers["rebuilding_mask"]:
+            if is_rebuilding and self.get_register("rebuilding_mask") == 0:
                 self._finish_rebuilding()
             for directive in batch.directives:
                 if directive.epochs in (None, self.streams.get_epochs(directive.region)):
