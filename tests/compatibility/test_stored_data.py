@@ -113,9 +113,9 @@ def test_both_regions_export_the_shifts_with_their_times(stored: Fixture) -> Non
 
     assert len(source) == 4 and source.keys() == destination.keys()
     for id_low, row in source.items():
-        # In format version 1, a destination has the times at which the messages arrived.
-        assert 0 <= destination[id_low].decided_ms - row.decided_ms < 1000
-        assert 0 <= destination[id_low].ended_ms - row.ended_ms < 1000
+        # In format version 1, a destination has its own log times.
+        assert abs(destination[id_low].decided_ms - row.decided_ms) < 20
+        assert abs(destination[id_low].ended_ms - row.ended_ms) < 20
 
 
 def test_aggregator_has_every_round_and_a_whole_model(stored: Fixture) -> None:

@@ -127,7 +127,7 @@ def test_acceptance_that_only_the_last_region_reports_is_restored(grid, has_hold
     assert grid.count_open_shifts() == 0
 
 
-@pytest.mark.parametrize("outage_ms", [5000, 20 * INTERVAL_MS])
+@pytest.mark.parametrize("outage_ms", [5000, 12 * INTERVAL_MS - 1500, 20 * INTERVAL_MS])
 def test_cancellation_during_the_rebuild_keeps_the_lost_acceptance(grid, outage_ms):
     north, _, south = grid.regions
     request = grid.create_request(SOUTH, 10_000, START_INTERVAL, interval_count=30)
