@@ -38,6 +38,20 @@ def test_leader_hands_over_once_and_only_to_a_much_faster_follower(percents, exp
     assert len(scenario.group.checker.leaders) == (2 if expected_index else 1)
 
 
+def test_handover_does_not_wait_for_a_faster_follower_with_a_slow_disk():
+    scenario = Scenario(options=OPTIONS)
+    leader, lagging, other = scenario.list_nodes_leader_first()
+    lagging.sync_seconds = 0.3
+    scenario.start_load(mean_gap_seconds=0.001)
+    scenario.run_for(0.2)
+    leader.steal_percent, lagging.steal_percent, other.steal_percent = 30, 0, 30
+    scenario.run_for(0.5)
+    assert len(scenario.group.checker.leaders) == 1
+
+    leader.raft.begin_stop()
+    scenario.run_until(lambda: other.raft.is_leader, timeout_seconds=0.05)
+
+
 def move_steal_to_leader(scenario):
     for node in scenario.nodes:
         node.steal_percent = 50 if node is scenario.group.get_leader() else 0
@@ -73,5 +87,5 @@ def test_meter_reports_the_stolen_share_of_the_last_window(tmp_path):
     assert measure_percent(5, 106, 102) == 25
     assert measure_percent(10, 115, 103) == 10
     # An idle machine, and a counter that a migration has lowered.
-    assert measure_percent(15, 115, 103.25) == 10
+    assert measure_percent(15, 115, 103.25) is None
     assert measure_percent(20, 120, 1) == 0

@@ -165,6 +165,8 @@ class AsyncClient:
         try:
             result = await channel.call(call, control.ChangeResult, self.timeout_seconds)
         except UnavailableError as error:
+            if call.preview:
+                raise
             raise UnavailableError(
                 f"the change may or may not have been applied: {error}"
             ) from None

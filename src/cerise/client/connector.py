@@ -145,22 +145,22 @@ class GatewayConnector:
             connection = self._connection
             if connection is None or connection.error or connection.name == self._gateways[0].name:
                 return
-            for index, gateway in enumerate(self._gateways):
+            for gateway in self._gateways:
                 if gateway.name == connection.name or self._connection is not connection:
                     break
                 with contextlib.suppress(CeriseError):
-                    await self._replace_connection(connection, index)
+                    await self._replace_connection(connection, gateway)
 
-    async def _replace_connection(self, connection: GatewayConnection, gateway_index: int) -> None:
+    async def _replace_connection(self, connection: GatewayConnection, gateway: Node) -> None:
         """Move to a gateway if it has a leader. A failover meanwhile does not wait for this."""
         with contextlib.ExitStack() as cleanup:
-            gateway = self._gateways[gateway_index]
             successor = await self._open_connection(gateway, _MIN_CONNECT_TIMEOUT_SECONDS)
             cleanup.callback(successor.close)
             await successor.ping(PING_TIMEOUT_SECONDS)
-            if self._connection is connection and not self._connect_lock.locked():
+            is_usable = successor.error is None and gateway in self._gateways
+            if is_usable and self._connection is connection and not self._connect_lock.locked():
                 cleanup.pop_all()
-                self._connection, self._gateway_index = successor, gateway_index
+                self._connection, self._gateway_index = successor, self._gateways.index(gateway)
                 self._start_migration(connection)
 
     async def _poll_manifest(self) -> None:

@@ -18,6 +18,8 @@ from cerise.transport import Connection, Link, Router
 
 CALL_TIMEOUT_SECONDS = 4.0
 _CALL_RETRY_SECONDS = 0.02
+# A leader that refuses this often has a lasting cause, which the client should learn.
+_MAX_REFUSAL_COUNT = 10
 _STATUS_TIMEOUT_SECONDS = 0.5
 # More unsent bytes than this mean that the leader is not reading.
 _MAX_BUFFERED_BYTES = 8 << 20
@@ -77,12 +79,16 @@ class ReplicaGroup:
         request = msgspec.msgpack.encode(call)
         deadline = time.monotonic() + CALL_TIMEOUT_SECONDS
         cause = "there is no leader"
+        refusal_count = 0
         while (remaining_seconds := deadline - time.monotonic()) > 0:
-            if self._leader is not None:
+            if (leader := self._leader) is not None:
                 try:
-                    return await self._call_until_leader_changes(self._leader, request, deadline)
+                    return await self._call_until_leader_changes(leader, request, deadline)
                 except UnavailableError as error:
                     cause = str(error)
+                refusal_count = refusal_count + 1 if leader is self._leader else 0
+                if refusal_count == _MAX_REFUSAL_COUNT:
+                    break
             await asyncio.sleep(min(_CALL_RETRY_SECONDS, remaining_seconds))
         region = self._context.alliance.topology.regions[self._context.node.region_index]
         raise UnavailableError(f"region {region.name} did not answer: {cause}; retry later")

@@ -12,8 +12,6 @@ from cerise.raft.state import MemberState
 _QUORUM_TIMEOUT_FACTOR = 3
 # Whatever its window, a follower may catch up this many times as fast as the log grows.
 _CATCH_UP_RATE_FACTOR = 2
-# A follower that has not measured its steal time yet never counts as faster than the leader.
-_UNKNOWN_STEAL_PERCENT = 100
 
 
 class Progress:
@@ -25,7 +23,7 @@ class Progress:
         # Whether this incarnation has finished recovery and the log admits its nonce.
         self.is_voter = False
         self.is_fit_to_lead = False
-        self.steal_percent = _UNKNOWN_STEAL_PERCENT
+        self.steal_percent: int | None = None
         self.match_index = 0
         self.next_index = next_index
         self.generation = 0
@@ -75,6 +73,9 @@ class Leader:
         self.read_sequence = 0
         self._resignation_deadline: float | None = None
         self._is_transfer_sent = False
+        # A transfer waits until the deadline for one of these to acknowledge the last entry.
+        self._preferred_successors: list[Progress] = []
+        self._preference_deadline = 0.0
         if victory is Victory.UNANIMOUS:
             nonces = tuple((slot, votes[slot].nonce) for slot in sorted(votes))
             self.append_entry(b"", nonces, is_unanimous=True)
@@ -110,9 +111,7 @@ class Leader:
             progress.is_voter = True
         progress.contact_time = state.now
         progress.is_fit_to_lead = message.is_fit_to_lead
-        progress.steal_percent = (
-            _UNKNOWN_STEAL_PERCENT if message.steal_percent is None else message.steal_percent
-        )
+        progress.steal_percent = message.steal_percent
         progress.wall_time_ms = message.wall_time_ms
         progress.read_sequence = max(progress.read_sequence, message.read_sequence)
         if progress.match_index < message.match_index <= log.last_index:
@@ -253,23 +252,32 @@ class Leader:
         """Stop taking proposals, and hand over to a follower or else step down after a timeout."""
         if self._resignation_deadline is None:
             self._resignation_deadline = self._state.now + self._get_quorum_timeout_seconds()
+            self._preferred_successors = self._list_faster_successors()
+            self._preference_deadline = self._state.now + self._state.options.heartbeat_seconds
 
     def has_better_successor(self) -> bool:
         """Whether a follower would serve better. With every disk nearly full, none would."""
-        state = self._state
-        if not state.is_fit_to_lead:
-            return bool(self._list_fit_successors())
-        threshold = state.options.handover_steal_percent
-        return (
-            threshold is not None
-            and (state.steal_percent or 0) >= threshold
-            and state.now - self._start_time >= state.options.steal_handover_delay_seconds
-            and bool(self._list_faster_successors())
-        )
+        if self._state.is_fit_to_lead:
+            return bool(self._list_faster_successors())
+        return bool(self._list_fit_successors())
 
     def _list_faster_successors(self) -> list[Progress]:
-        own_percent = self._state.steal_percent or 0
-        return [p for p in self._list_fit_successors() if 2 * p.steal_percent < own_percent]
+        """Return the followers to which this leader should hand over because of steal time."""
+        state, options = self._state, self._state.options
+        if (
+            state.steal_percent is None
+            or options.handover_steal_percent is None
+            or state.steal_percent < options.handover_steal_percent
+            or state.now - self._start_time < options.steal_handover_delay_seconds
+        ):
+            return []
+        return [
+            progress
+            for progress in self._list_fit_successors()
+            if progress.steal_percent is not None
+            and 2 * progress.steal_percent < state.steal_percent
+            and progress.match_index >= state.commit_index
+        ]
 
     def _list_fit_successors(self) -> list[Progress]:
         """Return the live followers that are up to date and could serve as leader."""
@@ -301,9 +309,9 @@ class Leader:
         state = self._state
         if state.commit_index < state.log.last_index:
             return
-        candidates = (
-            self._list_faster_successors() or self._list_fit_successors() or self._followers
-        )
+        if state.now >= self._preference_deadline:
+            self._preferred_successors = []
+        candidates = self._preferred_successors or self._list_fit_successors() or self._followers
         successors = [
             progress
             for progress in candidates

@@ -96,6 +96,7 @@ def _serve_call(replica: Replica, call: control.ControlCall, reply: Reply) -> No
         replica.host.run_job("queries", lambda: _read_shift_page(view, start_key), reply)
     elif isinstance(call, control.ReadEvents):
         check_range("cursor", call.cursor, 0, MAX_INTEGER)
+        _check_rebuilt(machine, "call")
         after_stamp = stamp if call.cursor is None else call.cursor
         view = machine.store.create_view(
             _create_selection(machine, call.filter)._replace(after_stamp=after_stamp)

@@ -6,7 +6,7 @@ from pathlib import Path
 
 _WINDOW_SECONDS = 5.0
 # The kernel counts in clock ticks, so a share of a smaller demand than this would be noise.
-_MIN_DEMAND_CORE_COUNT = 0.5
+_MIN_DEMAND_CORE_COUNT = 0.1
 
 
 class StealMeter:
@@ -18,7 +18,7 @@ class StealMeter:
         self._samples: deque[tuple[float, int, int]] = deque()
 
     def measure_percent(self, now: float) -> int | None:
-        """Return the stolen share of the demanded CPU time, or None until a window has passed."""
+        """Return the stolen share of the demanded CPU time, or None if it is not measurable."""
         with self._statistics_path.open() as file:
             user, nice, system, _, _, irq, soft_irq, steal = map(int, file.readline().split()[1:9])
         busy = user + nice + system + irq + soft_irq
@@ -32,4 +32,5 @@ class StealMeter:
         # A migration to another host can lower the counter.
         steal_ticks = max(steal - start_steal, 0)
         min_demand_ticks = _MIN_DEMAND_CORE_COUNT * (now - start_time) * os.sysconf("SC_CLK_TCK")
-        return round(100 * steal_ticks / max(busy - start_busy + steal_ticks, min_demand_ticks))
+        demand_ticks = busy - start_busy + steal_ticks
+        return round(100 * steal_ticks / demand_ticks) if demand_ticks >= min_demand_ticks else None

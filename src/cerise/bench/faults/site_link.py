@@ -109,7 +109,9 @@ class SiteLink(Generic[Context]):
         self._protocol, self._gateway_index = successor, gateway_index
         tags = list(self.unanswered)
         try:
-            await asyncio.sleep(_SILENCE_SECONDS)
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(_SILENCE_SECONDS):
+                    await successor.closed.wait()
         finally:
             previous.transport.abort()
             self._report_losses(tags)

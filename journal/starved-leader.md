@@ -1,0 +1,42 @@
+# A leader whose host withholds its cores
+
+## Problem
+Fault checks on virtual machines had bursts of misses that no fault explained. Sampling every machine
+each second showed their cause. In one burst of 1,187 misses, all in one region, the host took 1.3 of
+the leader's 3 cores, against 0.2 before. In another, 650 misses all came from one of the four load
+machines, which says nothing about the servers.
+
+One machine lost a median of 0.54 cores for over half an hour, and led the busiest region in every run. Its
+followers lost 0.09 and 0.18. It sent its heartbeats on time, so nothing replaced it.
+
+The earlier 334 `unknown` answers of a bystander region fit this too: for those 0.4 s, that region's local
+refusals took 26 to 75 ms and its acceptances on an unaffected route twice as long as before. So a timeout
+after 150 ms could not commit by 185. Steal time was not sampled then.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| **Followers report their steal time, and the leader hands over to one with under half of its own** | Chosen. As a share of demand, it is about the same for a leader and a follower, so leadership does not move back. Processes on one machine agree, so a local cluster never hands over |
+| Hand over after slow commits | Considered. It covers slow disks and networks too, but overload would move leadership, and could leave it on the worst machine |
+| Compare timer delays or run-queue waits | Considered. Both rise with the leader's own work |
+| Scheduling priorities, switched every 1.1 s in one run | Acceptance p99 on the four load machines was 116-120 ms. Replica at nice -10: 109-115; `SCHED_RR`: 114-118; gateway at nice 10 or `SCHED_BATCH`: 116-121. The one gain needs privileges, and is probably against these machines' tunnel process |
+
+## Result
+The gain is not established. Three alternating pairs of runs began with the slow machine as leader, but
+its host became quiet after the first run.
+
+| Run | Steal time of that machine | Misses of 1.2 million | Answers over 160 ms |
+| --- | --- | --- | --- |
+| With the handover | 26%; 3%; 3% | 0; 18; 6 | 107; 940; 114 |
+| Without | 8%; 2%; 1% | 1,547 (mostly one load machine); 2; 9 | 7,355; 411; 1,424 |
+
+In the first run it handed over after 10 s, and nothing missed. When it had led earlier, with 11 to 34%
+and balanced sites, a period of 11 s without faults had 4 to 3,188 misses (nine runs, median 90). One other
+region handed over under load, without a miss.
+
+## Mistakes
+A review found two. The transfer waited for the follower with less steal time even if its disk was slow,
+which stalled a planned stop for 310 ms instead of 32 in the simulator; it now waits one heartbeat. And a
+floor on the demand understated an idle follower's share, which could have rotated leadership; a share
+of too little demand is now unknown.
