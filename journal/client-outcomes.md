@@ -32,6 +32,17 @@ schema-valid request succeeds is off, because a schema cannot say that a window 
 Having a gateway fetch other regions' lines was considered and dropped: it would spend handshakes on
 the loop that serves shifts.
 
+**HTTP retries.** The 202 did not help a client whose connection broke: four repetitions of a body
+without `id` booked four times. `id` is now required, as the design says. Matching requests by their
+fields (considered) merges two real shifts of one size. An `Idempotency-Key` header (considered) must
+be required too, and has no timestamp to bound its storage. Serving the old behaviour under `/v1`
+beside a `/v2` would have kept the bug, so the paths stay and only `info.version` rose.
+
+A retry with an `id` was not safe either. The default `start` and relative ones followed the gateway's
+clock, so a retry in the next interval got 409, whose advice includes a new ID. They now follow the
+ID's timestamp. The cost: an ID from the previous interval with the default `start` gets 400 for a
+past window, which books nothing.
+
 **Windows.** Rounding the start down and keeping the duration would leave the end of a load from
 14:02 to 14:17 unreserved. Absolute windows are therefore widened. Relative times are aligned first,
 so that `+10m` for `15m` is always three intervals.

@@ -175,6 +175,7 @@ def create_http_parser() -> tuple[Callable[[bytes], None], list[bytes]]:
         return head + b"content-length: %d\r\n\r\n%b" % (len(body), body)
 
     shift = {"destination": "south", "power_kw": 5, "duration_seconds": 900, "start": "+10m"}
+    shift["id"] = create_shift_id()
     absolute_shift = shift | {"start": "2030-01-01T00:00:00Z", "id": create_shift_id()}
     change = {"action": "set-limit", "limit_kw": 5, "reason": "r", "end": "2030-01-01T00:00:00Z"}
     chunked_body = json.dumps({"shifts": [shift]}).encode()

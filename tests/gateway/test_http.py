@@ -2,12 +2,14 @@
 
 import json
 import re
+import time
 from typing import Any
 
 import pytest
 
 from cerise.client import create_shift_id
 from cerise.cluster.local import LocalCluster
+from cerise.gateway.http.shifts import NewShift
 from cerise.identity.tokens import TokenRole
 from tests.gateway.support import (
     allocate_start,
@@ -41,7 +43,7 @@ def test_shift_life_cycle_is_shared_with_the_binary_protocol(cluster: LocalClust
     path = f"/v1/shifts/{body['id']}"
 
     status, shift = call_api(cluster, token, "POST", "/v1/shifts", body)
-    _, refusal = call_api(cluster, token, "POST", "/v1/shifts", {**body, "id": None})
+    _, refusal = call_api(cluster, token, "POST", "/v1/shifts", create_body(start=body["start"]))
 
     assert (status, shift["status"]) == (200, "accepted")
     assert (refusal["reason"], refusal["free_kw"]) == ("capacity", 100_000)
@@ -52,6 +54,29 @@ def test_shift_life_cycle_is_shared_with_the_binary_protocol(cluster: LocalClust
     with create_client(cluster, site_index=5) as client:
         assert client.get_shift(body["id"]).status == "accepted"
     assert call_api(cluster, token, "POST", f"{path}/cancellation")[1]["status"] == "cancelled"
+
+
+def test_repeated_request_without_an_id_books_nothing(cluster: LocalCluster) -> None:
+    token, body = issue_test_token(cluster), create_body(start=allocate_start(), power_kw=1)
+    del body["id"]
+    calls = [("/v1/shifts", body), ("/v1/shift-batches", {"shifts": [body]})] * 2
+
+    responses = [call_api(cluster, token, "POST", *call) for call in calls]
+
+    assert read_reserved_kw(cluster, body["start"]) == 0
+    assert all(status == 400 and "`id`" in problem["detail"] for status, problem in responses)
+
+
+@pytest.mark.parametrize(("start", "expected_start"), [("now", 0), ("+10m", 600)])
+def test_relative_start_is_unchanged_by_a_retry_in_the_next_interval(
+    monkeypatch: pytest.MonkeyPatch, start: str, expected_start: int
+) -> None:
+    interval_start = 1_700_000_100
+    with monkeypatch.context() as patch:
+        patch.setattr(time, "time_ns", lambda: (interval_start + 299) * 10**9)
+        shift = NewShift(**create_body(start=start))
+
+    assert shift.compute_start_seconds() == interval_start + expected_start
 
 
 def test_batch_keeps_its_order_and_a_malformed_one_books_nothing(cluster: LocalCluster) -> None:
@@ -77,6 +102,7 @@ def test_batch_keeps_its_order_and_a_malformed_one_books_nothing(cluster: LocalC
         (create_body(start="2030-01-01T00:00:00"), 400, "UTC offset"),
         (create_body(start=""), 400, "RFC 3339"),
         (create_body(id="7"), 400, "not a UUID"),
+        (create_body(id="f47ac10b-58cc-4372-a567-0e02b2c3d479"), 400, "new-id"),
         (create_body(source="central"), 421, "https://"),
         (b"{", 400, "truncated"),
         (b" " * 5000, 413, "4096 bytes"),

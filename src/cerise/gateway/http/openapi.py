@@ -20,6 +20,7 @@ from cerise.transport.http.messages import (
 )
 
 ApiRequest = Request[Principal]
+API_VERSION = 2
 BINARY_CONTENT_TYPE = "application/octet-stream"
 _COMMON_ERROR_STATUSES = (400, 401, 403, 404, 413, 431, 503)
 
@@ -62,7 +63,7 @@ def create_openapi_document(endpoints: Sequence[Endpoint]) -> dict[str, Any]:
         "openapi": "3.1.0",
         "info": {
             "title": "Cerise Grid",
-            "version": "1",
+            "version": str(API_VERSION),
             "description": "Each gateway serves the shifts and lines that leave its own region.",
         },
         "paths": paths,

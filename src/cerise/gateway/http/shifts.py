@@ -5,15 +5,10 @@ from typing import Annotated
 
 import msgspec
 
-from cerise.client.shifts import (
-    RequestFields,
-    Shift,
-    create_shift_id,
-    encode_reference,
-    parse_start_seconds,
-)
+from cerise.client.shifts import RequestFields, Shift, encode_reference, parse_shift_id
 from cerise.client.wire import ANSWER_RECORD, REQUEST_RECORD, Answer
 from cerise.config.alliance import Role
+from cerise.config.units import parse_time_seconds
 from cerise.errors import InputError
 from cerise.gateway.authorization import get_site_key
 from cerise.gateway.http.openapi import ApiRequest, Endpoint
@@ -52,16 +47,31 @@ _encode_json = msgspec.json.Encoder().encode
 class NewShift(msgspec.Struct, frozen=True, forbid_unknown_fields=True, gc=False):
     """A request to move load out of this gateway's region."""
 
+    # The gateway never chooses it: the client could not repeat a request whose response is lost.
+    id: _ShiftId
     destination: Annotated[str, msgspec.Meta(examples=["south"])]
     power_kw: Annotated[int, msgspec.Meta(ge=1, le=MAX_POWER_KW, examples=[300_000])]
     duration_seconds: Annotated[
         int, msgspec.Meta(ge=1, le=HORIZON_INTERVAL_COUNT * INTERVAL_SECONDS, examples=[900])
     ]
     start: Annotated[
-        str, msgspec.Meta(description="RFC 3339, or relative.", examples=["+10m"], max_length=64)
+        str,
+        msgspec.Meta(
+            description="RFC 3339, or relative to the time in id.", examples=["+10m"], max_length=64
+        ),
     ] = "now"
-    id: _ShiftId | None = None
     source: Annotated[str, msgspec.Meta(description="Must be the gateway's region.")] | None = None
+
+    def compute_start_seconds(self) -> float:
+        """Return the Unix time of `start`. It uses no clock, so every retry has the same window."""
+        id_high, _ = parse_shift_id(self.id)
+        if id_high >> 12 & 0xF != 7:
+            raise InputError(
+                f"id={self.id[:64]!r} is not a version 7 UUID; use `cerise shift new-id`"
+            )
+        seconds = parse_time_seconds(self.start, now_seconds=(id_high >> 16) / 1000)
+        is_absolute = self.start.lstrip()[0].isdigit()
+        return seconds if is_absolute else seconds - seconds % INTERVAL_SECONDS
 
 
 class NewShiftBatch(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -181,9 +191,9 @@ class ShiftEndpoints:
         codec = self._services.codec
         if shift.source is not None:
             self._check_source(codec.get_region_index(shift.source))
-        start_seconds = parse_start_seconds(shift.start)
+        start_seconds = shift.compute_start_seconds()
         return codec.encode_reservation(
-            create_shift_id() if shift.id is None else shift.id,
+            shift.id,
             shift.destination,
             shift.power_kw,
             (start_seconds, start_seconds + shift.duration_seconds),
@@ -218,7 +228,7 @@ class ShiftEndpoints:
     def _create_response(self, answer: Answer) -> Response:
         shift = self._services.codec.decode_answer(answer)
         if shift.status not in ("rejected", "forgotten"):
-            # `unknown` is no 5xx, which clients retry by themselves, possibly without the id.
+            # `unknown` is no 5xx, which means that the request did nothing.
             is_final = shift.status not in ("unknown", "cancelling")
             return Response(_encode_json(shift), 200 if is_final else 202)
         if answer.status == Status.FORGOTTEN:
