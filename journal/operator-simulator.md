@@ -40,6 +40,17 @@ slow link. A deadline for each job would fail a long queue on a slow disk. For b
 across the group was only considered: each short outage would copy all 12 models. The cost of the
 choice is that a chunk has two copies while its third aggregator is down.
 
+## Readiness came before the repair
+Publishing with two copies of three was reviewed again and kept. Losing both takes two of three
+disks, which loses the log too, and the default five aggregators publish with three copies.
+
+The review found a loss elsewhere. The simulated test replaced disks in turn, but waited until it
+counted three copies, which no administrator can see. With five real aggregators, each was ready
+0.5 s after it started with an empty disk, and its first repair came after 5 s. Replacing each disk
+once the previous node was ready lost the published model. The repair now starts when the log has
+caught up, and readiness waits for it. It also runs at each publication. A chunk that no aggregator
+has does not block readiness, or a forced recovery could leave every node unready for good.
+
 ## Three failures in 9,600 seeds
 All three failed a check of progress after healing.
 

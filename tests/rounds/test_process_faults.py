@@ -1,5 +1,6 @@
 """Pauses and kills at each step of a round. `finish_round` checks every model byte for byte."""
 
+import shutil
 import signal
 
 import pytest
@@ -193,3 +194,16 @@ def test_restarted_operators_do_not_endorse_and_the_round_aborts(
     assert summary.partial_decryption_count == 0
     assert_retry_changes_nothing(cluster, summary)
     assert len(cluster.run_round().contributor_indexes) == 14
+
+
+def test_model_survives_replacing_each_disk_once_the_previous_aggregator_is_ready(
+    training_cluster: TrainingCluster,
+) -> None:
+    expected_model = training_cluster.fetch_model()
+
+    for name in training_cluster.aggregator_names:
+        training_cluster.kill_node(name)
+        shutil.rmtree(training_cluster.get_node_directory(name).data_directory)
+        training_cluster.start_node(name)
+
+    assert training_cluster.fetch_model() == expected_model

@@ -37,6 +37,18 @@ def test_failed_minority_of_aggregators_neither_stops_nor_slows_rounds(
         assert summary.finished_ms - summary.opened_ms < 1000 * SETTINGS.period_seconds
 
 
+@pytest.mark.parametrize("aggregator_count", [3, 5])
+def test_model_is_on_a_majority_when_it_is_published(aggregator_count: int) -> None:
+    with simulate_alliance(0, aggregator_count, 10) as alliance:
+        alliance.simulation.run_until(alliance.get_phase)
+        follower = next(node for node in alliance.group.nodes if not node.raft.is_leader)
+        disable_aggregator(alliance, follower, "crash")
+
+        alliance.simulation.run_until(lambda: alliance.checker.model_by_round)
+
+        assert count_model_copies(alliance) > aggregator_count // 2
+
+
 def test_model_survives_the_loss_of_every_disk_in_turn() -> None:
     with simulate_alliance(0, 5, 10) as alliance:
         round_number = wait_for_model(alliance)

@@ -1,7 +1,6 @@
 """An aggregator's chunk calls: uploads, downloads, sums, and the upkeep of its store."""
 
 import asyncio
-import contextlib
 import time
 from collections import Counter
 from collections.abc import Mapping
@@ -34,6 +33,7 @@ _QUOTA_BYTES_PER_PARAMETER = 256
 _QUOTA_BASE_BYTES = 16 << 20
 _MIN_CHARGE_BYTES = 64 << 10
 _REPAIR_INTERVAL_SECONDS = 5.0
+_RESTORE_POLL_SECONDS = 0.1
 
 
 @dataclass
@@ -49,6 +49,9 @@ class ChunkService:
         self._replica = replica
         self._links = links
         self._store = store
+        # Whether, since this start, the disk has had every model chunk that is assigned to it.
+        self.is_restored = False
+        self._verified_rounds: set[int] = set()
         # Separate, because reads from the page cache still finish while writes are stalled.
         self._reads = DiskJobs(replica.context.node.name)
         self._writes = DiskJobs(replica.context.node.name)
@@ -123,7 +126,7 @@ class ChunkService:
 
     async def maintain_store(self) -> None:
         """For ever: delete the chunks that are no longer needed, and replace lost ones."""
-        await run_all(self._delete_finished_rounds(), self._repair_models())
+        await run_all(self._delete_finished_rounds(), self._maintain_models())
 
     async def _delete_finished_rounds(self) -> None:
         """Delete finished rounds' ciphertexts, and models that are not retained."""
@@ -137,35 +140,61 @@ class ChunkService:
                     await asyncio.to_thread(self._store.delete_bucket, bucket)
             await self._wait_for_finish_after(last_round)
 
-    async def _repair_models(self) -> None:
+    async def _maintain_models(self) -> None:
         """Fetch what this slot lacks after a lost disk, or after a publication that it missed."""
-        verified_rounds: set[int] = set()
+        while not (self._replica.has_caught_up and await self._repair_models()):
+            await asyncio.sleep(_RESTORE_POLL_SECONDS)
+        self.is_restored = True
         while True:
-            await asyncio.sleep(_REPAIR_INTERVAL_SECONDS)
-            models = self._replica.state.models
-            verified_rounds &= {model.round_number for model in models}
-            for model in reversed(models):
-                with contextlib.suppress(UnavailableError):
-                    await self._repair_model(model, model.round_number not in verified_rounds)
-                    verified_rounds.add(model.round_number)
+            await run_all(self._wait_for_publication(), self._repair_models())
 
-    async def _repair_model(self, model: PublishedModel, should_verify: bool) -> None:
-        """Store this slot's chunks of `model`. With `should_verify`, also replace damaged ones."""
-        context, bucket = self._replica.context, Bucket(model.round_number, "model")
+    async def _wait_for_publication(self) -> None:
+        replica = self._replica
+        model = replica.state.find_model()
+        await replica.changes.wait_until(
+            lambda: replica.state.find_model() is not model, _REPAIR_INTERVAL_SECONDS
+        )
+
+    async def _repair_models(self) -> bool:
+        """Store this slot's chunks of the retained models. Return False if work remains."""
+        models = list(self._replica.state.models)
+        self._verified_rounds &= {model.round_number for model in models}
+        is_complete = True
+        for model in reversed(models):
+            try:
+                is_complete &= await self._repair_model(model)
+            except UnavailableError:
+                is_complete = False
+        return is_complete
+
+    async def _repair_model(self, model: PublishedModel) -> bool:
+        """The first call for `model` after a start also replaces its damaged chunks."""
+        bucket = Bucket(model.round_number, "model")
         statement = decode_statement(model.certificate.payload, ModelStatement)
         stored = await self._reads.run_job(self._store.list_digests, bucket)
-        for digest in sorted(stored) if should_verify else ():
+        for digest in () if model.round_number in self._verified_rounds else sorted(stored):
             if await self._reads.run_job(self._store.read_chunk, bucket, digest) is None:
                 stored.remove(digest)
+        self._verified_rounds.add(model.round_number)
+        is_complete = True
         for file in (statement.training_file, statement.inference_file):
             for chunk_index, digest in enumerate(file.chunk_digests):
-                offset = context.node.index - get_rotation(bucket, chunk_index)
-                is_assigned = offset % self._links.slot_count < bucket.copy_count
-                if is_assigned and digest not in stored and context.has_free_disk:
-                    # The next pass tries again.
-                    with contextlib.suppress(UnavailableError):
-                        data = await fetch_chunk(self._links, bucket, chunk_index, digest)
-                        await self._writes.run_job(self._store.write_chunk, bucket, digest, data)
+                offset = self._replica.context.node.index - get_rotation(bucket, chunk_index)
+                if offset % self._links.slot_count < bucket.copy_count and digest not in stored:
+                    is_complete &= await self._repair_chunk(bucket, chunk_index, digest)
+        return is_complete
+
+    async def _repair_chunk(self, bucket: Bucket, chunk_index: int, digest: bytes) -> bool:
+        if not self._replica.context.has_free_disk:
+            return False
+        are_all_connected = len(self._links.list_connected_slots()) == self._links.slot_count
+        try:
+            data = await fetch_chunk(self._links, bucket, chunk_index, digest)
+        except UnavailableError:
+            # A chunk that no aggregator has, as after a forced recovery, must not block readiness.
+            return are_all_connected
+        await self._writes.run_job(self._store.write_chunk, bucket, digest, data)
+        return True
 
     def _list_claimed_digests(self, excluded_index: int) -> set[bytes]:
         return {

@@ -6,7 +6,7 @@ import time
 from cerise.concurrency import ChangeSignal, Result
 from cerise.crypto import PublicKey, RoundCipher
 from cerise.errors import UnavailableError
-from cerise.raft.interface import RaftHandle
+from cerise.raft.member import RaftMember
 from cerise.rounds.keys import EpochCertificate
 from cerise.rounds.log.application import Outcome, RoundLog
 from cerise.rounds.log.commands import Command
@@ -21,7 +21,7 @@ from cerise.runtime.context import NodeContext
 class LogReplica:
     """The log's state and the alliance's keys. `changes` fires when the state or leader changes."""
 
-    def __init__(self, context: NodeContext, raft: RaftHandle) -> None:
+    def __init__(self, context: NodeContext, raft: RaftMember) -> None:
         self.context = context
         self.raft = raft
         self.changes = ChangeSignal()
@@ -33,6 +33,12 @@ class LogReplica:
     @property
     def state(self) -> LogState:
         return self.log.state
+
+    @property
+    def has_caught_up(self) -> bool:
+        """Whether this member has rejoined its group and applied what it knows to be committed."""
+        status = self.raft.get_status()
+        return not status.is_recovering and status.applied_index >= status.commit_index > 0
 
     def require_leadership(self) -> None:
         """Raise UnavailableError unless this aggregator leads."""

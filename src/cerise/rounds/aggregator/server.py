@@ -119,7 +119,7 @@ class CallDispatcher:
         return None
 
 
-def _expose_status(context: NodeContext, replica: LogReplica) -> None:
+def _expose_status(context: NodeContext, replica: LogReplica, chunks: ChunkService) -> None:
     def get_latest_model_round() -> int:
         model = replica.state.find_model()
         return -1 if model is None else model.round_number
@@ -133,8 +133,10 @@ def _expose_status(context: NodeContext, replica: LogReplica) -> None:
         ("key_epoch", "Latest activated key epoch, or 0.", get_key_epoch),
     ):
         Gauge(f"cerise_{name}", description, registry=context.registry).set_function(get_value)
+    # Readiness permits the replacement of the next aggregator, which may have the last other copy.
+    raft = replica.raft
     context.set_readiness(
-        lambda: replica.raft.leader_slot is not None and not replica.raft.is_recovering
+        lambda: raft.leader_slot is not None and not raft.is_recovering and chunks.is_restored
     )
     context.set_status(
         lambda: {
@@ -163,7 +165,7 @@ async def run_aggregator(context: NodeContext) -> None:
     listener = Listener(
         context.listen_host, context.node.port, lambda: context.tls.peer_server, router
     )
-    _expose_status(context, replica)
+    _expose_status(context, replica, chunks)
     try:
         await run_until_first(
             driver.run_until(context.stop_event),
