@@ -42,7 +42,7 @@ nearly all learning comes from the backlog.
 A ledger of charges per block (considered) is refunded by an old disk. Eligibility is instead a
 function of the site's name, the block's end and the round number. The block grid comes from a hash
 of the name, not from the first reading, because importing older history would otherwise move the
-blocks and reuse their hours. The ledger holds only the last round and the settings.
+blocks and reuse their hours.
 
 Noise derived from a key and the round number, so that a repeated round repeats its update, was
 considered and rejected: the same noise over slightly different data reveals the difference exactly.
@@ -56,6 +56,28 @@ deleting it. `cerise member apply` already refused such a change, but an authori
 manifest from before training was enabled could still sign one. Keeping the settings in the round log
 (considered) would trust the aggregators. Every node now refuses such a revision, so the check no
 longer depends on one disk.
+
+## Late imports: the ledger may only exempt
+
+With fixed ranges, history imported two days after `init` never trained, and nearly all learning
+comes from that backlog. The design fixes the ranges so that an old disk refunds nothing. That needs
+less: an unknown round must count as charged. The ledger now records rounds in which blocks could not
+have been used, and those postpone the range. Each record is true whichever disk is restored later,
+and a block keeps its sampling rate, so it is still eligible in at most its calibrated number of
+rounds. A test mixes imports, removals, restores and lost ledgers and counts them.
+
+| Option | Outcome |
+| --- | --- |
+| Start the range at the import (considered) | An empty disk and a second import give a second budget |
+| Recurring ranges with shrinking budgets (considered) | Stateless, but takes budget from punctual imports, and existing alliances have spent all of it |
+| Exemptions for each site (considered) | Would serve sites added later. But a file imported under a wrong name, replaced, and imported under the right one would train twice |
+| Exempt the rounds before the first key epoch (considered) | A whole cluster restored from a copy made after `init` has a first epoch again |
+| Count rounds from the model's step count (considered) | Misses rounds that an aggregator decrypted and withheld |
+| **Exemptions for hours outside all of the operator's series** | Built |
+
+A new signing key proves that it released nothing earlier, but the documented recovery from a lost
+key is to join under a new name, which would have been a second budget. A newcomer's earlier rounds
+are therefore exempt only once every other key in the roster has signed its restart nonce.
 
 ## What each setting costs
 

@@ -14,12 +14,16 @@ class _VersionField(msgspec.Struct):
 
 
 def decode_versioned_json(
-    content: bytes, source: object, document_type: type[_Document], supported_version: int
+    content: bytes,
+    source: object,
+    document_type: type[_Document],
+    supported_version: int,
+    earlier_versions: tuple[int, ...] = (),
 ) -> _Document:
     """Decode a JSON object with a `format_version`. StorageError messages start with `source`."""
     try:
         version = msgspec.json.decode(content, type=_VersionField).format_version
-        if version != supported_version:
+        if version not in (supported_version, *earlier_versions):
             raise StorageError(
                 f"{source}: format_version={version} is not supported (expected "
                 f"{supported_version}); upgrade cerise"

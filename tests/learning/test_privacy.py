@@ -236,6 +236,15 @@ def test_running_producer_uses_newly_imported_blocks(tmp_path: Path) -> None:
     assert not is_meter_data_used(producer, 288 * 15)
 
 
+def test_history_imported_after_the_backlog_rounds_trains(tmp_path: Path) -> None:
+    producer = start_producer(tmp_path, backlog_round_count=3)
+    assert not any(is_meter_data_used(producer, number) for number in range(6))
+
+    import_history(tmp_path)
+
+    assert [is_meter_data_used(producer, n) for n in range(6, 10)] == [True, True, True, False]
+
+
 def test_changed_schedule_is_refused(tmp_path: Path) -> None:
     import_history(tmp_path)
     start_producer(tmp_path).compute_update(STATE, 0)

@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 
 import msgspec
+import numpy as np
 
 from cerise.learning.accounting import calibrate_sampling_rate, compute_epsilon
 from cerise.learning.eligibility import Cohort, PrivacySchedule
@@ -32,39 +33,28 @@ def compute_budget(
     settings = schedule.settings
     if settings.unit == "none":
         return []
-    backlog = Cohort(0, schedule.start_hour, settings.backlog_round_count)
-    elapsed_count = min(
-        max(round_number + 1 - settings.backlog_first_round, 0), backlog.round_count
-    )
-    groups = [("backlog", backlog, elapsed_count)]
-    if settings.unit == "block":
-        count = schedule.live_round_count
-        retired_hour, released_hour = (
-            max(schedule.start_hour, schedule.get_released_hour(number))
-            for number in (round_number + 1 - count, round_number)
-        )
-        last_hour = max((meter.end // 3600 for meter in meters), default=0)
-        eligible = Cohort(retired_hour, released_hour, count)
-        oldest_hour = min((ends[0] for ends in _list_blocks(meters, eligible)), default=0)
-        first_round = schedule.get_first_live_round(oldest_hour)
-        groups += [
-            ("live", Cohort(schedule.start_hour, retired_hour, count), count),
-            ("live", eligible, round_number + 1 - first_round),
-            ("live", Cohort(released_hour, last_hour, count), 0),
-        ]
     budgets = []
-    for origin, cohort, charged_count in groups:
-        blocks = _list_blocks(meters, cohort)
-        if blocks:
-            rate = calibrate_sampling_rate(settings, cohort.round_count)
-            states = {0: "waiting", cohort.round_count: "retired"}
+    for charges in schedule.list_charges(round_number):
+        counts, round_count = charges.counts, charges.round_count
+        for state, mask in (
+            ("retired", counts == round_count),
+            ("eligible", (counts > 0) & (counts < round_count)),
+            ("waiting", counts == 0),
+        ):
+            cohorts = charges.select_cohorts(mask)
+            blocks = [ends for cohort in cohorts for ends in _list_blocks(meters, cohort)]
+            if not blocks:
+                continue
+            end_hours = np.concatenate(blocks)
+            charged_count = int(counts[np.searchsorted(charges.hours[1:], end_hours)].max())
+            rate = calibrate_sampling_rate(settings, round_count)
             budgets.append(
                 CohortBudget(
-                    origin=origin,
-                    state=states.get(charged_count, "eligible"),
-                    unit_count=len(blocks) if settings.unit == "site" else sum(map(len, blocks)),
+                    origin=charges.origin,
+                    state=state,
+                    unit_count=len(blocks if settings.unit == "site" else end_hours),
                     charged_round_count=charged_count,
-                    lifetime_round_count=cohort.round_count,
+                    lifetime_round_count=round_count,
                     sampling_rate=rate,
                     epsilon_spent=compute_epsilon(settings, rate, charged_count),
                 )

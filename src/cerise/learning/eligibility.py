@@ -1,7 +1,8 @@
 """Which blocks may be used in which round.
 
-The answer depends only on the site's name, the block's end and the round number. It uses no
-stored state, so neither an old disk nor a second import can make a retired block eligible.
+A block is charged for every round from a first round that its end fixes, until its budget is spent.
+The only stored state is the exemptions. An old or empty disk has fewer of them, so neither it nor a
+second import can make a retired block eligible.
 """
 
 import hashlib
@@ -9,11 +10,15 @@ import math
 from dataclasses import dataclass
 
 import msgspec
+import numpy as np
+from numpy.typing import NDArray
 
 from cerise.config.privacy import PrivacySettings
 from cerise.learning.features import EXAMPLE_HOURS
 
 BLOCK_HOURS = EXAMPLE_HOURS
+# Later than the end of any block.
+MAX_HOUR = 2**31
 
 
 @dataclass(frozen=True)
@@ -39,12 +44,43 @@ def get_block_offset(site_name: str) -> int:
     return int.from_bytes(hashlib.sha256(site_name.encode()).digest()[:8], "little") % BLOCK_HOURS
 
 
+class Exemption(msgspec.Struct, frozen=True):
+    """No update from `first_round` to `last_round` used a block that ends in the range of hours.
+
+    The range is (`after_hour`, `last_hour`]. Two exemptions never share both a round and an hour.
+    """
+
+    first_round: int
+    last_round: int
+    after_hour: int
+    last_hour: int
+
+
+@dataclass(frozen=True)
+class Charges:
+    """`counts[i]` of `round_count` rounds are spent by blocks ending in (hours[i], hours[i+1]]."""
+
+    origin: str
+    round_count: int
+    hours: NDArray[np.int64]
+    counts: NDArray[np.int64]
+    # Whether the latest round is one of them.
+    is_eligible: NDArray[np.bool_]
+
+    def select_cohorts(self, mask: NDArray[np.bool_]) -> list[Cohort]:
+        """Return one cohort for each run of true values in `mask`."""
+        bounds = self.hours[np.flatnonzero(np.diff(mask, prepend=False, append=False))]
+        pairs = bounds.reshape(-1, 2).tolist()
+        return [Cohort(after_hour, last_hour, self.round_count) for after_hour, last_hour in pairs]
+
+
 class PrivacySchedule(msgspec.Struct, frozen=True):
     """The privacy settings, and the alliance's clock: round 0 starts at `start_seconds`."""
 
     settings: PrivacySettings
     start_seconds: float
     period_seconds: float
+    exemptions: tuple[Exemption, ...] = ()
 
     @property
     def start_hour(self) -> int:
@@ -65,20 +101,42 @@ class PrivacySchedule(msgspec.Struct, frozen=True):
         round_start = self.start_seconds + round_number * self.period_seconds
         return math.floor(round_start / 3600) - self.settings.import_delay_hours
 
-    def get_first_live_round(self, end_hour: int) -> int:
-        """Return the round in which a block that ends after the start becomes eligible."""
-        release_seconds = 3600 * (end_hour + self.settings.import_delay_hours)
-        return math.ceil((release_seconds - self.start_seconds) / self.period_seconds)
-
     def list_cohorts(self, round_number: int) -> list[Cohort]:
         """Return the disjoint cohorts that are eligible in `round_number`."""
-        cohorts = []
-        if round_number in self.backlog_rounds:
-            cohorts.append(Cohort(0, self.start_hour, self.settings.backlog_round_count))
+        return [
+            cohort
+            for charges in self.list_charges(round_number)
+            for cohort in charges.select_cohorts(charges.is_eligible)
+        ]
+
+    def list_charges(self, round_number: int) -> list[Charges]:
+        """Return what backlog and live blocks have spent, up to and including `round_number`."""
+        bounds = [hour for each in self.exemptions for hour in (each.after_hour, each.last_hour)]
+        hours = np.unique(np.clip([0, MAX_HOUR, *bounds], 0, self.start_hour))
+        rounds = self.backlog_rounds
+        groups = [("backlog", len(rounds), hours, np.full(len(hours) - 1, rounds.start))]
         if self.settings.unit == "block":
-            retired_hour = self.get_released_hour(round_number - self.live_round_count)
-            after_hour = max(self.start_hour, retired_hour)
-            last_hour = self.get_released_hour(round_number)
-            if after_hour < last_hour:
-                cohorts.append(Cohort(after_hour, last_hour, self.live_round_count))
-        return cohorts
+            released_hour = max(self.start_hour, self.get_released_hour(round_number))
+            hours = np.append(np.arange(self.start_hour, released_hour + 1), MAX_HOUR)
+            release_seconds = 3600 * (hours[1:] + self.settings.import_delay_hours)
+            first_rounds = np.ceil((release_seconds - self.start_seconds) / self.period_seconds)
+            groups.append(("live", self.live_round_count, hours, first_rounds.astype(np.int64)))
+        charges = []
+        for origin, round_count, hours, first_rounds in groups:
+            previous, counts = (
+                np.minimum(self._count_charged_rounds(hours[1:], first_rounds, number), round_count)
+                for number in (round_number - 1, round_number)
+            )
+            charges.append(Charges(origin, round_count, hours, counts, counts > previous))
+        return charges
+
+    def _count_charged_rounds(
+        self, end_hours: NDArray[np.int64], first_rounds: NDArray[np.int64], last_round: int
+    ) -> NDArray[np.int64]:
+        """Count, for each of the sorted `end_hours`, its rounds that have no exemption."""
+        counts: NDArray[np.int64] = np.maximum(last_round + 1 - first_rounds, 0)
+        for each in self.exemptions:
+            span = slice(*np.searchsorted(end_hours, (each.after_hour, each.last_hour), "right"))
+            starts = np.maximum(first_rounds[span], each.first_round)
+            counts[span] -= np.maximum(min(each.last_round, last_round) + 1 - starts, 0)
+        return counts

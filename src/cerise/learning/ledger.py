@@ -1,26 +1,39 @@
 """The durable record of the rounds in which an operator has used its meter readings."""
 
+from collections.abc import Sequence
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from cerise.errors import InputError
 from cerise.files import sync_directory, write_file_atomically
 from cerise.learning.eligibility import PrivacySchedule
+from cerise.learning.exemptions import exempt_absent_hours, exempt_first_rounds
+from cerise.learning.history.store import SeriesSummary
 from cerise.versioning import decode_versioned_json
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
+
+
+class NewKey(msgspec.Struct, frozen=True):
+    """An operator's signing key, and the round in which it was generated."""
+
+    public_key: bytes
+    round_number: int
 
 
 class Ledger(msgspec.Struct, frozen=True, kw_only=True):
     """The schedule under which updates were released, and the last round that released one.
 
-    Every round up to `last_round` counts as charged, whether or not the operator took part.
+    A round without an exemption counts as charged, whether or not the operator took part.
     """
 
     format_version: int = FORMAT_VERSION
     schedule: PrivacySchedule
     last_round: int
+    # Set until the rounds before the key are exempted.
+    new_key: NewKey | None = None
 
 
 def get_ledger_path(data_directory: Path) -> Path:
@@ -32,28 +45,54 @@ def load_ledger(data_directory: Path) -> Ledger | None:
     path = get_ledger_path(data_directory)
     if not path.exists():
         return None
-    return decode_versioned_json(path.read_bytes(), path, Ledger, FORMAT_VERSION)
+    return decode_versioned_json(
+        path.read_bytes(), path, Ledger, FORMAT_VERSION, earlier_versions=(1,)
+    )
 
 
-def charge_round(data_directory: Path, schedule: PrivacySchedule, round_number: int) -> bool:
-    """Durably charge `round_number`. Return False if it or a later round is already charged.
+def record_new_key(data_directory: Path, schedule: PrivacySchedule, new_key: NewKey) -> None:
+    """Start the ledger of an operator whose signing key has just been generated."""
+    if load_ledger(data_directory) is None:
+        ledger = Ledger(schedule=schedule, last_round=new_key.round_number - 1, new_key=new_key)
+        _save_ledger(data_directory, ledger)
+
+
+def charge_round(
+    data_directory: Path,
+    schedule: PrivacySchedule,
+    round_number: int,
+    meters: Sequence[SeriesSummary],
+    original_key: bytes | None = None,
+) -> PrivacySchedule | None:
+    """Durably charge `round_number`, and return `schedule` with the operator's exemptions.
+
+    Returns None if that or a later round is already charged. `original_key` is the operator's
+    public key, if the operator is known never to have trained under another.
 
     Raises InputError if earlier rounds were charged under another schedule, because a changed
     schedule could make retired blocks eligible again.
     """
+    ledger = load_ledger(data_directory) or Ledger(schedule=schedule, last_round=-1)
+    if (recorded := replace(ledger.schedule, exemptions=())) != schedule:
+        raise InputError(
+            f"{get_ledger_path(data_directory)}: the budget was spent under "
+            f"{msgspec.json.encode(recorded).decode()}, but the alliance now has "
+            f"{msgspec.json.encode(schedule).decode()}; install the manifest that has those values"
+        )
+    if round_number <= ledger.last_round:
+        return None
+    schedule, new_key = exempt_absent_hours(ledger.schedule, round_number, meters), ledger.new_key
+    if new_key is not None and new_key.public_key == original_key:
+        schedule, new_key = exempt_first_rounds(schedule, new_key.round_number), None
+    _save_ledger(
+        data_directory, Ledger(schedule=schedule, last_round=round_number, new_key=new_key)
+    )
+    return schedule
+
+
+def _save_ledger(data_directory: Path, ledger: Ledger) -> None:
     path = get_ledger_path(data_directory)
-    ledger = load_ledger(data_directory)
-    if ledger is None:
+    if not path.exists():
         path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
         sync_directory(data_directory)
-    elif ledger.schedule != schedule:
-        raise InputError(
-            f"{path}: the budget was spent under {msgspec.json.encode(ledger.schedule).decode()}, "
-            f"but the alliance now has {msgspec.json.encode(schedule).decode()}; install the "
-            "manifest that has those values"
-        )
-    elif round_number <= ledger.last_round:
-        return False
-    content = msgspec.json.encode(Ledger(schedule=schedule, last_round=round_number))
-    write_file_atomically(path, content, b"\n")
-    return True
+    write_file_atomically(path, msgspec.json.encode(ledger), b"\n")

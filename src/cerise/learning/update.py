@@ -1,5 +1,6 @@
 """The operator's side of training: its private history, its ledger and its trainer."""
 
+from collections.abc import Callable
 from dataclasses import replace
 from pathlib import Path
 
@@ -8,7 +9,7 @@ from cerise.learning.custom_trainer import load_trainer
 from cerise.learning.eligibility import BLOCK_HOURS, PrivacySchedule
 from cerise.learning.gradient import compute_update
 from cerise.learning.history.series import SeriesKind
-from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
+from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore, SeriesSummary
 from cerise.learning.ledger import charge_round
 from cerise.learning.model import FloatArray
 from cerise.learning.noise import SecureRandom
@@ -25,7 +26,10 @@ class UpdateProducer:
         privacy: PrivacySettings,
         alliance_start_seconds: float,
         period_seconds: float,
+        find_original_key: Callable[[], bytes | None] = lambda: None,
     ) -> None:
+        """`find_original_key` returns the argument `original_key` of `charge_round`."""
+        self._find_original_key = find_original_key
         self._data_directory = data_directory
         self._schedule = PrivacySchedule(privacy, alliance_start_seconds, period_seconds)
         self._trainer = load_trainer(data_directory)
@@ -39,22 +43,27 @@ class UpdateProducer:
         A round that is already charged gets no meter data. After a restore from an old disk, the
         caller must pass only rounds to which this operator has never contributed.
         """
-        history = self._load_history(round_number)
-        if history.meters and not charge_round(self._data_directory, self._schedule, round_number):
-            history = replace(history, meters=())
-        return compute_update(
-            state, history, self._schedule, round_number, SecureRandom(), self._trainer
+        summaries = self._store.list_series()
+        meters = [summary for summary in summaries if summary.kind is SeriesKind.LOAD]
+        charged_schedule = charge_round(
+            self._data_directory, self._schedule, round_number, meters, self._find_original_key()
         )
+        schedule = charged_schedule or self._schedule
+        history = self._load_history(summaries, schedule, round_number)
+        if charged_schedule is None:
+            history = replace(history, meters=())
+        return compute_update(state, history, schedule, round_number, SecureRandom(), self._trainer)
 
-    def _load_history(self, round_number: int) -> TrainingHistory:
+    def _load_history(
+        self, summaries: list[SeriesSummary], schedule: PrivacySchedule, round_number: int
+    ) -> TrainingHistory:
         """Return public prices and the readings not yet retired. Reads only after a change."""
         first_hour = 0
-        if self._schedule.settings.unit != "none":
-            cohorts = self._schedule.list_cohorts(round_number)
-            retired_hour = min((c.after_hour for c in cohorts), default=self._schedule.start_hour)
+        if schedule.settings.unit != "none":
+            cohorts = schedule.list_cohorts(round_number)
+            retired_hour = min((c.after_hour for c in cohorts), default=schedule.start_hour)
             first_hour = retired_hour - BLOCK_HOURS
         # The listing changes when a series grows, and the file when values are corrected.
-        summaries = self._store.list_series()
         key = (first_hour, summaries, summaries and self._store.path.stat().st_mtime_ns)
         if key != self._history_key:
             self._history = TrainingHistory(

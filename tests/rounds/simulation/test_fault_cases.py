@@ -6,8 +6,10 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
+from cerise.learning.eligibility import PrivacySchedule
 from cerise.learning.history.series import SeriesKind
 from cerise.learning.history.store import HistoryStore
+from cerise.learning.ledger import NewKey, load_ledger, record_new_key
 from cerise.learning.synthetic import generate_history
 from cerise.rounds.aggregator import admission
 from cerise.rounds.operator import process
@@ -113,7 +115,7 @@ def test_exception_in_one_trainer_costs_only_its_update(monkeypatch: pytest.Monk
         SimpleNamespace(compute_update=fail_training),
         *map(RegressionTrainer, range(1, 11)),
     ]
-    monkeypatch.setattr(process, "create_trainer", lambda _alliance, index, _path: trainers[index])
+    monkeypatch.setattr(process, "create_trainer", lambda _alliance, index, *_: trainers[index])
     with simulate_alliance(0, 3, 11) as alliance:
         alliance.simulation.run_until(lambda: alliance.get_phase() == "endorsing")
         # The round now needs operator 0 as its tenth holder.
@@ -147,3 +149,24 @@ def test_only_the_operator_without_history_reports_it() -> None:
         # To the aggregators it is a contributor like the others.
         summary = alliance.get_leader_state().active.summary
         assert (summary.contributor_indexes, summary.refusals) == (tuple(range(10)), {})
+
+
+@pytest.mark.parametrize("is_key_missing", [False, True])
+def test_newcomer_is_charged_for_earlier_rounds_if_a_key_is_missing(is_key_missing: bool) -> None:
+    settings = msgspec.structs.replace(SETTINGS, trainer="policy")
+    with simulate_alliance(0, 3, 11, settings) as alliance:
+        manifest, (newcomer, absent, *_) = alliance.manifest, alliance.operators
+        schedule = PrivacySchedule(
+            manifest.topology.privacy, manifest.start_time_seconds, settings.period_seconds
+        )
+        new_key = NewKey(manifest.operator_public_keys[0], 1)
+        with newcomer.loop.enter_loop():
+            record_new_key(newcomer.directory, schedule, new_key)
+        if is_key_missing:
+            alliance.simulation.run_until(lambda: absent.is_running)
+            absent.crash()
+
+        alliance.simulation.run_until(lambda: alliance.get_phase() == "endorsing")
+
+        backlog, _ = load_ledger(newcomer.directory).schedule.list_charges(0)
+        assert backlog.counts.tolist() == [int(is_key_missing)]

@@ -1,5 +1,6 @@
 """The trainers that `[training] trainer` selects."""
 
+from collections.abc import Callable
 from pathlib import Path
 from typing import Protocol
 
@@ -94,8 +95,15 @@ def create_true_parameters(parameter_count: int) -> FloatArray:
     return (uniform * 2 - 1) * np.float32(_TRUE_PARAMETER_BOUND)
 
 
-def create_trainer(alliance: Alliance, operator_index: int, data_directory: Path) -> Trainer:
+def create_trainer(
+    alliance: Alliance,
+    operator_index: int,
+    data_directory: Path,
+    may_be_renamed: Callable[[], bool] = lambda: True,
+) -> Trainer:
     """Return the configured trainer of one operator.
+
+    While `may_be_renamed` returns True, the operator may have trained under an earlier name.
 
     Raises InputError if updates from private data would leave the machine under test parameters.
     """
@@ -117,4 +125,5 @@ def create_trainer(alliance: Alliance, operator_index: int, data_directory: Path
         alliance.topology.privacy,
         alliance.start_time_seconds,
         settings.period_seconds,
+        lambda: None if may_be_renamed() else alliance.operator_public_keys[operator_index],
     )
