@@ -1,5 +1,6 @@
 """Fixtures that every package's tests share."""
 
+import gc
 import os
 import signal
 from collections.abc import Iterator
@@ -34,7 +35,20 @@ _CLUSTER_TEST_PREFIXES = (
     "tests/site/test_rounds",
     "tests/site/test_shifts",
 )
-_LARGE_CLUSTER_TEST_PREFIXES = ("tests/demo/", "tests/docs/test_examples", "tests/faults/")
+# On a small machine, cluster tests that mostly wait run while the other worker has work. Gateway
+# tests with their own cluster run before that package's shared cluster, which would idle beside it.
+_EARLY_TEST_PREFIXES = (
+    "tests/faults/test_concurrent_runs",
+    "tests/faults/test_planted_bugs",
+    "tests/gateway/test_benchmark",
+    "tests/gateway/test_crashes",
+    "tests/gateway/test_goaway.py::test_restarting",
+    "tests/gateway/test_http_rounds",
+    "tests/site/test_rounds",
+    "tests/site/test_shifts",
+)
+# The largest clusters run when the other worker has finished.
+_LATE_TEST_PREFIXES = ("tests/demo/", "tests/docs/test_examples", "tests/faults/test_short_run")
 _MIN_CORE_COUNT_FOR_TWO_CLUSTERS = 8
 
 
@@ -55,8 +69,17 @@ def pytest_xdist_make_scheduler(config: pytest.Config, log: Producer) -> LoadFil
 
 
 def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
-    """Put the largest clusters last, when the other worker of a small machine has finished."""
-    items.sort(key=lambda item: item.nodeid.startswith(_LARGE_CLUSTER_TEST_PREFIXES))
+    items.sort(
+        key=lambda item: (
+            item.nodeid.startswith(_LATE_TEST_PREFIXES),
+            not item.nodeid.startswith(_EARLY_TEST_PREFIXES),
+        )
+    )
+
+
+def pytest_collection_finish() -> None:
+    """Exclude the imported modules and collected tests from every later garbage collection."""
+    gc.freeze()
 
 
 @pytest.fixture(scope="module")

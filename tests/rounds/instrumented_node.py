@@ -5,6 +5,7 @@ A fork server imports this module once, so a node starts in milliseconds instead
 
 import contextlib
 import functools
+import gc
 import inspect
 import multiprocessing
 import os
@@ -36,6 +37,8 @@ from tests.rounds.scenario import Scenario, read_scenario
 from tests.rounds.scripted_aggregator import add_offset
 
 compile_kernels()
+# A collection in a forked node would otherwise copy every page.
+gc.freeze()
 
 _STEP_BY_COMMAND = {
     commands.JoinRound: "train",
