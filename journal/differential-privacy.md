@@ -79,6 +79,17 @@ A new signing key proves that it released nothing earlier, but the documented re
 key is to join under a new name, which would have been a second budget. A newcomer's earlier rounds
 are therefore exempt only once every other key in the roster has signed its restart nonce.
 
+With real processes, 12 backlog rounds and an import in round 17, a founder and a newcomer trained in
+no round before, and in 8 and 11 now. The rest preceded their first contributions.
+
+One late operator adds little, because 13 others send noise beside it. Meter network only, European
+summer prices, 48 backlog rounds, one run for each seed:
+
+| Seed | Rule | 13 operators on time | Then one late operator |
+| --- | --- | --- | --- |
+| 0 | 76.7 | 79.8 | 79.8 |
+| 1 | 81.7 | 82.4 | 82.7 |
+
 ## What each setting costs
 
 Test score of the private model on European summer prices, seed 0, 96 rounds. The rule is 76.7.

@@ -49,7 +49,9 @@ counted three copies, which no administrator can see. With five real aggregators
 0.5 s after it started with an empty disk, and its first repair came after 5 s. Replacing each disk
 once the previous node was ready lost the published model. The repair now starts when the log has
 caught up, and readiness waits for it. It also runs at each publication. A chunk that no aggregator
-has does not block readiness, or a forced recovery could leave every node unready for good.
+has does not block readiness, or a forced recovery could leave every node unready for good. On two
+busy cores, the median of eight starts of the default alliance went from 16 s (13 to 19) to 19 s
+(13 to 23).
 
 ## Three failures in 9,600 seeds
 All three failed a check of progress after healing.

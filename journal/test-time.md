@@ -60,6 +60,30 @@ An idle leader takes about 9% of a core, and a follower or gateway 3%. The untes
 failover times, so they were left alone. While they stay, the README's example nearly fills two
 cores, and its request can still time out there. The two fault runs take 150 s.
 
+## A second attempt: 5%
+
+Fresh clones on the same two cores, at a load average of 20 to 32. The goal is still missed.
+
+| `make test` | Tests | Total | pytest | Result |
+| --- | --- | --- | --- | --- |
+| Before | 1,793 | 866 s | 794 s | Passed |
+| After | 1,834 | 820 s | 728 s | The README's example failed with `refused (timeout)` |
+| After, again | 1,834 | 821 s | 737 s | Passed |
+
+The first run left 200 of 1,700 core-seconds idle, mostly after the second worker had finished, so
+no order of the tests could have gone below 750 s. These were kept, and measured only together:
+
+- Cluster tests that mostly wait run first, beside the second worker.
+- Gateway tests with their own cluster run before the package's shared one starts.
+- Three modules share one training cluster, and the site examples share one alliance (55 to 36 s).
+- The workers and the training nodes' fork server call `gc.freeze`.
+
+Starting the training nodes before the replicas was not kept. It took `cluster start` from 19.5 and
+13.6 s to 17.7 and 12.9 s, and made load shifts wait for training.
+
+The idle default alliance uses 1.5 cores: 0.58 in six leaders, 0.48 in followers, 0.28 in gateways
+and 0.2 in training nodes. Profiles of the tests without a cluster show no single large cost.
+
 ## Python 3.15
 
 - The pinned NumPy and SciPy had no wheels, and pip was still compiling after five minutes. The
