@@ -77,10 +77,13 @@ rounds. A test mixes imports, removals, restores and lost ledgers and counts the
 
 A new signing key proves that it released nothing earlier, but the documented recovery from a lost
 key is to join under a new name, which would have been a second budget. A newcomer's earlier rounds
-are therefore exempt only once every other key in the roster has signed its restart nonce.
+were therefore exempt only once every other key in the roster had signed its restart nonce (68c2dba).
+That part was removed again. The key's round came from the machine's clock, and a review showed that a
+clock ahead, a lost ledger and a restored one made blocks eligible in 9 rounds of a budget of 5. The
+remaining exemptions each record a round that the operator has just computed, so they need no clock.
 
 With real processes, 12 backlog rounds and an import in round 17, a founder and a newcomer trained in
-no round before, and in 8 and 11 now. The rest preceded their first contributions.
+no round before, and in 8 and 11 at that commit. The rest preceded their first contributions.
 
 One late operator adds little, because 13 others send noise beside it. Meter network only, European
 summer prices, 48 backlog rounds, one run for each seed:

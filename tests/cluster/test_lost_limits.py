@@ -132,3 +132,19 @@ def test_backup_from_before_a_region_joined_recovers_its_line_and_shifts(tmp_pat
             cluster.start()
             assert client.get_shift(shift.id, "north").status in ("accepted", "revoked")
             assert request_shift(client).reason == "line_unconfirmed"
+
+
+def test_commands_name_an_unfinished_rebuild_as_the_cause(tmp_path: Path) -> None:
+    names = [f"north-replica-{index}" for index in range(3)]
+    with run_cluster(tmp_path / "grid", format_topology(("west", "north"))) as cluster:
+        cluster.kill_node(*names, *(f"west-replica-{index}" for index in range(3)))
+        for name in names[1:]:
+            shutil.rmtree(cluster.get_node_directory(name).data_directory)
+        run_cerise("node", "force-recover", cluster.get_node_directory(names[0]).path, "--confirm")
+        for name in names:
+            cluster.start_node(name, wait=False)
+        cluster.wait_for_leader(NORTH_INDEX)
+
+        for command in (("shift", "export"), ("events",)):
+            options = ("--cluster", cluster.path, "--from", "north", "--timeout", "2s")
+            assert "rebuilding its bookings" in run_cerise(*command, *options, exit_code=4).stderr

@@ -1,7 +1,6 @@
 """History that arrives after its first round trains, and never gets a second budget."""
 
 import random
-import time
 from collections import Counter
 from dataclasses import replace
 from pathlib import Path
@@ -9,29 +8,20 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from cerise.cluster.joining import create_request
-from cerise.cluster.membership import apply_topology
-from cerise.config.alliance import read_manifest
-from cerise.config.layout import ClusterDirectory
-from cerise.config.topology_file import parse_topology
 from cerise.learning import exemptions
 from cerise.learning.budget import compute_budget
 from cerise.learning.eligibility import PrivacySchedule
 from cerise.learning.history.series import SeriesKind
 from cerise.learning.history.store import SeriesSummary
 from cerise.learning.ledger import (
-    NewKey,
     charge_round,
     get_ledger_path,
     load_ledger,
-    record_new_key,
 )
 from tests.learning.builders import START_HOUR, create_schedule
-from tests.support.clusters import create_cluster, format_topology
 
 # A live block has 8 rounds of one day.
 SCHEDULE = create_schedule(86_400, backlog_round_count=5)
-KEY = b"k" * 32
 
 
 def create_meter(start_day: int, end_day: int) -> SeriesSummary:
@@ -43,14 +33,13 @@ def count_uses(
     directory: Path,
     rounds: range,
     meters: list[SeriesSummary],
-    key: bytes | None = None,
     schedule: PrivacySchedule = SCHEDULE,
 ) -> Counter[tuple[int, int]]:
     """Charge `rounds`, and count the eligible ones by a block's end hour and lifetime."""
     return Counter(
         (end_hour, cohort.round_count)
         for number in rounds
-        for cohort in charge_round(directory, schedule, number, meters, key).list_cohorts(number)
+        for cohort in charge_round(directory, schedule, number, meters).list_cohorts(number)
         for meter in meters
         for end_hour in cohort.list_block_ends(
             meter.name, meter.first_start // 3600, meter.end // 3600
@@ -101,38 +90,6 @@ def test_whole_site_has_one_budget_for_all_of_its_imports(tmp_path: Path) -> Non
     assert not count_uses(tmp_path, range(20, 30), [create_meter(-64, 0)], schedule=schedule)
 
 
-@pytest.mark.parametrize(("key", "expected_count"), [(KEY, 7), (None, 0), (b"restored key", 0)])
-def test_rounds_before_a_new_key_are_exempt_only_if_it_is_the_original(
-    tmp_path: Path, key: bytes | None, expected_count: int
-) -> None:
-    record_new_key(tmp_path, SCHEDULE, NewKey(KEY, 50))
-
-    uses = count_uses(tmp_path, range(50, 70), [create_meter(-32, 32)], key)
-
-    assert_whole_budget_is_used(uses, expected_count)
-
-
-@pytest.mark.parametrize("host", ["127.0.0.1", "127.0.0.31"])
-def test_joining_operator_records_its_new_key(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, host: str
-) -> None:
-    topology = format_topology(operator_count=10, settings="[training]")
-    directory = create_cluster(tmp_path, topology).get_node_directory("operator-oak")
-    later_seconds = time.time() + 2 * 86_400
-    monkeypatch.setattr(time, "time", lambda: later_seconds)
-    topology += f'[[operator]]\nname = "oak"\nhost = "{host}"'
-
-    alliance = apply_topology(ClusterDirectory(tmp_path), parse_topology(topology))
-    key = (
-        alliance.operator_public_keys[-1]
-        or create_request(
-            directory, read_manifest(tmp_path), "operator-oak", None
-        ).operator_public_key
-    )
-
-    assert load_ledger(directory.data_directory).new_key == NewKey(key, 576)
-
-
 def test_version_1_ledger_keeps_its_rounds_charged(tmp_path: Path) -> None:
     schedule = msgspec.to_builtins(SCHEDULE)
     del schedule["exemptions"]
@@ -154,7 +111,7 @@ def test_no_sequence_of_imports_and_restored_disks_exceeds_a_budget(
     generator, path = random.Random(seed), get_ledger_path(tmp_path)
     monkeypatch.setattr(exemptions, "MAX_EXEMPTION_COUNT", 6)
     first_round = generator.randrange(1, 30)
-    record_new_key(tmp_path, SCHEDULE, NewKey(KEY, first_round))
+    count_uses(tmp_path, range(first_round), [])
     backups, meters, uses = [], [], Counter()
 
     for number in range(first_round, first_round + 60):
@@ -166,7 +123,7 @@ def test_no_sequence_of_imports_and_restored_disks_exceeds_a_budget(
             path.write_bytes(generator.choice(backups[-8:]))
         elif generator.random() < 0.02:
             path.unlink()
-        uses += count_uses(tmp_path, range(number, number + 1), meters, KEY)
+        uses += count_uses(tmp_path, range(number, number + 1), meters)
 
     assert uses
     assert all(count <= lifetime for (_, lifetime), count in uses.items())

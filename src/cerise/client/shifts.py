@@ -104,9 +104,9 @@ def get_unix_seconds(name: str, moment: datetime) -> float:
     return moment.timestamp()
 
 
-def parse_start_seconds(text: str) -> float:
+def parse_start_seconds(text: str, now_seconds: float | None = None) -> float:
     """Return the Unix time of `text`. A relative time means the start of its interval."""
-    seconds = parse_time_seconds(text)
+    seconds = parse_time_seconds(text, now_seconds)
     return seconds if text.lstrip()[0].isdigit() else seconds - seconds % INTERVAL_SECONDS
 
 

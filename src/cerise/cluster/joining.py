@@ -11,7 +11,6 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 from cerise.cluster.provisioning import (
     create_initial_data,
     create_private_directory,
-    start_privacy_ledger,
     write_default_tokens,
 )
 from cerise.config.alliance import Alliance, Role, load_alliance
@@ -108,9 +107,7 @@ def create_request(
     signing_key = None
     if node.role is Role.OPERATOR:
         if not directory.signing_key_path.exists():
-            new_key = Ed25519PrivateKey.generate()
-            save_private_key(directory.signing_key_path, new_key)
-            start_privacy_ledger(directory, alliance, new_key.public_key().public_bytes_raw())
+            save_private_key(directory.signing_key_path, Ed25519PrivateKey.generate())
         signing_key = load_signing_key(directory.signing_key_path)
     request = JoinRequest(
         REQUEST_FORMAT_VERSION,

@@ -37,7 +37,6 @@ from cerise.identity.keys import (
 from cerise.identity.manifests import install_manifest, write_manifest
 from cerise.identity.tls import PeerIdentity, get_node_identity
 from cerise.identity.tokens import TokenRole, issue_token
-from cerise.rounds.schedule import create_schedule
 from cerise.runtime.lock import claim_data_directory
 
 
@@ -114,10 +113,6 @@ def generate_missing_keys(
         else _provision_node(directory, authority, alliance, node)
         for node in alliance.nodes
     )
-    for node in alliance.list_nodes(Role.OPERATOR):
-        if public_keys[node.index] != alliance.operator_public_keys[node.index]:
-            node_directory = directory.get_node_directory(node.name)
-            start_privacy_ledger(node_directory, alliance, public_keys[node.index])
     return replace(alliance, nodes=nodes, operator_public_keys=tuple(public_keys))
 
 
@@ -156,21 +151,6 @@ def create_initial_data(directory: NodeDirectory, node: Node) -> None:
     claim_data_directory(directory)
     if node.role in RAFT_ROLES and node.is_founder and not directory.raft_directory.exists():
         write_file_atomically(directory.creation_marker_path)
-
-
-def start_privacy_ledger(directory: NodeDirectory, alliance: Alliance, public_key: bytes) -> None:
-    """Record that an operator's new signing key has released no update in the rounds so far."""
-    rounds = create_schedule(alliance)
-    round_number = rounds.get_round_number(time.time())
-    if alliance.topology.training.enabled and round_number > 0:
-        # Imported on use: they load NumPy.
-        from cerise.learning.eligibility import PrivacySchedule
-        from cerise.learning.ledger import NewKey, record_new_key
-
-        claim_data_directory(directory)
-        privacy = alliance.topology.privacy
-        schedule = PrivacySchedule(privacy, rounds.start_time_seconds, rounds.period_seconds)
-        record_new_key(directory.data_directory, schedule, NewKey(public_key, round_number))
 
 
 def write_default_tokens(

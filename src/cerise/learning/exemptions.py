@@ -36,12 +36,6 @@ def exempt_absent_hours(
     return replace(schedule, exemptions=(*current, *exemptions)[:MAX_EXEMPTION_COUNT])
 
 
-def exempt_first_rounds(schedule: PrivacySchedule, round_count: int) -> PrivacySchedule:
-    """Exempt every block from the first `round_count` rounds, which must have no exemption yet."""
-    exemption = Exemption(0, round_count - 1, 0, MAX_HOUR)
-    return replace(schedule, exemptions=(*schedule.exemptions, exemption))
-
-
 def _list_absent_hours(
     schedule: PrivacySchedule, round_number: int, meters: Sequence[SeriesSummary]
 ) -> list[tuple[int, int]]:

@@ -9,18 +9,11 @@ from msgspec.structs import replace
 from cerise.errors import InputError
 from cerise.files import sync_directory, write_file_atomically
 from cerise.learning.eligibility import PrivacySchedule
-from cerise.learning.exemptions import exempt_absent_hours, exempt_first_rounds
+from cerise.learning.exemptions import exempt_absent_hours
 from cerise.learning.history.store import SeriesSummary
 from cerise.versioning import decode_versioned_json
 
 FORMAT_VERSION = 2
-
-
-class NewKey(msgspec.Struct, frozen=True):
-    """An operator's signing key, and the round in which it was generated."""
-
-    public_key: bytes
-    round_number: int
 
 
 class Ledger(msgspec.Struct, frozen=True, kw_only=True):
@@ -32,8 +25,6 @@ class Ledger(msgspec.Struct, frozen=True, kw_only=True):
     format_version: int = FORMAT_VERSION
     schedule: PrivacySchedule
     last_round: int
-    # Set until the rounds before the key are exempted.
-    new_key: NewKey | None = None
 
 
 def get_ledger_path(data_directory: Path) -> Path:
@@ -50,24 +41,15 @@ def load_ledger(data_directory: Path) -> Ledger | None:
     )
 
 
-def record_new_key(data_directory: Path, schedule: PrivacySchedule, new_key: NewKey) -> None:
-    """Start the ledger of an operator whose signing key has just been generated."""
-    if load_ledger(data_directory) is None:
-        ledger = Ledger(schedule=schedule, last_round=new_key.round_number - 1, new_key=new_key)
-        _save_ledger(data_directory, ledger)
-
-
 def charge_round(
     data_directory: Path,
     schedule: PrivacySchedule,
     round_number: int,
     meters: Sequence[SeriesSummary],
-    original_key: bytes | None = None,
 ) -> PrivacySchedule | None:
     """Durably charge `round_number`, and return `schedule` with the operator's exemptions.
 
-    Returns None if that or a later round is already charged. `original_key` is the operator's
-    public key, if the operator is known never to have trained under another.
+    Returns None if that or a later round is already charged.
 
     Raises InputError if earlier rounds were charged under another schedule, because a changed
     schedule could make retired blocks eligible again.
@@ -81,12 +63,8 @@ def charge_round(
         )
     if round_number <= ledger.last_round:
         return None
-    schedule, new_key = exempt_absent_hours(ledger.schedule, round_number, meters), ledger.new_key
-    if new_key is not None and new_key.public_key == original_key:
-        schedule, new_key = exempt_first_rounds(schedule, new_key.round_number), None
-    _save_ledger(
-        data_directory, Ledger(schedule=schedule, last_round=round_number, new_key=new_key)
-    )
+    schedule = exempt_absent_hours(ledger.schedule, round_number, meters)
+    _save_ledger(data_directory, Ledger(schedule=schedule, last_round=round_number))
     return schedule
 
 

@@ -1,6 +1,5 @@
 """The operator's side of training: its private history, its ledger and its trainer."""
 
-from collections.abc import Callable
 from dataclasses import replace
 from pathlib import Path
 
@@ -26,10 +25,7 @@ class UpdateProducer:
         privacy: PrivacySettings,
         alliance_start_seconds: float,
         period_seconds: float,
-        find_original_key: Callable[[], bytes | None] = lambda: None,
     ) -> None:
-        """`find_original_key` returns the argument `original_key` of `charge_round`."""
-        self._find_original_key = find_original_key
         self._data_directory = data_directory
         self._schedule = PrivacySchedule(privacy, alliance_start_seconds, period_seconds)
         self._trainer = load_trainer(data_directory)
@@ -45,9 +41,7 @@ class UpdateProducer:
         """
         summaries = self._store.list_series()
         meters = [summary for summary in summaries if summary.kind is SeriesKind.LOAD]
-        charged_schedule = charge_round(
-            self._data_directory, self._schedule, round_number, meters, self._find_original_key()
-        )
+        charged_schedule = charge_round(self._data_directory, self._schedule, round_number, meters)
         schedule = charged_schedule or self._schedule
         history = self._load_history(summaries, schedule, round_number)
         if charged_schedule is None:

@@ -6,12 +6,12 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
-from cerise.learning.eligibility import PrivacySchedule
+from cerise.errors import UnavailableError
 from cerise.learning.history.series import SeriesKind
 from cerise.learning.history.store import HistoryStore
-from cerise.learning.ledger import NewKey, load_ledger, record_new_key
 from cerise.learning.synthetic import generate_history
 from cerise.rounds.aggregator import admission
+from cerise.rounds.aggregator.chunk_service import ChunkService
 from cerise.rounds.operator import process
 from cerise.rounds.operator.trainers import RegressionTrainer
 from tests.rounds.simulation.alliance import SETTINGS, simulate_alliance
@@ -115,7 +115,7 @@ def test_exception_in_one_trainer_costs_only_its_update(monkeypatch: pytest.Monk
         SimpleNamespace(compute_update=fail_training),
         *map(RegressionTrainer, range(1, 11)),
     ]
-    monkeypatch.setattr(process, "create_trainer", lambda _alliance, index, *_: trainers[index])
+    monkeypatch.setattr(process, "create_trainer", lambda _alliance, index, _path: trainers[index])
     with simulate_alliance(0, 3, 11) as alliance:
         alliance.simulation.run_until(lambda: alliance.get_phase() == "endorsing")
         # The round now needs operator 0 as its tenth holder.
@@ -151,22 +151,33 @@ def test_only_the_operator_without_history_reports_it() -> None:
         assert (summary.contributor_indexes, summary.refusals) == (tuple(range(10)), {})
 
 
-@pytest.mark.parametrize("is_key_missing", [False, True])
-def test_newcomer_is_charged_for_earlier_rounds_if_a_key_is_missing(is_key_missing: bool) -> None:
-    settings = msgspec.structs.replace(SETTINGS, trainer="policy")
-    with simulate_alliance(0, 3, 11, settings) as alliance:
-        manifest, (newcomer, absent, *_) = alliance.manifest, alliance.operators
-        schedule = PrivacySchedule(
-            manifest.topology.privacy, manifest.start_time_seconds, settings.period_seconds
-        )
-        new_key = NewKey(manifest.operator_public_keys[0], 1)
-        with newcomer.loop.enter_loop():
-            record_new_key(newcomer.directory, schedule, new_key)
-        if is_key_missing:
-            alliance.simulation.run_until(lambda: absent.is_running)
-            absent.crash()
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_wiped_aggregator_waits_for_unreadable_chunks_but_not_for_lost_ones(
+    monkeypatch: pytest.MonkeyPatch, is_lost: bool
+) -> None:
+    services, initialize_service = [], ChunkService.__init__
 
-        alliance.simulation.run_until(lambda: alliance.get_phase() == "endorsing")
+    def record_service(service, *arguments):
+        initialize_service(service, *arguments)
+        services.append(service)
 
-        backlog, _ = load_ledger(newcomer.directory).schedule.list_charges(0)
-        assert backlog.counts.tolist() == [int(is_key_missing)]
+    async def fail_read(*_arguments):
+        raise UnavailableError("the disk is stalled")
+
+    with simulate_alliance(0, 3, 10) as alliance:
+        wait_for_model(alliance)
+        for operator in alliance.operators:
+            operator.crash()
+        node = next(node for node in alliance.group.nodes if not node.raft.is_leader)
+        node.wipe_disk()
+        shutil.rmtree(alliance.directory / node.name)
+        for path in list(alliance.directory.glob("*/chunks/model-*/*")) if is_lost else ():
+            path.unlink()
+        monkeypatch.setattr(ChunkService, "get_chunk", fail_read)
+        monkeypatch.setattr(ChunkService, "__init__", record_service)
+
+        node.start()
+        alliance.simulation.run_for(20)
+
+        assert not node.raft.is_recovering
+        assert services[-1].is_restored == is_lost

@@ -5,10 +5,15 @@ from typing import Annotated
 
 import msgspec
 
-from cerise.client.shifts import RequestFields, Shift, encode_reference, parse_shift_id
+from cerise.client.shifts import (
+    RequestFields,
+    Shift,
+    encode_reference,
+    parse_shift_id,
+    parse_start_seconds,
+)
 from cerise.client.wire import ANSWER_RECORD, REQUEST_RECORD, Answer
 from cerise.config.alliance import Role
-from cerise.config.units import parse_time_seconds
 from cerise.errors import InputError
 from cerise.gateway.authorization import get_site_key
 from cerise.gateway.http.openapi import ApiRequest, Endpoint
@@ -69,9 +74,7 @@ class NewShift(msgspec.Struct, frozen=True, forbid_unknown_fields=True, gc=False
             raise InputError(
                 f"id={self.id[:64]!r} is not a version 7 UUID; use `cerise shift new-id`"
             )
-        seconds = parse_time_seconds(self.start, now_seconds=(id_high >> 16) / 1000)
-        is_absolute = self.start.lstrip()[0].isdigit()
-        return seconds if is_absolute else seconds - seconds % INTERVAL_SECONDS
+        return parse_start_seconds(self.start, now_seconds=(id_high >> 16) / 1000)
 
 
 class NewShiftBatch(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

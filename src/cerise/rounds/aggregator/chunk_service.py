@@ -7,7 +7,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 
 from cerise.concurrency import run_all
-from cerise.errors import InputError, UnavailableError
+from cerise.errors import CeriseError, InputError, UnavailableError
 from cerise.learning.model import ModelLayout
 from cerise.rounds import protocol
 from cerise.rounds.aggregator.chunk_store import ChunkStore
@@ -187,14 +187,30 @@ class ChunkService:
     async def _repair_chunk(self, bucket: Bucket, chunk_index: int, digest: bytes) -> bool:
         if not self._replica.context.has_free_disk:
             return False
-        are_all_connected = len(self._links.list_connected_slots()) == self._links.slot_count
         try:
             data = await fetch_chunk(self._links, bucket, chunk_index, digest)
         except UnavailableError:
             # A chunk that no aggregator has, as after a forced recovery, must not block readiness.
-            return are_all_connected
+            return await self._is_chunk_lost(bucket, digest)
         await self._writes.run_job(self._store.write_chunk, bucket, digest, data)
         return True
+
+    async def _is_chunk_lost(self, bucket: Bucket, digest: bytes) -> bool:
+        """Return whether every aggregator replies that it lacks the chunk."""
+        call = protocol.InspectChunks(bucket, (digest,))
+        slots = self._links.list_connected_slots()
+        if len(slots) < self._links.slot_count:
+            return False
+        try:
+            replies = await run_all(
+                *(
+                    self._links.call_slot(slot, call, list[protocol.ChunkInfo | None])
+                    for slot in slots
+                )
+            )
+        except CeriseError:
+            return False
+        return all(reply == [None] for reply in replies)
 
     def _list_claimed_digests(self, excluded_index: int) -> set[bytes]:
         return {

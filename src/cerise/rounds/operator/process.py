@@ -54,12 +54,7 @@ class Operator:
             context.logger.warning("updates are not private", parameter_set=settings.parameter_set)
         layout = ModelLayout(settings.hidden_width)
         self._trainer = MonitoredTrainer(
-            create_trainer(
-                context.alliance,
-                signer.operator_index,
-                context.data_directory,
-                self._may_be_renamed,
-            ),
+            create_trainer(context.alliance, signer.operator_index, context.data_directory),
             context.registry,
         )
         self._services = OperatorServices(
@@ -97,10 +92,6 @@ class Operator:
 
     def _get_clock_round(self) -> int:
         return self._schedule.get_round_number(time.time())
-
-    def _may_be_renamed(self) -> bool:
-        """Return False once no key in the roster can be one that this operator has lost."""
-        return not self._services.restart_rule.is_every_key_in_use(self._services.mirror.roster)
 
     def _get_status(self) -> dict[str, object]:
         services, clock_round = self._services, self._get_clock_round()

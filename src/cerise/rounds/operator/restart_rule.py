@@ -42,14 +42,6 @@ class RestartRule:
         attested_count = sum(attested_round < round_number for attested_round in attested_rounds)
         return round_number > self._start_round and attested_count >= required_count
 
-    def is_every_key_in_use(self, roster: Roster) -> bool:
-        """Return whether every other operator that ever joined is active and has attested."""
-        return all(
-            index in roster.active_indexes and index in self._attested_round_by_operator
-            for index in roster.public_keys
-            if index != self._signer.operator_index
-        )
-
     def collect_attestations(self, view: View, roster: Roster) -> None:
         """Remember the valid attestations over this start's nonce."""
         for signed in view.attestations.values():

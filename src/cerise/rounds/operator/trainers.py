@@ -1,6 +1,5 @@
 """The trainers that `[training] trainer` selects."""
 
-from collections.abc import Callable
 from pathlib import Path
 from typing import Protocol
 
@@ -95,15 +94,8 @@ def create_true_parameters(parameter_count: int) -> FloatArray:
     return (uniform * 2 - 1) * np.float32(_TRUE_PARAMETER_BOUND)
 
 
-def create_trainer(
-    alliance: Alliance,
-    operator_index: int,
-    data_directory: Path,
-    may_be_renamed: Callable[[], bool] = lambda: True,
-) -> Trainer:
+def create_trainer(alliance: Alliance, operator_index: int, data_directory: Path) -> Trainer:
     """Return the configured trainer of one operator.
-
-    While `may_be_renamed` returns True, the operator may have trained under an earlier name.
 
     Raises InputError if updates from private data would leave the machine under test parameters.
     """
@@ -125,5 +117,4 @@ def create_trainer(
         alliance.topology.privacy,
         alliance.start_time_seconds,
         settings.period_seconds,
-        lambda: None if may_be_renamed() else alliance.operator_public_keys[operator_index],
     )
