@@ -84,6 +84,10 @@ Starting the training nodes before the replicas was not kept. It took `cluster s
 The idle default alliance uses 1.5 cores: 0.58 in six leaders, 0.48 in followers, 0.28 in gateways
 and 0.2 in training nodes. Profiles of the tests without a cluster show no single large cost.
 
+Profiles of idle nodes are flat too; the largest item, the gateways' tick, is about 0.1 cores. On two
+cores of a quiet machine, 107 requests in the 4 s after six starts were all accepted, in 8 to 94 ms, so
+the README's refusal needs other load. Training at nice 19 instead of 10 gave 11 to 162 ms.
+
 ## Python 3.15
 
 - The pinned NumPy and SciPy had no wheels, and pip was still compiling after five minutes. The
