@@ -52,6 +52,22 @@ def test_handover_does_not_wait_for_a_faster_follower_with_a_slow_disk():
     scenario.run_until(lambda: other.raft.is_leader, timeout_seconds=0.05)
 
 
+@pytest.mark.parametrize("seed", range(12))
+def test_slow_commits_do_not_divert_the_handover_to_a_starved_follower(seed):
+    scenario = Scenario(seed, options=OPTIONS)
+    leader, faster, starved = scenario.list_nodes_leader_first()
+    # A commit takes longer than a heartbeat interval, and no follower lags.
+    for node in scenario.nodes:
+        node.sync_seconds = 0.008
+    scenario.start_load(mean_gap_seconds=0.001)
+    scenario.run_for(0.2)
+
+    leader.steal_percent, faster.steal_percent, starved.steal_percent = 30, 0, 60
+    scenario.run_until(lambda: faster.raft.is_leader or starved.raft.is_leader)
+
+    assert faster.raft.is_leader
+
+
 def move_steal_to_leader(scenario):
     for node in scenario.nodes:
         node.steal_percent = 50 if node is scenario.group.get_leader() else 0

@@ -75,7 +75,7 @@ class Leader:
         self._is_transfer_sent = False
         # A transfer waits until the deadline for one of these to acknowledge the last entry.
         self._preferred_successors: list[Progress] = []
-        self._preference_deadline = 0.0
+        self._preference_deadline: float | None = None
         if victory is Victory.UNANIMOUS:
             nonces = tuple((slot, votes[slot].nonce) for slot in sorted(votes))
             self.append_entry(b"", nonces, is_unanimous=True)
@@ -253,7 +253,6 @@ class Leader:
         if self._resignation_deadline is None:
             self._resignation_deadline = self._state.now + self._get_quorum_timeout_seconds()
             self._preferred_successors = self._list_faster_successors()
-            self._preference_deadline = self._state.now + self._state.options.heartbeat_seconds
 
     def has_better_successor(self) -> bool:
         """Whether a follower would serve better. With every disk nearly full, none would."""
@@ -309,16 +308,19 @@ class Leader:
         state = self._state
         if state.commit_index < state.log.last_index:
             return
-        if state.now >= self._preference_deadline:
-            self._preferred_successors = []
-        candidates = self._preferred_successors or self._list_fit_successors() or self._followers
+        # The wait starts at the last commit, which can itself take longer than a heartbeat.
+        if self._preference_deadline is None:
+            self._preference_deadline = state.now + state.options.heartbeat_seconds
         successors = [
             progress
-            for progress in candidates
+            for progress in self._list_fit_successors() or self._followers
             if progress.is_voter
             and not progress.is_probing
             and progress.match_index == state.log.last_index
         ]
+        preferred = [progress for progress in successors if progress in self._preferred_successors]
+        if preferred or (self._preferred_successors and state.now < self._preference_deadline):
+            successors = preferred
         if successors:
             self._is_transfer_sent = True
             successor = max(successors, key=lambda progress: progress.contact_time)
