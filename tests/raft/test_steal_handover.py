@@ -2,6 +2,7 @@
 
 import dataclasses
 import os
+from pathlib import Path
 
 import pytest
 
@@ -105,3 +106,7 @@ def test_meter_reports_the_stolen_share_of_the_last_window(tmp_path):
     # An idle machine, and a counter that a migration has lowered.
     assert measure_percent(15, 115, 103.25) is None
     assert measure_percent(20, 120, 1) == 0
+
+
+def test_meter_reports_nothing_if_a_sandbox_masks_the_statistics():
+    assert StealMeter(Path(os.devnull)).measure_percent(0) is None

@@ -69,9 +69,7 @@ class NodeMonitor:
         while True:
             await asyncio.sleep(_CHECK_INTERVAL_SECONDS)
             self.check_files()
-            # A sandbox may hide /proc/stat.
-            with contextlib.suppress(OSError):
-                self._context.steal_percent = steal_meter.measure_percent(time.monotonic())
+            self._context.steal_percent = steal_meter.measure_percent(time.monotonic())
 
     def check_files(self) -> None:
         """Check once. An unusable file is logged once, and the previous one stays in use."""

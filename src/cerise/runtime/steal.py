@@ -19,8 +19,13 @@ class StealMeter:
 
     def measure_percent(self, now: float) -> int | None:
         """Return the stolen share of the demanded CPU time, or None if it is not measurable."""
-        with self._statistics_path.open() as file:
-            user, nice, system, _, _, irq, soft_irq, steal = map(int, file.readline().split()[1:9])
+        try:
+            with self._statistics_path.open() as file:
+                fields = file.readline().split()
+            user, nice, system, _, _, irq, soft_irq, steal = map(int, fields[1:9])
+        except (OSError, ValueError):
+            # A sandbox may hide /proc/stat, or mask it with an empty file.
+            return None
         busy = user + nice + system + irq + soft_irq
         samples = self._samples
         samples.append((now, busy, steal))
