@@ -1,6 +1,8 @@
 """Scripted faults of real operators and aggregators, in simulated time."""
 
+import errno
 import shutil
+from pathlib import Path
 from types import SimpleNamespace
 
 import msgspec
@@ -151,16 +153,21 @@ def test_only_the_operator_without_history_reports_it() -> None:
         assert (summary.contributor_indexes, summary.refusals) == (tuple(range(10)), {})
 
 
-@pytest.mark.parametrize("is_lost", [False, True])
-def test_wiped_aggregator_waits_for_unreadable_chunks_but_not_for_lost_ones(
-    monkeypatch: pytest.MonkeyPatch, is_lost: bool
-) -> None:
+def record_new_services(monkeypatch: pytest.MonkeyPatch) -> list[ChunkService]:
     services, initialize_service = [], ChunkService.__init__
 
     def record_service(service, *arguments):
         initialize_service(service, *arguments)
         services.append(service)
 
+    monkeypatch.setattr(ChunkService, "__init__", record_service)
+    return services
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_wiped_aggregator_waits_for_unreadable_chunks_but_not_for_lost_ones(
+    monkeypatch: pytest.MonkeyPatch, is_lost: bool
+) -> None:
     async def fail_read(*_arguments):
         raise UnavailableError("the disk is stalled")
 
@@ -174,10 +181,39 @@ def test_wiped_aggregator_waits_for_unreadable_chunks_but_not_for_lost_ones(
         for path in list(alliance.directory.glob("*/chunks/model-*/*")) if is_lost else ():
             path.unlink()
         monkeypatch.setattr(ChunkService, "get_chunk", fail_read)
-        monkeypatch.setattr(ChunkService, "__init__", record_service)
+        services = record_new_services(monkeypatch)
 
         node.start()
         alliance.simulation.run_for(20)
 
         assert not node.raft.is_recovering
         assert services[-1].is_restored == is_lost
+
+
+def test_restarted_aggregator_replaces_a_chunk_that_it_cannot_read(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    read_bytes = Path.read_bytes
+
+    def fail_on_bad_sector(path: Path) -> bytes:
+        if (content := read_bytes(path)) == b"bad sector":
+            raise OSError(errno.EIO, "Input/output error")
+        return content
+
+    with simulate_alliance(0, 3, 10) as alliance:
+        wait_for_model(alliance)
+        for operator in alliance.operators:
+            operator.crash()
+        node = next(node for node in alliance.group.nodes if not node.raft.is_leader)
+        node.crash()
+        path = min((alliance.directory / node.name).glob("chunks/model-*/[!.]*"))
+        expected_content = path.read_bytes()
+        path.write_bytes(b"bad sector")
+        monkeypatch.setattr(Path, "read_bytes", fail_on_bad_sector)
+        services = record_new_services(monkeypatch)
+
+        node.start()
+        alliance.simulation.run_for(20)
+
+        assert services[-1].is_restored
+        assert path.read_bytes() == expected_content

@@ -1,6 +1,7 @@
 """An aggregator's chunk calls: uploads, downloads, sums, and the upkeep of its store."""
 
 import asyncio
+import contextlib
 import time
 from collections import Counter
 from collections.abc import Mapping
@@ -51,7 +52,7 @@ class ChunkService:
         self._store = store
         # Whether, since this start, the disk has had every model chunk that is assigned to it.
         self.is_restored = False
-        self._verified_rounds: set[int] = set()
+        self._unverified_digests_by_round: dict[int, set[bytes]] = {}
         # Separate, because reads from the page cache still finish while writes are stalled.
         self._reads = DiskJobs(replica.context.node.name)
         self._writes = DiskJobs(replica.context.node.name)
@@ -158,7 +159,9 @@ class ChunkService:
     async def _repair_models(self) -> bool:
         """Store this slot's chunks of the retained models. Return False if work remains."""
         models = list(self._replica.state.models)
-        self._verified_rounds &= {model.round_number for model in models}
+        model_rounds = {model.round_number for model in models}
+        for round_number in self._unverified_digests_by_round.keys() - model_rounds:
+            del self._unverified_digests_by_round[round_number]
         is_complete = True
         for model in reversed(models):
             try:
@@ -168,14 +171,9 @@ class ChunkService:
         return is_complete
 
     async def _repair_model(self, model: PublishedModel) -> bool:
-        """The first call for `model` after a start also replaces its damaged chunks."""
         bucket = Bucket(model.round_number, "model")
         statement = decode_statement(model.certificate.payload, ModelStatement)
-        stored = await self._reads.run_job(self._store.list_digests, bucket)
-        for digest in () if model.round_number in self._verified_rounds else sorted(stored):
-            if await self._reads.run_job(self._store.read_chunk, bucket, digest) is None:
-                stored.remove(digest)
-        self._verified_rounds.add(model.round_number)
+        stored = await self._list_intact_digests(bucket)
         is_complete = True
         for file in (statement.training_file, statement.inference_file):
             for chunk_index, digest in enumerate(file.chunk_digests):
@@ -183,6 +181,17 @@ class ChunkService:
                 if offset % self._links.slot_count < bucket.copy_count and digest not in stored:
                     is_complete &= await self._repair_chunk(bucket, chunk_index, digest)
         return is_complete
+
+    async def _list_intact_digests(self, bucket: Bucket) -> set[bytes]:
+        """A chunk in the first listing of `bucket` since the start counts once it has been read."""
+        stored = await self._reads.run_job(self._store.list_digests, bucket)
+        unverified = self._unverified_digests_by_round.setdefault(bucket.round_number, set(stored))
+        for digest in sorted(unverified):
+            with contextlib.suppress(UnavailableError):
+                if await self._reads.run_job(self._store.read_chunk, bucket, digest) is None:
+                    stored.discard(digest)
+                unverified.remove(digest)
+        return stored - unverified
 
     async def _repair_chunk(self, bucket: Bucket, chunk_index: int, digest: bytes) -> bool:
         if not self._replica.context.has_free_disk:
