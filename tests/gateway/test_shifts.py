@@ -84,6 +84,27 @@ def test_unaligned_window_is_covered(cluster: LocalCluster) -> None:
     assert (shift.start, shift.end) == (start, start + timedelta(minutes=20))
 
 
+@pytest.mark.parametrize("end_option", ["--duration=15m", "--end=+2835m"])
+def test_request_command_repeats_a_relative_window_in_a_later_interval(
+    cluster: LocalCluster, end_option: str
+) -> None:
+    request = [
+        *("shift", "request", f"--cluster={cluster.path}", "--from=north", "--to=south"),
+        *("--power=1kW", "--start=+47h", end_option, f"--id={create_shift_id()}"),
+    ]
+    script = (
+        "import runpy, time; later_seconds = time.time() + 300; time.time = lambda: later_seconds;"
+        "runpy.run_module('cerise', run_name='__main__')"
+    )
+
+    first = run_cerise_json(*request)
+    output = subprocess.check_output([sys.executable, "-c", script, *request, "--format=json"])
+
+    assert first["status"] == "accepted"
+    assert msgspec.json.decode(output) == first
+    run_cerise("shift", "cancel", "--cluster", cluster.path, first["id"])
+
+
 def test_commands_request_get_list_and_cancel(cluster: LocalCluster) -> None:
     options = ("--cluster", cluster.path)
     window = ("--start", allocate_start().isoformat(), "--duration", "15m")

@@ -119,13 +119,13 @@ def window_options(function: Callable[..., None]) -> Callable[..., None]:
 
 
 def parse_window(
-    start: str | None, end: str | None, duration: str | None
+    start: str | None, end: str | None, duration: str | None, now_seconds: float | None = None
 ) -> tuple[datetime | None, datetime | None]:
     """Return the start and the end that were given. A duration counts from `start` or from now."""
     if end is not None and duration is not None:
         raise InputError("--end and --duration exclude each other; pass one of them")
-    start_seconds = parse_start_seconds(start or "now")
-    end_seconds = None if end is None else parse_start_seconds(end)
+    start_seconds = parse_start_seconds(start or "now", now_seconds)
+    end_seconds = None if end is None else parse_start_seconds(end, now_seconds)
     if duration is not None:
         end_seconds = start_seconds + parse_duration_seconds(duration)
     if end_seconds is not None and end_seconds <= start_seconds and (start or duration):

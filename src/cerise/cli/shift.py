@@ -17,6 +17,7 @@ from cerise.cli.client_options import (
 )
 from cerise.cli.common import format_option, print_result
 from cerise.client import Shift, ShiftRequest, create_shift_id
+from cerise.client.shifts import parse_id_time_seconds
 from cerise.config.units import format_power, parse_power_kw
 from cerise.errors import InputError, UnavailableError
 from cerise.identity.principal import TokenRole
@@ -75,8 +76,15 @@ def request_shift(
     duration: str | None,
     shift_id: str | None,
 ) -> None:
-    """Reserve tie-line capacity for a shift. --start defaults to the current interval."""
-    start_time, end_time = parse_window(start or "now", end, duration)
+    """Reserve tie-line capacity for a shift.
+
+    --start defaults to the current interval. With --id, that default and relative times count from
+    the ID's creation, so a repeated command names the same window.
+    """
+    if shift_id is None:
+        shift_id = create_shift_id()
+    id_time_seconds = parse_id_time_seconds(shift_id)
+    start_time, end_time = parse_window(start or "now", end, duration, id_time_seconds)
     if start_time is None or end_time is None:
         raise InputError("the window has no end; pass --duration or --end")
     request = ShiftRequest(
@@ -85,7 +93,7 @@ def request_shift(
         power_kw=parse_power_kw(power),
         start=start_time,
         end=end_time,
-        id=create_shift_id() if shift_id is None else shift_id,
+        id=shift_id,
     )
     token = access.find_token(TokenRole.SITE)
     try:

@@ -91,6 +91,14 @@ def parse_shift_id(shift_id: str) -> tuple[int, int]:
         ) from None
 
 
+def parse_id_time_seconds(shift_id: str) -> float:
+    """Return the Unix time in `shift_id`. A window relative to it is the same in every retry."""
+    id_high, _ = parse_shift_id(shift_id)
+    if id_high >> 12 & 0xF != 7:
+        raise InputError(f"id={shift_id[:64]!r} is not a version 7 UUID; use `cerise shift new-id`")
+    return (id_high >> 16) / 1000
+
+
 @functools.lru_cache(maxsize=2048)
 def get_interval_start(interval: int) -> datetime:
     """Return the UTC time at which `interval` begins."""

@@ -9,7 +9,7 @@ from cerise.client.shifts import (
     RequestFields,
     Shift,
     encode_reference,
-    parse_shift_id,
+    parse_id_time_seconds,
     parse_start_seconds,
 )
 from cerise.client.wire import ANSWER_RECORD, REQUEST_RECORD, Answer
@@ -69,12 +69,7 @@ class NewShift(msgspec.Struct, frozen=True, forbid_unknown_fields=True, gc=False
 
     def compute_start_seconds(self) -> float:
         """Return the Unix time of `start`. It uses no clock, so every retry has the same window."""
-        id_high, _ = parse_shift_id(self.id)
-        if id_high >> 12 & 0xF != 7:
-            raise InputError(
-                f"id={self.id[:64]!r} is not a version 7 UUID; use `cerise shift new-id`"
-            )
-        return parse_start_seconds(self.start, now_seconds=(id_high >> 16) / 1000)
+        return parse_start_seconds(self.start, parse_id_time_seconds(self.id))
 
 
 class NewShiftBatch(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
