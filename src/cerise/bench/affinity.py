@@ -103,6 +103,8 @@ class CoreBalancer:
         # A fault may have killed the process. A new thread inherits its creator's single core.
         with contextlib.suppress(OSError):
             for thread_id in (int(path.name) for path in Path(f"/proc/{pid}/task").iterdir()):
-                os.sched_setaffinity(
-                    thread_id, main_thread_cores if thread_id == pid else self._cores
-                )
+                if thread_id == pid:
+                    os.sched_setaffinity(thread_id, main_thread_cores)
+                # The SCHED_BATCH threads of raft/exit_order.py must stay on their common core.
+                elif os.sched_getscheduler(thread_id) != os.SCHED_BATCH:
+                    os.sched_setaffinity(thread_id, self._cores)
