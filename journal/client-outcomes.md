@@ -41,7 +41,8 @@ beside a `/v2` would have kept the bug, so the paths stay and only `info.version
 A retry with an `id` was not safe either. The default `start` and relative ones followed the gateway's
 clock, so a retry in the next interval got 409, whose advice includes a new ID. They now follow the
 ID's timestamp. The cost: an ID from the previous interval with the default `start` gets 400 for a
-past window, which books nothing.
+past window, which books nothing. A review found the same conflict in `cerise shift request --id`,
+which now follows the same rule.
 
 **Windows.** Rounding the start down and keeping the duration would leave the end of a load from
 14:02 to 14:17 unreserved. Absolute windows are therefore widened. Relative times are aligned first,

@@ -70,3 +70,21 @@ On a machine whose run queue made processes wait 50-300 ms, two runs at 25,000 a
 elections, where earlier disturbed runs had 0 to 2. Their late answers were no worse, and undisturbed
 runs had no election. The limit stays, since a late answer after a failure breaks the main promise and
 an election does not.
+
+## Three runs hid the spread
+The gap after a kill had been reported as 14 to 24 ms. Then one of three runs at d249928 had 105 ms and
+223 late answers, just after a change to the streams between regions. Two longer alternating series of
+`benchmarks/shifts.py kill -- --duration 5` show no regression, but a wider spread in every version.
+
+| Series | Commit | Runs | Median, ms | Range, ms | Over 30 ms | Runs with late answers |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 640e17d, before that change | 12 | 22 | 13-54 | 3 | 0 |
+| 1 | d249928 | 12 | 26 | 11-51 | 4 | 0 |
+| 2 | b7875f3 | 18 | 24 | 12-69 | 6 | 1 (100 answers) |
+| 2 | f05c64e | 18 | 20 | 11-53 | 4 | 0 |
+
+The benchmark's pinning gave every background thread all cores, including the exit threads, which rely
+on sharing one. f05c64e leaves them alone, so that it measures what a deployment runs. That was the guess
+for the spread, but its gain is not established: four of b7875f3's six long gaps came while the host was
+short of CPU. Runs without a fault had gaps of 11 to 40 ms that day, so this measure cannot separate the
+failover from the machine's stalls. The time from the kill to the reset was not recorded.

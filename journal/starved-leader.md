@@ -40,3 +40,12 @@ A review found two. The transfer waited for the follower with less steal time ev
 which stalled a planned stop for 310 ms instead of 32 in the simulator; it now waits one heartbeat. And a
 floor on the demand understated an idle follower's share, which could have rotated leadership; a share
 of too little demand is now unknown.
+
+A second review found that the heartbeat's wait began at the resignation, so a slow commit used it up
+and a more starved follower could take over. It now begins at the last commit. With syncs of 4, 8, 12 and
+30 ms, wrong successors in 150 seeds fell from 6, 34, 57 and 64 to 0, 2, 11 and 38. The test in which
+steal time follows the leader passes 10,000 seeds, before and after.
+
+Left: if the follower with the least steal time has a slow disk (300 ms) under light load, handovers
+repeat, at most every 10 s, with a gap of 70 to 80 ms each. A fix needs a resignation that can be
+withdrawn, and the followers' sync times.
