@@ -114,6 +114,58 @@ nothing fails if every run passes `--no-models`. No test runs two windows at onc
 **`not_on_majority` skipped transit regions**, which the architecture includes. It now covers them, and
 the four local records pass.
 
+## The repeat with returning sites
+All runs used f05c64e. Every run is listed, and none was repeated. No safety check failed.
+
+| Run | Faults | Requests | Models | `--check-times` |
+| --- | --- | --- | --- | --- |
+| One machine, seeds 51 to 54 at once | 504 | 1,019,514 | 37 | Not applied |
+| One machine, seeds 55 to 57 in turn | 378 | 440,182 | 171 | Not applied |
+| Seed 51: aggregators, partitions, wipes, packet loss | 18 | 8,989,035 | 19 | `gateway_deadline` 6 |
+| Seed 52: single machines, lost quorums, minorities | 16 | 8,001,506 | 17 | `gateway_deadline` 43 |
+| Seed 53: a replacement, regions, followers, everything | 11 | 10,122,043 | 21 | `gateway_deadline` 1 |
+| Seed 54: 9,000 sites | 5 | 4,529,748 | 10 | Passes |
+
+The first four local runs overloaded the machine: 83% of first attempts missed, and 195 of 237 rounds
+aborted. Seeds 55 to 57 were added for that reason, and had 21% and 84 of 258.
+
+Each run on separate machines began with empty disks and ended with every node ready, and all 360
+digests matched. The replacement used `member approve --replace`, with the authority's directory on the
+new machine, while another region was restarting. Leadership moved between planning and injection, so
+three machine faults that were meant for leaders hit followers. The table in the manual uses the roles
+that were sampled each second. The sites now [return to their gateway](gateway-balance.md), so miss counts
+are not comparable with earlier ones: every gateway has sites to lose.
+
+1. **The stop of 1.3 s did not recur.** A follower's machine in the busiest region lost power 66 s after
+   its region did, and again 66 s after everything did: gaps of 29 and 11 ms, and 730 and 764 misses, none
+   of them a late or undecided answer. The second silent minority cost 55 ms instead of 843.
+2. **A forced recovery keeps the settlement export.** Through the command line, a source region and then
+   a transit region were recovered from backups older than their bookings. The full export, the summary and
+   two lines' exports had identical rows before and after, and after a restart. They included a running shift
+   (61.796 MWh), one accepted and cancelled in the lost log (1.8785 MWh), and a curtailed one. The line
+   refused new shifts until it was confirmed, and the repeated limit then held to the kW.
+3. **An HTTP retry books once.** The same body with a relative `start` got the same answer from another
+   gateway in the next interval, after the first gateway and the leader were killed. An `unknown` without a
+   quorum became one acceptance.
+4. **Of the 50 requests that broke `gateway_deadline`, 49 coincide with TCP retransmissions.** In seed 52,
+   west missed 510 requests in 0.5 s, with no fault or election. Its leader's machine retransmitted 30
+   segments in that second, against 0 or 1 around it, had more idle time than usual, and lost 0.05 cores
+   to steal time. In seed 51, all regions slowed twice for 0.4 s, once just before the first fault and once
+   during it (45 and 30 misses), while most machines retransmitted. A stall of the tunneled network fits
+   both, but is not proved. The last was a request of an idle site, 28 s after its region lost power,
+   probably on the dead connection.
+5. **57 `unknown` answers came 0.9 s after a heal**, in a region that had not been cut off. It elected a
+   new leader, and the old one, which lost 0.7 cores to steal time, learned of that 150 ms later.
+6. **Operators sometimes log `coroutine ... was never awaited`** (three times in all runs). `_isolate_step`
+   takes a coroutine, which never starts if its task is cancelled first. It had no other effect.
+7. **One load machine printed 577 uvloop tracebacks** while its 2,250 sites connected, probably for
+   handshakes that passed the checker's timeout of 2 s. The load starts only once every site is connected.
+
+The manual overstated two checks. `unfounded_refusal` trusts the answer's `free_kw` in the contended
+intervals, and `unfounded_revocation` allows any revocation there. It also omitted that a `--cluster` run
+does not see a node exit, and that three timing checks skip overlapping faults. No cut or wipe overlapped
+another fault here.
+
 ## Bugs found
 1. **A leader with a nearly full disk stopped its region.** Preallocated segments kept its log
    writable, so it stayed leader and rejected every shift: a fault of 2 s gave a gap of 2,075 ms with
