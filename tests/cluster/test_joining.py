@@ -113,6 +113,22 @@ def test_joined_alliance_books_replaces_a_replica_and_spreads_changes(
     wait_until(lambda: machines.get_node_status("south-gateway-0").get("manifest_revision") == 3)
 
 
+@pytest.mark.parametrize(
+    ("options", "expected_text"),
+    [((), "cerise member request"), (("--generate-remote-keys",), "to its machine")],
+)
+def test_init_names_the_next_step(
+    tmp_path: Path, options: tuple[str, ...], expected_text: str
+) -> None:
+    topology_path = tmp_path / "topology.toml"
+    topology_path.write_text(TOPOLOGY)
+
+    output = run_cerise("init", tmp_path / "grid", "--topology", topology_path, *options).stdout
+
+    assert expected_text in output
+    assert "cluster start" not in output
+
+
 def test_unapproved_or_foreign_requests_change_nothing(
     deployment: Deployment, tmp_path: Path
 ) -> None:

@@ -6,6 +6,7 @@ import click
 
 from cerise.cli.common import format_option, print_result
 from cerise.cluster.provisioning import initialize_cluster
+from cerise.config.alliance import LOCAL_HOSTS
 from cerise.config.layout import ClusterDirectory
 from cerise.config.topology_file import (
     DEFAULT_TOPOLOGY_PATH,
@@ -38,11 +39,12 @@ def command(directory: Path, topology_path: Path | None, generate_remote_keys: b
     alliance = initialize_cluster(directory, topology, generate_remote_keys=generate_remote_keys)
     write_file_atomically(ClusterDirectory(directory).topology_path, content, mode=0o644)
     pending_names = [node.name for node in alliance.nodes if not node.key_fingerprint]
-    next_step = (
-        "Each node now joins from its own machine with `cerise member request`."
-        if pending_names
-        else f"Start it with: cerise cluster start {directory}"
-    )
+    if pending_names:
+        next_step = "Each node now joins from its own machine with `cerise member request`."
+    elif all(node.host in LOCAL_HOSTS for node in alliance.nodes):
+        next_step = f"Start it with: cerise cluster start {directory}"
+    else:
+        next_step = f"Copy each {directory}/nodes/NAME to its machine, for `cerise node run`."
     print_result(
         {
             "directory": str(directory.resolve()),
