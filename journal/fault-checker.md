@@ -157,7 +157,8 @@ are not comparable with earlier ones: every gateway has sites to lose.
 5. **57 `unknown` answers came 0.9 s after a heal**, in a region that had not been cut off. It elected a
    new leader, and the old one, which lost 0.7 cores to steal time, learned of that 150 ms later.
 6. **Operators sometimes log `coroutine ... was never awaited`** (three times in all runs). `_isolate_step`
-   takes a coroutine, which never starts if its task is cancelled first. It had no other effect.
+   takes a coroutine, which never starts if its task is cancelled first. It had no other effect. It now takes
+   the function.
 7. **One load machine printed 577 uvloop tracebacks** while its 2,250 sites connected, probably for
    handshakes that passed the checker's timeout of 2 s. The load starts only once every site is connected.
 

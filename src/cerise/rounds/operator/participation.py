@@ -1,7 +1,8 @@
 """The order of an operator's steps in a round. Each step is idempotent, so a restart resumes."""
 
 import asyncio
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Callable
+from typing import TypeVarTuple
 
 import structlog
 
@@ -14,19 +15,26 @@ from cerise.rounds.statements import compute_manifest_digest
 
 _logger = structlog.get_logger(__name__)
 
+Arguments = TypeVarTuple("Arguments")
+
 
 async def participate_in_round(session: RoundSession) -> None:
     """Contribute and act as a key holder. The caller cancels this when the round finishes."""
     await run_all(
-        _isolate_step(session, "contribute", contributor.contribute_update(session)),
-        _isolate_step(session, "hold", _act_as_holder(session)),
+        _isolate_step(session, "contribute", contributor.contribute_update),
+        _isolate_step(session, "hold", _act_as_holder),
     )
 
 
-async def _isolate_step(session: RoundSession, name: str, step: Awaitable[None]) -> None:
-    """Run `step` and log its failure. The other steps, and later rounds, continue."""
+async def _isolate_step(
+    session: RoundSession,
+    name: str,
+    step: Callable[[RoundSession, *Arguments], Awaitable[None]],
+    *arguments: *Arguments,
+) -> None:
+    """Run `step(session, *arguments)` and log its failure. Other steps and rounds continue."""
     try:
-        await step
+        await step(session, *arguments)
     except RefusedError as error:
         _logger.info("step refused", step=name, round=session.round_number, reason=str(error))
     except (CeriseError, OSError) as error:
@@ -51,8 +59,8 @@ async def _act_as_holder(session: RoundSession) -> None:
             "verify", lambda: holder.check_manifest(session, sealed, first_chunks)
         )
         await run_all(
-            _isolate_step(session, "endorse", holder.endorse_manifest(session, manifest)),
-            _isolate_step(session, "decrypt", holder.release_partial_decryption(session, manifest)),
+            _isolate_step(session, "endorse", holder.endorse_manifest, manifest),
+            _isolate_step(session, "decrypt", holder.release_partial_decryption, manifest),
             _certify_and_store(session, manifest, body_sums),
         )
     finally:
@@ -65,6 +73,6 @@ async def _certify_and_store(
     await session.wait_for_round(lambda active: holder.is_endorsed(session, manifest, active))
     candidate = await certifier.compute_candidate(session, manifest, await body_sums)
     await run_all(
-        _isolate_step(session, "certify", certifier.certify_model(session, manifest, candidate)),
+        _isolate_step(session, "certify", certifier.certify_model, manifest, candidate),
         certifier.store_model(session, candidate.model),
     )
