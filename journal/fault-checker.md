@@ -167,6 +167,21 @@ intervals, and `unfounded_revocation` allows any revocation there. It also omitt
 does not see a node exit, and that three timing checks skip overlapping faults. No cut or wipe overlapped
 another fault here.
 
+## Promises outside the checker
+A second reviewer checked three of them at c567858 with separate scripts, through the Python client and the
+command line. The clusters were local, with at most 500 new shifts a second, no delay and no partition.
+Forged records failed each check, as did a real run that confirmed lines without repeating the lost changes.
+
+| Promise | Runs | Faults | Result |
+| --- | --- | --- | --- |
+| Closures and quotas hold | 2 | 72 | No violation in 90,170 shifts, 186 closures and 278 quotas |
+| A forced recovery under load keeps what clients heard | 4 | 46 | The lost logs had 15,673 acceptances and 8,088 cancellations. All survived, no limit was exceeded, and totals and exports agreed |
+| The `policy` trainer keeps its quorum and budget | 2 | 54 | 118 rounds published, with at least 10 contributors. Epsilon never fell or passed 3, also after five deleted ledgers |
+
+Twelve shifts were accepted up to 24 ms after a closure had returned. They already held the line, so they are
+ordered before the closure, like booked ones. Only the manual changed. In one recovery a shift that had been
+`refused` became `revoked` with `region_recovered`, because refusals are not restored; the site runs neither.
+
 ## Bugs found
 1. **A leader with a nearly full disk stopped its region.** Preallocated segments kept its log
    writable, so it stayed leader and rejected every shift: a fault of 2 s gave a gap of 2,075 ms with
