@@ -167,6 +167,34 @@ intervals, and `unfounded_revocation` allows any revocation there. It also omitt
 does not see a node exit, and that three timing checks skip overlapping faults. No cut or wipe overlapped
 another fault here.
 
+## The repeat after the fix to `_isolate_step`
+All runs used ff15338. Every run is listed, and none was repeated. No safety check failed, all 180 digests
+matched, and no node logged an unawaited coroutine.
+
+| Run | Faults | Requests | Models | `--check-times` |
+| --- | --- | --- | --- | --- |
+| One shared machine, seeds 61 to 64 in turn | 504 | 539,163 | 254 | Not applied |
+| Seed 61, 9,000 sites: single machines, cuts, a minority, paused operators | 13 | 6,928,948 | 14 | `gateway_deadline` 12 |
+| Seed 62, 9,000 sites: lost quorums, a region, everything, killed operators | 13 | 7,121,824 | 3 | `gateway_deadline` 1 |
+
+1. **Restarting every operator during a round stops training for 120 s.** Faults of training machines were
+   timed 1 to 2 s into a round. Twice in seed 62, the round was sealed with 14 contributions but got no
+   partial decryption, as the restart rule forbids endorsing it. Each aborted at its deadline, five periods
+   got no round, and the next round published. The timeout is shorter than the default period of 300 s.
+2. **Answers are late while 9,000 sites reconnect at once.** After everything lost power, 9,117 of 18,070
+   undecided answers took over 200 ms, against 65 of 41,961 with 1,800 sites. The generators lagged by up to
+   492 ms in that run, and their share of the delay is unknown. `gateway_deadline` exempts that period.
+3. **South stalled for 0.25 s in seed 62**, with 458 misses, 117 of them `overloaded`. It had no fault or
+   election, and its leader retransmitted nothing. The cause is unknown. The manual's table counts these
+   misses under central's leader, which had lost power 14 s earlier.
+4. **Seed 61's 12 overdue answers came within 0.1 s, before any fault**, and took at most 269 ms. In that second
+   coast elected a leader, and 17 of the 18 machines retransmitted. Seed 62's was an unanswered request of an
+   idle site, 21 s after a machine of its region lost power.
+5. **The uvloop tracebacks recurred** on two load machines, 2,020 in all, while seed 61's sites connected.
+
+Seed 62's timeline put its one cut 2.9 s too early, so the two checks of a cut saw only its first half. The
+manual's figures for it were recomputed from the exported first attempts: no miss in 123,935 requests.
+
 ## Promises outside the checker
 A second reviewer checked three of them at c567858 with separate scripts, through the Python client and the
 command line. The clusters were local, with at most 500 new shifts a second, no delay and no partition.
