@@ -23,7 +23,6 @@ from typing import NamedTuple
 import numpy as np
 
 from cerise.bench.network import WideAreaNetwork
-from cerise.client import wire
 from cerise.cluster.local import LocalCluster
 from cerise.cluster.provisioning import initialize_cluster
 from cerise.config.alliance import Role
@@ -31,8 +30,9 @@ from cerise.config.topology_file import parse_topology
 from cerise.identity.credentials import load_default_token
 from cerise.identity.principal import TokenRole
 from cerise.identity.tls import create_site_context, get_server_name
-from cerise.reservations.codes import INTERVAL_SECONDS, Kind, Reason, Status
-from cerise.reservations.records import ANSWER_DTYPE, OPERATION_DTYPE, Records, join_records
+from cerise.protocol import wire
+from cerise.protocol.codes import INTERVAL_SECONDS, Kind, Reason, Status
+from cerise.protocol.records import ANSWER_DTYPE, OPERATION_DTYPE, Records, join_records
 
 TOPOLOGY = parse_topology("""
 region = [{ name = "north", gateway_count = 1 }, { name = "south", gateway_count = 1 }]

@@ -7,10 +7,10 @@ import time
 
 import numpy as np
 
-from cerise.client.wire import ANSWER_RECORD, REQUEST_RECORD
 from cerise.gateway.dispatcher import Dispatcher
-from cerise.reservations.codes import Kind, Reason, Status
-from cerise.reservations.records import OPERATION_DTYPE, create_answers
+from cerise.protocol.codes import Kind, Reason, Status
+from cerise.protocol.records import OPERATION_DTYPE, create_answers
+from cerise.protocol.wire import ANSWER_RECORD, REQUEST_RECORD
 
 BATCH_COUNT = 3000
 

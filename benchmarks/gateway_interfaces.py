@@ -18,7 +18,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from cerise.client import Client, ShiftRequest, wire
+from cerise.client import Client, ShiftRequest
 from cerise.cluster.local import LocalCluster
 from cerise.cluster.provisioning import initialize_cluster
 from cerise.config.alliance import Role
@@ -26,8 +26,9 @@ from cerise.config.topology_file import parse_topology
 from cerise.identity.credentials import load_default_token
 from cerise.identity.principal import TokenRole
 from cerise.identity.tls import create_site_context, get_server_name
-from cerise.reservations.codes import INTERVAL_SECONDS, Kind, Status
-from cerise.reservations.records import ANSWER_DTYPE, OPERATION_DTYPE
+from cerise.protocol import wire
+from cerise.protocol.codes import INTERVAL_SECONDS, Kind, Status
+from cerise.protocol.records import ANSWER_DTYPE, OPERATION_DTYPE
 
 OPERATOR_COUNT = 14
 FRAME_SIZE = 1000

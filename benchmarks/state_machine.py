@@ -10,10 +10,10 @@ from collections import Counter
 
 import numpy as np
 
+from cerise.protocol.codes import INTERVAL_MS, Kind
+from cerise.protocol.records import OPERATION_DTYPE, view_bytes
 from cerise.reservations.batch import FORMAT_VERSION, Batch, Chunk, Configuration
-from cerise.reservations.codes import INTERVAL_MS, Kind
 from cerise.reservations.precompile import load_kernels
-from cerise.reservations.records import OPERATION_DTYPE, view_bytes
 from cerise.reservations.state_machine import StateMachine
 
 START_INTERVAL = 6_000_000

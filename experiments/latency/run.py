@@ -14,7 +14,7 @@ import numpy as np
 from alternation import WINDOW_SECONDS
 
 from cerise.bench.shifts.history import REQUEST_DTYPE, Action, map_rows
-from cerise.reservations.codes import Status
+from cerise.protocol.codes import Status
 
 # A request that is sent this close to the end of a window may be decided in the next one.
 _SWITCH_MARGIN_SECONDS = 0.05

@@ -7,8 +7,8 @@ import numpy as np
 from cerise.bench.shifts.history import REQUEST_DTYPE, Action
 from cerise.config.routes import MAX_ROUTE_LENGTH
 from cerise.config.topology_file import parse_topology
-from cerise.reservations.codes import NO_DIRECTION, Status
-from cerise.reservations.records import Records
+from cerise.protocol.codes import NO_DIRECTION, Status
+from cerise.protocol.records import Records
 from tests.support.clusters import format_topology
 
 TOPOLOGY = parse_topology(format_topology())

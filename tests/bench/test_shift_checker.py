@@ -18,8 +18,8 @@ from cerise.bench.shifts.line_loads import (
 from cerise.bench.shifts.line_state import LineState
 from cerise.bench.shifts.report import count_wrong_totals
 from cerise.bench.shifts.statistics import Statistics
-from cerise.reservations.codes import Reason, Status
-from cerise.reservations.records import ANSWER_DTYPE, Records
+from cerise.protocol.codes import Reason, Status
+from cerise.protocol.records import ANSWER_DTYPE, Records
 from tests.bench.histories import (
     CENTRAL_TO_SOUTH,
     NORTH_TO_CENTRAL,

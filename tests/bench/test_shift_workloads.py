@@ -14,7 +14,7 @@ from cerise.bench.shifts.workload import Mix, Workload, generate_partition
 from cerise.config.routes import compute_routes
 from cerise.config.topology_file import load_topology
 from cerise.errors import InputError
-from cerise.reservations.records import Records
+from cerise.protocol.records import Records
 from tests.bench.histories import TOPOLOGY, TRACE_HEADER
 
 WORKLOAD = Workload(

@@ -6,10 +6,10 @@ import numpy as np
 import pytest
 
 from cerise.client.export import ExportQuery, create_shift_table
-from cerise.client.shifts import ShiftCodec, create_shift_id, parse_shift_id
 from cerise.config.topology_file import load_topology
-from cerise.reservations.codes import NO_DIRECTION, STAMP_COUNTER_BITS, Status
-from cerise.reservations.records import SHIFT_DTYPE
+from cerise.protocol.codes import NO_DIRECTION, STAMP_COUNTER_BITS, Status
+from cerise.protocol.records import SHIFT_DTYPE
+from cerise.protocol.shifts import ShiftCodec, create_shift_id, parse_shift_id
 
 START = datetime(2030, 1, 1, 14, tzinfo=UTC)
 

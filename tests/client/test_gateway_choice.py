@@ -7,12 +7,13 @@ import msgspec
 import pytest
 
 from cerise.bench.faults import site_link
-from cerise.client import AsyncClient, connector, wire
-from cerise.client.wire import SiteFrame, encode_frame
+from cerise.client import AsyncClient, connector
 from cerise.config.alliance import Role
 from cerise.gateway.request_table import create_rejections
 from cerise.identity.tls import NodeTls, create_site_context
-from cerise.reservations.codes import Reason
+from cerise.protocol import wire
+from cerise.protocol.codes import Reason
+from cerise.protocol.wire import SiteFrame, encode_frame
 from cerise.transport.tls_server import TlsServer
 from tests.support.clusters import create_cluster, format_topology, issue_test_token
 from tests.support.event_loop import run_in_loop, wait_until_true

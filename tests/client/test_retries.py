@@ -9,14 +9,15 @@ import msgspec
 import numpy as np
 import pytest
 
-from cerise.client import AsyncClient, Shift, ShiftRequest, wire
-from cerise.client.wire import SiteFrame, encode_frame
+from cerise.client import AsyncClient, Shift, ShiftRequest
 from cerise.cluster.local import LocalCluster
 from cerise.errors import InputError
 from cerise.gateway.request_table import create_rejections
 from cerise.identity.tls import NodeTls
-from cerise.reservations.codes import Defect, Flag, Kind, Reason, Status
-from cerise.reservations.records import ANSWER_DTYPE
+from cerise.protocol import wire
+from cerise.protocol.codes import Defect, Flag, Kind, Reason, Status
+from cerise.protocol.records import ANSWER_DTYPE
+from cerise.protocol.wire import SiteFrame, encode_frame
 from cerise.transport.tls_server import AcceptedStream, TlsServer
 from tests.support.clusters import create_cluster, format_topology, issue_test_token
 

@@ -20,13 +20,13 @@ import msgspec
 import numpy as np
 
 from cerise.client import Client, ShiftRequest
-from cerise.client.changes import LimitChange
 from cerise.cluster.local import LocalCluster
 from cerise.cluster.roles import RESERVATION_ROLES
 from cerise.config.alliance import Role
 from cerise.identity.principal import TokenRole
 from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
 from cerise.learning.synthetic import generate_history
+from cerise.protocol.changes import LimitChange
 from cerise.rounds.blocking import call_aggregators
 from tests.support.clusters import (
     create_cluster,

@@ -7,8 +7,6 @@ import msgspec
 import numpy as np
 import pytest
 
-from cerise.client import wire
-from cerise.client.shifts import ShiftCodec
 from cerise.errors import InputError
 from cerise.identity.authority import verify_first_manifest
 from cerise.learning.forecast import load_policy
@@ -16,8 +14,10 @@ from cerise.learning.history.series import SeriesKind
 from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
 from cerise.learning.ledger import load_ledger
 from cerise.learning.optimizer import decode_state
+from cerise.protocol import wire
+from cerise.protocol.codes import INTERVAL_SECONDS
+from cerise.protocol.shifts import ShiftCodec
 from cerise.raft.inspection import inspect_storage
-from cerise.reservations.codes import INTERVAL_SECONDS
 from cerise.reservations.replica import Replica
 from cerise.rounds.aggregator.chunk_store import ChunkStore
 from cerise.rounds.certificates import verify_model_certificate

@@ -14,7 +14,7 @@ from cerise.bench.faults.record import (
     concatenate_rows,
     select_rows,
 )
-from cerise.reservations.codes import Kind, Reason, Status
+from cerise.protocol.codes import Kind, Reason, Status
 
 FORGERIES = []
 

@@ -14,7 +14,7 @@ from cerise.bench.faults.record import (
 from cerise.bench.faults.shift_checks import ShiftHistory
 from cerise.bench.faults.timing import Timeline
 from cerise.config.topology_file import parse_topology
-from cerise.reservations.codes import Kind, Reason, Status
+from cerise.protocol.codes import Kind, Reason, Status
 from tests.support.clusters import format_topology
 
 CENTRAL, SOUTH = 1, 2

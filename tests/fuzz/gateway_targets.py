@@ -13,15 +13,14 @@ from unittest import mock
 
 import msgspec
 
-from cerise.client import wire
-from cerise.client.shifts import create_shift_id
 from cerise.errors import InputError, UnavailableError
 from cerise.gateway.http.application import create_application
 from cerise.gateway.http.rounds import RoundEndpoints
 from cerise.gateway.services import GatewayServices
 from cerise.gateway.site_connection import SiteConnection
 from cerise.identity.tokens import TokenRole
-from cerise.reservations import control
+from cerise.protocol import control, wire
+from cerise.protocol.shifts import create_shift_id
 from cerise.runtime.context import NodeContext
 from cerise.transport.streams import StreamHandler
 from tests.gateway.support import encode_record

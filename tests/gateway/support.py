@@ -9,12 +9,13 @@ import time
 from datetime import UTC, datetime, timedelta
 from typing import Any
 
-from cerise.client import Client, ShiftRequest, create_shift_id, wire
-from cerise.client.shifts import parse_shift_id
+from cerise.client import Client, ShiftRequest, create_shift_id
 from cerise.cluster.local import LocalCluster
 from cerise.identity.tls import create_site_context, get_server_name
 from cerise.identity.tokens import TokenRole
-from cerise.reservations.codes import INTERVAL_SECONDS, Kind
+from cerise.protocol import wire
+from cerise.protocol.codes import INTERVAL_SECONDS, Kind
+from cerise.protocol.shifts import parse_shift_id
 from tests.support.clusters import issue_test_token
 
 TIMEOUT_SECONDS = 30

@@ -6,7 +6,7 @@ from cerise.config.topology_file import parse_topology
 from cerise.errors import AuthorizationError
 from cerise.gateway.authorization import restrict_filter
 from cerise.identity.principal import Principal, TokenRole
-from cerise.reservations.control import ShiftFilter
+from cerise.protocol.control import ShiftFilter
 from tests.support.clusters import format_topology
 
 TOPOLOGY = parse_topology(format_topology())

@@ -11,11 +11,11 @@ from pathlib import Path
 
 import pytest
 
-from cerise.client import wire
-from cerise.client.wire import FRAME_HEADER, SiteFrame, encode_frame
 from cerise.cluster.local import LocalCluster
 from cerise.identity.tokens import TokenRole
-from cerise.reservations.codes import INTERVAL_SECONDS, Defect, Kind, Reason, Status
+from cerise.protocol import wire
+from cerise.protocol.codes import INTERVAL_SECONDS, Defect, Kind, Reason, Status
+from cerise.protocol.wire import FRAME_HEADER, SiteFrame, encode_frame
 from tests.gateway.support import RawSite, connect_tls, create_client, encode_record
 from tests.support.clusters import issue_test_token, run_cerise, wait_until
 

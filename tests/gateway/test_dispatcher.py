@@ -6,12 +6,12 @@ from collections import Counter
 import numpy as np
 import pytest
 
-from cerise.client.wire import ANSWER_RECORD, REQUEST_RECORD, Answer
 from cerise.gateway.admission import MAX_LIMIT, MIN_LIMIT, AdmissionControl
 from cerise.gateway.dispatcher import TICK_SECONDS, Dispatcher
 from cerise.gateway.request_table import CAPACITY
-from cerise.reservations.codes import Defect, Flag, Kind, Reason, Status
-from cerise.reservations.records import ANSWER_DTYPE, OPERATION_DTYPE, Records, create_answers
+from cerise.protocol.codes import Defect, Flag, Kind, Reason, Status
+from cerise.protocol.records import ANSWER_DTYPE, OPERATION_DTYPE, Records, create_answers
+from cerise.protocol.wire import ANSWER_RECORD, REQUEST_RECORD, Answer
 
 SITE_KEY = 3 << 24 | 17
 

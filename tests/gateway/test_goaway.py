@@ -6,8 +6,8 @@ from pathlib import Path
 
 import pytest
 
-from cerise.client import wire
 from cerise.cluster.local import LocalCluster
+from cerise.protocol import wire
 from tests.gateway.support import RawSite, encode_record
 from tests.support.clusters import (
     format_topology,

@@ -1,7 +1,7 @@
 """What a gateway and its replicas keep or reveal before and after a token check."""
 
-from cerise.client import wire
 from cerise.cluster.local import LocalCluster
+from cerise.protocol import wire
 from tests.gateway.support import RawSite, call_api, encode_record
 from tests.support.clusters import issue_test_token
 from tests.support.secrets import count_exposed_secrets, read_diagnostics

@@ -10,8 +10,7 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from cerise.client import AsyncClient, channel, connector, manifest, wire
-from cerise.client.wire import SiteFrame, encode_frame
+from cerise.client import AsyncClient, channel, connector, manifest
 from cerise.cluster.joining import create_request, install_approval
 from cerise.cluster.local import LocalCluster
 from cerise.cluster.membership import apply_topology, approve_requests
@@ -21,6 +20,8 @@ from cerise.config.topology_file import parse_topology
 from cerise.errors import InputError, UnavailableError
 from cerise.identity.principal import TokenRole
 from cerise.identity.tls import NodeTls, create_admin_context, get_server_name
+from cerise.protocol import wire
+from cerise.protocol.wire import SiteFrame, encode_frame
 from cerise.runtime.gossip import pull_update
 from cerise.site.controller import Site
 from cerise.site.forecasts import ForecastSource

@@ -3,8 +3,8 @@
 from typing import NamedTuple
 
 from cerise.client.export import ExportQuery
+from cerise.protocol.codes import STAMP_COUNTER_BITS, Reason, Status
 from cerise.reservations import control_service
-from cerise.reservations.codes import STAMP_COUNTER_BITS, Reason, Status
 
 
 class ExportRow(NamedTuple):

@@ -1,6 +1,6 @@
 """The steps of a forced recovery in a ScriptedGrid."""
 
-from cerise.reservations.control import ConfirmLimits
+from cerise.protocol.control import ConfirmLimits
 from cerise.reservations.validation import check_change
 from tests.reservations.support import create_change
 

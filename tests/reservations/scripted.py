@@ -2,10 +2,10 @@
 
 import numpy as np
 
+from cerise.protocol.codes import INTERVAL_MS, Kind, Status
+from cerise.protocol.records import OPERATION_DTYPE, join_records, view_bytes
 from cerise.reservations.batch import FORMAT_VERSION, Batch, Chunk, create_configuration
-from cerise.reservations.codes import INTERVAL_MS, Kind, Status
 from cerise.reservations.leader.bulk_work import BulkWork, create_directives
-from cerise.reservations.records import OPERATION_DTYPE, join_records, view_bytes
 from cerise.reservations.snapshots import Snapshotter, restore_machine
 from cerise.reservations.state_machine import StateMachine
 from tests.reservations.support import MemoryStorage, change_fields, create_alliance, create_request

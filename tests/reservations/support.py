@@ -9,8 +9,8 @@ from cerise.config.alliance import Alliance, Node, Role
 from cerise.config.reservations import ReservationSettings
 from cerise.config.topology import Line, Operator, Region, Topology
 from cerise.errors import StorageError
-from cerise.reservations.codes import SITE_INDEX_BITS, Kind
-from cerise.reservations.records import OPERATION_DTYPE, view_bytes
+from cerise.protocol.codes import SITE_INDEX_BITS, Kind
+from cerise.protocol.records import OPERATION_DTYPE, view_bytes
 
 NORTH, CENTRAL, SOUTH = range(3)
 CHAIN = ((NORTH, CENTRAL), (CENTRAL, SOUTH))

@@ -3,8 +3,8 @@
 import pytest
 
 from cerise.errors import InputError
-from cerise.reservations.codes import INTERVAL_MS, Flag, Kind, Reason, Status
-from cerise.reservations.control import ChangeResult, Excess, SetClosed, SetLimit, SetQuota
+from cerise.protocol.codes import INTERVAL_MS, Flag, Kind, Reason, Status
+from cerise.protocol.control import ChangeResult, Excess, SetClosed, SetLimit, SetQuota
 from cerise.reservations.lines import MAX_CHANGE_COUNT
 from cerise.reservations.validation import check_change
 from tests.reservations.scripted import START_INTERVAL, ScriptedGrid

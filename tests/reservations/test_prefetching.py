@@ -8,12 +8,12 @@ from collections import Counter
 import numpy as np
 import pytest
 
+from cerise.protocol.codes import Kind, Reason, Status
+from cerise.protocol.records import ANSWER_DTYPE, view_bytes, view_operations
 from cerise.reservations.batch import FORMAT_VERSION, Batch
-from cerise.reservations.codes import Kind, Reason, Status
 from cerise.reservations.leader.bulk_work import create_directives
 from cerise.reservations.leader.cold_requests import ColdRequests
 from cerise.reservations.prefetcher import Prefetcher
-from cerise.reservations.records import ANSWER_DTYPE, view_bytes, view_operations
 from cerise.reservations.store.directory import DirectoryStorage
 from tests.reservations.scripted import ScriptedGrid
 from tests.reservations.support import CENTRAL, NORTH, change_fields

@@ -3,9 +3,9 @@
 import pytest
 
 from cerise.errors import InputError
+from cerise.protocol.codes import INTERVAL_MS, Kind, Reason, Status
+from cerise.protocol.control import SetClosed, SetLimit
 from cerise.reservations.batch import create_configuration
-from cerise.reservations.codes import INTERVAL_MS, Kind, Reason, Status
-from cerise.reservations.control import SetClosed, SetLimit
 from cerise.reservations.validation import check_change
 from tests.reservations.exports import read_export
 from tests.reservations.recovery import (

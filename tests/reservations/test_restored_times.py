@@ -4,10 +4,10 @@ import itertools
 
 import pytest
 
-from cerise.client.events import merge_pages
-from cerise.client.shifts import ShiftCodec
-from cerise.reservations.codes import INTERVAL_MS, Flag, Kind, Reason, Status
-from cerise.reservations.control import SetLimit
+from cerise.protocol.codes import INTERVAL_MS, Flag, Kind, Reason, Status
+from cerise.protocol.control import SetLimit
+from cerise.protocol.events import merge_pages
+from cerise.protocol.shifts import ShiftCodec
 from cerise.reservations.events import read_events
 from tests.reservations.exports import read_export
 from tests.reservations.recovery import force_recovery, resend_records

@@ -14,7 +14,6 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from cerise.client.shifts import create_shift_id, parse_shift_id
 from cerise.cluster.local import LocalCluster
 from cerise.config.alliance import Revocation, load_alliance, read_manifest
 from cerise.errors import AuthorizationError, CeriseError, InputError, UnavailableError
@@ -24,13 +23,14 @@ from cerise.identity.tls import (
     create_site_context,
     get_node_identity,
 )
+from cerise.protocol import control
+from cerise.protocol.codes import INTERVAL_SECONDS, Kind
+from cerise.protocol.records import OPERATION_DTYPE
+from cerise.protocol.replica_wire import CONTROL_CALL_METHOD, FrameKind
+from cerise.protocol.shifts import create_shift_id, parse_shift_id
 from cerise.raft import messages
-from cerise.reservations import control
 from cerise.reservations.batch import STREAM_FRAME_KIND, Chunk, StreamFrame, encode_message
-from cerise.reservations.codes import INTERVAL_SECONDS, Kind
-from cerise.reservations.gateway_protocol import CONTROL_CALL_METHOD, FrameKind
 from cerise.reservations.kernels.layout import RING_LENGTH
-from cerise.reservations.records import OPERATION_DTYPE
 from cerise.runtime.gossip import Update, publish_update
 from cerise.transport import Connection, Router, open_connection
 from tests.support.clusters import create_cluster, format_topology, wait_until

@@ -8,10 +8,10 @@ import pytest
 from msgspec.structs import replace
 
 from cerise.errors import CeriseError, StorageError
+from cerise.protocol.codes import INTERVAL_MS, Kind, Reason, Status
+from cerise.protocol.records import SHIFT_DTYPE, join_records
 from cerise.reservations import events
 from cerise.reservations.batch import create_configuration, decode_batch, encode_message
-from cerise.reservations.codes import INTERVAL_MS, Kind, Reason, Status
-from cerise.reservations.records import SHIFT_DTYPE, join_records
 from cerise.reservations.store import sealing, view
 from cerise.reservations.store.directory import DirectoryStorage
 from tests.reservations.scripted import ScriptedGrid

@@ -5,8 +5,8 @@ from unittest.mock import patch
 import pytest
 
 from cerise.errors import CeriseError, StorageError
+from cerise.protocol.codes import Kind, Status
 from cerise.reservations import snapshots
-from cerise.reservations.codes import Kind, Status
 from tests.reservations import scripted
 from tests.reservations.exports import read_export
 from tests.reservations.recovery import force_recovery, resend_records

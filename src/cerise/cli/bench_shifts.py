@@ -17,9 +17,9 @@ from cerise.bench.shifts.report import build_report
 from cerise.bench.shifts.run import run_shard
 from cerise.bench.shifts.workload import Mix, Workload
 from cerise.cli.common import format_option, format_table, print_result
-from cerise.client.wire import MAX_RECORDS_PER_FRAME
 from cerise.config.units import parse_duration_seconds, parse_time_seconds
 from cerise.errors import CeriseError, InputError
+from cerise.protocol.wire import MAX_RECORDS_PER_FRAME
 
 _DEFAULT_DURATION_SECONDS = 20.0
 _DEFAULT_ROUND_TRIP_MS = 30.0

@@ -13,13 +13,13 @@ import click
 
 from cerise.cli.common import cluster_option, format_option
 from cerise.client import AsyncClient
-from cerise.client.shifts import MAX_INTERVAL, parse_start_seconds
 from cerise.config.alliance import load_alliance
 from cerise.config.units import format_time, parse_duration_seconds, parse_time_seconds
 from cerise.errors import AuthorizationError, InputError
 from cerise.identity.credentials import load_default_token
 from cerise.identity.principal import MAX_TOKEN_LENGTH, TokenRole
-from cerise.reservations.codes import INTERVAL_SECONDS
+from cerise.protocol.codes import INTERVAL_SECONDS
+from cerise.protocol.shifts import MAX_INTERVAL, parse_start_seconds
 
 REFUSED_EXIT_CODE = 3
 

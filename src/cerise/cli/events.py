@@ -15,12 +15,12 @@ from cerise.cli.client_options import (
 )
 from cerise.cli.common import format_table, is_json_selected, print_result
 from cerise.client import AsyncClient
-from cerise.client.events import EventBatch, ShiftEvent, format_cursor, get_start_stamps
-from cerise.client.lines import select_directions
 from cerise.config.units import format_power
 from cerise.errors import UnavailableError
 from cerise.identity.principal import TokenRole
-from cerise.reservations.control import MAX_PAGE_ROW_COUNT
+from cerise.protocol.control import MAX_PAGE_ROW_COUNT
+from cerise.protocol.events import EventBatch, ShiftEvent, format_cursor, get_start_stamps
+from cerise.protocol.lines import select_directions
 
 _POLL_SECONDS = 0.25
 _HEADER = ("TIME", "ID", "SITE", "STATUS", "REASON", "FROM", "TO", "POWER", "START", "END")

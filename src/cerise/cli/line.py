@@ -21,12 +21,12 @@ from cerise.cli.client_options import (
 )
 from cerise.cli.common import format_table, print_result
 from cerise.client import ClosureChange, LimitChange, LimitConfirmation, QuotaChange
-from cerise.client.changes import LineChange
-from cerise.client.lines import LineChangeResult, LineListing, LineStatus, select_directions
 from cerise.config.units import format_power, parse_power_kw
 from cerise.errors import CeriseError, UnavailableError
 from cerise.identity.principal import TokenRole
-from cerise.reservations.codes import INTERVAL_SECONDS
+from cerise.protocol.changes import LineChange
+from cerise.protocol.codes import INTERVAL_SECONDS
+from cerise.protocol.lines import LineChangeResult, LineListing, LineStatus, select_directions
 
 _READ_ROLES = (TokenRole.OPERATOR, TokenRole.SITE, TokenRole.VIEWER)
 _MAX_PRINTED_EXCESS_COUNT = 12

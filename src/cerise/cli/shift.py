@@ -17,10 +17,10 @@ from cerise.cli.client_options import (
 )
 from cerise.cli.common import format_option, print_result
 from cerise.client import Shift, ShiftRequest, create_shift_id
-from cerise.client.shifts import parse_id_time_seconds
 from cerise.config.units import format_power, parse_power_kw
 from cerise.errors import InputError, UnavailableError
 from cerise.identity.principal import TokenRole
+from cerise.protocol.shifts import parse_id_time_seconds
 
 _source_option = click.option(
     "--from", "source", help="The shift's source region. Default: ask every region."

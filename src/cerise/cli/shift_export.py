@@ -17,10 +17,10 @@ from cerise.cli.client_options import ClusterAccess
 from cerise.cli.common import is_json_selected, print_result
 from cerise.client import export
 from cerise.client.export import ExportQuery
-from cerise.client.lines import select_directions
-from cerise.client.shifts import ShiftCodec
 from cerise.errors import InputError
 from cerise.identity.principal import TokenRole
+from cerise.protocol.lines import select_directions
+from cerise.protocol.shifts import ShiftCodec
 
 MAX_JSON_ROW_COUNT = 100_000
 _SUFFIXES = (".csv", ".parquet")

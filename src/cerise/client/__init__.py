@@ -2,9 +2,9 @@
 
 from cerise.client.async_client import AsyncClient
 from cerise.client.blocking import Client
-from cerise.client.changes import ClosureChange, LimitChange, LimitConfirmation, QuotaChange
-from cerise.client.shifts import Shift, ShiftRequest, create_shift_id
 from cerise.config.alliance import load_alliance
+from cerise.protocol.changes import ClosureChange, LimitChange, LimitConfirmation, QuotaChange
+from cerise.protocol.shifts import Shift, ShiftRequest, create_shift_id
 
 __all__ = [
     "AsyncClient",

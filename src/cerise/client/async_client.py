@@ -8,25 +8,24 @@ from typing import Self, TypeVar
 
 import msgspec
 
-from cerise.client import events, lines
-from cerise.client.changes import LineChange, convert_to_interval, encode_change
 from cerise.client.channel import RegionChannel
-from cerise.client.health import RegionHealth
 from cerise.client.manifest import ManifestTracker
 from cerise.client.revocations import RevocationCallback, RevocationHandler
-from cerise.client.shifts import (
+from cerise.concurrency import cancel_tasks
+from cerise.config.alliance import Alliance
+from cerise.errors import AuthorizationError, InputError, UnavailableError
+from cerise.identity.principal import TokenRole, read_unverified_principal
+from cerise.protocol import control, events, lines
+from cerise.protocol.changes import LineChange, convert_to_interval, encode_change
+from cerise.protocol.codes import Kind
+from cerise.protocol.health import RegionHealth
+from cerise.protocol.shifts import (
     RequestFields,
     Shift,
     ShiftRequest,
     encode_reference,
     get_unix_seconds,
 )
-from cerise.concurrency import cancel_tasks
-from cerise.config.alliance import Alliance
-from cerise.errors import AuthorizationError, InputError, UnavailableError
-from cerise.identity.principal import TokenRole, read_unverified_principal
-from cerise.reservations import control
-from cerise.reservations.codes import Kind
 
 DEFAULT_TIMEOUT_SECONDS = 5.0
 _BATCH_SIZE = 500

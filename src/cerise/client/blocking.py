@@ -8,9 +8,9 @@ from pathlib import Path
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 from cerise.client.async_client import DEFAULT_TIMEOUT_SECONDS, AsyncClient
-from cerise.client.shifts import Shift
 from cerise.concurrency import cancel_tasks
 from cerise.config.alliance import Alliance
+from cerise.protocol.shifts import Shift
 
 _Parameters = ParamSpec("_Parameters")
 _Result = TypeVar("_Result")

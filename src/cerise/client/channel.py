@@ -15,11 +15,11 @@ from cerise.client.connector import (
     GatewayConnector,
 )
 from cerise.client.manifest import ManifestTracker
-from cerise.client.shifts import RequestFields, Shift, format_shift_id
-from cerise.client.wire import Answer
 from cerise.errors import AuthorizationError, CeriseError, UnavailableError
-from cerise.reservations.codes import Defect, Reason, Status
-from cerise.reservations.control import ControlCall
+from cerise.protocol.codes import Defect, Reason, Status
+from cerise.protocol.control import ControlCall
+from cerise.protocol.shifts import RequestFields, Shift, format_shift_id
+from cerise.protocol.wire import Answer
 
 _Result = TypeVar("_Result")
 

@@ -6,13 +6,13 @@ from collections.abc import Awaitable, Callable, Sequence
 
 import msgspec
 
-from cerise.client import wire
 from cerise.client.manifest import ManifestTracker
-from cerise.client.shifts import RequestFields
-from cerise.client.wire import Answer, FailureCode, SiteFrame, encode_frame
 from cerise.config.alliance import Node
 from cerise.errors import AuthorizationError, CeriseError, InputError, UnavailableError
 from cerise.identity.tls import get_server_name, is_peer_key_revoked
+from cerise.protocol import wire
+from cerise.protocol.shifts import RequestFields
+from cerise.protocol.wire import Answer, FailureCode, SiteFrame, encode_frame
 
 _TAG_MASK = (1 << 32) - 1
 _ERROR_TYPES = {

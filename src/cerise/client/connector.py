@@ -10,9 +10,9 @@ from typing import Any
 
 from cerise.client.connection import GatewayConnection
 from cerise.client.manifest import ManifestTracker
-from cerise.client.wire import Answer
 from cerise.config.alliance import Node, Role
 from cerise.errors import CeriseError, UnavailableError
+from cerise.protocol.wire import Answer
 
 # The first attempt is short, to get past a paused gateway. Later ones wait out a reconnect storm.
 _MIN_CONNECT_TIMEOUT_SECONDS = 1.0

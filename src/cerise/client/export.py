@@ -9,12 +9,10 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from cerise.client.changes import convert_to_interval
-from cerise.client.lines import get_operator_name
-from cerise.client.shifts import ShiftCodec, get_unix_seconds
 from cerise.config.routes import MAX_ROUTE_LENGTH
 from cerise.config.topology import MAX_OPERATOR_COUNT, MAX_REGION_COUNT, Topology
-from cerise.reservations.codes import (
+from cerise.protocol.changes import convert_to_interval
+from cerise.protocol.codes import (
     INTERVAL_MS,
     INTERVAL_SECONDS,
     SITE_INDEX_BITS,
@@ -22,8 +20,10 @@ from cerise.reservations.codes import (
     Reason,
     Status,
 )
-from cerise.reservations.control import ShiftFilter
-from cerise.reservations.records import SHIFT_DTYPE, Records
+from cerise.protocol.control import ShiftFilter
+from cerise.protocol.lines import get_operator_name
+from cerise.protocol.records import SHIFT_DTYPE, Records
+from cerise.protocol.shifts import ShiftCodec, get_unix_seconds
 
 _KW_MS_PER_MWH = 1000 * 3_600_000
 _NEVER_MS = 2**62

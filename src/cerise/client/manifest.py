@@ -4,10 +4,10 @@ import logging
 from collections.abc import Callable
 from pathlib import Path
 
-from cerise.client.shifts import ShiftCodec
 from cerise.config.alliance import Alliance, load_alliance
 from cerise.errors import CeriseError
 from cerise.identity.tls import AllianceContext, create_site_context
+from cerise.protocol.shifts import ShiftCodec
 
 # Loading the authority's certificate takes milliseconds, and a process may have many clients.
 _tls_contexts: dict[str, AllianceContext] = {}

@@ -7,9 +7,9 @@ import logging
 from collections.abc import Awaitable, Callable, Coroutine, Iterator
 from typing import Any
 
-from cerise.client.shifts import Shift
 from cerise.concurrency import cancel_tasks
 from cerise.errors import AuthorizationError
+from cerise.protocol.shifts import Shift
 
 RevocationCallback = Callable[[Shift], Awaitable[None] | None]
 

@@ -9,11 +9,11 @@ from typing import TypeVar
 import msgspec
 
 from cerise.client import AsyncClient
-from cerise.client.health import LATENCY_BOUNDS_SECONDS, RegionHealth
-from cerise.client.lines import LineListing
 from cerise.config.alliance import Node, Role
 from cerise.errors import UnavailableError
 from cerise.identity.tls import create_site_context, get_server_name
+from cerise.protocol.health import LATENCY_BOUNDS_SECONDS, RegionHealth
+from cerise.protocol.lines import LineListing
 from cerise.rounds.distribution.protocol import SITES_PATH
 from cerise.rounds.records import RoundReport
 from cerise.transport.http.client import HttpsConnection

@@ -11,7 +11,7 @@ from cerise.client import AsyncClient
 from cerise.config.training import THRESHOLD
 from cerise.crypto.chunks import HEADER, ChunkKind
 from cerise.errors import UnavailableError
-from cerise.reservations.codes import HORIZON_INTERVAL_COUNT
+from cerise.protocol.codes import HORIZON_INTERVAL_COUNT
 from cerise.rounds.client import RoundClient
 from cerise.rounds.records import RoundSummary
 from cerise.rounds.signing import VerificationError

@@ -15,7 +15,6 @@ import uvloop
 
 from cerise.bench.shifts.workload import compute_pair_shares
 from cerise.client import AsyncClient, ShiftRequest
-from cerise.client.shifts import get_interval_start
 from cerise.cluster.local import LocalCluster
 from cerise.cluster.precompile import precompile_kernels
 from cerise.concurrency import run_all, run_until_first
@@ -33,7 +32,8 @@ from cerise.identity.credentials import load_default_token
 from cerise.identity.principal import TokenRole
 from cerise.identity.tls import create_admin_context
 from cerise.learning.model import ModelLayout
-from cerise.reservations.codes import INTERVAL_SECONDS
+from cerise.protocol.codes import INTERVAL_SECONDS
+from cerise.protocol.shifts import get_interval_start
 from cerise.rounds.client import RoundClient
 from cerise.site.simulator import SiteSimulator, issue_identities
 

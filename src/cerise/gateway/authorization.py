@@ -4,12 +4,12 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from cerise.client.changes import MAX_ACTOR_LENGTH, MAX_CHANGE_ID_LENGTH, MAX_REASON_LENGTH
 from cerise.config.topology import Topology
 from cerise.errors import AuthorizationError, InputError
 from cerise.identity.principal import Principal, TokenRole
-from cerise.reservations.codes import SITE_INDEX_BITS
-from cerise.reservations.control import Change, DirectionReport, ShiftFilter
+from cerise.protocol.changes import MAX_ACTOR_LENGTH, MAX_CHANGE_ID_LENGTH, MAX_REASON_LENGTH
+from cerise.protocol.codes import SITE_INDEX_BITS
+from cerise.protocol.control import Change, DirectionReport, ShiftFilter
 
 _ChangeT = TypeVar("_ChangeT", bound=Change)
 

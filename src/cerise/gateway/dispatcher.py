@@ -10,7 +10,6 @@ from collections.abc import Callable, Iterable
 import numpy as np
 from numpy.typing import NDArray
 
-from cerise.client.wire import ANSWER_RECORD, REQUEST_RECORD
 from cerise.gateway.admission import AdmissionControl
 from cerise.gateway.metrics import AnswerStatistics
 from cerise.gateway.request_table import (
@@ -19,9 +18,10 @@ from cerise.gateway.request_table import (
     Slots,
     create_rejections,
 )
-from cerise.reservations.codes import SITE_INDEX_BITS, Defect, Flag, Reason, Status
-from cerise.reservations.gateway_protocol import MAX_REQUESTS_PER_FRAME
-from cerise.reservations.records import ANSWER_DTYPE, Records, create_answers
+from cerise.protocol.codes import SITE_INDEX_BITS, Defect, Flag, Reason, Status
+from cerise.protocol.records import ANSWER_DTYPE, Records, create_answers
+from cerise.protocol.replica_wire import MAX_REQUESTS_PER_FRAME
+from cerise.protocol.wire import ANSWER_RECORD, REQUEST_RECORD
 
 # How often the owner calls `handle_tick`.
 TICK_SECONDS = 0.005

@@ -8,8 +8,8 @@ import numpy as np
 from prometheus_client.core import CounterMetricFamily, HistogramMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from cerise.client.health import LATENCY_BOUNDS_SECONDS
-from cerise.reservations.codes import Status
+from cerise.protocol.codes import Status
+from cerise.protocol.health import LATENCY_BOUNDS_SECONDS
 
 _STATUS_BUFFER_BYTES = 1024
 

@@ -11,8 +11,8 @@ from cerise.errors import UnavailableError
 from cerise.gateway.dispatcher import Dispatcher
 from cerise.gateway.revocations import RevocationRegistry
 from cerise.identity.tls import get_node_identity
-from cerise.reservations.control import ControlCall, GetStatus, ReplicaStatus
-from cerise.reservations.gateway_protocol import CONTROL_CALL_METHOD, FrameKind, Leadership
+from cerise.protocol.control import ControlCall, GetStatus, ReplicaStatus
+from cerise.protocol.replica_wire import CONTROL_CALL_METHOD, FrameKind, Leadership
 from cerise.runtime.context import NodeContext
 from cerise.transport import Connection, Link, Router
 

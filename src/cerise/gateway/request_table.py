@@ -10,15 +10,15 @@ import secrets
 import numpy as np
 from numpy.typing import NDArray
 
-from cerise.client.wire import REQUEST_RECORD
-from cerise.reservations.codes import Reason, Status
-from cerise.reservations.records import (
+from cerise.protocol.codes import Reason, Status
+from cerise.protocol.records import (
     ANSWER_DTYPE,
     OPERATION_DTYPE,
     Records,
     create_answers,
     view_prefixes,
 )
+from cerise.protocol.wire import REQUEST_RECORD
 
 Slots = NDArray[np.int64]
 

@@ -2,8 +2,8 @@
 
 from collections.abc import Callable
 
-from cerise.client.wire import ANSWER_RECORD, Answer
-from cerise.reservations.codes import Flag
+from cerise.protocol.codes import Flag
+from cerise.protocol.wire import ANSWER_RECORD, Answer
 
 Subscriber = Callable[[bytes], None]
 

@@ -4,8 +4,6 @@ from collections import Counter
 
 import msgspec
 
-from cerise.client.health import RegionHealth
-from cerise.client.shifts import ShiftCodec
 from cerise.config.alliance import Alliance, Node
 from cerise.errors import UnavailableError
 from cerise.gateway import authorization
@@ -14,7 +12,9 @@ from cerise.gateway.replicas import ReplicaGroup
 from cerise.gateway.revocations import RevocationRegistry
 from cerise.identity.principal import Principal, TokenRole
 from cerise.identity.tokens import TokenVerifier
-from cerise.reservations.control import Change, ControlCall, GetStatus, LineReport, ListLines
+from cerise.protocol.control import Change, ControlCall, GetStatus, LineReport, ListLines
+from cerise.protocol.health import RegionHealth
+from cerise.protocol.shifts import ShiftCodec
 from cerise.runtime.context import NodeContext
 
 # For each operator and token role, so that an operator's sites cannot block its control room.

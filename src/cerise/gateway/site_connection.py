@@ -4,14 +4,14 @@ import asyncio
 
 import msgspec
 
-from cerise.client import wire
-from cerise.client.wire import FailureCode, SiteFrame, encode_frame
 from cerise.config.alliance import read_manifest
 from cerise.errors import AuthorizationError, CeriseError, InputError
 from cerise.gateway.authorization import get_site_key
 from cerise.gateway.services import MAX_CONCURRENT_CALL_COUNT, GatewayServices
 from cerise.identity.principal import Principal, TokenRole
-from cerise.reservations.control import ControlCall
+from cerise.protocol import wire
+from cerise.protocol.control import ControlCall
+from cerise.protocol.wire import FailureCode, SiteFrame, encode_frame
 from cerise.transport.tls_server import AcceptedStream
 
 _HEADER_SIZE = wire.FRAME_HEADER.size

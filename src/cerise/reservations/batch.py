@@ -5,8 +5,8 @@ import msgspec
 from cerise.config.alliance import Alliance
 from cerise.config.routes import Route, compute_routes
 from cerise.errors import CeriseError
-from cerise.reservations.control import LineChange
-from cerise.reservations.records import OPERATION_DTYPE
+from cerise.protocol.control import LineChange
+from cerise.protocol.records import OPERATION_DTYPE
 
 FORMAT_VERSION = 2
 # Kind 32 carried the messages of version 1.

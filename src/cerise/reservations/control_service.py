@@ -1,4 +1,4 @@
-"""Serves the calls of `cerise.reservations.control` on one replica."""
+"""Serves the calls of `cerise.protocol.control` on one replica."""
 
 import struct
 from collections.abc import Callable
@@ -7,14 +7,14 @@ import msgspec
 import numpy as np
 
 from cerise.errors import CeriseError, InputError, UnavailableError
-from cerise.reservations import control
-from cerise.reservations.codes import HORIZON_INTERVAL_COUNT, Flag
+from cerise.protocol import control
+from cerise.protocol.codes import HORIZON_INTERVAL_COUNT, Flag
+from cerise.protocol.records import view_bytes
 from cerise.reservations.events import read_events
 from cerise.reservations.kernels.layout import CLOSED_BIT, NO_QUOTA_KW, PAST_INTERVAL_COUNT
 from cerise.reservations.kernels.scanning import ANY, MAX_INTEGER, REFUSED_MASK, Selection
 from cerise.reservations.kernels.source_times import move_times_to_stamps
 from cerise.reservations.lines import FUTURE_INTERVAL_COUNT
-from cerise.reservations.records import view_bytes
 from cerise.reservations.replica import Replica
 from cerise.reservations.state_machine import StateMachine
 from cerise.reservations.store.sealed_file import MIN_KEY, Key

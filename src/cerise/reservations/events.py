@@ -2,10 +2,10 @@
 
 import numpy as np
 
-from cerise.reservations.codes import NO_DIRECTION, STAMP_COUNTER_BITS, Reason, Status
-from cerise.reservations.control import MAX_PAGE_ROW_COUNT, EventPage
+from cerise.protocol.codes import NO_DIRECTION, STAMP_COUNTER_BITS, Reason, Status
+from cerise.protocol.control import MAX_PAGE_ROW_COUNT, EventPage
+from cerise.protocol.records import Records, join_records, view_bytes
 from cerise.reservations.kernels.source_times import move_times_to_stamps
-from cerise.reservations.records import Records, join_records, view_bytes
 from cerise.reservations.store.view import StoreView, select_rows
 
 # A page ends early once it has read this many rows, even if the filter has matched few.

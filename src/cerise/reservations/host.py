@@ -3,7 +3,7 @@
 from collections.abc import Callable, Iterable
 from typing import Literal, Protocol, TypeVar
 
-from cerise.reservations.records import Records
+from cerise.protocol.records import Records
 
 Result = TypeVar("Result")
 Payload = bytes | memoryview

@@ -6,9 +6,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cerise.config.topology import MAX_OPERATOR_COUNT
-from cerise.reservations.batch import Configuration
-from cerise.reservations.codes import INTERVAL_MS, NO_DIRECTION, STAMP_COUNTER_BITS
-from cerise.reservations.control import (
+from cerise.protocol.codes import INTERVAL_MS, NO_DIRECTION, STAMP_COUNTER_BITS
+from cerise.protocol.control import (
     ChangeRecord,
     ChangeResult,
     ConfirmLimits,
@@ -17,6 +16,8 @@ from cerise.reservations.control import (
     SetLimit,
     SetQuota,
 )
+from cerise.protocol.records import Records
+from cerise.reservations.batch import Configuration
 from cerise.reservations.kernels.layout import (
     CELL_DTYPE,
     CLOSED_BIT,
@@ -27,7 +28,6 @@ from cerise.reservations.kernels.layout import (
     UNCONFIRMED_BIT,
     Ledger,
 )
-from cerise.reservations.records import Records
 
 FUTURE_INTERVAL_COUNT = RING_LENGTH - PAST_INTERVAL_COUNT
 MAX_CHANGE_COUNT = 10_000

@@ -7,7 +7,8 @@ import gc
 
 import numpy as np
 
-from cerise.reservations.codes import Kind
+from cerise.protocol.codes import Kind
+from cerise.protocol.records import OPERATION_DTYPE, view_operations
 from cerise.reservations.kernels import planning, residency, scanning
 from cerise.reservations.kernels.clock import advance_log_time
 from cerise.reservations.kernels.directives import apply_directives
@@ -15,7 +16,6 @@ from cerise.reservations.kernels.messages import apply_messages
 from cerise.reservations.kernels.rebuilding import revoke_undecided_shifts
 from cerise.reservations.kernels.requests import apply_requests
 from cerise.reservations.kernels.source_times import move_times_to_stamps
-from cerise.reservations.records import OPERATION_DTYPE, view_operations
 from cerise.reservations.state_machine import StateMachine
 from cerise.reservations.store.view import select_rows, sort_current_rows
 

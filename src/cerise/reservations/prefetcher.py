@@ -9,11 +9,11 @@ from collections.abc import Callable, Sequence
 import numpy as np
 from numpy.typing import NDArray
 
+from cerise.protocol.codes import Kind
+from cerise.protocol.records import OPERATION_DTYPE, SHIFT_DTYPE, Records, view_operations
 from cerise.reservations.batch import Batch
-from cerise.reservations.codes import Kind
 from cerise.reservations.host import Host, JobQueue
 from cerise.reservations.kernels import residency
-from cerise.reservations.records import OPERATION_DTYPE, SHIFT_DTYPE, Records, view_operations
 from cerise.reservations.state_machine import StateMachine
 
 # Further old keys count as cold, because checking them would delay the loop.

@@ -12,15 +12,15 @@ from collections.abc import Sequence
 import msgspec
 
 from cerise.config.alliance import Alliance, Role
+from cerise.protocol.records import OPERATION_DTYPE
+from cerise.protocol.replica_wire import MAX_REQUESTS_PER_FRAME, FrameKind, Leadership
 from cerise.raft.interface import Entry, RaftHandle, Snapshot
 from cerise.reservations.batch import Batch, decode_batch, decode_stream_frame, encode_message
-from cerise.reservations.gateway_protocol import MAX_REQUESTS_PER_FRAME, FrameKind, Leadership
 from cerise.reservations.host import Host
 from cerise.reservations.inbox import Inbox
 from cerise.reservations.leader.cold_requests import ColdRequests
 from cerise.reservations.leader.leader import Leader
 from cerise.reservations.prefetcher import Prefetcher
-from cerise.reservations.records import OPERATION_DTYPE
 from cerise.reservations.snapshots import Snapshotter, restore_machine
 from cerise.reservations.state_machine import StateMachine
 from cerise.reservations.validation import check_stream_frame

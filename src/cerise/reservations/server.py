@@ -12,12 +12,12 @@ import msgspec
 from cerise.config.alliance import Alliance, Role
 from cerise.errors import AuthorizationError, CeriseError, InputError, UnavailableError
 from cerise.identity.tls import get_node_identity
+from cerise.protocol.control import ControlCall
+from cerise.protocol.replica_wire import CONTROL_CALL_METHOD, FrameKind
 from cerise.raft.node import create_driver
 from cerise.reservations.allocator import retain_freed_memory
 from cerise.reservations.batch import STREAM_FRAME_KIND, encode_message
-from cerise.reservations.control import ControlCall
 from cerise.reservations.control_service import handle_call
-from cerise.reservations.gateway_protocol import CONTROL_CALL_METHOD, FrameKind
 from cerise.reservations.host import JobQueue, Payload, Result, Stage
 from cerise.reservations.leader.leader import TICK_SECONDS
 from cerise.reservations.metrics import ReplicaCollector, create_stage_histograms, describe_replica

@@ -12,6 +12,8 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
+from cerise.protocol.control import ChangeRecord
+from cerise.protocol.records import SHIFT_DTYPE, Records, view_bytes
 from cerise.raft.host import is_disk_full_error
 from cerise.raft.interface import RaftHandle, Snapshot
 from cerise.reservations.batch import (
@@ -19,10 +21,8 @@ from cerise.reservations.batch import (
     Configuration,
     check_format_version,
 )
-from cerise.reservations.control import ChangeRecord
 from cerise.reservations.host import FileStorage, Host
 from cerise.reservations.kernels.scanning import Selection
-from cerise.reservations.records import SHIFT_DTYPE, Records, view_bytes
 from cerise.reservations.state_machine import StateMachine
 from cerise.reservations.store.sealed_file import FileInfo, SealedFile
 from cerise.reservations.store.sealing import compact_files, seal_rows

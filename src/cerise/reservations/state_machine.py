@@ -6,14 +6,21 @@ Applying reads nothing but the batch and its log time, so every replica reaches 
 import numpy as np
 
 from cerise.config.routes import MAX_ROUTE_LENGTH
-from cerise.reservations.batch import Batch, Chunk, Configuration
-from cerise.reservations.codes import (
+from cerise.protocol.codes import (
     INTERVAL_MS,
     NO_DIRECTION,
     STAMP_COUNTER_BITS,
     Status,
 )
-from cerise.reservations.control import ChangeResult
+from cerise.protocol.control import ChangeResult
+from cerise.protocol.records import (
+    ANSWER_DTYPE,
+    OPERATION_DTYPE,
+    SHIFT_DTYPE,
+    Records,
+    view_operations,
+)
+from cerise.reservations.batch import Batch, Chunk, Configuration
 from cerise.reservations.kernels.clock import advance_log_time
 from cerise.reservations.kernels.directives import apply_directives
 from cerise.reservations.kernels.layout import REGISTERS_DTYPE, Outputs, Routing, State
@@ -23,13 +30,6 @@ from cerise.reservations.kernels.requests import apply_requests
 from cerise.reservations.kernels.scanning import Selection
 from cerise.reservations.lines import OwnedLines
 from cerise.reservations.losses import close_loss, open_loss
-from cerise.reservations.records import (
-    ANSWER_DTYPE,
-    OPERATION_DTYPE,
-    SHIFT_DTYPE,
-    Records,
-    view_operations,
-)
 from cerise.reservations.store.shift_store import ShiftStore
 from cerise.reservations.store.view import select_rows, sort_current_rows
 from cerise.reservations.streams import Streams

@@ -3,8 +3,8 @@
 import msgspec
 import numpy as np
 
+from cerise.protocol.records import OPERATION_DTYPE, Records, view_bytes
 from cerise.reservations.kernels.layout import STREAM_DTYPE, Outboxes
-from cerise.reservations.records import OPERATION_DTYPE, Records, view_bytes
 
 MIN_OUTBOX_CAPACITY = 2**15
 

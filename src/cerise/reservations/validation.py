@@ -2,12 +2,12 @@
 
 from cerise.config.topology import MAX_OPERATOR_COUNT
 from cerise.errors import InputError
+from cerise.protocol.codes import MAX_POWER_KW, NO_DIRECTION
+from cerise.protocol.control import ConfirmLimits, LineChange, SetLimit, SetQuota
+from cerise.protocol.records import OPERATION_DTYPE
 from cerise.reservations.batch import StreamFrame
-from cerise.reservations.codes import MAX_POWER_KW, NO_DIRECTION
-from cerise.reservations.control import ConfirmLimits, LineChange, SetLimit, SetQuota
 from cerise.reservations.kernels.layout import RING_LENGTH
 from cerise.reservations.lines import MAX_CHANGE_COUNT, OwnedLines
-from cerise.reservations.records import OPERATION_DTYPE
 from cerise.reservations.state_machine import StateMachine
 from cerise.transport import ProtocolError
 

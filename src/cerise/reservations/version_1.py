@@ -9,9 +9,9 @@ from collections.abc import Iterable
 import numpy as np
 
 from cerise.errors import CeriseError
+from cerise.protocol.codes import Kind
+from cerise.protocol.records import view_operations
 from cerise.reservations.batch import Batch
-from cerise.reservations.codes import Kind
-from cerise.reservations.records import view_operations
 
 _REBUILD_KINDS = (Kind.RESTORE, Kind.REPORT, Kind.RESEND_FINISHED)
 _MESSAGE = (

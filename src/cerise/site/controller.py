@@ -18,7 +18,7 @@ from cerise.errors import AuthorizationError, InputError
 from cerise.identity.principal import TokenRole, read_unverified_principal
 from cerise.learning import sites
 from cerise.learning.planner import Plan
-from cerise.reservations.codes import HORIZON_INTERVAL_COUNT, INTERVAL_SECONDS
+from cerise.protocol.codes import HORIZON_INTERVAL_COUNT, INTERVAL_SECONDS
 from cerise.site.bookings import Bookings
 from cerise.site.follower import ModelFollower
 from cerise.site.forecasts import ForecastSource

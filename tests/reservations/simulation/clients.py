@@ -11,10 +11,10 @@ import msgspec
 import numpy as np
 
 from cerise.errors import CeriseError
-from cerise.reservations.codes import NO_DIRECTION, Flag, Kind, Reason, Status
-from cerise.reservations.control import ConfirmLimits, ListLines, SetLimit
-from cerise.reservations.gateway_protocol import FrameKind, Leadership
-from cerise.reservations.records import ANSWER_DTYPE
+from cerise.protocol.codes import NO_DIRECTION, Flag, Kind, Reason, Status
+from cerise.protocol.control import ConfirmLimits, ListLines, SetLimit
+from cerise.protocol.records import ANSWER_DTYPE
+from cerise.protocol.replica_wire import FrameKind, Leadership
 from tests.reservations.simulation.nodes import get_gateway_name
 from tests.reservations.support import change_fields
 

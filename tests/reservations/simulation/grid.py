@@ -6,8 +6,8 @@ from operator import attrgetter
 
 import numpy as np
 
-from cerise.reservations.codes import INTERVAL_MS, Kind, Status
-from cerise.reservations.records import join_records
+from cerise.protocol.codes import INTERVAL_MS, Kind, Status
+from cerise.protocol.records import join_records
 from tests.reservations.simulation.clients import ControlRoom, Gateway, History, SiteShift
 from tests.reservations.simulation.nodes import SimulatedReplica
 from tests.reservations.simulation.settlement import SettlementChecker

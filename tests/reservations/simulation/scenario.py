@@ -3,8 +3,8 @@
 from collections import Counter
 from unittest.mock import patch
 
+from cerise.protocol.codes import Kind
 from cerise.reservations import streams
-from cerise.reservations.codes import Kind
 from cerise.reservations.store import sealing, shift_store, view
 from tests.reservations.simulation.grid import SimulatedGrid
 from tests.reservations.simulation.nodes import simulate_eviction

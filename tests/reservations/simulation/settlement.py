@@ -1,6 +1,6 @@
 """Checks that regions agree on the settlement export, and that a forced recovery preserves it."""
 
-from cerise.reservations.codes import Status
+from cerise.protocol.codes import Status
 from tests.reservations.exports import read_export
 
 

@@ -5,7 +5,7 @@ from functools import partial
 
 import pytest
 
-from cerise.reservations.codes import Kind, Status
+from cerise.protocol.codes import Kind, Status
 from tests.reservations.simulation.grid import SimulatedGrid
 from tests.reservations.simulation.nodes import SimulatedReplica, simulate_eviction
 from tests.reservations.simulation.scenario import run_random_scenario

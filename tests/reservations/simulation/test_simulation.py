@@ -6,14 +6,14 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from cerise.protocol.codes import Kind, Reason, Status
+from cerise.protocol.control import ScanShifts
+from cerise.protocol.records import ANSWER_DTYPE, SHIFT_DTYPE, view_operations
+from cerise.protocol.replica_wire import FrameKind
 from cerise.reservations import snapshots
-from cerise.reservations.codes import Kind, Reason, Status
-from cerise.reservations.control import ScanShifts
 from cerise.reservations.control_service import handle_call
-from cerise.reservations.gateway_protocol import FrameKind
 from cerise.reservations.leader.leader import Leader
 from cerise.reservations.lines import OwnedLines
-from cerise.reservations.records import ANSWER_DTYPE, SHIFT_DTYPE, view_operations
 from cerise.reservations.state_machine import StateMachine
 from cerise.reservations.store.shift_store import ShiftStore
 from tests.reservations.simulation.grid import SimulatedGrid

@@ -23,13 +23,13 @@ from cerise.bench.faults.record import (
     select_rows,
 )
 from cerise.client import AsyncClient
-from cerise.client.changes import LimitChange
-from cerise.client.lines import LineInterval
 from cerise.config.alliance import load_alliance
 from cerise.errors import InputError, UnavailableError
 from cerise.identity.credentials import load_default_token
 from cerise.identity.principal import TokenRole
-from cerise.reservations.control import ShiftFilter
+from cerise.protocol.changes import LimitChange
+from cerise.protocol.control import ShiftFilter
+from cerise.protocol.lines import LineInterval
 
 _Result = TypeVar("_Result")
 _INTERVAL_SECONDS = 300

@@ -11,7 +11,7 @@ import msgspec
 import numpy as np
 
 from cerise.bench.faults.record import STORED_DTYPE, Rows, concatenate_rows, select_rows
-from cerise.reservations.codes import Status
+from cerise.protocol.codes import Status
 
 _SEGMENT_HEADER_SIZE = 4096
 _SALT = slice(28, 36)

@@ -13,7 +13,7 @@ from cerise.bench.faults.record import (
 )
 from cerise.bench.faults.shift_checks import ShiftHistory
 from cerise.bench.faults.violations import Violation, report_shifts
-from cerise.reservations.codes import Reason, Status
+from cerise.protocol.codes import Reason, Status
 
 
 def _sum_power(shifts: Rows, first_interval: int) -> Rows:

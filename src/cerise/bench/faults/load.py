@@ -20,10 +20,10 @@ import uvloop
 from cerise.bench.faults.record import CONTENDED_INTERVAL_COUNT, WINDOW_INTERVAL_COUNT
 from cerise.bench.faults.site_link import SiteLink
 from cerise.bench.workers import receive_from_parent, send_to_parent
-from cerise.client.wire import REQUEST_RECORD, SiteFrame
 from cerise.config.alliance import Role, load_alliance
 from cerise.identity.tls import create_site_context
-from cerise.reservations.codes import Kind, Reason, Status
+from cerise.protocol.codes import Kind, Reason, Status
+from cerise.protocol.wire import REQUEST_RECORD, SiteFrame
 
 Phase = Literal["idle", "load", "storm", "drain", "exit"]
 

@@ -11,7 +11,7 @@ from cerise.bench.faults.model_checks import check_models
 from cerise.bench.faults.record import Record
 from cerise.bench.faults.timing import FaultImpact, Impact, Timeline
 from cerise.bench.faults.violations import Violation
-from cerise.reservations.codes import Status
+from cerise.protocol.codes import Status
 
 _HISTORY_CHECKS = (
     shift_checks.check_answers,

@@ -7,7 +7,7 @@ import numpy as np
 from cerise.bench.faults.disks import compute_booking_digest
 from cerise.bench.faults.record import ROUTE_PADDING, Record, Rows, select_rows
 from cerise.bench.faults.violations import Violation, report_shifts
-from cerise.reservations.codes import Kind, Reason, Status
+from cerise.protocol.codes import Kind, Reason, Status
 
 _REQUEST_FIELDS = ("id_high", "site_key", "source", "power_kw", "start", "interval_count")
 _ENDED_STATUSES = (Status.CANCELLING, Status.CANCELLED, Status.REVOKED)

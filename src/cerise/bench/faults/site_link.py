@@ -8,10 +8,10 @@ import time
 from collections.abc import Callable
 from typing import Generic, TypeVar
 
-from cerise.client.wire import FRAME_HEADER, SiteFrame, encode_frame
 from cerise.concurrency import run_all
 from cerise.config.alliance import Node
 from cerise.identity.tls import get_server_name
+from cerise.protocol.wire import FRAME_HEADER, SiteFrame, encode_frame
 
 # The timeout and return delays of the public client.
 _SILENCE_SECONDS = 0.7

@@ -8,7 +8,7 @@ import numpy as np
 from cerise.bench.faults.record import Fault, Rows, select_rows
 from cerise.bench.faults.shift_checks import ShiftHistory
 from cerise.bench.faults.violations import Violation, report_shifts
-from cerise.reservations.codes import Kind, Reason, Status
+from cerise.protocol.codes import Kind, Reason, Status
 
 # The gateway's deadline starts when it reads a request. This covers the way there and back.
 _TRANSIT_SECONDS = 0.03

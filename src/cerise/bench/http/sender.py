@@ -13,9 +13,9 @@ import uvloop
 
 from cerise.bench.shifts.histogram import BIN_COUNT, compute_bins
 from cerise.bench.workers import receive_from_parent, send_to_parent
-from cerise.client.shifts import create_shift_id
 from cerise.config.alliance import load_alliance
 from cerise.identity.tls import create_site_context, get_server_name
+from cerise.protocol.shifts import create_shift_id
 
 _FINISH_TIMEOUT_SECONDS = 10.0
 

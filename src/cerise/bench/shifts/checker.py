@@ -16,8 +16,8 @@ from cerise.bench.shifts.history import (
 )
 from cerise.config.routes import MAX_ROUTE_LENGTH
 from cerise.config.topology import Topology
-from cerise.reservations.codes import NO_DIRECTION, Reason, Status
-from cerise.reservations.records import Records
+from cerise.protocol.codes import NO_DIRECTION, Reason, Status
+from cerise.protocol.records import Records
 
 # A change in the load of a route: positive at an acceptance, negative at a cancellation.
 LOAD_EVENT_DTYPE = np.dtype(

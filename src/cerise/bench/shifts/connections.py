@@ -11,8 +11,8 @@ from enum import Enum, auto
 from typing import NamedTuple
 
 from cerise.bench.polling import PrecisePoller
-from cerise.client.wire import FRAME_HEADER, PROTOCOL_VERSION, SiteFrame, encode_frame
 from cerise.errors import AuthorizationError, UnavailableError
+from cerise.protocol.wire import FRAME_HEADER, PROTOCOL_VERSION, SiteFrame, encode_frame
 from cerise.transport.sockets import configure_tcp_socket
 
 _RECEIVE_SIZE = 16_384

@@ -41,8 +41,8 @@ from cerise.identity.credentials import find_signing_key_path
 from cerise.identity.keys import load_signing_key
 from cerise.identity.tls import create_site_context, get_server_name
 from cerise.identity.tokens import TokenRole, issue_token
-from cerise.reservations.codes import SITE_INDEX_BITS
-from cerise.reservations.records import Records, join_records
+from cerise.protocol.codes import SITE_INDEX_BITS
+from cerise.protocol.records import Records, join_records
 from cerise.runtime.process import raise_file_limit
 
 _CONNECT_CONCURRENCY = 64

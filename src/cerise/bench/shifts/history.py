@@ -16,14 +16,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cerise.config.routes import MAX_ROUTE_LENGTH
-from cerise.reservations.codes import (
+from cerise.protocol.codes import (
     INTERVAL_SECONDS,
     SITE_INDEX_BITS,
     Kind,
     Reason,
     Status,
 )
-from cerise.reservations.records import Records
+from cerise.protocol.records import Records
 
 MICROSECONDS_PER_SECOND = 1_000_000
 INTERVAL_US = INTERVAL_SECONDS * MICROSECONDS_PER_SECOND

@@ -24,13 +24,13 @@ from cerise.bench.shifts.history import (
 from cerise.client.export import format_shift_ids
 from cerise.config.routes import MAX_ROUTE_LENGTH
 from cerise.config.topology import Topology
-from cerise.reservations.codes import (
+from cerise.protocol.codes import (
     NO_DIRECTION,
     SITE_INDEX_BITS,
     Reason,
     Status,
 )
-from cerise.reservations.records import Records, join_records
+from cerise.protocol.records import Records, join_records
 
 
 def _name_codes(codes: NDArray[Any], name_by_code: dict[int, str]) -> Any:

@@ -14,8 +14,8 @@ from cerise.bench.shifts.history import INTERVAL_US, Action, RunStart, iterate_i
 from cerise.config.routes import MAX_ROUTE_LENGTH, compute_routes
 from cerise.config.topology import Topology
 from cerise.jit import compile_kernel
-from cerise.reservations.codes import HORIZON_INTERVAL_COUNT, NO_DIRECTION
-from cerise.reservations.records import Records, join_records
+from cerise.protocol.codes import HORIZON_INTERVAL_COUNT, NO_DIRECTION
+from cerise.protocol.records import Records, join_records
 
 LoadTable = NDArray[np.int64]
 

@@ -8,12 +8,12 @@ from pathlib import Path
 import numpy as np
 
 from cerise.client.blocking import Client
-from cerise.client.lines import find_direction
 from cerise.config.alliance import load_alliance
 from cerise.errors import UnavailableError
 from cerise.identity.credentials import load_default_token
 from cerise.identity.principal import TokenRole
-from cerise.reservations.codes import HORIZON_INTERVAL_COUNT, INTERVAL_SECONDS
+from cerise.protocol.codes import HORIZON_INTERVAL_COUNT, INTERVAL_SECONDS
+from cerise.protocol.lines import find_direction
 
 _TIMEOUT_SECONDS = 30.0
 _POLL_SECONDS = 0.25

@@ -35,7 +35,7 @@ from cerise.config.alliance import Role, load_alliance
 from cerise.config.topology import Topology
 from cerise.config.topology_file import load_topology
 from cerise.errors import InputError, UnavailableError
-from cerise.reservations.codes import SITE_INDEX_BITS
+from cerise.protocol.codes import SITE_INDEX_BITS
 from cerise.rounds.blocking import call_aggregators
 from cerise.rounds.client import MAX_LIST_LIMIT
 

@@ -20,8 +20,8 @@ from cerise.bench.shifts.history import (
     map_rows,
     record_answers,
 )
-from cerise.client.wire import SiteFrame, encode_frame
-from cerise.reservations.records import ANSWER_DTYPE, Records
+from cerise.protocol.records import ANSWER_DTYPE, Records
+from cerise.protocol.wire import SiteFrame, encode_frame
 
 # The layout of `wire.REQUEST_RECORD`.
 _WIRE_DTYPE = np.dtype(

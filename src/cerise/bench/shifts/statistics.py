@@ -14,8 +14,8 @@ from cerise.bench.shifts.history import (
     has_final_answer,
 )
 from cerise.config.topology import Topology
-from cerise.reservations.codes import Reason, Status
-from cerise.reservations.records import Records
+from cerise.protocol.codes import Reason, Status
+from cerise.protocol.records import Records
 
 # The promised time to a final answer, whatever deadline the cluster is configured with.
 _DEADLINE_US = 200_000

@@ -22,8 +22,8 @@ from cerise.bench.shifts.history import (
 )
 from cerise.config.topology import MAX_OPERATOR_COUNT, Topology
 from cerise.errors import InputError
-from cerise.reservations.codes import SITE_INDEX_BITS
-from cerise.reservations.records import Records
+from cerise.protocol.codes import SITE_INDEX_BITS
+from cerise.protocol.records import Records
 
 _MAX_SEND_SECONDS = 7 * 86_400
 _MAX_REFERENCE_DEPTH = 64

@@ -16,7 +16,7 @@ from cerise.bench.shifts.history import (
 )
 from cerise.config.routes import compute_routes
 from cerise.config.topology import Topology
-from cerise.reservations.records import Records
+from cerise.protocol.records import Records
 
 # The share of requests whose shortest route uses the busiest line direction.
 BUSIEST_LINE_SHARE = 0.6

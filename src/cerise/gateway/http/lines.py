@@ -4,15 +4,14 @@ from typing import Annotated, TypeVar
 
 import msgspec
 
-from cerise.client import events, lines
-from cerise.client.changes import LineChange, encode_change
 from cerise.config.alliance import Role
 from cerise.config.units import parse_time_seconds
 from cerise.errors import InputError
 from cerise.gateway.http.openapi import ApiRequest, Endpoint
 from cerise.gateway.services import GatewayServices, format_gateway_url
-from cerise.reservations import control
-from cerise.reservations.codes import HORIZON_INTERVAL_COUNT, INTERVAL_SECONDS
+from cerise.protocol import control, events, lines
+from cerise.protocol.changes import LineChange, encode_change
+from cerise.protocol.codes import HORIZON_INTERVAL_COUNT, INTERVAL_SECONDS
 from cerise.transport.http.messages import HttpError, Response
 
 _MAX_EVENT_COUNT = 1000

@@ -5,20 +5,12 @@ from typing import Annotated
 
 import msgspec
 
-from cerise.client.shifts import (
-    RequestFields,
-    Shift,
-    encode_reference,
-    parse_id_time_seconds,
-    parse_start_seconds,
-)
-from cerise.client.wire import ANSWER_RECORD, REQUEST_RECORD, Answer
 from cerise.config.alliance import Role
 from cerise.errors import InputError
 from cerise.gateway.authorization import get_site_key
 from cerise.gateway.http.openapi import ApiRequest, Endpoint
 from cerise.gateway.services import GatewayServices, format_gateway_url
-from cerise.reservations.codes import (
+from cerise.protocol.codes import (
     HORIZON_INTERVAL_COUNT,
     INTERVAL_SECONDS,
     MAX_POWER_KW,
@@ -27,6 +19,14 @@ from cerise.reservations.codes import (
     Reason,
     Status,
 )
+from cerise.protocol.shifts import (
+    RequestFields,
+    Shift,
+    encode_reference,
+    parse_id_time_seconds,
+    parse_start_seconds,
+)
+from cerise.protocol.wire import ANSWER_RECORD, REQUEST_RECORD, Answer
 from cerise.transport.http.messages import HttpError, Response, create_problem_response
 
 MAX_BATCH_SIZE = 1000

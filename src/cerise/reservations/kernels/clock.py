@@ -1,8 +1,8 @@
 """Derives the time registers from log time."""
 
 from cerise.jit import compile_loop_kernel
-from cerise.reservations.codes import INTERVAL_MS, STAMP_COUNTER_BITS
-from cerise.reservations.records import Records
+from cerise.protocol.codes import INTERVAL_MS, STAMP_COUNTER_BITS
+from cerise.protocol.records import Records
 
 
 @compile_loop_kernel

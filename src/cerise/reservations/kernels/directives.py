@@ -4,7 +4,8 @@ The leader only nominates shifts. Whether a directive changes anything depends o
 """
 
 from cerise.jit import compile_loop_kernel, compile_subroutine
-from cerise.reservations.codes import Kind, Reason, Status
+from cerise.protocol.codes import Kind, Reason, Status
+from cerise.protocol.records import Records
 from cerise.reservations.kernels.effects import send_message
 from cerise.reservations.kernels.layout import State
 from cerise.reservations.kernels.ledger import (
@@ -24,7 +25,6 @@ from cerise.reservations.kernels.shifts import (
     is_unacknowledged,
 )
 from cerise.reservations.kernels.table import find_live_row, load_row
-from cerise.reservations.records import Records
 
 
 @compile_loop_kernel

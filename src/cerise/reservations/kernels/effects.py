@@ -3,13 +3,13 @@
 from typing import Any
 
 from cerise.jit import compile_subroutine
-from cerise.reservations.codes import NO_DIRECTION, Kind
+from cerise.protocol.codes import NO_DIRECTION, Kind
+from cerise.protocol.records import OPERATION_DTYPE
 from cerise.reservations.kernels.layout import State
 from cerise.reservations.kernels.memory import Record, copy_prefix, load_word, mix_word
 from cerise.reservations.kernels.shifts import count_hops
 from cerise.reservations.kernels.source_times import attach_times, clear_offsets
 from cerise.reservations.kernels.table import clear_outcome
-from cerise.reservations.records import OPERATION_DTYPE
 
 _WORD_COUNT = OPERATION_DTYPE.itemsize // 8
 

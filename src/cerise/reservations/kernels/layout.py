@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from cerise.reservations.records import Records
+from cerise.protocol.records import Records
 
 # Each line direction has a ring of cells: PAST_INTERVAL_COUNT past intervals, then future ones.
 # The margins on both sides of the booking horizon absorb clock differences between regions.

@@ -6,7 +6,7 @@ import numpy as np
 
 from cerise.config.topology import MAX_OPERATOR_COUNT
 from cerise.jit import compile_subroutine
-from cerise.reservations.codes import SITE_INDEX_BITS, Reason, Status
+from cerise.protocol.codes import SITE_INDEX_BITS, Reason, Status
 from cerise.reservations.kernels.layout import (
     CLOSED_BIT,
     PAST_INTERVAL_COUNT,

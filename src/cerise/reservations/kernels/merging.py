@@ -8,7 +8,7 @@ therefore does not matter.
 from typing import Any
 
 from cerise.jit import compile_subroutine
-from cerise.reservations.codes import Kind, Reason, Status
+from cerise.protocol.codes import Kind, Reason, Status
 from cerise.reservations.kernels.layout import State
 from cerise.reservations.kernels.ledger import set_status, take_stamp
 from cerise.reservations.kernels.memory import Record

@@ -8,7 +8,8 @@ from typing import Any
 
 from cerise.config.routes import MAX_ROUTE_LENGTH
 from cerise.jit import compile_loop_kernel, compile_subroutine
-from cerise.reservations.codes import NO_DIRECTION, Kind, Reason, Status
+from cerise.protocol.codes import NO_DIRECTION, Kind, Reason, Status
+from cerise.protocol.records import Records
 from cerise.reservations.kernels.effects import (
     answer_waiter,
     finish_message,
@@ -30,7 +31,6 @@ from cerise.reservations.kernels.rebuilding import apply_report
 from cerise.reservations.kernels.shifts import CURTAILING_FLAG, find_hop, is_holding
 from cerise.reservations.kernels.source_times import read_offsets, set_acceptance_offset
 from cerise.reservations.kernels.table import find_live_row, insert_row, load_row, prefetch_slot
-from cerise.reservations.records import Records
 
 
 @compile_loop_kernel

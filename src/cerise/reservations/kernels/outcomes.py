@@ -1,7 +1,7 @@
 """The source region's decisions. Each takes a shift that is in the status its docstring names."""
 
 from cerise.jit import compile_subroutine
-from cerise.reservations.codes import Kind, Reason, Status
+from cerise.protocol.codes import Kind, Reason, Status
 from cerise.reservations.kernels.effects import (
     announce_revocation,
     answer_waiter,

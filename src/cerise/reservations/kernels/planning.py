@@ -6,12 +6,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cerise.jit import compile_kernel, compile_loop_kernel, compile_subroutine
-from cerise.reservations.codes import HORIZON_INTERVAL_COUNT, NO_DIRECTION, Kind, Status
+from cerise.protocol.codes import HORIZON_INTERVAL_COUNT, NO_DIRECTION, Kind, Status
+from cerise.protocol.records import Records
 from cerise.reservations.kernels.layout import RING_MASK, Table
 from cerise.reservations.kernels.memory import Record
 from cerise.reservations.kernels.shifts import count_hops, get_end_interval
 from cerise.reservations.kernels.table import find_live_row, prefetch_slot
-from cerise.reservations.records import Records
 
 
 @compile_subroutine

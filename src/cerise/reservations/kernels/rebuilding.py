@@ -6,7 +6,8 @@ the site may have been told that it was accepted.
 """
 
 from cerise.jit import compile_loop_kernel, compile_subroutine
-from cerise.reservations.codes import Kind, Reason, Status
+from cerise.protocol.codes import Kind, Reason, Status
+from cerise.protocol.records import Records
 from cerise.reservations.kernels.effects import (
     announce_revocation,
     answer_waiter,
@@ -28,7 +29,6 @@ from cerise.reservations.kernels.shifts import (
     was_accepted,
 )
 from cerise.reservations.kernels.table import find_live_row, load_row
-from cerise.reservations.records import Records
 
 
 @compile_loop_kernel

@@ -6,7 +6,7 @@ import numpy as np
 
 from cerise.config.routes import MAX_ROUTE_LENGTH
 from cerise.jit import compile_loop_kernel, compile_subroutine
-from cerise.reservations.codes import (
+from cerise.protocol.codes import (
     HORIZON_INTERVAL_COUNT,
     MAX_POWER_KW,
     NO_DIRECTION,
@@ -15,6 +15,7 @@ from cerise.reservations.codes import (
     Reason,
     Status,
 )
+from cerise.protocol.records import Records
 from cerise.reservations.kernels.effects import (
     announce_hold,
     answer_with_shift,
@@ -40,7 +41,6 @@ from cerise.reservations.kernels.shifts import (
     is_unacknowledged,
 )
 from cerise.reservations.kernels.table import insert_row, load_row, prefetch_slot
-from cerise.reservations.records import Records
 
 
 @compile_loop_kernel

@@ -11,12 +11,12 @@ from numba import types
 from numpy.typing import NDArray
 
 from cerise.jit import compile_kernel, compile_loop_kernel, compile_subroutine
-from cerise.reservations.codes import Kind
+from cerise.protocol.codes import Kind
+from cerise.protocol.records import Records
 from cerise.reservations.kernels.layout import Table
 from cerise.reservations.kernels.memory import Record
 from cerise.reservations.kernels.shifts import is_open
 from cerise.reservations.kernels.table import ROW_SIZE, create_file_search, find_live_row
-from cerise.reservations.records import Records
 
 _PAGE_SIZE = mmap.PAGESIZE
 

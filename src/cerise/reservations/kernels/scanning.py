@@ -6,7 +6,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cerise.jit import compile_kernel, compile_subroutine
-from cerise.reservations.codes import SITE_INDEX_BITS, Status
+from cerise.protocol.codes import SITE_INDEX_BITS, Status
+from cerise.protocol.records import Records
 from cerise.reservations.kernels.memory import Record
 from cerise.reservations.kernels.shifts import (
     count_hops,
@@ -17,7 +18,6 @@ from cerise.reservations.kernels.shifts import (
     was_accepted,
 )
 from cerise.reservations.kernels.table import compare_key, compute_checksum
-from cerise.reservations.records import Records
 
 ANY = -1
 MAX_INTEGER = 2**63 - 1

@@ -6,7 +6,7 @@ import numpy as np
 
 from cerise.config.routes import MAX_ROUTE_LENGTH
 from cerise.jit import compile_subroutine
-from cerise.reservations.codes import NO_DIRECTION, Flag, Status
+from cerise.protocol.codes import NO_DIRECTION, Flag, Status
 from cerise.reservations.kernels.memory import Record
 
 # Numba cannot combine IntFlag members with integers.

@@ -13,10 +13,10 @@ from typing import Any
 import numpy as np
 
 from cerise.jit import compile_kernel, compile_subroutine
-from cerise.reservations.codes import INTERVAL_MS, NO_DIRECTION, STAMP_COUNTER_BITS, Status
+from cerise.protocol.codes import INTERVAL_MS, NO_DIRECTION, STAMP_COUNTER_BITS, Status
+from cerise.protocol.records import Records
 from cerise.reservations.kernels.memory import Record
 from cerise.reservations.kernels.shifts import get_id_time_ms, was_accepted
-from cerise.reservations.records import Records
 
 _OFFSET_BIAS_MS = 2**31
 # A packed window has 10 bits of interval count, and 14 bits of start relative to the ID's interval.

@@ -6,7 +6,8 @@ from typing import Any
 import numpy as np
 
 from cerise.jit import compile_loop_kernel, compile_subroutine
-from cerise.reservations.codes import NO_DIRECTION
+from cerise.protocol.codes import NO_DIRECTION
+from cerise.protocol.records import SHIFT_DTYPE, Records
 from cerise.reservations.kernels.layout import State, Table
 from cerise.reservations.kernels.memory import (
     Record,
@@ -17,7 +18,6 @@ from cerise.reservations.kernels.memory import (
     prefetch,
 )
 from cerise.reservations.kernels.shifts import is_forgotten, is_open
-from cerise.reservations.records import SHIFT_DTYPE, Records
 
 ROW_SIZE = SHIFT_DTYPE.itemsize
 _WORD_COUNT = ROW_SIZE // 8

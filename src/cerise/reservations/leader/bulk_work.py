@@ -10,19 +10,19 @@ from dataclasses import replace
 import numpy as np
 from numpy.typing import NDArray
 
-from cerise.reservations.batch import Directive
-from cerise.reservations.codes import HORIZON_INTERVAL_COUNT, INTERVAL_MS, Flag, Kind, Status
-from cerise.reservations.host import Host
-from cerise.reservations.kernels.planning import select_victims
-from cerise.reservations.kernels.scanning import MAX_INTEGER, REFUSED_MASK
-from cerise.reservations.kernels.source_times import move_times_to_stamps
-from cerise.reservations.records import (
+from cerise.protocol.codes import HORIZON_INTERVAL_COUNT, INTERVAL_MS, Flag, Kind, Status
+from cerise.protocol.records import (
     OPERATION_DTYPE,
     Records,
     copy_prefixes,
     join_records,
     view_bytes,
 )
+from cerise.reservations.batch import Directive
+from cerise.reservations.host import Host
+from cerise.reservations.kernels.planning import select_victims
+from cerise.reservations.kernels.scanning import MAX_INTEGER, REFUSED_MASK
+from cerise.reservations.kernels.source_times import move_times_to_stamps
 from cerise.reservations.state_machine import StateMachine
 from cerise.reservations.store.sealed_file import MIN_KEY, Key
 from cerise.reservations.store.view import StoreView

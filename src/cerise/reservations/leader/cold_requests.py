@@ -7,18 +7,18 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cerise.reservations.codes import Kind, Reason, Status
-from cerise.reservations.gateway_protocol import FrameKind
-from cerise.reservations.host import Host
-from cerise.reservations.leader.leader import TICK_SECONDS
-from cerise.reservations.prefetcher import Prefetcher
-from cerise.reservations.records import (
+from cerise.protocol.codes import Kind, Reason, Status
+from cerise.protocol.records import (
     OPERATION_DTYPE,
     Records,
     create_answers,
     view_bytes,
     view_operations,
 )
+from cerise.protocol.replica_wire import FrameKind
+from cerise.reservations.host import Host
+from cerise.reservations.leader.leader import TICK_SECONDS
+from cerise.reservations.prefetcher import Prefetcher
 
 _RECORD_SIZE = OPERATION_DTYPE.itemsize
 _KIND_OFFSET = OPERATION_DTYPE.fields["kind"][1]  # type: ignore[index]

@@ -2,8 +2,8 @@
 
 from collections import deque
 
+from cerise.protocol.records import OPERATION_DTYPE
 from cerise.reservations.host import Host
-from cerise.reservations.records import OPERATION_DTYPE
 
 _RECORD_SIZE = OPERATION_DTYPE.itemsize
 _GATEWAY_INDEX_OFFSET = OPERATION_DTYPE.fields["gateway_index"][1]  # type: ignore[index]

@@ -6,6 +6,18 @@ from collections.abc import Callable, Mapping
 import numpy as np
 
 from cerise.config.alliance import Alliance, Role
+from cerise.protocol.codes import MAX_POWER_KW, NO_DIRECTION, Kind, Reason, Status
+from cerise.protocol.control import ChangeResult, LineChange
+from cerise.protocol.records import (
+    ANSWER_DTYPE,
+    OPERATION_DTYPE,
+    Records,
+    copy_prefixes,
+    create_answers,
+    view_bytes,
+    view_operations,
+)
+from cerise.protocol.replica_wire import MAX_REQUESTS_PER_FRAME, FrameKind
 from cerise.raft.interface import RaftHandle
 from cerise.reservations.batch import (
     FORMAT_VERSION,
@@ -15,9 +27,6 @@ from cerise.reservations.batch import (
     create_configuration,
     encode_message,
 )
-from cerise.reservations.codes import MAX_POWER_KW, NO_DIRECTION, Kind, Reason, Status
-from cerise.reservations.control import ChangeResult, LineChange
-from cerise.reservations.gateway_protocol import MAX_REQUESTS_PER_FRAME, FrameKind
 from cerise.reservations.host import Host
 from cerise.reservations.inbox import Inbox
 from cerise.reservations.kernels.layout import RING_LENGTH
@@ -26,15 +35,6 @@ from cerise.reservations.leader.bulk_work import BulkWork, create_directives
 from cerise.reservations.leader.intake import Intake
 from cerise.reservations.leader.peer_channel import PeerChannel
 from cerise.reservations.leader.timeouts import Timeouts
-from cerise.reservations.records import (
-    ANSWER_DTYPE,
-    OPERATION_DTYPE,
-    Records,
-    copy_prefixes,
-    create_answers,
-    view_bytes,
-    view_operations,
-)
 from cerise.reservations.state_machine import StateMachine
 
 TICK_SECONDS = 0.01

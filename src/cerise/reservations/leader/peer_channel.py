@@ -4,10 +4,10 @@ from collections import defaultdict
 
 from msgspec.structs import replace
 
+from cerise.protocol.records import OPERATION_DTYPE
 from cerise.reservations.batch import Chunk, StreamFrame, encode_message
 from cerise.reservations.host import Host
 from cerise.reservations.inbox import Inbox
-from cerise.reservations.records import OPERATION_DTYPE
 from cerise.reservations.state_machine import StateMachine
 
 _HEARTBEAT_SECONDS = 0.02

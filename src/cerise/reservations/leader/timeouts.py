@@ -4,9 +4,9 @@ from collections import deque
 
 import numpy as np
 
-from cerise.reservations.codes import Status
+from cerise.protocol.codes import Status
+from cerise.protocol.records import OPERATION_DTYPE, Records, copy_prefixes, view_bytes
 from cerise.reservations.kernels.planning import retain_pending
-from cerise.reservations.records import OPERATION_DTYPE, Records, copy_prefixes, view_bytes
 from cerise.reservations.state_machine import StateMachine
 
 

@@ -7,8 +7,8 @@ from pathlib import Path
 
 from cerise.errors import StorageError
 from cerise.files import sync_directory, write_in_steps
+from cerise.protocol.records import Records, view_bytes
 from cerise.reservations.host import Payload
-from cerise.reservations.records import Records, view_bytes
 
 _SYNC_BYTE_COUNT = 1 << 20
 

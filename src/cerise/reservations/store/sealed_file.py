@@ -13,9 +13,9 @@ import msgspec
 import numpy as np
 
 from cerise.errors import CeriseError, StorageError
+from cerise.protocol.records import SHIFT_DTYPE, Records, view_bytes
 from cerise.reservations.host import FileStorage, Payload
 from cerise.reservations.kernels import scanning
-from cerise.reservations.records import SHIFT_DTYPE, Records, view_bytes
 
 # The rows of version 1 have no source times, which is valid in version 2.
 FORMAT_VERSION = 2

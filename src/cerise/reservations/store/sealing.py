@@ -7,9 +7,9 @@ layout is local to a replica: no decision depends on it.
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 
+from cerise.protocol.records import Records
 from cerise.reservations.host import FileStorage
 from cerise.reservations.kernels.scanning import REFUSED_MASK, Selection
-from cerise.reservations.records import Records
 from cerise.reservations.store.sealed_file import Category, SealedFile, write_sealed_file
 from cerise.reservations.store.view import StoreView, select_rows, sort_current_rows
 

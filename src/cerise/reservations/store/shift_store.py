@@ -6,10 +6,10 @@ from typing import NamedTuple
 
 import numpy as np
 
+from cerise.protocol.records import SHIFT_DTYPE, Records
 from cerise.reservations.kernels.layout import SEGMENT_DTYPE, SLOT_DTYPE, TABLE_HEADER_DTYPE, Table
 from cerise.reservations.kernels.scanning import REFUSED_MASK, Selection
 from cerise.reservations.kernels.table import carry_open_rows
-from cerise.reservations.records import SHIFT_DTYPE, Records
 from cerise.reservations.store.sealed_file import SealedFile
 from cerise.reservations.store.view import StoreView, select_rows
 

@@ -6,9 +6,9 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
+from cerise.protocol.records import SHIFT_DTYPE, Records, join_records
 from cerise.reservations.kernels import scanning
 from cerise.reservations.kernels.scanning import Selection
-from cerise.reservations.records import SHIFT_DTYPE, Records, join_records
 from cerise.reservations.store.sealed_file import MIN_KEY, Key, SealedFile, get_key
 
 _PAGE_ROW_COUNT = 50_000

@@ -7,14 +7,14 @@ from datetime import datetime
 
 import msgspec
 
-from cerise.client.lines import get_stamp_time, split_site_key
-from cerise.client.shifts import Shift, ShiftCodec
-from cerise.client.wire import ANSWER_RECORD, Answer
 from cerise.config.topology import MAX_REGION_COUNT
 from cerise.config.units import parse_time_seconds
 from cerise.errors import InputError
-from cerise.reservations.codes import STAMP_COUNTER_BITS
-from cerise.reservations.control import EventPage
+from cerise.protocol.codes import STAMP_COUNTER_BITS
+from cerise.protocol.control import EventPage
+from cerise.protocol.lines import get_stamp_time, split_site_key
+from cerise.protocol.shifts import Shift, ShiftCodec
+from cerise.protocol.wire import ANSWER_RECORD, Answer
 
 _CURSOR_PREFIX = "v1"
 _CURSOR_PATTERN = (

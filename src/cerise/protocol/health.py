@@ -2,7 +2,7 @@
 
 import msgspec
 
-from cerise.reservations.control import ReplicaStatus
+from cerise.protocol.control import ReplicaStatus
 
 # Upper bounds of the latency buckets.
 LATENCY_BOUNDS_SECONDS = tuple(

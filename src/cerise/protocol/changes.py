@@ -6,11 +6,11 @@ from typing import Annotated, Any
 
 import msgspec
 
-from cerise.client.shifts import MAX_INTERVAL, get_unix_seconds
 from cerise.config.topology import Topology
 from cerise.errors import InputError
-from cerise.reservations import control
-from cerise.reservations.codes import INTERVAL_SECONDS, MAX_POWER_KW
+from cerise.protocol import control
+from cerise.protocol.codes import INTERVAL_SECONDS, MAX_POWER_KW
+from cerise.protocol.shifts import MAX_INTERVAL, get_unix_seconds
 
 MAX_ACTOR_LENGTH = 128
 MAX_REASON_LENGTH = 500

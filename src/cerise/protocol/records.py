@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cerise.config.routes import MAX_ROUTE_LENGTH
-from cerise.reservations.codes import NO_DIRECTION
+from cerise.protocol.codes import NO_DIRECTION
 
 Records = NDArray[Any]
 

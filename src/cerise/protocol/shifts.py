@@ -9,11 +9,10 @@ from typing import Literal, cast
 
 import msgspec
 
-from cerise.client.wire import Answer
 from cerise.config.topology import Topology
 from cerise.config.units import format_power, format_time, parse_time_seconds
 from cerise.errors import InputError
-from cerise.reservations.codes import (
+from cerise.protocol.codes import (
     HORIZON_INTERVAL_COUNT,
     INTERVAL_SECONDS,
     MAX_POWER_KW,
@@ -23,6 +22,7 @@ from cerise.reservations.codes import (
     Reason,
     Status,
 )
+from cerise.protocol.wire import Answer
 
 ShiftStatus = Literal[
     "accepted", "refused", "cancelling", "cancelled", "revoked", "rejected", "unknown", "forgotten"

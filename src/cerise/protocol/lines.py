@@ -5,11 +5,11 @@ from typing import Literal
 
 import msgspec
 
-from cerise.client.shifts import get_interval_start
 from cerise.config.topology import Topology
 from cerise.errors import InputError
-from cerise.reservations import control
-from cerise.reservations.codes import SITE_INDEX_BITS, STAMP_COUNTER_BITS
+from cerise.protocol import control
+from cerise.protocol.codes import SITE_INDEX_BITS, STAMP_COUNTER_BITS
+from cerise.protocol.shifts import get_interval_start
 
 
 class LineInterval(msgspec.Struct, frozen=True, gc=False):

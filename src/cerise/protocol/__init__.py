@@ -1,0 +1,1 @@
+"""Wire formats and their rules, shared by clients, gateways and replicas. It does no I/O."""
