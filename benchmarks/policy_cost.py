@@ -7,18 +7,18 @@ from collections.abc import Callable
 import numpy as np
 
 from cerise.config.privacy import PrivacySettings
-from cerise.learning.compact import encode_compact_model
-from cerise.learning.eligibility import PrivacySchedule
 from cerise.learning.forecast import load_policy
-from cerise.learning.gradient import compute_update
-from cerise.learning.model import ModelLayout
-from cerise.learning.noise import SecureRandom
-from cerise.learning.optimizer import apply_update_sum, create_initial_state
+from cerise.learning.model.compact import encode_compact_model
+from cerise.learning.model.layout import ModelLayout
 from cerise.learning.outlook import compute_outlook
 from cerise.learning.planner import plan_site
+from cerise.learning.privacy.eligibility import PrivacySchedule
+from cerise.learning.privacy.noise import SecureRandom
 from cerise.learning.series import TrainingHistory, convert_to_hourly
 from cerise.learning.sites import BatteryBank, ChargingDepot, DataCenterPark, Job
 from cerise.learning.synthetic import generate_history
+from cerise.learning.training.gradient import compute_update
+from cerise.learning.training.optimizer import apply_update_sum, create_initial_state
 from cerise.learning.tuning import tune_policy
 
 NOW = 1_800_000_000

@@ -21,7 +21,7 @@ from cerise.learning.evaluation.scenario import OPERATOR_COUNT, create_scenario
 from cerise.learning.evaluation.scoring import Task
 from cerise.learning.history.options import ReadOptions
 from cerise.learning.history.series import SeriesKind
-from cerise.learning.model import ModelLayout
+from cerise.learning.model.layout import ModelLayout
 
 TASKS = {
     "default": Task(),

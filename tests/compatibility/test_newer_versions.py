@@ -14,7 +14,7 @@ from cerise.cluster.joining import decode_request
 from cerise.config.alliance import load_revocations
 from cerise.errors import CeriseError
 from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
-from cerise.learning.ledger import load_ledger
+from cerise.learning.privacy.ledger import load_ledger
 from cerise.raft import backup as raft_backup
 from cerise.raft import segments
 from cerise.raft.directory import MemberDirectory

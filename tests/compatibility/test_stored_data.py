@@ -12,8 +12,8 @@ from cerise.identity.authority import verify_first_manifest
 from cerise.learning.forecast import load_policy
 from cerise.learning.history.series import SeriesKind
 from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
-from cerise.learning.ledger import load_ledger
-from cerise.learning.optimizer import decode_state
+from cerise.learning.privacy.ledger import load_ledger
+from cerise.learning.training.optimizer import decode_state
 from cerise.protocol import wire
 from cerise.protocol.codes import INTERVAL_SECONDS
 from cerise.protocol.shifts import ShiftCodec

@@ -5,12 +5,12 @@ from dataclasses import replace
 import numpy as np
 
 from cerise.config.privacy import PrivacySettings
-from cerise.learning.eligibility import PrivacySchedule
 from cerise.learning.features import Examples
-from cerise.learning.model import HORIZON_HOURS, INPUT_COUNT, ModelLayout
-from cerise.learning.optimizer import ModelState, create_initial_state
+from cerise.learning.model.layout import HORIZON_HOURS, INPUT_COUNT, ModelLayout
+from cerise.learning.privacy.eligibility import PrivacySchedule
 from cerise.learning.series import TrainingHistory, convert_to_hourly
 from cerise.learning.synthetic import generate_history
+from cerise.learning.training.optimizer import ModelState, create_initial_state
 
 START_SECONDS = 1_800_000_000
 START_HOUR = START_SECONDS // 3600

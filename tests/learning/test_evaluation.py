@@ -16,7 +16,7 @@ from cerise.learning.history.series import Series
 from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
 from cerise.learning.series import HourlySeries
 from cerise.learning.synthetic import generate_history, generate_meter, generate_prices
-from cerise.learning.update import UpdateProducer
+from cerise.learning.training.update import UpdateProducer
 from tests.learning.builders import START_SECONDS, create_random_state
 from tests.support.clusters import create_cluster, format_topology, run_cerise, run_cerise_json
 

@@ -9,11 +9,11 @@ import msgspec
 import pytest
 
 from cerise.learning import exemptions
-from cerise.learning.budget import compute_budget
-from cerise.learning.eligibility import PrivacySchedule
 from cerise.learning.history.series import SeriesKind
 from cerise.learning.history.store import SeriesSummary
-from cerise.learning.ledger import (
+from cerise.learning.privacy.budget import compute_budget
+from cerise.learning.privacy.eligibility import PrivacySchedule
+from cerise.learning.privacy.ledger import (
     charge_round,
     get_ledger_path,
     load_ledger,

@@ -8,17 +8,21 @@ import pytest
 import safetensors.numpy
 
 from cerise.errors import StorageError
-from cerise.learning.compact import decode_compact_model, encode_compact_model, get_compact_size
 from cerise.learning.forecast import Policy, create_policy, load_policy
-from cerise.learning.model import ModelLayout, Network
-from cerise.learning.optimizer import (
+from cerise.learning.model.compact import (
+    decode_compact_model,
+    encode_compact_model,
+    get_compact_size,
+)
+from cerise.learning.model.layout import ModelLayout, Network
+from cerise.learning.series import HourlySeries
+from cerise.learning.training.optimizer import (
     STEP_SETTINGS,
     apply_update_sum,
     create_initial_state,
     decode_state,
     encode_state,
 )
-from cerise.learning.series import HourlySeries
 from cerise.learning.tuning import tune_forecaster
 from tests.learning.builders import LAYOUT, START_HOUR, create_history, create_random_state
 

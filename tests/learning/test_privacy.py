@@ -17,20 +17,20 @@ from cerise.identity.authority import Authority
 from cerise.identity.keys import load_tls_key
 from cerise.identity.manifests import install_manifest
 from cerise.learning import update as update_module
-from cerise.learning.accounting import calibrate_sampling_rate, compute_epsilon
-from cerise.learning.budget import compute_budget
-from cerise.learning.eligibility import BLOCK_HOURS
-from cerise.learning.gradient import CLIP_NORM, compute_update
 from cerise.learning.history.series import SeriesKind
 from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore, SeriesSummary
-from cerise.learning.ledger import get_ledger_path, load_ledger
-from cerise.learning.model import UPDATE_NORM_BOUND, ModelLayout, Network
-from cerise.learning.noise import SecureRandom
-from cerise.learning.sampling import sample_private_examples
+from cerise.learning.model.layout import UPDATE_NORM_BOUND, ModelLayout, Network
+from cerise.learning.privacy.accounting import calibrate_sampling_rate, compute_epsilon
+from cerise.learning.privacy.budget import compute_budget
+from cerise.learning.privacy.eligibility import BLOCK_HOURS
+from cerise.learning.privacy.ledger import get_ledger_path, load_ledger
+from cerise.learning.privacy.noise import SecureRandom
+from cerise.learning.privacy.sampling import sample_private_examples
 from cerise.learning.series import TrainingHistory
 from cerise.learning.synthetic import generate_history
 from cerise.learning.trainer import compute_gradient_sum
-from cerise.learning.update import UpdateProducer
+from cerise.learning.training.gradient import CLIP_NORM, compute_update
+from cerise.learning.training.update import UpdateProducer
 from tests.learning.builders import (
     LAYOUT,
     START_HOUR,

@@ -11,7 +11,7 @@ from scipy.special import huber
 
 from cerise.errors import InputError
 from cerise.learning.custom_trainer import load_trainer
-from cerise.learning.model import Network
+from cerise.learning.model.layout import Network
 from cerise.learning.trainer import HUBER_THRESHOLD, compute_activations, compute_gradient_sum
 from tests.learning.builders import (
     LAYOUT,

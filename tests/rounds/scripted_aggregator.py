@@ -18,8 +18,8 @@ from cerise.config.training import TrainingSettings
 from cerise.crypto import KeyShare, RoundCipher, generate_local_key_shares
 from cerise.crypto.chunks import HEADER
 from cerise.errors import UnavailableError
-from cerise.learning.model import ModelLayout
-from cerise.learning.optimizer import create_initial_state
+from cerise.learning.model.layout import ModelLayout
+from cerise.learning.training.optimizer import create_initial_state
 from cerise.rounds import protocol
 from cerise.rounds.certificates import compute_digest
 from cerise.rounds.log import commands

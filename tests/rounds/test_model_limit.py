@@ -11,7 +11,7 @@ from cerise.crypto import PARAMETER_SETS
 from cerise.crypto.chunks import RESERVED_COUNT
 from cerise.crypto.parameters import derive_noise_budget
 from cerise.errors import InputError
-from cerise.learning.model import MAX_HIDDEN_WIDTH, ModelLayout
+from cerise.learning.model.layout import MAX_HIDDEN_WIDTH, ModelLayout
 from tests.support.clusters import format_topology
 
 

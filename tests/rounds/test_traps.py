@@ -15,9 +15,9 @@ from cerise.crypto.opening import SumOpener
 from cerise.crypto.threshold import combine_partials
 from cerise.learning import update as update_module
 from cerise.learning.history.store import HistoryStore
-from cerise.learning.ledger import load_ledger
-from cerise.learning.model import Network
-from cerise.learning.noise import SecureRandom
+from cerise.learning.model.layout import Network
+from cerise.learning.privacy.ledger import load_ledger
+from cerise.learning.privacy.noise import SecureRandom
 from cerise.learning.synthetic import generate_history
 from cerise.rounds.certificates import verify_model_certificate
 from cerise.rounds.log.state import ActiveRound

@@ -20,8 +20,8 @@ from cerise.config.alliance import Role
 from cerise.config.topology_file import load_topology
 from cerise.config.training import TrainingSettings
 from cerise.identity.tls import create_admin_context
-from cerise.learning.model import ModelLayout
-from cerise.learning.optimizer import create_initial_state, encode_state
+from cerise.learning.model.layout import ModelLayout
+from cerise.learning.training.optimizer import create_initial_state, encode_state
 from cerise.rounds.client import RoundClient
 from cerise.rounds.records import RoundReport, RoundSummary
 from cerise.rounds.schedule import create_schedule

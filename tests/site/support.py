@@ -13,9 +13,9 @@ from cerise.cluster.local import LocalCluster
 from cerise.config.alliance import Role
 from cerise.identity.credentials import find_signing_key_path
 from cerise.identity.keys import load_signing_key
-from cerise.learning.compact import encode_compact_model
-from cerise.learning.model import ModelLayout
-from cerise.learning.optimizer import create_initial_state
+from cerise.learning.model.compact import encode_compact_model
+from cerise.learning.model.layout import ModelLayout
+from cerise.learning.training.optimizer import create_initial_state
 from cerise.rounds.certificates import ModelStatement, create_file_reference
 from cerise.rounds.distribution.server import ModelServer
 from cerise.rounds.schedule import create_schedule

@@ -1,7 +1,6 @@
 """`cerise policy`: evaluate the scheduling policy and show the privacy budget."""
 
 import os
-import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from pathlib import Path
@@ -11,9 +10,8 @@ import click
 import msgspec
 
 from cerise.cli.common import format_option, format_table, print_result
-from cerise.cli.data import add_read_options, add_store_options
-from cerise.config.alliance import load_alliance
-from cerise.config.layout import NodeDirectory
+from cerise.cli.data import add_read_options
+from cerise.cli.policy_budget import show_budget
 from cerise.config.privacy import PrivacySettings
 from cerise.config.units import parse_time_seconds
 from cerise.errors import InputError
@@ -21,7 +19,7 @@ from cerise.learning.history.options import ReadOptions
 
 if TYPE_CHECKING:
     from cerise.learning.evaluation.training import Quantizer
-    from cerise.learning.model import ModelLayout
+    from cerise.learning.model.layout import ModelLayout
 
 _FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 _PLOT_SUFFIXES = (".png", ".svg", ".pdf")
@@ -35,12 +33,15 @@ def command() -> None:
     """Evaluate the scheduling policy and show the privacy budget."""
 
 
+command.add_command(show_budget)
+
+
 def create_quantizer(layout: "ModelLayout", operator_count: int) -> "Quantizer":
     """Return the fixed-point encoding that a real round uses."""
     from cerise.crypto import PARAMETER_SETS, UpdateFormat
     from cerise.crypto.encoding import FixedPointGrid
     from cerise.learning.evaluation.training import Quantizer
-    from cerise.learning.model import UPDATE_NORM_BOUND
+    from cerise.learning.model.layout import UPDATE_NORM_BOUND
 
     update_format = UpdateFormat(layout.update_length, UPDATE_NORM_BOUND, layout.coordinate_bound)
     grid = FixedPointGrid(update_format, PARAMETER_SETS["secure"].sum_bound, operator_count)
@@ -130,7 +131,7 @@ def evaluate_policy(
     from cerise.learning.evaluation.scenario import OPERATOR_COUNT, create_scenario
     from cerise.learning.evaluation.scoring import Task
     from cerise.learning.history.series import SeriesKind
-    from cerise.learning.model import ModelLayout
+    from cerise.learning.model.layout import ModelLayout
 
     task, layout = Task(site_kind, overrun_ratio, real_time), ModelLayout(hidden_width)
     fields = {"unit": privacy_unit, "epsilon": epsilon, "backlog_round_count": round_count}
@@ -184,65 +185,3 @@ def evaluate_policy(
 
 def _print_progress(message: str) -> None:
     click.echo(message, err=True)
-
-
-@command.command("budget")
-@add_store_options
-@format_option
-def show_budget(directory: NodeDirectory) -> None:
-    """Show how much of their privacy budget an operator's meter readings have used."""
-    from cerise.learning.budget import compute_budget
-    from cerise.learning.eligibility import PrivacySchedule
-    from cerise.learning.history.series import SeriesKind
-    from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
-    from cerise.learning.ledger import load_ledger
-    from cerise.rounds.schedule import create_schedule
-
-    alliance = load_alliance(directory.path)
-    rounds = create_schedule(alliance)
-    ledger = load_ledger(directory.data_directory)
-    schedule = (
-        ledger.schedule
-        if ledger
-        else PrivacySchedule(
-            alliance.topology.privacy, rounds.start_time_seconds, rounds.period_seconds
-        )
-    )
-    settings, last_round = schedule.settings, ledger.last_round if ledger else None
-    round_number = max(rounds.get_round_number(time.time()), last_round or 0)
-    meters = HistoryStore(directory.data_directory / DIRECTORY_NAME).list_series(SeriesKind.LOAD)
-    cohorts = compute_budget(meters, schedule, round_number)
-    is_private = settings.unit != "none"
-    epsilon_spent = max((c.epsilon_spent for c in cohorts), default=0.0) if is_private else None
-
-    def render_text() -> str:
-        if epsilon_spent is None:
-            return 'Differential privacy is off (unit = "none"): no budget limits the updates.'
-        rows = [
-            (
-                cohort.origin,
-                cohort.state,
-                cohort.unit_count,
-                f"{cohort.charged_round_count} of {cohort.lifetime_round_count}",
-                f"{cohort.epsilon_spent:.2f}",
-            )
-            for cohort in cohorts
-        ]
-        header = ("ORIGIN", "STATE", f"{settings.unit.upper()}S", "ROUNDS", "EPSILON")
-        return (
-            f"By round {round_number}, no {settings.unit} has spent more than epsilon "
-            f"{epsilon_spent:.2f} of {settings.epsilon:g} (delta {settings.delta:g}).\n"
-            + (format_table(header, rows) if rows else "The history has no complete 8-day block.")
-        )
-
-    document = {
-        "unit": settings.unit,
-        "epsilon": settings.epsilon if is_private else None,
-        "delta": settings.delta if is_private else None,
-        "epsilon_spent": epsilon_spent,
-        "round": round_number,
-        "last_charged_round": last_round,
-        "site_count": len(meters),
-        "cohorts": cohorts,
-    }
-    print_result(document, render_text)

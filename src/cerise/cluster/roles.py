@@ -25,7 +25,7 @@ _KERNEL_LOADER_BY_ROLE = {
     **dict.fromkeys(TRAINING_ROLES, "cerise.crypto.precompile:compile_kernels"),
 }
 # An operator imports these when it first trains.
-_TRAINER_MODULE_NAMES = ("cerise.learning.update", "dp_accounting")
+_TRAINER_MODULE_NAMES = ("cerise.learning.training.update", "dp_accounting")
 _TRAINING_NICENESS = 10
 
 

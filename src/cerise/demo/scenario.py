@@ -31,7 +31,7 @@ from cerise.errors import CeriseError, UnavailableError
 from cerise.identity.credentials import load_default_token
 from cerise.identity.principal import TokenRole
 from cerise.identity.tls import create_admin_context
-from cerise.learning.model import ModelLayout
+from cerise.learning.model.layout import ModelLayout
 from cerise.protocol.codes import INTERVAL_SECONDS
 from cerise.protocol.shifts import get_interval_start
 from cerise.rounds.client import RoundClient

@@ -10,7 +10,7 @@ import numpy as np
 
 from cerise.errors import InputError
 from cerise.learning.features import Examples
-from cerise.learning.model import NamedArrays
+from cerise.learning.model.layout import NamedArrays
 from cerise.learning.trainer import Trainer, compute_gradient_sum
 
 FILE_NAME = "trainer.toml"

@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from cerise.errors import InputError
-from cerise.learning.model import HISTORY_HOURS, HORIZON_HOURS, INPUT_COUNT, FloatArray
+from cerise.learning.model.layout import HISTORY_HOURS, HORIZON_HOURS, INPUT_COUNT, FloatArray
 
 EXAMPLE_HOURS = HISTORY_HOURS + HORIZON_HOURS
 _EPOCH_WEEKDAY = 3  # 1970-01-01 was a Thursday; Monday is 0.

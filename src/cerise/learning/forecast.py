@@ -6,9 +6,9 @@ from typing import Protocol
 import numpy as np
 from numpy.typing import ArrayLike
 
-from cerise.learning.compact import decode_compact_model
 from cerise.learning.features import compute_features
-from cerise.learning.model import FloatArray, ModelLayout, NamedArrays, Network
+from cerise.learning.model.compact import decode_compact_model
+from cerise.learning.model.layout import FloatArray, ModelLayout, NamedArrays, Network
 from cerise.learning.trainer import compute_activations
 
 

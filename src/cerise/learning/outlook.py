@@ -8,7 +8,7 @@ from numpy.typing import ArrayLike
 from cerise.errors import InputError
 from cerise.learning.forecast import Forecaster, Policy
 from cerise.learning.history.series import Series, Values
-from cerise.learning.model import HISTORY_HOURS, HORIZON_HOURS
+from cerise.learning.model.layout import HISTORY_HOURS, HORIZON_HOURS
 from cerise.learning.series import convert_to_hourly
 from cerise.learning.sites import Outlook
 

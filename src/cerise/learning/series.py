@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cerise.learning.history.series import Series
-from cerise.learning.model import FloatArray
+from cerise.learning.model.layout import FloatArray
 
 # Keeps sums and squares of values finite in float32.
 _MAX_MAGNITUDE = 1e12

@@ -5,7 +5,7 @@ from collections.abc import Callable, Mapping
 import numpy as np
 
 from cerise.learning.features import Examples
-from cerise.learning.model import LAYER_COUNT, FloatArray, NamedArrays
+from cerise.learning.model.layout import LAYER_COUNT, FloatArray, NamedArrays
 
 HUBER_THRESHOLD = 0.5
 

@@ -7,7 +7,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from cerise.learning.features import EXAMPLE_HOURS, compute_features, fill_missing_hours
 from cerise.learning.forecast import Forecaster, Policy, is_rule
-from cerise.learning.model import HISTORY_HOURS, HORIZON_HOURS, FloatArray
+from cerise.learning.model.layout import HISTORY_HOURS, HORIZON_HOURS, FloatArray
 from cerise.learning.series import HourlySeries
 
 TUNING_HOURS = 8 * HISTORY_HOURS

@@ -2,7 +2,7 @@
 
 from cerise.config.training import TrainingSettings
 from cerise.crypto import UpdateFormat
-from cerise.learning.model import UPDATE_NORM_BOUND, ModelLayout
+from cerise.learning.model.layout import UPDATE_NORM_BOUND, ModelLayout
 
 
 def create_update_format(settings: TrainingSettings) -> UpdateFormat:

@@ -8,7 +8,7 @@ import numpy as np
 
 from cerise.errors import InputError
 from cerise.learning import sites
-from cerise.learning.model import HORIZON_HOURS
+from cerise.learning.model.layout import HORIZON_HOURS
 from cerise.learning.planner import Plan, plan_site
 from cerise.site.settings import Job, SiteSettings
 from cerise.site.state import Commitment, Progress, SiteState

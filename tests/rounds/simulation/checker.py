@@ -14,9 +14,9 @@ from cerise.bench.rounds.checker import compute_expected_state, create_grid
 from cerise.config.alliance import Alliance
 from cerise.crypto import RoundCipher
 from cerise.crypto.chunks import HEADER, ChunkKind
-from cerise.learning.compact import encode_compact_model
-from cerise.learning.model import ModelLayout
-from cerise.learning.optimizer import create_initial_state, encode_state
+from cerise.learning.model.compact import encode_compact_model
+from cerise.learning.model.layout import ModelLayout
+from cerise.learning.training.optimizer import create_initial_state, encode_state
 from cerise.rounds import protocol
 from cerise.rounds.certificates import ModelStatement
 from cerise.rounds.log import commands

@@ -25,7 +25,7 @@ from cerise.bench.workers import receive_from_parent, send_to_parent
 from cerise.config.alliance import load_alliance
 from cerise.errors import InputError, UnavailableError
 from cerise.identity.tls import create_admin_context
-from cerise.learning.optimizer import decode_state, encode_state
+from cerise.learning.training.optimizer import decode_state, encode_state
 from cerise.rounds.client import RoundClient
 from cerise.rounds.records import RoundSummary
 from cerise.rounds.signing import Certificate

@@ -21,8 +21,8 @@ from cerise.config.topology_file import load_topology
 from cerise.config.training import TrainingSettings
 from cerise.errors import UnavailableError
 from cerise.identity.tls import create_admin_context
-from cerise.learning.compact import get_compact_size
-from cerise.learning.model import ModelLayout
+from cerise.learning.model.compact import get_compact_size
+from cerise.learning.model.layout import ModelLayout
 from cerise.rounds.client import RoundClient
 from cerise.rounds.records import RoundSummary
 

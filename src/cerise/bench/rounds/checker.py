@@ -7,7 +7,7 @@ import numpy as np
 from cerise.config.training import TrainingSettings
 from cerise.crypto import PARAMETER_SETS
 from cerise.crypto.encoding import FixedPointGrid
-from cerise.learning.optimizer import ModelState, apply_update_sum
+from cerise.learning.training.optimizer import ModelState, apply_update_sum
 from cerise.rounds.operator.trainers import RegressionTrainer
 from cerise.rounds.update_format import create_update_format
 

@@ -21,8 +21,8 @@ from cerise.config.topology_file import load_topology
 from cerise.config.training import TrainingSettings
 from cerise.crypto import Layout
 from cerise.errors import UnavailableError
-from cerise.learning.model import ModelLayout
-from cerise.learning.optimizer import decode_state, encode_state
+from cerise.learning.model.layout import ModelLayout
+from cerise.learning.training.optimizer import decode_state, encode_state
 from cerise.rounds.blocking import call_aggregators
 from cerise.rounds.client import MAX_LIST_LIMIT
 from cerise.rounds.records import RoundReport, RoundSummary

@@ -8,12 +8,12 @@ import msgspec
 
 from cerise.config.privacy import PrivacySettings
 from cerise.errors import InputError
-from cerise.learning.eligibility import PrivacySchedule
 from cerise.learning.evaluation.scenario import NEWCOMER_HISTORY_HOURS, Operator, Scenario, Span
 from cerise.learning.evaluation.scoring import Savings, SiteDays, Task
 from cerise.learning.evaluation.training import Quantizer, publish_policy, run_rounds
 from cerise.learning.forecast import Policy
-from cerise.learning.model import ModelLayout
+from cerise.learning.model.layout import ModelLayout
+from cerise.learning.privacy.eligibility import PrivacySchedule
 from cerise.learning.series import TrainingHistory
 
 _PERIOD_SECONDS = 300

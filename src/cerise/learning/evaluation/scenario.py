@@ -8,7 +8,7 @@ import numpy as np
 from cerise.config.units import format_time
 from cerise.errors import InputError
 from cerise.learning.history.series import Series
-from cerise.learning.model import HISTORY_HOURS, FloatArray
+from cerise.learning.model.layout import HISTORY_HOURS, FloatArray
 from cerise.learning.series import HourlySeries, TrainingHistory, convert_to_hourly
 
 OPERATOR_COUNT = 14

@@ -12,7 +12,7 @@ from cerise.errors import InputError
 from cerise.learning.evaluation.scenario import PEAK_KW, SCORED_SITES_PER_OPERATOR, Operator, Span
 from cerise.learning.forecast import Forecaster, Policy, is_rule
 from cerise.learning.history.series import Values
-from cerise.learning.model import HISTORY_HOURS, HORIZON_HOURS
+from cerise.learning.model.layout import HISTORY_HOURS, HORIZON_HOURS
 from cerise.learning.outlook import interpolate_hours, merge_published_prices
 from cerise.learning.planner import compute_home_segments, plan_site
 from cerise.learning.series import HourlySeries

@@ -8,14 +8,14 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from cerise.learning.compact import encode_compact_model
-from cerise.learning.eligibility import PrivacySchedule
 from cerise.learning.forecast import Policy, load_policy
-from cerise.learning.gradient import compute_update
-from cerise.learning.model import FloatArray, ModelLayout
-from cerise.learning.noise import SecureRandom
-from cerise.learning.optimizer import ModelState, apply_update_sum, create_initial_state
+from cerise.learning.model.compact import encode_compact_model
+from cerise.learning.model.layout import FloatArray, ModelLayout
+from cerise.learning.privacy.eligibility import PrivacySchedule
+from cerise.learning.privacy.noise import SecureRandom
 from cerise.learning.series import TrainingHistory
+from cerise.learning.training.gradient import compute_update
+from cerise.learning.training.optimizer import ModelState, apply_update_sum, create_initial_state
 
 
 @dataclass(frozen=True)

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 
 from cerise.concurrency import run_all
 from cerise.errors import CeriseError, InputError, UnavailableError
-from cerise.learning.model import ModelLayout
+from cerise.learning.model.layout import ModelLayout
 from cerise.rounds import protocol
 from cerise.rounds.aggregator.chunk_store import ChunkStore
 from cerise.rounds.aggregator.disk_jobs import DiskJobs

@@ -13,9 +13,9 @@ from cerise.concurrency import ChangeSignal, map_concurrently
 from cerise.crypto import OpenedSum
 from cerise.errors import CeriseError
 from cerise.files import overwrite_file_in_steps
-from cerise.learning.compact import encode_compact_model
-from cerise.learning.model import ModelLayout
-from cerise.learning.optimizer import (
+from cerise.learning.model.compact import encode_compact_model
+from cerise.learning.model.layout import ModelLayout
+from cerise.learning.training.optimizer import (
     ModelState,
     apply_update_sum,
     create_initial_state,

@@ -10,7 +10,7 @@ from cerise.config.alliance import Alliance
 from cerise.crypto import KeyShare, RoundCipher
 from cerise.crypto.precompile import compile_kernels
 from cerise.errors import CeriseError
-from cerise.learning.model import ModelLayout
+from cerise.learning.model.layout import ModelLayout
 from cerise.rounds import protocol
 from cerise.rounds.distribution.server import ModelServer
 from cerise.rounds.keys import KeyManager

@@ -9,8 +9,8 @@ from prometheus_client import CollectorRegistry, Gauge
 
 from cerise.config.alliance import LOCAL_HOSTS, Alliance, Role
 from cerise.errors import InputError
-from cerise.learning.model import UPDATE_NORM_BOUND, FloatArray, Network
-from cerise.learning.optimizer import ModelState
+from cerise.learning.model.layout import UPDATE_NORM_BOUND, FloatArray, Network
+from cerise.learning.training.optimizer import ModelState
 
 # Each operator's observations deviate from the true parameters by this much, relatively.
 _OBSERVATION_NOISE = 0.5
@@ -110,7 +110,7 @@ def create_trainer(alliance: Alliance, operator_index: int, data_directory: Path
             'with parameter_set="secure"'
         )
     # Imported on use: the privacy accountant loads SciPy.
-    from cerise.learning.update import UpdateProducer
+    from cerise.learning.training.update import UpdateProducer
 
     return UpdateProducer(
         data_directory,

@@ -8,8 +8,8 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from cerise.learning.eligibility import BLOCK_HOURS, MAX_HOUR, Exemption, PrivacySchedule
 from cerise.learning.history.store import SeriesSummary
+from cerise.learning.privacy.eligibility import BLOCK_HOURS, MAX_HOUR, Exemption, PrivacySchedule
 
 # Each missed round starts new exemptions. Dropping the shortest can only overstate the charges.
 MAX_EXEMPTION_COUNT = 1000

@@ -5,9 +5,9 @@ from collections.abc import Sequence
 import msgspec
 import numpy as np
 
-from cerise.learning.accounting import calibrate_sampling_rate, compute_epsilon
-from cerise.learning.eligibility import Cohort, PrivacySchedule
 from cerise.learning.history.store import SeriesSummary
+from cerise.learning.privacy.accounting import calibrate_sampling_rate, compute_epsilon
+from cerise.learning.privacy.eligibility import Cohort, PrivacySchedule
 
 
 class CohortBudget(msgspec.Struct, frozen=True):

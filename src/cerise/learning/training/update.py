@@ -5,15 +5,15 @@ from pathlib import Path
 
 from cerise.config.privacy import PrivacySettings
 from cerise.learning.custom_trainer import load_trainer
-from cerise.learning.eligibility import BLOCK_HOURS, PrivacySchedule
-from cerise.learning.gradient import compute_update
 from cerise.learning.history.series import SeriesKind
 from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore, SeriesSummary
-from cerise.learning.ledger import charge_round
-from cerise.learning.model import FloatArray
-from cerise.learning.noise import SecureRandom
-from cerise.learning.optimizer import ModelState
+from cerise.learning.model.layout import FloatArray
+from cerise.learning.privacy.eligibility import BLOCK_HOURS, PrivacySchedule
+from cerise.learning.privacy.ledger import charge_round
+from cerise.learning.privacy.noise import SecureRandom
 from cerise.learning.series import HourlySeries, TrainingHistory, convert_to_hourly
+from cerise.learning.training.gradient import compute_update
+from cerise.learning.training.optimizer import ModelState
 
 
 class UpdateProducer:

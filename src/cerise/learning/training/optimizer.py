@@ -12,8 +12,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cerise.errors import InputError
-from cerise.learning.model import FloatArray, ModelLayout, Network, create_initial_parameters
-from cerise.learning.tensor_file import TensorFormat
+from cerise.learning.model.layout import FloatArray, ModelLayout, Network, create_initial_parameters
+from cerise.learning.model.tensor_file import TensorFormat
 
 _VECTOR_NAMES = ("weights", "average", "first_moment", "second_moment")
 # Blocks of this many coordinates keep the temporaries of a step in the processor's cache.

@@ -11,7 +11,7 @@ from collections.abc import Callable, Iterator
 import msgspec
 
 from cerise.errors import InputError, StorageError
-from cerise.learning.model import ModelLayout
+from cerise.learning.model.layout import ModelLayout
 
 FORMAT_VERSION = 1
 _LENGTH = struct.Struct("<Q")

@@ -5,14 +5,14 @@ import math
 import numpy as np
 
 from cerise.errors import CeriseError
-from cerise.learning.eligibility import PrivacySchedule
 from cerise.learning.features import Examples
-from cerise.learning.model import UPDATE_NORM_BOUND, FloatArray, Network
-from cerise.learning.noise import SecureRandom
-from cerise.learning.optimizer import ModelState
-from cerise.learning.sampling import sample_private_examples, sample_windows
+from cerise.learning.model.layout import UPDATE_NORM_BOUND, FloatArray, Network
+from cerise.learning.privacy.eligibility import PrivacySchedule
+from cerise.learning.privacy.noise import SecureRandom
+from cerise.learning.privacy.sampling import sample_private_examples, sample_windows
 from cerise.learning.series import TrainingHistory
 from cerise.learning.trainer import Trainer, compute_gradient_sum
+from cerise.learning.training.optimizer import ModelState
 
 CLIP_NORM = 1.0
 WINDOW_BATCH_SIZE = 64

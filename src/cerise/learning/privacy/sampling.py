@@ -5,11 +5,11 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from cerise.learning.accounting import calibrate_sampling_rate
-from cerise.learning.eligibility import BLOCK_HOURS, PrivacySchedule
 from cerise.learning.features import Examples, create_examples
-from cerise.learning.model import HORIZON_HOURS
-from cerise.learning.noise import SecureRandom
+from cerise.learning.model.layout import HORIZON_HOURS
+from cerise.learning.privacy.accounting import calibrate_sampling_rate
+from cerise.learning.privacy.eligibility import BLOCK_HOURS, PrivacySchedule
+from cerise.learning.privacy.noise import SecureRandom
 from cerise.learning.series import HourlySeries
 
 

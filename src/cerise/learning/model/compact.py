@@ -5,9 +5,9 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from cerise.learning.model import FloatArray, ModelLayout, Network
-from cerise.learning.optimizer import ModelState
-from cerise.learning.tensor_file import TensorFormat
+from cerise.learning.model.layout import FloatArray, ModelLayout, Network
+from cerise.learning.model.tensor_file import TensorFormat
+from cerise.learning.training.optimizer import ModelState
 
 _LARGEST_LEVEL = np.float32(127)
 

@@ -8,9 +8,9 @@ from msgspec.structs import replace
 
 from cerise.errors import InputError
 from cerise.files import sync_directory, write_file_atomically
-from cerise.learning.eligibility import PrivacySchedule
-from cerise.learning.exemptions import exempt_absent_hours
 from cerise.learning.history.store import SeriesSummary
+from cerise.learning.privacy.eligibility import PrivacySchedule
+from cerise.learning.privacy.exemptions import exempt_absent_hours
 from cerise.versioning import decode_versioned_json
 
 FORMAT_VERSION = 2

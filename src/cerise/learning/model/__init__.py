@@ -1,0 +1,1 @@
+"""The shared model: its parameters, its network and its files."""

@@ -1,0 +1,1 @@
+"""Differential privacy: sampling, noise, accounting and the record of spent budget."""
