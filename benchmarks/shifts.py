@@ -26,10 +26,16 @@ OPTIONS_BY_SCENARIO = {
     "batches-refused": "--rate 2000000 --batch-size 500 --mix refused",
 }
 REPORT_KEYS = (
-    *("decided_per_second", "decided_per_core_second", "late_count", "overdue_count"),
+    *("decided_per_second", "server_cores", "late_count", "overdue_count"),
     *("unknown_count", "count_by_reason", "accepted_p50_ms", "accepted_p99_ms", "decided_p999_ms"),
     *("source_refused_p50_ms", "source_refused_p99_ms", "refused_p99_ms", "longest_gap_ms"),
-    *("accepted_energy_ratio", "election_count", "published_round_count", "reconnect_seconds"),
+    *(
+        "accepted_energy_ratio",
+        "election_count",
+        "published_round_count",
+        "model_download_count",
+        "reconnect_seconds",
+    ),
     *("generator_lag_p99_ms", "violations", "error"),
 )
 

@@ -1,29 +1,20 @@
 """The placement of benchmark processes on cores."""
 
-from cerise.bench.affinity import find_interrupt_cores, rebalance_cores
+import pytest
+
+from cerise.bench.affinity import allocate_cores
 
 
-def test_busy_processes_get_separate_cores_and_then_stay() -> None:
-    load_by_pid = {1: 0.9, 2: 0.9, 3: 0.3, 4: 0.3}
-    core_by_pid = dict.fromkeys(load_by_pid, 0)
+@pytest.mark.parametrize(
+    ("generator_count", "has_rounds", "expected_sizes"),
+    [(6, False, [6, 3, 0, 23]), (6, True, [6, 3, 2, 21]), (20, True, [11, 3, 2, 16])],
+)
+def test_servers_share_no_core_with_the_load(generator_count, has_rounds, expected_sizes) -> None:
+    allocation = allocate_cores(range(32), generator_count, has_rounds)
 
-    for _ in range(3):
-        rebalance_cores(core_by_pid, load_by_pid, [0, 1, 2])
-    balanced = dict(core_by_pid)
-    rebalance_cores(core_by_pid, load_by_pid, [0, 1, 2])
-
-    assert core_by_pid == balanced
-    assert core_by_pid[3] == core_by_pid[4]
-    assert len({core_by_pid[1], core_by_pid[2], core_by_pid[3]}) == 3
+    assert [len(cores) for cores in allocation] == expected_sizes
+    assert [core for cores in allocation for core in cores] == list(range(32))
 
 
-def test_core_with_the_disk_interrupts_is_found() -> None:
-    table = """\
-           CPU0       CPU1       CPU3
-  36:         0         10      90000  PCI-MSIX  1-edge  virtio1-req.0
-  38:       500        500          0  PCI-MSIX  1-edge  virtio2-input.0
- LOC:    900000         10         10  Local timer interrupts
- ERR:         0
-"""
-
-    assert find_interrupt_cores(table) == {3}
+def test_small_machine_reserves_nothing() -> None:
+    assert set(allocate_cores(range(4), 2, True)) == {range(4)}

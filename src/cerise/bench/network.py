@@ -23,7 +23,7 @@ class WideAreaNetwork:
         self._alliance = load_alliance(cluster_directory)
         self._region_indexes = range(len(self._alliance.topology.regions))
         self._one_way_delay_seconds = round_trip_ms / 2000
-        self._proxies: list[WorkerProcess] = []
+        self._proxies: dict[WorkerProcess, Role] = {}
         self._exit_stack = ExitStack()
 
     def __enter__(self) -> "WideAreaNetwork":
@@ -40,8 +40,9 @@ class WideAreaNetwork:
     def __exit__(self, *_exception: object) -> None:
         self._exit_stack.close()
 
-    def list_pids(self) -> list[int]:
-        return [proxy.pid for proxy in self._proxies]
+    def list_pids(self, role: Role) -> list[int]:
+        """Return the proxies that carry the traffic to nodes of `role`."""
+        return [proxy.pid for proxy, target in self._proxies.items() if target is role]
 
     def set_blocked_pairs(self, pairs: Iterable[RegionPair]) -> None:
         """Hold back exactly the traffic of these `(sending region, receiving region)` pairs."""
@@ -72,7 +73,7 @@ class WideAreaNetwork:
         if not nodes:
             return {}
         proxy = stack.enter_context(WorkerProcess("cerise.bench.proxy"))
-        self._proxies.append(proxy)
+        self._proxies[proxy] = role
         routes = [
             ProxyRoute(region_index, node.region_index, node.host, node.port) for node in nodes
         ]

@@ -11,7 +11,6 @@ from typing import Any
 
 import click
 
-from cerise.bench.affinity import MIN_CORE_COUNT
 from cerise.bench.shifts.options import Fault, RunOptions
 from cerise.bench.shifts.report import build_report
 from cerise.bench.shifts.run import run_shard
@@ -29,12 +28,12 @@ _BURST_SECONDS = 10.0
 _INPUT_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 _INPUT_DIRECTORY = click.Path(exists=True, file_okay=False, path_type=Path)
 _TEXT_KEYS = (
-    *("offered_per_second", "decided_per_second", "decided_per_core_second"),
+    *("offered_per_second", "decided_per_second", "decided_per_core_second", "server_cores"),
     *(f"{name}_count" for name in ("accepted", "refused", "cancelled", "retried", "rejected")),
     *("unknown_count", "late_count", "count_by_reason"),
     *("accepted_p50_ms", "accepted_p99_ms", "accepted_p999_ms", "refused_p99_ms"),
     *("source_refused_p99_ms", "rejected_p99_ms", "longest_gap_ms", "reconnect_seconds"),
-    *("election_count", "published_round_count", "generator_lag_p99_ms"),
+    *("election_count", "published_round_count", "model_download_count", "generator_lag_p99_ms"),
     *("accepted_energy_ratio", "unresolved_count", "violation_count", "violations"),
 )
 
@@ -63,7 +62,7 @@ _TEXT_KEYS = (
     default=1,
     help="Requests in each message.",
 )
-@click.option("--rounds", is_flag=True, help="Run training rounds alongside, one every 5 s.")
+@click.option("--rounds", is_flag=True, help="Run a round every 5 s, and serve its model to sites.")
 @click.option(
     "--fault",
     type=click.Choice([fault.value for fault in Fault]),
@@ -93,9 +92,7 @@ _TEXT_KEYS = (
 @click.option("--gateways", type=click.IntRange(1, 64), help="Gateway processes in each region.")
 @click.option(
     "--pin/--no-pin",
-    default=None,
-    help="Pin the processes that the benchmark starts to separate cores.  "
-    f"[default: with {MIN_CORE_COUNT} cores or more, and without --cluster]",
+    help="Pin each replica and gateway to one core, which `cerise cluster start` does not do.",
 )
 @click.option("--shard", default="1/1", help="Send only part I/N of the load, from this machine.")
 @click.option("--start-at", help="RFC 3339 time at which all shards start to send.")
@@ -171,7 +168,7 @@ def _parse_options(
     reconnect_storm: int,
     generators: int | None,
     gateways: int | None,
-    pin: bool | None,
+    pin: bool,
     shard: str,
     start_at: str | None,
 ) -> RunOptions:
@@ -204,8 +201,6 @@ def _parse_options(
             f"--rate times --duration gives {workload.request_count:g} requests; "
             f"use {batch_size} to {_MAX_REQUEST_COUNT}"
         )
-    if pin is None:
-        pin = cluster is None and len(os.sched_getaffinity(0)) >= MIN_CORE_COUNT
     return RunOptions(
         workload=workload,
         trace_path=trace,

@@ -78,12 +78,7 @@ def measure_distribution(
         summary = asyncio.run(_wait_for_model(cluster, 0.0))
         report_progress(f"starting {site_count} sites in {process_count} processes")
         start_seconds = time.time()
-        workers = [
-            stack.enter_context(WorkerProcess(worker.__name__)) for _ in range(process_count)
-        ]
-        bounds = [site_count * index // process_count for index in range(process_count + 1)]
-        for process, (first, end) in zip(workers, itertools.pairwise(bounds), strict=True):
-            process.send_message(worker.Assignment(str(directory), first, end))
+        workers = start_sites(stack, directory, range(site_count), process_count)
         roles = {process.pid: "sites" for process in workers}
         roles |= {cluster.get_pid(node.name) or 0: node.role for node in cluster.list_nodes(_ROLES)}
         cold_start = _wait_for_sites(workers, site_count, summary.round_number, start_seconds)
@@ -97,7 +92,7 @@ def measure_distribution(
                 _wait_for_sites(workers, site_count, summary.round_number, published_seconds)
             )
         resources = monitor.stop()
-        progress = _query_workers(workers, 0)
+        progress = query_sites(workers, 0)
     p99_seconds = max(
         math.inf if each.p99_seconds is None else each.p99_seconds for each in spreads
     )
@@ -115,6 +110,19 @@ def measure_distribution(
     )
 
 
+def start_sites(
+    stack: contextlib.ExitStack, directory: Path, numbers: range, process_count: int
+) -> list[WorkerProcess]:
+    """Start processes whose sites follow the models of the cluster in `directory`."""
+    workers = [stack.enter_context(WorkerProcess(worker.__name__)) for _ in range(process_count)]
+    bounds = [
+        numbers.start + len(numbers) * index // process_count for index in range(process_count + 1)
+    ]
+    for process, (first, end) in zip(workers, itertools.pairwise(bounds), strict=True):
+        process.send_message(worker.Assignment(str(directory), first, end))
+    return workers
+
+
 async def _wait_for_model(cluster: LocalCluster, after_seconds: float) -> RoundSummary:
     """Return the first round that is published after Unix time `after_seconds`."""
     client = RoundClient(cluster.alliance, create_admin_context(cluster.alliance, cluster.path))
@@ -130,7 +138,7 @@ async def _wait_for_model(cluster: LocalCluster, after_seconds: float) -> RoundS
     raise UnavailableError(f"no model was published within {TIMEOUT_SECONDS:g} s")
 
 
-def _query_workers(workers: Sequence[WorkerProcess], version: int) -> list[worker.Progress]:
+def query_sites(workers: Sequence[WorkerProcess], version: int) -> list[worker.Progress]:
     for process in workers:
         process.send_message(worker.Query(version))
     return [process.receive_message(worker.Progress) for process in workers]
@@ -140,7 +148,7 @@ def _wait_for_sites(
     workers: Sequence[WorkerProcess], site_count: int, version: int, start_seconds: float
 ) -> Spread:
     while True:
-        progress = _query_workers(workers, version)
+        progress = query_sites(workers, version)
         delays = sorted(moment - start_seconds for each in progress for moment in each.hold_times)
         if len(delays) == site_count or time.time() - start_seconds > TIMEOUT_SECONDS:
             break

@@ -164,12 +164,10 @@ def _summarize_generators(results: Sequence[GeneratorResult]) -> dict[str, Any]:
 
 
 def _summarize_usage(usage_by_role: dict[str, RoleUsage], decided_count: int) -> dict[str, Any]:
-    server_cpu_seconds = sum(
-        usage.cpu_seconds
-        for role, usage in usage_by_role.items()
-        if role in (Role.REPLICA, Role.GATEWAY)
-    )
+    servers = [each for role, each in usage_by_role.items() if role in (Role.REPLICA, Role.GATEWAY)]
+    server_cpu_seconds = sum(usage.cpu_seconds for usage in servers)
     return {
+        "server_cores": round(sum(usage.cpu_cores for usage in servers), 2) or None,
         "decided_per_core_second": (
             round(decided_count / server_cpu_seconds) if server_cpu_seconds else None
         ),

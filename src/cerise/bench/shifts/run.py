@@ -1,6 +1,7 @@
 """Coordinates one run: the cluster, the load generators and the fault."""
 
 import math
+import os
 import time
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager
@@ -10,7 +11,13 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from cerise.bench.affinity import CoreBalancer
+from cerise.bench.affinity import (
+    MIN_CORE_COUNT,
+    allocate_cores,
+    pin_main_threads,
+    restrict_processes,
+)
+from cerise.bench.models.run import TARGET_SECONDS, query_sites, start_sites
 from cerise.bench.network import WideAreaNetwork
 from cerise.bench.resources import ResourceMonitor
 from cerise.bench.shifts.generator import GeneratorPlan, GeneratorResult
@@ -42,6 +49,7 @@ from cerise.rounds.client import MAX_LIST_LIMIT
 _START_DELAY_SECONDS = 0.5
 _MAX_FAULT_SECONDS = 3.0
 _FIRST_ROUND_TIMEOUT_SECONDS = 300.0
+_SITES_PER_DOWNLOADER = 400
 _STORM_SITES_PER_GENERATOR = 3000
 _FIRST_STORM_SITE_INDEX = 1 << SITE_INDEX_BITS - 1
 
@@ -163,9 +171,13 @@ def _list_publication_times(cluster_path: Path) -> list[float]:
     return [(each.finished_ms or 0) / 1000 for each in report.rounds if each.phase == "published"]
 
 
-def _wait_for_first_model(cluster_path: Path) -> None:
+def _count_downloads(downloaders: Sequence[WorkerProcess]) -> int:
+    return sum(progress.verified_count for progress in query_sites(downloaders, 0))
+
+
+def _wait_for_first_model(downloaders: Sequence[WorkerProcess]) -> None:
     deadline = time.monotonic() + _FIRST_ROUND_TIMEOUT_SECONDS
-    while not _list_publication_times(cluster_path):
+    while not _count_downloads(downloaders):
         if time.monotonic() > deadline:
             raise UnavailableError(f"no round published in {_FIRST_ROUND_TIMEOUT_SECONDS:g} s")
         time.sleep(0.5)
@@ -179,29 +191,23 @@ def _sum_terms(cluster: LocalCluster) -> int:
     return sum(terms.values())
 
 
-def _sort_by_expected_load(
-    cluster: LocalCluster | None,
-    workers: Sequence[WorkerProcess],
-    network: WideAreaNetwork | None,
-    demand: Demand,
-) -> list[int]:
-    """Return the processes on the path of a request, those that most need a core first."""
-    statuses = cluster.get_status(RESERVATION_ROLES) if cluster else []
-    if cluster is not None:
-        topology = cluster.alliance.topology
-        statuses.sort(key=lambda each: -demand.peak_rates[topology.get_region_index(each.region)])
-    replicas = [each for each in statuses if each.role is Role.REPLICA]
-    gateway_pids = [each.pid for each in statuses if each.role is Role.GATEWAY]
-    busy_gateway_count = len(gateway_pids) // 2
-    pids = [
-        *(each.pid for each in replicas if each.leader),
-        *(worker.pid for worker in workers),
-        *gateway_pids[:busy_gateway_count],
-        *(each.pid for each in replicas if not each.leader),
-        *gateway_pids[busy_gateway_count:],
-        *(network.list_pids() if network else []),
-    ]
-    return [pid for pid in pids if pid is not None]
+def _sort_by_expected_load(cluster: LocalCluster, demand: Demand) -> list[int]:
+    """Return the replicas and gateways, those that most need a core of their own first."""
+    get_index = cluster.alliance.topology.get_region_index
+    statuses = cluster.get_status(RESERVATION_ROLES)
+    statuses.sort(key=lambda each: (not each.leader, -demand.peak_rates[get_index(each.region)]))
+    return [each.pid for each in statuses if each.pid]
+
+
+def _start_model_sites(
+    stack: ExitStack, cluster_path: Path, topology: Topology, options: RunOptions
+) -> list[WorkerProcess]:
+    """Start sites that download every model, at the rate that serves all sites within 60 s."""
+    share = min(1.0, topology.training.period_seconds / TARGET_SECONDS) / options.shard_count
+    site_count = math.ceil(options.workload.site_count * share)
+    first_number = options.shard_index * site_count
+    numbers = range(first_number, first_number + site_count)
+    return start_sites(stack, cluster_path, numbers, math.ceil(site_count / _SITES_PER_DOWNLOADER))
 
 
 def _run_phase(workers: Sequence[WorkerProcess], messages: Sequence[object]) -> None:
@@ -257,8 +263,10 @@ def run_shard(options: RunOptions, directory: Path, scratch_directory: Path) -> 
         _run_phase(workers, plans)
         if owns_cluster:
             cluster.start()
+        downloaders = []
         if options.runs_rounds:
-            _wait_for_first_model(cluster_path)
+            downloaders = _start_model_sites(stack, cluster_path, topology, options)
+            _wait_for_first_model(downloaders)
         # Reading the lines also waits until every region answers through its gateways.
         initial_lines = read_line_state(cluster_path)
         _run_phase(workers, [True] * len(workers))
@@ -266,15 +274,27 @@ def run_shard(options: RunOptions, directory: Path, scratch_directory: Path) -> 
         role_by_pid: dict[int, str] = {
             each.pid: each.role for each in cluster.get_status() if each.pid
         }
-        has_local_nodes = bool(role_by_pid)
+        server_pids = list(role_by_pid)
         initial_term_sum = _sum_terms(cluster)
         role_by_pid |= {worker.pid: "load_generator" for worker in workers}
-        role_by_pid |= dict.fromkeys(network.list_pids() if network else [], "delay_proxy")
-        if options.pins_cores:
-            pids = _sort_by_expected_load(
-                cluster if owns_cluster else None, workers, network, demand
-            )
-            stack.enter_context(CoreBalancer(pids))
+        shift_proxy_pids, round_proxy_pids = (
+            network.list_pids(role) if network else [] for role in (Role.REPLICA, Role.AGGREGATOR)
+        )
+        downloader_pids = [downloader.pid for downloader in downloaders]
+        cores = sorted(os.sched_getaffinity(0))
+        allocation = allocate_cores(cores, len(workers), options.runs_rounds)
+        if owns_cluster and len(cores) >= MIN_CORE_COUNT:
+            # A node that a fault restarts inherits the affinity of this process.
+            restrict_processes([os.getpid(), *server_pids], allocation.servers)
+            stack.callback(restrict_processes, [os.getpid()], cores)
+            pin_main_threads([worker.pid for worker in workers], allocation.generators)
+            pin_main_threads(shift_proxy_pids, allocation.proxies)
+            restrict_processes(round_proxy_pids + downloader_pids, allocation.transfers)
+        if owns_cluster and options.pins_cores:
+            pin_main_threads(_sort_by_expected_load(cluster, demand), allocation.servers)
+        role_by_pid |= dict.fromkeys(shift_proxy_pids + round_proxy_pids, "delay_proxy")
+        role_by_pid |= dict.fromkeys(downloader_pids, "model_sites")
+        initial_download_count = _count_downloads(downloaders)
         start_seconds = _choose_start_seconds(options)
         start_unix_us = round(start_seconds * MICROSECONDS_PER_SECOND)
         for worker in workers:
@@ -290,9 +310,10 @@ def run_shard(options: RunOptions, directory: Path, scratch_directory: Path) -> 
         _sleep_until(start_seconds + demand.duration_seconds)
         usage_by_role = monitor.stop()
         results = [worker.receive_message(GeneratorResult) for worker in workers]
-        if has_local_nodes:
+        if server_pids:
             details["election_count"] = _sum_terms(cluster) - initial_term_sum
         if options.runs_rounds:
+            details["model_download_count"] = _count_downloads(downloaders) - initial_download_count
             publication_times = _list_publication_times(cluster_path)
             details["published_round_count"] = sum(
                 0 <= each - start_seconds <= demand.duration_seconds for each in publication_times
