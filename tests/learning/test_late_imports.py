@@ -8,9 +8,9 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from cerise.learning import exemptions
 from cerise.learning.history.series import SeriesKind
 from cerise.learning.history.store import SeriesSummary
+from cerise.learning.privacy import exemptions
 from cerise.learning.privacy.budget import compute_budget
 from cerise.learning.privacy.eligibility import PrivacySchedule
 from cerise.learning.privacy.ledger import (

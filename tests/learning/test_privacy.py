@@ -16,7 +16,6 @@ from cerise.errors import AuthorizationError, InputError, StorageError
 from cerise.identity.authority import Authority
 from cerise.identity.keys import load_tls_key
 from cerise.identity.manifests import install_manifest
-from cerise.learning import update as update_module
 from cerise.learning.history.series import SeriesKind
 from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore, SeriesSummary
 from cerise.learning.model.layout import UPDATE_NORM_BOUND, ModelLayout, Network
@@ -29,6 +28,7 @@ from cerise.learning.privacy.sampling import sample_private_examples
 from cerise.learning.series import TrainingHistory
 from cerise.learning.synthetic import generate_history
 from cerise.learning.trainer import compute_gradient_sum
+from cerise.learning.training import update as update_module
 from cerise.learning.training.gradient import CLIP_NORM, compute_update
 from cerise.learning.training.update import UpdateProducer
 from tests.learning.builders import (

@@ -13,12 +13,12 @@ from cerise.crypto import RoundCipher
 from cerise.crypto.chunks import HEADER, RESERVED_COUNT
 from cerise.crypto.opening import SumOpener
 from cerise.crypto.threshold import combine_partials
-from cerise.learning import update as update_module
 from cerise.learning.history.store import HistoryStore
 from cerise.learning.model.layout import Network
 from cerise.learning.privacy.ledger import load_ledger
 from cerise.learning.privacy.noise import SecureRandom
 from cerise.learning.synthetic import generate_history
+from cerise.learning.training import update as update_module
 from cerise.rounds.certificates import verify_model_certificate
 from cerise.rounds.log.state import ActiveRound
 from cerise.rounds.operator import holder
