@@ -1,5 +1,7 @@
 """The kernel cache must not outlive the source that it was compiled from, and loads quickly."""
 
+import os
+import resource
 import shutil
 import subprocess
 import sys
@@ -21,19 +23,53 @@ def get_limit_kw():
 """
 
 
-def test_changed_constant_in_another_directory_recompiles_the_kernel(tmp_path: Path) -> None:
-    package_directory = tmp_path / "cerise"
-    (package_directory / "kernels").mkdir(parents=True)
-    for name in ("__init__.py", "jit.py"):
-        shutil.copy(Path(cerise.__file__).with_name(name), package_directory)
-    (package_directory / "kernels" / "limit.py").write_text(KERNEL_SOURCE)
-    script = "from cerise.kernels.limit import get_limit_kw; print(get_limit_kw())"
+@pytest.fixture
+def package(tmp_path: Path) -> Path:
+    """A package whose one kernel returns a constant that it imports through another module."""
+    directory = tmp_path / "cerise"
+    (directory / "kernels").mkdir(parents=True)
+    for name in ("__init__.py", "jit.py", "kernel_cache.py", "files.py"):
+        shutil.copy(Path(cerise.__file__).with_name(name), directory)
+    (directory / "kernels" / "limit.py").write_text(KERNEL_SOURCE)
+    (directory / "limits.py").write_text("from cerise import values\nLIMIT_KW = values.LIMIT_KW\n")
+    (directory / "values.py").write_text("LIMIT_KW = 400\n")
+    return directory
 
-    for limit_kw in (400, 50):
-        (package_directory / "limits.py").write_text(f"LIMIT_KW = {limit_kw}\n")
-        output = subprocess.check_output([sys.executable, "-c", script], cwd=tmp_path)
 
-        assert int(output) == limit_kw
+def run_kernel(package: Path, max_file_bytes: int = resource.RLIM_INFINITY) -> tuple[int, int]:
+    """Return the kernel's result and the number of cache hits in a new process."""
+    script = (
+        "import resource; from cerise.kernels.limit import get_limit_kw as kernel\n"
+        f"resource.setrlimit(resource.RLIMIT_FSIZE, ({max_file_bytes},) * 2)\n"
+        "print(kernel(), len(kernel.stats.cache_hits))"
+    )
+    environment = os.environ | {"NUMBA_CACHE_DIR": "", "XDG_CACHE_HOME": os.devnull}
+    command = [sys.executable, "-B", "-c", script]
+    return tuple(
+        map(int, subprocess.check_output(command, cwd=package.parent, env=environment).split())
+    )
+
+
+def test_upgrade_on_a_full_disk_never_runs_the_old_code(package: Path) -> None:
+    assert run_kernel(package) == (400, 0)
+    (old_path,) = package.rglob("*.kernel")
+    old_content = old_path.read_bytes()
+    (package / "values.py").write_text("LIMIT_KW = 50\n")
+
+    assert run_kernel(package, max_file_bytes=2048) == (50, 0)
+    assert run_kernel(package) == (50, 0)
+    (path,) = package.rglob("*.kernel")
+    for content in (old_content, path.read_bytes()[:-100]):
+        path.write_bytes(content)
+        assert run_kernel(package) == (50, 0)
+    assert run_kernel(package) == (50, 1)
+
+
+def test_kernel_runs_without_a_writable_directory(package: Path) -> None:
+    # Unlike permissions, a file in the directory's place also stops root.
+    (package / "__pycache__").touch()
+
+    assert run_kernel(package) == (400, 0)
 
 
 @pytest.mark.parametrize("role", [Role.REPLICA, Role.AGGREGATOR])
