@@ -3,6 +3,7 @@
 import functools
 from collections.abc import AsyncIterator, Callable, Coroutine
 from dataclasses import dataclass
+from email.utils import formatdate
 from http import HTTPStatus
 from typing import Any, Generic, TypeVar
 from urllib.parse import parse_qsl
@@ -131,10 +132,11 @@ def create_problem_response(error: CeriseError) -> Response:
 
 
 @functools.lru_cache(maxsize=256)
-def encode_head(status: int, content_type: str, headers: Headers) -> bytes:
+def encode_head(status: int, content_type: str, headers: Headers, time_seconds: int) -> bytes:
     """Return the status line and the header lines, without the framing header."""
     lines = [
         f"HTTP/1.1 {status} {HTTPStatus(status).phrase}",
+        f"date: {formatdate(time_seconds, usegmt=True)}",
         f"content-type: {content_type}",
         *(f"{name}: {value}" for name, value in headers),
     ]

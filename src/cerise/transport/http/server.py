@@ -6,6 +6,7 @@ Each connection serves one request at a time, in order.
 
 import asyncio
 import re
+import time
 from collections import deque
 from collections.abc import Callable, Iterable
 from typing import Any, Generic, cast
@@ -35,6 +36,7 @@ _MAX_DISCARDED_BYTES = 1 << 20
 _FEED_BYTES = 4096
 _WRITE_BYTES = 65_536
 _CHALLENGE = (("www-authenticate", "Bearer"),)
+_SCHEME_AND_AUTHORITY = re.compile(rb"\Ahttps?://[^/]*/?", re.IGNORECASE)
 
 
 class HttpApplication(Generic[PrincipalT]):
@@ -56,6 +58,8 @@ class HttpApplication(Generic[PrincipalT]):
         routes_by_path: dict[str, dict[bytes, Route[PrincipalT]]] = {}
         for route in routes:
             routes_by_path.setdefault(route.path, {})[route.method.encode()] = route
+            if route.method == "GET":
+                routes_by_path[route.path][b"HEAD"] = route
         self._fixed_paths = {
             path.encode(): methods for path, methods in routes_by_path.items() if "{" not in path
         }
@@ -100,11 +104,16 @@ class HttpConnection(Generic[PrincipalT]):
         # The bytes that may still be received before the current head or body must end.
         self._remaining_bytes = MAX_HEAD_BYTES
         self._current: tuple[Route[PrincipalT], Request[PrincipalT]] | CeriseError | None = None
-        # Parsed requests or their errors, each with whether the connection stays open after it.
+        # Parsed requests or their errors, each with whether the connection stays open after it and
+        # whether its method is HEAD.
         self._queue: deque[
-            tuple[tuple[Route[PrincipalT], Request[PrincipalT]] | CeriseError, bool]
+            tuple[tuple[Route[PrincipalT], Request[PrincipalT]] | CeriseError, bool, bool]
         ] = deque()
+        self._method = b""
+        # The head of the current request without its Upgrade header, until it is parsed again.
+        self._plain_head = b""
         self._keeps_alive = True
+        self._omits_body = False
         self._is_busy = False
         self._is_dispatching = False
         self._is_paused = False
@@ -120,7 +129,7 @@ class HttpConnection(Generic[PrincipalT]):
             for offset in range(0, len(data), _FEED_BYTES):
                 part = data[offset : offset + _FEED_BYTES]
                 self._remaining_bytes -= len(part)
-                self._parser.feed_data(part)
+                self._feed_parser(part)
                 if self._remaining_bytes < 0:
                     raise self._create_size_error()
         except httptools.HttpParserCallbackError as error:
@@ -148,10 +157,18 @@ class HttpConnection(Generic[PrincipalT]):
 
     def on_headers_complete(self) -> None:
         headers, self._headers = self._headers, {}
-        path, _, query_string = self._url.partition(b"?")
-        self._url = b""
+        url, self._url = self._url, b""
+        method = self._method = self._parser.get_method()
+        if headers.pop(b"upgrade", None) is not None and self._parser.should_upgrade():
+            version = self._parser.get_http_version().encode()
+            lines = b"".join(b"%b: %b\r\n" % item for item in headers.items())
+            self._plain_head = b"%b %b HTTP/%b\r\n%b\r\n" % (method, url, version, lines)
+            return
+        path, _, query_string = url.partition(b"?")
+        if not path.startswith(b"/"):
+            path = _SCHEME_AND_AUTHORITY.sub(b"/", path)
         try:
-            route, parameters = self._application.find_route(self._parser.get_method(), path)
+            route, parameters = self._application.find_route(method, path)
             principal = cast(PrincipalT, None) if route.is_public else self._authenticate(headers)
             request = Request(headers, parameters, query_string, principal, self._send_response)
             self._current = (route, request)
@@ -174,6 +191,8 @@ class HttpConnection(Generic[PrincipalT]):
     def on_message_complete(self) -> None:
         current = self._current
         if current is None:
+            if self._plain_head:
+                return
             raise RuntimeError("the parser ended a message that has no head")
         keeps_alive = self._application.keeps_alive and self._parser.should_keep_alive()
         if isinstance(current, tuple):
@@ -186,12 +205,28 @@ class HttpConnection(Generic[PrincipalT]):
             keeps_alive = False
         if len(self._queue) >= MAX_PIPELINED_COUNT:
             raise HttpError(429, f"more than {MAX_PIPELINED_COUNT} requests are pipelined")
-        self._queue.append((current, keeps_alive))
+        self._queue.append((current, keeps_alive, self._method == b"HEAD"))
+        self._method = b""
         self._current = None
         self._remaining_bytes = MAX_HEAD_BYTES
         if self._headers:
             # Trailers must not become headers of the next request.
             self._headers = {}
+
+    def _feed_parser(self, data: bytes) -> None:
+        """Parse `data`, and decline every upgrade offer by ignoring it.
+
+        httptools skips the body of such a request, so a new parser reads it without the offer.
+        """
+        while True:
+            try:
+                self._parser.feed_data(data)
+                return
+            except httptools.HttpParserUpgrade as upgrade:
+                if not self._plain_head:
+                    raise
+                data, self._plain_head = self._plain_head + data[upgrade.args[0] :], b""
+                self._parser = httptools.HttpRequestParser(self)
 
     def _authenticate(self, headers: dict[bytes, bytes]) -> PrincipalT:
         scheme, _, token = headers.get(b"authorization", b"").partition(b" ")
@@ -215,14 +250,14 @@ class HttpConnection(Generic[PrincipalT]):
 
     def _fail_connection(self, error: CeriseError) -> None:
         self._parser = None
-        self._queue.append((error, False))
+        self._queue.append((error, False, self._method == b"HEAD"))
 
     def _dispatch_requests(self) -> None:
         if self._is_dispatching:
             return
         self._is_dispatching = True
         while self._queue and not self._is_busy:
-            item, self._keeps_alive = self._queue.popleft()
+            item, self._keeps_alive, self._omits_body = self._queue.popleft()
             self._is_busy = True
             try:
                 if not isinstance(item, tuple):
@@ -245,10 +280,12 @@ class HttpConnection(Generic[PrincipalT]):
         self._stream.write(
             b"%b%bcontent-length: %d\r\n\r\n%b"
             % (
-                encode_head(response.status, response.content_type, response.headers),
+                encode_head(
+                    response.status, response.content_type, response.headers, int(time.time())
+                ),
                 b"" if self._keeps_alive else b"connection: close\r\n",
                 len(response.body),
-                response.body,
+                b"" if self._omits_body else response.body,
             )
         )
         self._finish_response()
@@ -285,8 +322,13 @@ class HttpConnection(Generic[PrincipalT]):
             if response.content_length is None
             else b"content-length: %d" % response.content_length
         )
-        head = encode_head(response.status, response.content_type, response.headers)
+        head = encode_head(
+            response.status, response.content_type, response.headers, int(time.time())
+        )
         self._stream.write(b"%b%b\r\n\r\n" % (head, framing))
+        if self._omits_body:
+            self._finish_response()
+            return
         async for chunk in response.chunks:
             for offset in range(0, len(chunk), _WRITE_BYTES):
                 part = bytes(chunk[offset : offset + _WRITE_BYTES])

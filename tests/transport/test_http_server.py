@@ -1,0 +1,57 @@
+"""What HTTP/1.1 requires of every server."""
+
+import time
+from email.utils import parsedate_to_datetime
+from unittest import mock
+
+import pytest
+
+from cerise.transport.http.messages import Response, Route
+from cerise.transport.http.server import HttpApplication
+
+ROUTES = [
+    Route("GET", "/page", lambda request: Response(b"page" + request.query_string), is_public=True),
+    Route("POST", "/echo", lambda request: Response(request.body), 100, is_public=True),
+]
+
+
+def exchange_bytes(data: bytes, part_size: int = 1000) -> list[tuple[int, dict[str, str], str]]:
+    """Return the status, headers and body of each response."""
+    stream = mock.Mock()
+    connection = HttpApplication(ROUTES, lambda _token: None).create_connection(stream)
+    for offset in range(0, len(data), part_size):
+        connection.handle_data(data[offset : offset + part_size])
+    output = b"".join(call.args[0] for call in stream.write.call_args_list).decode()
+    responses = []
+    for text in output.split("HTTP/1.1 ")[1:]:
+        head, body = text.split("\r\n\r\n")
+        headers = dict(line.split(": ") for line in head.split("\r\n")[1:])
+        responses.append((int(head[:3]), headers, body))
+    return responses
+
+
+def test_head_gets_the_headers_of_get_and_never_a_body() -> None:
+    head, get, missing = exchange_bytes(
+        b"HEAD /page HTTP/1.1\r\n\r\nGET /page HTTP/1.1\r\n\r\nHEAD /none HTTP/1.1\r\n\r\n"
+    )
+
+    assert [each[::2] for each in (head, get, missing)] == [(200, ""), (200, "page"), (404, "")]
+    assert head[1]["content-length"] == "4"
+    assert abs(parsedate_to_datetime(get[1]["date"]).timestamp() - time.time()) < 60
+
+
+@pytest.mark.parametrize("part_size", [1, 7, 1000])
+@pytest.mark.parametrize(
+    "body",
+    [b"Content-Length: 2\r\n\r\nab", b"Transfer-Encoding: chunked\r\n\r\n2\r\nab\r\n0\r\n\r\n"],
+)
+def test_upgrade_offer_is_ignored(body: bytes, part_size: int) -> None:
+    request = b"POST /echo HTTP/1.1\r\nConnection: Upgrade\r\nUpgrade: h2c\r\n" + body
+
+    assert [each[::2] for each in exchange_bytes(2 * request, part_size)] == [(200, "ab")] * 2
+
+
+def test_absolute_form_target_is_routed_by_its_path() -> None:
+    (response,) = exchange_bytes(b"GET https://gateway:8443/page?a=/b HTTP/1.1\r\n\r\n")
+
+    assert response[::2] == (200, "pagea=/b")
