@@ -36,7 +36,7 @@ def replace_text(pattern: str) -> Editor:
 
     def edit_file(path: Path) -> None:
         data, count = re.subn(
-            f"({pattern})1".encode(), rb"\g<1>%d" % VERSION, path.read_bytes(), count=1
+            rf"({pattern})\d+".encode(), rb"\g<1>%d" % VERSION, path.read_bytes(), count=1
         )
         assert count == 1
         path.write_bytes(data)

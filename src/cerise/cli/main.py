@@ -2,6 +2,9 @@
 
 import sys
 
+import click
+
+from cerise import __version__
 from cerise.cli.common import LazyGroup, print_error
 from cerise.errors import CeriseError
 
@@ -31,6 +34,7 @@ root_command = LazyGroup(
     summaries=COMMAND_SUMMARIES,
     help="Cerise Grid: durable load shifts and encrypted federated training.",
 )
+click.version_option(__version__, message="%(prog)s %(version)s")(root_command)
 
 
 def main() -> None:

@@ -3,12 +3,12 @@
 import fcntl
 import os
 import random
-import socket
 import tempfile
 from pathlib import Path
 
 from cerise.config.alliance import LOOPBACK_HOST
 from cerise.errors import UnavailableError
+from cerise.transport.addresses import create_listening_socket
 
 # Below Linux's ephemeral ports, so no outgoing connection takes the port of a stopped node.
 _PORTS = range(10_000, 32_768)
@@ -17,9 +17,7 @@ _PORTS = range(10_000, 32_768)
 def get_bind_error(host: str, port: int) -> str | None:
     """Return why a server could not listen on `host` and `port` now, or None if it could."""
     try:
-        socket.create_server(
-            (host, port), family=socket.AF_INET6 if ":" in host else socket.AF_INET
-        ).close()
+        create_listening_socket(host, port).close()
     except OSError as error:
         return os.strerror(error.errno) if error.errno and error.errno > 0 else str(error)
     return None

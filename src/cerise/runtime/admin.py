@@ -6,6 +6,7 @@ import os
 import msgspec
 from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
+from cerise import __version__
 from cerise.errors import UnavailableError
 from cerise.runtime.context import NodeContext
 from cerise.transport.http.messages import Request, Response, Route
@@ -35,9 +36,11 @@ async def start_admin_server(context: NodeContext) -> asyncio.Server:
             **context.get_role_status(),
             "name": context.node.name,
             "cluster_id": context.alliance.cluster_id,
+            "version": __version__,
             "pid": os.getpid(),
             "ready": context.is_ready(),
             "manifest_revision": context.alliance.revision,
+            "is_certificate_expired": context.is_certificate_expired,
             "has_free_disk": context.has_free_disk,
         }
         return Response(msgspec.json.encode(status, enc_hook=str))

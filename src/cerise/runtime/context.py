@@ -1,6 +1,8 @@
 """The services that a role receives from its process."""
 
 import asyncio
+import math
+import time
 from collections.abc import Callable, Mapping
 
 import structlog
@@ -13,6 +15,7 @@ from cerise.errors import InputError
 from cerise.files import sync_directory
 from cerise.identity.keys import load_signing_key
 from cerise.identity.tls import NodeTls, get_node_identity
+from cerise.transport.addresses import ALL_ADDRESSES, is_ip_address
 
 
 class NodeContext:
@@ -39,6 +42,7 @@ class NodeContext:
         self.stop_event = asyncio.Event()
         self.logger: structlog.typing.FilteringBoundLogger = structlog.get_logger()
         self.registry = CollectorRegistry()
+        self.certificate_expiry_seconds = math.inf
         # False while the data directory's file system is nearly full. Refreshed twice a second.
         self.has_free_disk = True
         # The machine's recent steal time, or None while it is unknown.
@@ -56,6 +60,8 @@ class NodeContext:
             return LOOPBACK_HOST
         if self.node.host.startswith("127.") or self.node.host == "::1":
             return self.node.host
+        if not is_ip_address(self.node.host):
+            return ALL_ADDRESSES
         return "::" if ":" in self.node.host else "0.0.0.0"
 
     @property
@@ -104,8 +110,13 @@ class NodeContext:
         """Add the fields of `get_status()` to /status. Raft members include `leader: bool`."""
         self._get_role_status = get_status
 
+    @property
+    def is_certificate_expired(self) -> bool:
+        """Whether peers and sites refuse new connections to this node."""
+        return time.time() > self.certificate_expiry_seconds
+
     def is_ready(self) -> bool:
-        return not self.stop_event.is_set() and self._is_ready()
+        return not (self.stop_event.is_set() or self.is_certificate_expired) and self._is_ready()
 
     def get_role_status(self) -> Mapping[str, object]:
         return self._get_role_status()

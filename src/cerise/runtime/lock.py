@@ -53,10 +53,13 @@ def lock_node_directory(directory: NodeDirectory) -> Iterator[None]:
 
 
 def check_data_owner(directory: NodeDirectory) -> bool:
-    """Return whether the data directory has an owner. Raise StorageError if it is another node."""
+    """Return whether the data directory has an owner. Raise StorageError if it is another node.
+
+    An empty, truncated or overwritten file names no owner, like a missing one.
+    """
     settings = directory.load_settings()
     try:
-        owner = directory.data_owner_path.read_text(errors="replace").strip()
+        owner = directory.data_owner_path.read_text(errors="replace")
     except FileNotFoundError:
         return False
     match = re.match(r"cerise-data (\d{1,9})\b", owner)
@@ -65,22 +68,24 @@ def check_data_owner(directory: NodeDirectory) -> bool:
             f"{directory.data_owner_path}: format_version={match[1]} is not supported (expected "
             f"{OWNER_FORMAT_VERSION}); upgrade cerise"
         )
-    if owner != _format_owner(directory):
+    if owner == _format_owner(directory):
+        return True
+    if re.fullmatch(r"cerise-data \d+ \S+ \S+\n", owner):
         raise StorageError(
-            f"{directory.data_directory} belongs to {owner[:200]!r}, not to node {settings.name} "
-            f"of cluster {settings.cluster_id}; restore this node's own data, or move the "
-            "directory away to start with an empty disk"
+            f"{directory.data_directory} belongs to {owner.strip()[:200]!r}, not to node "
+            f"{settings.name} of cluster {settings.cluster_id}; restore this node's own data, or "
+            "move the directory away to start with an empty disk"
         )
-    return True
+    return False
 
 
 def claim_data_directory(directory: NodeDirectory) -> None:
     """Create the data directory for this node, unless it belongs to another node or cluster."""
     if not check_data_owner(directory):
         directory.data_directory.mkdir(mode=0o700, exist_ok=True)
-        write_file_atomically(directory.data_owner_path, f"{_format_owner(directory)}\n".encode())
+        write_file_atomically(directory.data_owner_path, _format_owner(directory).encode())
 
 
 def _format_owner(directory: NodeDirectory) -> str:
     settings = directory.load_settings()
-    return f"cerise-data {OWNER_FORMAT_VERSION} {settings.cluster_id} {settings.name}"
+    return f"cerise-data {OWNER_FORMAT_VERSION} {settings.cluster_id} {settings.name}\n"

@@ -1,9 +1,12 @@
 """Structured logs: one JSON object per line on standard error."""
 
+import atexit
 import contextlib
 import logging
 import os
+import queue
 import sys
+import threading
 from typing import TextIO, cast
 
 import structlog
@@ -11,17 +14,39 @@ import structlog
 from cerise.errors import InputError
 
 _LEVEL_NAMES = ("debug", "info", "warning", "error")
+_MAX_QUEUED_LINE_COUNT = 10_000
+_DRAIN_TIMEOUT_SECONDS = 1.0
 
 
 class _LineWriter:
-    """Drops a line that cannot be written, because a full log disk must not stop a node."""
+    """Writes on a thread, and drops lines that it cannot write or queue.
+
+    A full disk, or a pipe that nobody reads, must not stop a node.
+    """
+
+    def __init__(self) -> None:
+        self._lines: queue.SimpleQueue[str | None] = queue.SimpleQueue()
+        self._thread = threading.Thread(target=self._write_lines, name="log", daemon=True)
+        self._thread.start()
+        atexit.register(self._drain_lines)
 
     def write(self, text: str) -> None:
-        with contextlib.suppress(OSError):
-            os.write(sys.stderr.fileno(), text.encode())
+        if self._lines.qsize() < _MAX_QUEUED_LINE_COUNT:
+            self._lines.put(text)
 
     def flush(self) -> None:
         pass
+
+    def _write_lines(self) -> None:
+        while (text := self._lines.get()) is not None:
+            data = text.encode()
+            with contextlib.suppress(OSError):
+                while data:
+                    data = data[os.write(sys.stderr.fileno(), data) :]
+
+    def _drain_lines(self) -> None:
+        self._lines.put(None)
+        self._thread.join(_DRAIN_TIMEOUT_SECONDS)
 
 
 def configure_logging(node_name: str) -> None:

@@ -10,6 +10,7 @@ from cryptography import x509
 from msgspec.structs import replace
 from prometheus_client import Gauge, ProcessCollector
 
+from cerise import __version__
 from cerise.config.alliance import (
     MANIFEST_FILE_NAME,
     REVOCATION_FILE_NAME,
@@ -41,9 +42,9 @@ class NodeMonitor:
 
         ProcessCollector(registry=context.registry)
         self._free_disk_bytes = create_gauge("disk_free_bytes", "Free space for the node's data.")
-        self._certificate_expiry = create_gauge(
+        create_gauge(
             "certificate_expiry_timestamp_seconds", "When the certificate in use expires."
-        )
+        ).set_function(lambda: context.certificate_expiry_seconds)
         create_gauge("ready", "1 if /readyz succeeds.").set_function(context.is_ready)
         create_gauge("disk_nearly_full", "1 if the node sheds work to save disk.").set_function(
             lambda: not context.has_free_disk
@@ -62,6 +63,12 @@ class NodeMonitor:
             ["node", "role", "region"],
             registry=context.registry,
         ).labels(node.name, node.role, region_name).set(1)
+        Gauge(
+            "cerise_build_info",
+            "Always 1. The label is the installed version.",
+            ["version"],
+            registry=context.registry,
+        ).labels(__version__).set(1)
 
     async def run(self) -> None:
         """Check until cancelled."""
@@ -109,7 +116,7 @@ class NodeMonitor:
         self._context.tls.reload_certificate()
         content = self._context.directory.certificate_path.read_bytes()
         expiry = x509.load_pem_x509_certificate(content).not_valid_after_utc
-        self._certificate_expiry.set(expiry.timestamp())
+        self._context.certificate_expiry_seconds = expiry.timestamp()
         self._context.logger.info("certificate_loaded", expiry=expiry.isoformat())
 
     def _check_disk(self) -> None:

@@ -1,10 +1,12 @@
 """The life cycle of a server process."""
 
 import asyncio
+import faulthandler
 import gc
 import os
 import resource
 import signal
+import sys
 from collections.abc import Awaitable, Callable
 
 import uvloop
@@ -20,7 +22,7 @@ from cerise.runtime.monitor import NodeMonitor
 
 RoleFunction = Callable[[NodeContext], Awaitable[None]]
 
-# A role that has not returned this long after the stop request is terminated by SIGALRM.
+# A role that has not returned this long after the stop request ends the process with code 1.
 STOP_TIMEOUT_SECONDS = 10
 _MAX_FILE_LIMIT = 1 << 20
 
@@ -45,6 +47,8 @@ def run_node(
     """
     os.umask(0o077)
     signal.signal(signal.SIGHUP, signal.SIG_IGN)
+    # Until the loop handles it. The kernel gives PID 1 no default action for any signal.
+    signal.signal(signal.SIGTERM, lambda *_arguments: sys.exit(0))
     raise_file_limit()
     # A core dump would contain keys, key shares and readings.
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
@@ -66,12 +70,14 @@ async def _serve(
     context: NodeContext, run_role: RoleFunction, parent_descriptor: int | None
 ) -> None:
     loop = asyncio.get_running_loop()
+    null_descriptor = os.open(os.devnull, os.O_WRONLY)
 
     def request_stop() -> None:
         if parent_descriptor is not None:
             loop.remove_reader(parent_descriptor)
         if not context.stop_event.is_set():
-            signal.alarm(STOP_TIMEOUT_SECONDS)
+            # This watchdog thread needs neither a signal nor the GIL.
+            faulthandler.dump_traceback_later(STOP_TIMEOUT_SECONDS, file=null_descriptor, exit=True)
             context.stop_event.set()
 
     for signal_number in (signal.SIGTERM, signal.SIGINT):
@@ -94,7 +100,7 @@ async def _serve(
         for task in finished_tasks:
             task.result()
     finally:
-        # The alarm also bounds the wait for a failed role's tasks and threads.
+        # The watchdog also bounds the wait for a failed role's tasks and threads.
         request_stop()
         admin_server.close()
         for task in (*tasks, freeze_task):

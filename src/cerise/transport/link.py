@@ -2,7 +2,6 @@
 
 import asyncio
 import random
-import socket
 import ssl
 from collections.abc import Callable
 
@@ -10,6 +9,7 @@ import structlog
 
 from cerise.errors import AuthorizationError, CeriseError, UnavailableError
 from cerise.identity.tls import PeerIdentity, get_peer_identity, get_server_name
+from cerise.transport.addresses import connect_socket
 from cerise.transport.calls import Buffer
 from cerise.transport.connection import Connection, Limits, Router, describe_peer
 from cerise.transport.tls_stream import TlsStream
@@ -24,21 +24,6 @@ _STABLE_CONNECTION_SECONDS = 1.0
 _logger = structlog.get_logger(__name__)
 
 
-async def _connect_socket(host: str, port: int) -> socket.socket:
-    loop = asyncio.get_running_loop()
-    tcp_socket = socket.socket(socket.AF_INET6 if ":" in host else socket.AF_INET)
-    try:
-        tcp_socket.setblocking(False)
-        # If the kernel picks a stopped node's port as the source port, that node can still bind.
-        tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        async with asyncio.timeout(_TCP_CONNECT_TIMEOUT_SECONDS):
-            await loop.sock_connect(tcp_socket, (host, port))
-    except BaseException:
-        tcp_socket.close()
-        raise
-    return tcp_socket
-
-
 async def open_connection(
     host: str,
     port: int,
@@ -51,7 +36,7 @@ async def open_connection(
     limits = limits or Limits()
     description = f"{describe_peer(expected_peer)} at {host}:{port}"
     try:
-        tcp_socket = await _connect_socket(host, port)
+        tcp_socket = await connect_socket(host, port, _TCP_CONNECT_TIMEOUT_SECONDS)
         try:
             stream = TlsStream(tcp_socket, tls_context, get_server_name(expected_peer))
             async with asyncio.timeout(limits.handshake_timeout_seconds):

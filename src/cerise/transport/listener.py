@@ -9,6 +9,7 @@ import structlog
 
 from cerise.errors import CeriseError, UnavailableError
 from cerise.identity.tls import get_peer_identity
+from cerise.transport.addresses import create_listening_socket
 from cerise.transport.connection import Connection, Limits, Router
 from cerise.transport.tls_stream import TlsStream
 
@@ -42,15 +43,13 @@ class Listener:
         self._get_tls_context = get_tls_context
         self._router = router
         self._limits = limits or Limits()
-        family = socket.AF_INET6 if ":" in host else socket.AF_INET
         try:
-            self._socket = socket.create_server((host, port), family=family, backlog=_BACKLOG)
+            self._socket = create_listening_socket(host, port, _BACKLOG)
         except OSError as error:
             raise UnavailableError(
                 f"cannot listen on host={host} port={port}: {error.strerror}; "
                 "stop the process that uses the port, or configure another address"
             ) from None
-        self._socket.setblocking(False)
         self.port: int = self._socket.getsockname()[1]
         # Dictionaries serve as sets that keep the oldest entry first.
         self._connections: dict[Connection, None] = {}

@@ -10,6 +10,7 @@ import httptools
 
 from cerise.errors import UnavailableError
 from cerise.identity.tls import is_peer_key_revoked
+from cerise.transport.addresses import connect_socket
 from cerise.transport.http.server import MAX_HEAD_BYTES
 
 
@@ -45,7 +46,10 @@ class HttpsConnection(asyncio.Protocol):
         try:
             async with asyncio.timeout(timeout_seconds):
                 _, connection = await asyncio.get_running_loop().create_connection(
-                    lambda: cls(server_name), host, port, ssl=context, server_hostname=server_name
+                    lambda: cls(server_name),
+                    sock=await connect_socket(host, port),
+                    ssl=context,
+                    server_hostname=server_name,
                 )
         except OSError as error:
             reason = str(error) or type(error).__name__
