@@ -8,6 +8,7 @@ import time
 import numpy as np
 
 from cerise.gateway.dispatcher import Dispatcher
+from cerise.gateway.request_frame import Sender
 from cerise.protocol.codes import Kind, Reason, Status
 from cerise.protocol.records import OPERATION_DTYPE, create_answers
 from cerise.protocol.wire import ANSWER_RECORD, REQUEST_RECORD
@@ -18,19 +19,19 @@ BATCH_COUNT = 3000
 def measure_batches(frame_count: int, frame_size: int) -> float:
     """Return the microseconds per request for batches of `frame_count` frames."""
     dispatcher = Dispatcher(region_index=0, deadline_seconds=0.2)
-    sent: list[memoryview] = []
+    sent: list[bytes] = []
     received: list[bytes] = []
-    dispatcher.set_leader(sent.append)
-    sender_ids = [dispatcher.add_sender(index, received.append) for index in range(frame_count)]
+    dispatcher.set_leader(sent.append, 0.0)
+    senders = [Sender(index, received.append) for index in range(frame_count)]
     frame = b"".join(
         REQUEST_RECORD.pack(1, tag, tag, 1, 1, 1, Kind.RESERVE, 1) for tag in range(frame_size)
     )
     seconds = 0.0
     for now in range(BATCH_COUNT):
         start_time = time.perf_counter()
-        for sender_id in sender_ids:
-            dispatcher.submit_requests(sender_id, frame)
-        dispatcher.flush_requests(now)
+        for sender in senders:
+            dispatcher.submit_requests(sender, frame, now)
+        dispatcher.flush_requests()
         seconds += time.perf_counter() - start_time
         operations = np.frombuffer(sent.pop(), OPERATION_DTYPE)
         answers = create_answers(operations, 0, Status.ACCEPTED, Reason.NONE).tobytes()

@@ -12,10 +12,11 @@ import pytest
 from cerise.client import AsyncClient, Shift, ShiftRequest
 from cerise.cluster.local import LocalCluster
 from cerise.errors import InputError
-from cerise.gateway.request_table import create_rejections
+from cerise.gateway.request_frame import create_local_answers
 from cerise.identity.tls import NodeTls
 from cerise.protocol import wire
 from cerise.protocol.codes import Defect, Flag, Kind, Reason, Status
+from cerise.protocol.frames import SiteFrameParser
 from cerise.protocol.records import ANSWER_DTYPE
 from cerise.protocol.wire import SiteFrame, encode_frame
 from cerise.transport.tls_server import AcceptedStream, TlsServer
@@ -41,14 +42,20 @@ class ScriptedConnection:
     def __init__(self, stream: AcceptedStream, steps: list[Step], received: list[bytes]) -> None:
         self._stream, self._steps, self._received = stream, steps, received
         self._is_used = False
+        self._parser = SiteFrameParser()
 
     def handle_data(self, data: bytes) -> None:
-        _, kind, _ = wire.FRAME_HEADER.unpack_from(data)
+        for kind, payload in self._parser.parse_frames(data):
+            self._handle_frame(kind, payload)
+
+    def _handle_frame(self, kind: int, request: bytes) -> None:
+        if kind == SiteFrame.PING:
+            self._stream.write(encode_frame(SiteFrame.PING))
+            return
         if kind == SiteFrame.HELLO:
             welcome = msgspec.json.encode(wire.Welcome("north", 0))
             self._stream.write(encode_frame(SiteFrame.WELCOME, welcome))
             return
-        request = data[wire.FRAME_HEADER.size :]
         self._received.append(request)
         step = self._steps.pop(0) if len(self._steps) > 1 else self._steps[0]
         if step == "disconnect":
@@ -76,7 +83,7 @@ class ScriptedConnection:
 
     def _create_answer(self, request: bytes, fields: dict[str, int]) -> bytes:
         answer = np.frombuffer(
-            bytearray(create_rejections(request, 0, 0, Reason.NONE)), ANSWER_DTYPE
+            bytearray(create_local_answers(request, 0, 0, Reason.NONE)), ANSWER_DTYPE
         )
         for name, value in fields.items():
             answer[name] = value

@@ -6,9 +6,9 @@ from collections import Counter
 import numpy as np
 import pytest
 
-from cerise.gateway.admission import MAX_LIMIT, MIN_LIMIT, AdmissionControl
+from cerise.gateway.admission import MAX_LIMIT, MIN_LIMIT, REFUSALS_PER_SECOND, AdmissionControl
 from cerise.gateway.dispatcher import TICK_SECONDS, Dispatcher
-from cerise.gateway.request_table import CAPACITY
+from cerise.gateway.request_frame import Sender
 from cerise.protocol.codes import Defect, Flag, Kind, Reason, Status
 from cerise.protocol.records import ANSWER_DTYPE, OPERATION_DTYPE, Records, create_answers
 from cerise.protocol.wire import ANSWER_RECORD, REQUEST_RECORD, Answer
@@ -24,27 +24,29 @@ class Harness:
         self.now = 0.0
         self.sent: list[Records] = []
         self.answers: list[Answer] = []
-        self.sender_id = self.add_site(SITE_KEY)
+        self.sender = self.add_site(SITE_KEY)
         if has_leader:
             self.elect_leader()
 
-    def add_site(self, site_key: int) -> int:
+    def add_site(self, site_key: int) -> Sender:
         def receive_answers(records: bytes) -> None:
             answers = [Answer(*fields) for fields in ANSWER_RECORD.iter_unpack(records)]
             assert {answer.site_key for answer in answers} == {site_key}
             self.answers += answers
 
-        return self.dispatcher.add_sender(site_key, receive_answers)
+        return Sender(site_key, receive_answers)
 
     def elect_leader(self) -> None:
         self.dispatcher.set_leader(
-            lambda frame: self.sent.append(np.frombuffer(bytes(frame), OPERATION_DTYPE))
+            lambda frame: self.sent.append(np.frombuffer(bytes(frame), OPERATION_DTYPE)), self.now
         )
 
-    def submit_requests(self, tags: range, kind: Kind = Kind.RESERVE, sender_id: int = 0) -> None:
+    def submit_requests(
+        self, tags: range, kind: Kind = Kind.RESERVE, sender: Sender | None = None
+    ) -> None:
         records = b"".join(REQUEST_RECORD.pack(7, tag, tag, 100, 5, 1, kind, 2) for tag in tags)
-        self.dispatcher.submit_requests(sender_id or self.sender_id, records)
-        self.dispatcher.flush_requests(self.now)
+        self.dispatcher.submit_requests(sender or self.sender, records, self.now)
+        self.dispatcher.flush_requests()
 
     def send_answers(
         self, operations: Records, status: Status, reason: Reason = Reason.NONE, **fields: int
@@ -84,25 +86,31 @@ def test_site_key_comes_from_the_token_and_the_tag_returns() -> None:
     ]
 
 
-@pytest.mark.parametrize(("gateway_count", "expected_sizes"), [(1, [1, 3, 3]), (3, [1, 5])])
-def test_requests_in_quick_succession_share_a_frame(
-    gateway_count: int, expected_sizes: list[int]
-) -> None:
+def test_receipts_cover_slow_requests_only_while_the_leader_is_heard() -> None:
     harness = Harness()
-    harness.dispatcher.set_gateway_count(gateway_count)
+    receipt_times = []
+    harness.sender.send_receipt = lambda: receipt_times.append(harness.now)
 
-    for step in range(7):
-        harness.dispatcher.submit_requests(harness.sender_id, bytes(REQUEST_RECORD.size))
-        harness.dispatcher.flush_if_due(now=step * 0.0002)
+    def advance_with_leader(seconds: float) -> None:
+        for _ in range(round(seconds / TICK_SECONDS)):
+            harness.dispatcher.leader_time = harness.now
+            harness.advance_time(TICK_SECONDS)
 
-    assert [len(frame) for frame in harness.sent] == expected_sizes
+    harness.submit_requests(range(2))
+    advance_with_leader(0.04)
+    harness.send_answers(harness.sent[0][:1], Status.ACCEPTED)
+    advance_with_leader(0.055)
+    harness.advance_time(0.07)
+    advance_with_leader(0.2)
+
+    assert receipt_times == pytest.approx([0.09, 0.17], abs=0.006)
 
 
 def test_sent_request_is_unknown_at_the_deadline() -> None:
     harness = Harness()
     harness.submit_requests(range(1))
     harness.send_answers(harness.sent[0], Status.PENDING)
-    harness.dispatcher.set_leader(None)
+    harness.dispatcher.set_leader(None, harness.now)
 
     harness.advance_time(0.18)
     assert not harness.answers
@@ -171,7 +179,7 @@ def test_cancelling_waits_for_cancelled_for_most_of_the_deadline() -> None:
     harness.send_answers(harness.sent[0][3:], Status.CANCELLING)
     harness.advance_time(0.04)
 
-    assert [(answer.tag, answer.status) for answer in harness.answers] == [
+    assert sorted((answer.tag, answer.status) for answer in harness.answers) == [
         (0, Status.CANCELLED),
         (1, Status.CANCELLING),
         (2, Status.UNKNOWN),
@@ -179,43 +187,74 @@ def test_cancelling_waits_for_cancelled_for_most_of_the_deadline() -> None:
     ]
 
 
-def test_repeat_flag_sends_the_request_again() -> None:
+def test_displaced_request_is_repeated_with_growing_delays() -> None:
     harness = Harness()
     harness.submit_requests(range(1), Kind.LOOKUP)
 
-    harness.send_answers(harness.sent[0], Status.PENDING, flags=Flag.REPEAT)
-    harness.advance_time(2 * TICK_SECONDS)
+    answered_count = 0
+    while not harness.answers:
+        for frame in harness.sent[answered_count:]:
+            harness.send_answers(frame, Status.PENDING, flags=Flag.REPEAT)
+            answered_count += 1
+        harness.advance_time(TICK_SECONDS)
 
-    assert [frame.tobytes() for frame in harness.sent] == [harness.sent[0].tobytes()] * 2
+    assert [frame.tobytes() for frame in harness.sent] == [harness.sent[0].tobytes()] * 6
 
 
-def test_answer_to_an_earlier_use_of_the_slot_is_ignored() -> None:
+@pytest.mark.parametrize("count", [1, 100])
+def test_answer_with_the_tag_of_another_id_is_ignored(count: int) -> None:
     harness = Harness()
-    harness.submit_requests(range(1))
+    harness.submit_requests(range(count))
 
-    harness.send_answers(harness.sent[0], Status.ACCEPTED, id_low=99)
-    harness.send_answers(harness.sent[0], Status.ACCEPTED, tag=harness.sent[0]["tag"][0] ^ CAPACITY)
+    harness.send_answers(harness.sent[0], Status.ACCEPTED, id_high=99)
 
     assert not harness.answers
 
 
+@pytest.mark.parametrize(
+    ("kind", "status"), [(Kind.RESERVE, Status.REFUSED), (Kind.CANCEL, Status.CANCELLED)]
+)
+def test_site_that_floods_rows_without_capacity_is_limited(
+    kind: Kind, status: Status, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("cerise.gateway.admission.MAX_REFUSAL_BURST", 2000)
+    harness = Harness()
+
+    for _ in range(200):
+        harness.submit_requests(range(100), kind)
+        if harness.sent:
+            harness.send_answers(harness.sent.pop(), status, power_kw=0)
+        harness.advance_time(TICK_SECONDS)
+    harness.submit_requests(range(1), Kind.ACKNOWLEDGE_REVOCATION)
+    harness.submit_requests(range(1), sender=harness.add_site(SITE_KEY + 1))
+
+    stored_count = sum(answer.status == status for answer in harness.answers)
+    assert stored_count == pytest.approx(2000 + REFUSALS_PER_SECOND, abs=100)
+    assert len(harness.sent) == 2
+
+
 def test_flooding_operator_does_not_starve_another() -> None:
     harness = Harness()
-    other_sender_id = harness.add_site(5 << 24)
+    other_sender = harness.add_site(5 << 24)
     for start in range(0, MAX_LIMIT + 4096, 4096):
         harness.submit_requests(range(start, start + 4096))
 
-    harness.submit_requests(range(500), sender_id=other_sender_id)
+    harness.submit_requests(range(500), sender=other_sender)
 
     assert Counter(harness.list_outcomes()) == {(Status.REJECTED, Reason.OVERLOADED): 4096}
     assert harness.answers[0].tag == MAX_LIMIT
     assert harness.sent[-1]["site_key"].tolist() == [5 << 24] * 500
 
 
-@pytest.mark.parametrize(("latency_seconds", "is_lowered"), [(0.05, False), (0.15, True)])
-def test_slow_answer_lowers_the_admission_limit(latency_seconds: float, is_lowered: bool) -> None:
+@pytest.mark.parametrize(
+    ("kind", "latency_seconds", "is_lowered"),
+    [(Kind.RESERVE, 0.05, False), (Kind.RESERVE, 0.15, True), (Kind.LOOKUP, 0.15, False)],
+)
+def test_slow_decision_lowers_the_admission_limit(
+    kind: Kind, latency_seconds: float, is_lowered: bool
+) -> None:
     harness = Harness()
-    harness.submit_requests(range(1))
+    harness.submit_requests(range(1), kind)
     harness.advance_time(latency_seconds)
 
     harness.send_answers(harness.sent[0], Status.ACCEPTED)
@@ -232,15 +271,19 @@ def test_admission_limit_follows_congestion_and_bounds_the_total() -> None:
         admission.admit_requests(operator_index, 1000)
 
     assert MIN_LIMIT < admission.in_flight_count <= 2 * MIN_LIMIT
-    admission.increase_limit(elapsed_seconds=10)
+    admission.increase_limit(now=10)
     assert admission.admit_requests(0, 4096)
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_every_request_gets_one_answer_within_the_deadline(seed: int) -> None:
+def test_every_request_gets_one_answer_within_the_deadline(
+    seed: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    # The tags wrap during the test.
+    monkeypatch.setattr("secrets.randbits", lambda _: 2**32 - 20_000)
     generator = random.Random(seed)
     harness = Harness()
-    sender_ids = [harness.add_site(index << 24 | index) for index in range(5)]
+    senders = [harness.add_site(index << 24 | index) for index in range(5)]
     submit_times: list[float] = []
     unanswered: list[Records] = []
     answer_counts: Counter[int] = Counter()
@@ -251,12 +294,11 @@ def test_every_request_gets_one_answer_within_the_deadline(seed: int) -> None:
         answer_counts.update(answer.tag for answer in harness.answers)
         harness.answers.clear()
 
-    # More requests than slots are admitted, so the ring wraps.
     admitted_count = 0
-    while admitted_count < CAPACITY + 5000:
+    while admitted_count < 50_000:
         tags = range(len(submit_times), len(submit_times) + generator.choice([1, 2, 100, 500]))
         submit_times += [harness.now] * len(tags)
-        harness.submit_requests(tags, sender_id=generator.choice(sender_ids))
+        harness.submit_requests(tags, sender=generator.choice(senders))
         admitted_count = len(submit_times) - harness.dispatcher.statistics.shed_count
         unanswered += harness.sent
         harness.sent.clear()
@@ -265,7 +307,7 @@ def test_every_request_gets_one_answer_within_the_deadline(seed: int) -> None:
             status = generator.choices([Status.ACCEPTED, Status.PENDING], [30, 1])[0]
             harness.send_answers(np.concatenate([*frames, frames[0]]), status)
         if generator.random() < 0.01:
-            harness.dispatcher.set_leader(None)
+            harness.dispatcher.set_leader(None, harness.now)
         elif generator.random() < 0.05:
             harness.elect_leader()
         harness.advance_time(TICK_SECONDS)

@@ -10,7 +10,7 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from cerise.client import AsyncClient, channel, connector, manifest
+from cerise.client import AsyncClient, channel, manifest, pool
 from cerise.cluster.joining import create_request, install_approval
 from cerise.cluster.local import LocalCluster
 from cerise.cluster.membership import apply_topology, approve_requests
@@ -155,9 +155,9 @@ async def test_stale_client_uses_a_new_gateway_and_learns_the_revoked_keys_from_
 async def test_client_of_a_replaced_gateway_asks_another_and_disconnects(
     replacement: Replacement, stale_directory: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr(connector, "MANIFEST_CHECK_SECONDS", 0.1)
+    monkeypatch.setattr(channel, "MANIFEST_CHECK_SECONDS", 0.1)
     # An unanswered ping would close the connection too.
-    monkeypatch.setattr(channel, "_PING_INTERVAL_SECONDS", 2 * TIMEOUT_SECONDS)
+    monkeypatch.setattr(pool, "_MAX_SILENCE_SECONDS", 2 * TIMEOUT_SECONDS)
 
     with contextlib.closing(OldGateway(replacement.old_cluster)) as gateway:
         async with AsyncClient(stale_directory, replacement.token, on_revocation=print):

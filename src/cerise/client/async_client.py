@@ -12,7 +12,7 @@ from cerise.client.channel import RegionChannel
 from cerise.client.manifest import ManifestTracker
 from cerise.client.revocations import RevocationCallback, RevocationHandler
 from cerise.concurrency import cancel_tasks
-from cerise.config.alliance import Alliance
+from cerise.config.alliance import Alliance, Role
 from cerise.errors import AuthorizationError, InputError, UnavailableError
 from cerise.identity.principal import TokenRole, read_unverified_principal
 from cerise.protocol import control, events, lines
@@ -73,6 +73,7 @@ class AsyncClient:
         self._token = token.strip()
         self._principal = read_unverified_principal(self._token)
         self._tracker = ManifestTracker(alliance, self._handle_revision, on_manifest)
+        self._loop: asyncio.AbstractEventLoop | None = None
         self._channels: dict[int, RegionChannel] = {}
         self._revocations = RevocationHandler(
             on_revocation, lambda shift: self.acknowledge_revocation(shift.id, shift.source)
@@ -93,8 +94,8 @@ class AsyncClient:
     async def close(self) -> None:
         """Close the connections. Unacknowledged revocations go to the site's next client."""
         await self._revocations.cancel_tasks()
-        for channel in self._channels.values():
-            channel.connector.close()
+        while self._channels:
+            self._channels.popitem()[1].close()
 
     def adopt_alliance(self, alliance: Alliance) -> None:
         """Switch to `alliance`, which the caller has verified, if its revision is higher."""
@@ -226,18 +227,24 @@ class AsyncClient:
 
     def _handle_revision(self) -> None:
         for channel in self._channels.values():
-            channel.connector.handle_revision()
+            channel.handle_revision()
 
     def _get_channel(self, region_index: int) -> RegionChannel:
+        loop = asyncio.get_running_loop()
+        if loop is not self._loop:
+            if self._channels and not (self._loop is None or self._loop.is_closed()):
+                raise InputError(
+                    "this AsyncClient has connections on another event loop, of another thread "
+                    "or from before a fork; create a client for each event loop"
+                )
+            self._loop, self._channels = loop, {}
         channel = self._channels.get(region_index)
         if channel is None:
             channel = self._channels[region_index] = RegionChannel(
-                region_index,
+                self.alliance.list_nodes(Role.GATEWAY, region_index),
                 self._tracker,
                 self._token,
-                lambda answer: self._revocations.handle_revocation(
-                    self._tracker.codec.decode_answer(answer)
-                ),
+                self._revocations.handle_revocation,
             )
         return channel
 

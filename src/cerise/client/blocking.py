@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import os
 import threading
 from collections.abc import Callable, Coroutine, Iterable
 from pathlib import Path
@@ -22,16 +23,44 @@ def _create_blocking_method(
     def call_method(
         client: "Client", /, *args: _Parameters.args, **kwargs: _Parameters.kwargs
     ) -> _Result:
-        return client._run_coroutine(method(client._client, *args, **kwargs))
+        thread = client._get_thread()
+        return thread.run_coroutine(method(thread.client, *args, **kwargs))
 
     functools.update_wrapper(call_method, method)
     return call_method
 
 
+class _ClientThread:
+    """Runs an AsyncClient's event loop."""
+
+    def __init__(self, client: AsyncClient) -> None:
+        self.client = client
+        self._loop = asyncio.new_event_loop()
+        self._thread = threading.Thread(target=self._loop.run_forever, name="cerise", daemon=True)
+        self._thread.start()
+        self.run_coroutine(client.__aenter__())
+
+    def run_coroutine(self, coroutine: Coroutine[Any, Any, _Result]) -> _Result:
+        return asyncio.run_coroutine_threadsafe(coroutine, self._loop).result()
+
+    def stop(self) -> None:
+        if self._loop.is_closed():
+            return
+        self.run_coroutine(self._shut_down())
+        self._loop.call_soon_threadsafe(self._loop.stop)
+        self._thread.join()
+        self._loop.close()
+
+    async def _shut_down(self) -> None:
+        await cancel_tasks(asyncio.all_tasks() - {asyncio.current_task()})
+        await self.client.close()
+
+
 class Client:
     """AsyncClient on a background thread. Any number of threads may call it.
 
-    `on_revocation` runs on a worker thread, so it may call the client.
+    `on_revocation` runs on a worker thread, so it may call the client. A forked process opens its
+    own connections on first use.
     """
 
     def __init__(
@@ -42,7 +71,7 @@ class Client:
         on_revocation: Callable[[Shift], None] | None = None,
         timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
     ) -> None:
-        self._client = AsyncClient(
+        self._create_client: Callable[[], AsyncClient] = lambda: AsyncClient(
             alliance,
             token,
             on_revocation=None
@@ -50,10 +79,9 @@ class Client:
             else lambda shift: asyncio.to_thread(on_revocation, shift),
             timeout_seconds=timeout_seconds,
         )
-        self._loop = asyncio.new_event_loop()
-        self._thread = threading.Thread(target=self._loop.run_forever, name="cerise", daemon=True)
-        self._thread.start()
-        self._run_coroutine(self._client.__aenter__())
+        # A forked child keeps its parent's entry, whose finalizers would disturb shared sockets.
+        self._threads_by_process = {os.getpid(): _ClientThread(self._create_client())}
+        self._fork_lock = threading.Lock()
 
     request_shift = _create_blocking_method(AsyncClient.request_shift)
     request_shifts = _create_blocking_method(AsyncClient.request_shifts)
@@ -68,19 +96,17 @@ class Client:
     def subscribe(self, regions: Iterable[str]) -> None:
         """See `AsyncClient.subscribe`."""
 
-        async def subscribe_regions() -> None:
-            self._client.subscribe(regions)
+        thread = self._get_thread()
 
-        self._run_coroutine(subscribe_regions())
+        async def subscribe_regions() -> None:
+            thread.client.subscribe(regions)
+
+        thread.run_coroutine(subscribe_regions())
 
     def close(self) -> None:
         """Close the connections and stop the thread. Calls in progress raise CancelledError."""
-        if self._loop.is_closed():
-            return
-        self._run_coroutine(self._shut_down())
-        self._loop.call_soon_threadsafe(self._loop.stop)
-        self._thread.join()
-        self._loop.close()
+        if thread := self._threads_by_process.get(os.getpid()):
+            thread.stop()
 
     def __enter__(self) -> Self:
         return self
@@ -88,9 +114,10 @@ class Client:
     def __exit__(self, *_exception: object) -> None:
         self.close()
 
-    async def _shut_down(self) -> None:
-        await cancel_tasks(asyncio.all_tasks() - {asyncio.current_task()})
-        await self._client.close()
-
-    def _run_coroutine(self, coroutine: Coroutine[Any, Any, _Result]) -> _Result:
-        return asyncio.run_coroutine_threadsafe(coroutine, self._loop).result()
+    def _get_thread(self) -> _ClientThread:
+        process_id = os.getpid()
+        if process_id not in self._threads_by_process:
+            with self._fork_lock:
+                if process_id not in self._threads_by_process:
+                    self._threads_by_process[process_id] = _ClientThread(self._create_client())
+        return self._threads_by_process[process_id]

@@ -1,186 +1,271 @@
-"""A client's access to one region: repeats requests and calls until they have an outcome."""
+"""A client's access to one region: the asyncio driver of a SiteSession, and calls."""
 
 import asyncio
-import contextlib
 import random
 import time
 from collections.abc import Callable, Sequence
-from typing import TypeVar
+from typing import TypeVar, cast
 
 import msgspec
 
-from cerise.client.connector import (
-    MAX_CONNECT_TIMEOUT_SECONDS,
-    PING_TIMEOUT_SECONDS,
-    GatewayConnector,
-)
+from cerise.client.connection import GatewayConnection
+from cerise.client.link import Link
 from cerise.client.manifest import ManifestTracker
+from cerise.client.pool import CONNECT_TIMEOUT_SECONDS, compute_backoff_seconds
+from cerise.client.session import SiteSession
+from cerise.concurrency import ChangeSignal
+from cerise.config.alliance import Node, Role
 from cerise.errors import AuthorizationError, CeriseError, UnavailableError
-from cerise.protocol.codes import Defect, Reason, Status
+from cerise.protocol import wire
 from cerise.protocol.control import ControlCall
-from cerise.protocol.shifts import RequestFields, Shift, format_shift_id
-from cerise.protocol.wire import Answer
+from cerise.protocol.shifts import RequestFields, Shift, format_shift_id, pack_requests
+from cerise.protocol.wire import Answer, SiteFrame, encode_frame
+
+MANIFEST_CHECK_SECONDS = 300.0
+_MAX_CONCURRENT_CALL_COUNT = 4
+_TAG_MASK = (1 << 32) - 1
 
 _Result = TypeVar("_Result")
 
-# Added to the gateway's deadline before a silent gateway is abandoned.
-_NETWORK_MARGIN_SECONDS = 0.5
-_MIN_RETRY_SECONDS = 0.005
-_MAX_RETRY_SECONDS = 0.5
-_MAX_CONCURRENT_CALL_COUNT = 4
-_PING_INTERVAL_SECONDS = 5.0
-_TRANSIENT_REASONS = (Reason.OVERLOADED, Reason.NO_LEADER, Reason.REBUILDING)
 
+class _Exchange:
+    """The results of one frame of requests."""
 
-class _Backoff:
-    """Randomized exponential delays until a deadline."""
+    __slots__ = ("finished", "first_tag", "requests", "shifts")
 
-    def __init__(self, timeout_seconds: float) -> None:
-        self._deadline = time.monotonic() + timeout_seconds
-        self._delay_seconds = _MIN_RETRY_SECONDS
+    def __init__(self, first_tag: int, requests: Sequence[RequestFields]) -> None:
+        self.first_tag = first_tag
+        self.requests = requests
+        self.shifts: dict[int, Shift] = {}
+        self.finished: asyncio.Future[None] = asyncio.Future()
 
-    @property
-    def remaining_seconds(self) -> float:
-        return self._deadline - time.monotonic()
-
-    async def wait_for_retry(self) -> bool:
-        """Sleep and return True, or return False if no time would be left for another attempt."""
-        delay_seconds = self._delay_seconds * random.uniform(0.5, 1.0)
-        if delay_seconds >= self.remaining_seconds:
-            return False
-        self._delay_seconds = min(2 * self._delay_seconds, _MAX_RETRY_SECONDS)
-        await asyncio.sleep(delay_seconds)
-        return True
-
-
-def _is_outcome(answer: Answer, may_be_in_log: bool) -> bool:
-    """Return whether `answer` ends the retries of its request."""
-    if answer.status != Status.REJECTED:
-        return answer.status not in (Status.UNKNOWN, Status.CANCELLING)
-    if not may_be_in_log:
-        return answer.reason not in _TRANSIENT_REASONS
-    # Only a rejection that every earlier copy would get too says anything about those copies.
-    return answer.reason == Reason.NOT_FOUND or (
-        answer.reason == Reason.INVALID and answer.defect != Defect.DISTANT_WINDOW
-    )
+    def set_shift(self, tag: int, shift: Shift) -> None:
+        self.shifts[tag] = shift
+        if len(self.shifts) == len(self.requests) and not self.finished.done():
+            self.finished.set_result(None)
 
 
 class RegionChannel:
-    """Sends on one connection at a time, to any of the region's gateways."""
+    """Belongs to the event loop that creates it. `gateways` are those of one region."""
 
     def __init__(
         self,
-        region_index: int,
+        gateways: Sequence[Node],
         tracker: ManifestTracker,
         token: str,
-        handle_revocation: Callable[[Answer], None],
+        handle_revocation: Callable[[Shift], None],
     ) -> None:
-        topology = tracker.alliance.topology
+        self._loop = asyncio.get_running_loop()
+        self._region_index = gateways[0].region_index
         self._tracker = tracker
-        self.connector = GatewayConnector(region_index, tracker, token, handle_revocation)
-        self._region_name = topology.regions[region_index].name
-        self._attempt_seconds = topology.reservations.deadline_ms / 1000 + _NETWORK_MARGIN_SECONDS
+        self._token = token
+        self._handle_revocation = handle_revocation
+        deadline_seconds = tracker.alliance.topology.reservations.deadline_ms / 1000
+        self._random = random.Random()
+        self._session = SiteSession(self, gateways, token, deadline_seconds, self._random)
+        self._pool = self._session.pool
+        # Notified when a link opens or closes, and when a call has its result.
+        self._signal = ChangeSignal()
+        self._is_closed = False
+        self._next_tag = self._call_number = 0
+        self._exchanges_by_tag: dict[int, _Exchange] = {}
+        self._call_results: dict[int, bytes | CeriseError | None] = {}
         self._call_slots = asyncio.Semaphore(_MAX_CONCURRENT_CALL_COUNT)
+        self._manifest_task = asyncio.create_task(self._poll_manifest())
+
+    def connect(self) -> None:
+        """Connect now and stay connected, so that revocations arrive."""
+        if not self._is_closed:
+            self._session.start(time.monotonic())
+
+    def close(self) -> None:
+        """Close the connections. Requests in progress end as `unknown`."""
+        self._is_closed = True
+        self._manifest_task.cancel()
+        self._session.close()
+        self._pool.error = UnavailableError("the client was closed")
+        for tag in list(self._exchanges_by_tag):
+            self.abandon_request(tag, is_uncertain=True)
+
+    def handle_revision(self) -> None:
+        """Follow the tracker's manifest."""
+        gateways = self._tracker.alliance.list_nodes(Role.GATEWAY, self._region_index)
+        self._pool.set_gateways(gateways, time.monotonic())
+        for link in list(self._pool.links):
+            cast(GatewayConnection, link.transport).close_if_revoked()
+
+    async def maintain_connection(self) -> None:
+        """Stay connected until cancelled. Raise AuthorizationError if the token is refused."""
+        self.connect()
+        await self._signal.wait_until(lambda: not self._pool.is_running)
+        if isinstance(self._pool.error, AuthorizationError):
+            raise self._pool.error
 
     async def resolve_requests(
         self, requests: Sequence[RequestFields], timeout_seconds: float
     ) -> list[Shift]:
-        """Repeat each request until it has an outcome or the timeout passes.
-
-        A request of which any copy may be in the log is never reported as rejected for a cause
-        that concerns one attempt.
-        """
-        backoff = _Backoff(timeout_seconds)
-        # The most informative answer so far.
-        answers: list[Answer | None] = [None] * len(requests)
-        uncertain_indexes: set[int] = set()
-        open_indexes = list(range(len(requests)))
-        error: CeriseError = UnavailableError("no gateway answered")
-        while True:
-            try:
-                connection = await self.connector.get_connection(backoff.remaining_seconds)
-            except AuthorizationError as authorization_error:
-                error = authorization_error
-                break
-            except UnavailableError as connect_error:
-                error = connect_error
-            else:
-                attempt = [requests[index] for index in open_indexes]
-                new_answers = await connection.exchange_requests(attempt, self._attempt_seconds)
-                if any(answer and answer.reason == Reason.NO_LEADER for answer in new_answers):
-                    self.connector.leave_gateway(connection)
-                open_indexes = [
-                    index
-                    for index, answer in zip(open_indexes, new_answers, strict=True)
-                    if not self._record_answer(index, answer, answers, uncertain_indexes)
-                ]
-            if not open_indexes or not await backoff.wait_for_retry():
-                break
-        return [
-            self._create_unanswered_shift(requests[index], index in uncertain_indexes, error)
-            if answer is None
-            else self._tracker.codec.decode_answer(answer)
-            for index, answer in enumerate(answers)
-        ]
+        """Send one frame, and return each request's final answer or its state at the timeout."""
+        if self._next_tag + len(requests) > _TAG_MASK:
+            self._next_tag = 0
+        tags = range(self._next_tag, self._next_tag + len(requests))
+        self._next_tag = tags.stop
+        kind, records = pack_requests(requests, tags.start)
+        exchange = _Exchange(tags.start, requests)
+        self._exchanges_by_tag.update(dict.fromkeys(tags, exchange))
+        if self._is_closed:
+            for tag in tags:
+                self.abandon_request(tag, is_uncertain=False)
+        else:
+            self._session.submit_requests(records, time.monotonic(), timeout_seconds, kind)
+        try:
+            await exchange.finished
+        except asyncio.CancelledError:
+            self._session.discard_requests(tags)
+            for tag in tags:
+                self._exchanges_by_tag.pop(tag, None)
+            raise
+        return [exchange.shifts[tag] for tag in tags]
 
     async def call(
         self, call: ControlCall, result_type: type[_Result], timeout_seconds: float
     ) -> _Result:
         """Repeat the idempotent `call` until it has a result, or raise UnavailableError."""
         request = msgspec.msgpack.encode(call)
-        backoff = _Backoff(timeout_seconds)
+        deadline = time.monotonic() + timeout_seconds
+        failure_count = 0
+        self.connect()
         while True:
             try:
-                connection = await self.connector.get_connection(backoff.remaining_seconds)
-                # Half of the time stays for another gateway, in case this one is paused.
-                share = 0.5 if self.connector.has_several_gateways else 1.0
-                attempt_seconds = max(backoff.remaining_seconds * share, self._attempt_seconds)
                 async with self._call_slots:
-                    result = await connection.call(request, attempt_seconds)
+                    result = await self._call_once(request, deadline)
                 return msgspec.msgpack.decode(result, type=result_type)
             except UnavailableError:
-                if not await backoff.wait_for_retry():
+                failure_count += 1
+                delay_seconds = compute_backoff_seconds(failure_count, self._random)
+                if time.monotonic() + delay_seconds >= deadline or not self._pool.is_running:
                     raise
+                await asyncio.sleep(delay_seconds)
 
-    async def maintain_connection(self) -> None:
-        """Stay connected, so that revocations arrive. Raises only AuthorizationError."""
-        backoff = _Backoff(float("inf"))
-        while True:
-            try:
-                connection = await self.connector.get_connection(2 * MAX_CONNECT_TIMEOUT_SECONDS)
-                with contextlib.suppress(TimeoutError):
-                    async with asyncio.timeout(_PING_INTERVAL_SECONDS):
-                        await connection.closed.wait()
-                await connection.ping(PING_TIMEOUT_SECONDS)
-                backoff = _Backoff(float("inf"))
-            except UnavailableError:
-                await backoff.wait_for_retry()
+    def open_connection(self, link: Link) -> GatewayConnection:
+        return GatewayConnection(self._session, link, self._tracker.tls_context, self._signal)
 
-    @staticmethod
-    def _record_answer(
-        index: int, answer: Answer | None, answers: list[Answer | None], uncertain_indexes: set[int]
-    ) -> bool:
-        """Keep `answer` if it adds knowledge, and return whether it is the outcome."""
-        is_uncertain = index in uncertain_indexes
-        if answer is not None and _is_outcome(answer, is_uncertain):
-            answers[index] = answer
-            return True
-        if answer is not None and answer.status == Status.REJECTED:
-            if not is_uncertain:
-                answers[index] = answer
-            return False
-        uncertain_indexes.add(index)
-        previous = answers[index]
-        if previous is None or previous.status != Status.CANCELLING:
-            answers[index] = answer
-        return False
+    def call_at(self, due_time: float, callback: Callable[[float], None]) -> None:
+        # A loop with a resolution of 1 ms may run the timer early.
+        self._loop.call_later(
+            due_time - time.monotonic(), lambda: callback(max(due_time, time.monotonic()))
+        )
 
-    def _create_unanswered_shift(
-        self, request: RequestFields, may_be_in_log: bool, error: CeriseError
-    ) -> Shift:
-        shift_id = format_shift_id(request[0], request[1])
-        if may_be_in_log:
+    def deliver_answers(self, records: bytes) -> None:
+        decode_answer = self._tracker.codec.decode_answer
+        for fields in wire.ANSWER_RECORD.iter_unpack(records):
+            answer = Answer(*fields)
+            self._exchanges_by_tag.pop(answer.tag).set_shift(answer.tag, decode_answer(answer))
+
+    def abandon_request(self, tag: int, is_uncertain: bool) -> None:
+        exchange, error = self._exchanges_by_tag.pop(tag), self._pool.error
+        shift_id = format_shift_id(*exchange.requests[tag - exchange.first_tag][:2])
+        source = self._tracker.alliance.topology.regions[self._region_index].name
+        if is_uncertain:
             detail = f"{error}; repeat the request with the same id"
-            return Shift(shift_id, "unknown", source=self._region_name, detail=detail)
-        reason = "unauthorized" if isinstance(error, AuthorizationError) else "no_gateway"
-        return Shift(shift_id, "rejected", reason, source=self._region_name, detail=str(error))
+            shift = Shift(shift_id, "unknown", source=source, detail=detail)
+        else:
+            reason = "unauthorized" if isinstance(error, AuthorizationError) else "no_gateway"
+            shift = Shift(shift_id, "rejected", reason, source=source, detail=str(error))
+        exchange.set_shift(tag, shift)
+
+    def handle_frame(self, link: Link, kind: int, payload: bytes) -> None:
+        if kind == SiteFrame.REVOCATIONS:
+            for fields in wire.ANSWER_RECORD.iter_unpack(payload):
+                self._handle_revocation(self._tracker.codec.decode_answer(Answer(*fields)))
+        elif kind == SiteFrame.WELCOME:
+            welcome = msgspec.json.decode(payload, type=wire.Welcome)
+            if welcome.manifest_revision > self._tracker.alliance.revision:
+                self._request_manifest(link)
+        elif kind == SiteFrame.MANIFEST:
+            link.call_count -= 1
+            self._adopt_manifest(link, payload)
+        elif kind in (SiteFrame.RESULT, SiteFrame.CALL_ERROR):
+            (number,) = wire.CALL_HEADER.unpack_from(payload)
+            if number in self._call_results:
+                body = payload[wire.CALL_HEADER.size :]
+                is_result = kind == SiteFrame.RESULT
+                self._call_results[number] = body if is_result else wire.decode_failure(body)
+        self._signal.notify_waiters()
+
+    async def _wait_for_link(self, deadline: float) -> Link:
+        pool = self._pool
+        await self._signal.wait_until(
+            lambda: pool.primary or not pool.is_running, deadline - time.monotonic()
+        )
+        if pool.primary is None:
+            raise pool.error.with_traceback(None)
+        return pool.primary
+
+    async def _call_once(self, request: bytes, deadline: float) -> bytes:
+        link = await self._wait_for_link(deadline)
+        # Half of the time stays for another gateway, in case this one is paused.
+        region = self._tracker.alliance.topology.regions[self._region_index]
+        share = 0.5 if region.gateway_count > 1 else 1.0
+        seconds = max((deadline - time.monotonic()) * share, self._session.attempt_seconds)
+        self._call_number = number = (self._call_number + 1) & _TAG_MASK
+        self._call_results[number] = None
+        link.call_count += 1
+        link.transport.write(encode_frame(SiteFrame.CALL, wire.CALL_HEADER.pack(number) + request))
+        try:
+            await self._signal.wait_until(
+                lambda: self._call_results[number] is not None or not link.is_open, seconds
+            )
+        finally:
+            link.call_count -= 1
+            result = self._call_results.pop(number)
+        if result is None:
+            error = UnavailableError(f"{link.gateway.name} did not respond within {seconds:.3g} s")
+            self._session.handle_close(link, error, time.monotonic())
+            raise self._pool.error.with_traceback(None)
+        if isinstance(result, CeriseError):
+            raise result
+        return result
+
+    def _request_manifest(self, link: Link) -> None:
+        link.call_count += 1
+        request = wire.MANIFEST_REQUEST.pack(self._tracker.alliance.revision)
+        link.transport.write(encode_frame(SiteFrame.MANIFEST, request))
+
+    def _adopt_manifest(self, link: Link, content: bytes) -> None:
+        try:
+            if content:
+                self._tracker.adopt_manifest(content, link.gateway.name)
+        except CeriseError as error:
+            # Not an AuthorizationError, which would end the caller's attempts.
+            self._session.handle_close(link, UnavailableError(str(error)), time.monotonic())
+
+    async def _poll_manifest(self) -> None:
+        """Ask two gateways for a newer manifest, because one with a revoked key would hide it."""
+        while True:
+            await asyncio.sleep(MANIFEST_CHECK_SECONDS * self._random.uniform(0.5, 1.0))
+            links = [link for link in self._pool.links if link.is_open]
+            for link in links:
+                self._request_manifest(link)
+            if len(links) == 1:
+                # It goes first, because it may know that the other must not get the token.
+                await self._wait_for_replies(links[0])
+                await self._ask_other_gateway(links[0].gateway.name)
+
+    async def _wait_for_replies(self, link: Link) -> None:
+        await self._signal.wait_until(
+            lambda: not (link.call_count and link.is_open), CONNECT_TIMEOUT_SECONDS
+        )
+
+    async def _ask_other_gateway(self, excluded_name: str) -> None:
+        gateways = self._tracker.alliance.list_nodes(Role.GATEWAY)
+        gateway = self._random.choice([each for each in gateways if each.name != excluded_name])
+        channel = RegionChannel([gateway], self._tracker, self._token, lambda _shift: None)
+        channel._manifest_task.cancel()
+        try:
+            channel.connect()
+            link = await channel._wait_for_link(time.monotonic() + self._session.attempt_seconds)
+            await channel._wait_for_replies(link)
+        except CeriseError:
+            pass
+        finally:
+            channel.close()

@@ -1,6 +1,9 @@
 """Admission control: an adaptive limit on unanswered requests, shared fairly by operators."""
 
 from cerise.config.topology import MAX_OPERATOR_COUNT
+from cerise.gateway.request_frame import RequestFrame
+from cerise.protocol.codes import Kind, Status
+from cerise.protocol.wire import ANSWER_RECORD, ANSWER_STATUS_OFFSET, Answer
 
 # One frame of the largest size is always admitted to an idle gateway.
 MIN_LIMIT = 4096
@@ -9,6 +12,8 @@ _DECREASE_FACTOR = 0.7
 _INCREASE_PER_SECOND = 16_384
 # Requests that were admitted before a decrease keep failing for about one deadline.
 _DECREASE_INTERVAL_SECONDS = 0.2
+MAX_REFUSAL_BURST = 1_000_000
+REFUSALS_PER_SECOND = 1000
 
 
 class AdmissionControl:
@@ -18,7 +23,7 @@ class AdmissionControl:
         self.limit = float(MAX_LIMIT)
         self.in_flight_count = 0
         self._counts_by_operator = [0] * MAX_OPERATOR_COUNT
-        self._decrease_time = float("-inf")
+        self._decrease_time = self._increase_time = float("-inf")
 
     def admit_requests(self, operator_index: int, count: int) -> bool:
         """Count `count` requests as in flight and return True, or return False."""
@@ -44,6 +49,43 @@ class AdmissionControl:
             self._decrease_time = now
             self.limit = max(MIN_LIMIT, _DECREASE_FACTOR * min(self.limit, self.in_flight_count))
 
-    def increase_limit(self, elapsed_seconds: float) -> None:
+    def increase_limit(self, now: float) -> None:
         """Probe for more throughput."""
+        elapsed_seconds = now - max(self._increase_time, self._decrease_time)
+        self._increase_time = now
         self.limit = min(MAX_LIMIT, self.limit + _INCREASE_PER_SECOND * elapsed_seconds)
+
+
+class RefusalBudgets:
+    """A token bucket for each site's stored rows that hold no capacity.
+
+    Those are refusals, and cancellations of IDs that were never requested.
+    """
+
+    def __init__(self) -> None:
+        self.blocked_site_keys: set[int] = set()
+        # When each site's bucket will be full again.
+        self._full_times: dict[int, float] = {}
+
+    def charge_site(self, site_key: int, answers: bytes, now: float) -> None:
+        """Count the rows that `answers` report."""
+        statuses = answers[ANSWER_STATUS_OFFSET :: ANSWER_RECORD.size]
+        row_count = statuses.count(Status.REFUSED)
+        if Status.CANCELLED in statuses:
+            for fields in ANSWER_RECORD.iter_unpack(answers):
+                answer = Answer(*fields)
+                row_count += not answer.power_kw and answer.status == Status.CANCELLED
+        full_time = max(self._full_times.get(site_key, now), now) + row_count / REFUSALS_PER_SECOND
+        self._full_times[site_key] = full_time
+        if self._is_empty(site_key, now):
+            self.blocked_site_keys.add(site_key)
+
+    def is_blocked(self, frame: RequestFrame, now: float) -> bool:
+        """Return whether `frame`, of a site in `blocked_site_keys`, must be rejected."""
+        if not self._is_empty(frame.sender.site_key, now):
+            self.blocked_site_keys.remove(frame.sender.site_key)
+            return False
+        return any(frame.get_kind(tag) in (Kind.RESERVE, Kind.CANCEL) for tag in frame.tags)
+
+    def _is_empty(self, site_key: int, now: float) -> bool:
+        return (self._full_times[site_key] - now) * REFUSALS_PER_SECOND > MAX_REFUSAL_BURST

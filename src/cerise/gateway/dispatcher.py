@@ -1,74 +1,54 @@
 """Batches requests to the leader and gives each exactly one answer within the deadline.
 
 It performs no I/O of its own and takes the time as an argument. The binary protocol and the HTTP
-API both submit to it. Python runs once per frame and per batch, never per record.
+API both submit to it. An acceptance passes `submit_requests`, `flush_requests`, `handle_answers`
+and `_deliver_answers`.
 """
 
+import heapq
+import itertools
+import secrets
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 
-import numpy as np
-from numpy.typing import NDArray
-
-from cerise.gateway.admission import AdmissionControl
+from cerise.gateway.admission import AdmissionControl, RefusalBudgets
 from cerise.gateway.metrics import AnswerStatistics
-from cerise.gateway.request_table import (
-    CAPACITY,
-    RequestTable,
-    Slots,
-    create_rejections,
-)
-from cerise.protocol.codes import SITE_INDEX_BITS, Defect, Flag, Reason, Status
-from cerise.protocol.records import ANSWER_DTYPE, Records, create_answers
+from cerise.gateway.request_frame import FORWARDED_SIZE, RequestFrame, Sender, create_local_answers
+from cerise.protocol.codes import Flag, Kind, Reason, Status
+from cerise.protocol.outcomes import DECISIONS, is_final
 from cerise.protocol.replica_wire import MAX_REQUESTS_PER_FRAME
-from cerise.protocol.wire import ANSWER_RECORD, REQUEST_RECORD
+from cerise.protocol.wire import (
+    ANSWER_RECORD,
+    ANSWER_STATUS_OFFSET,
+    ANSWER_TAG_WORD,
+    ANSWER_VERDICT,
+    REQUEST_RECORD,
+)
 
-# How often the owner calls `handle_tick`.
+# How often the owner calls `handle_tick` while `is_busy`.
 TICK_SECONDS = 0.005
-# Covers one tick, the wait for a flush and the time that an answer spends in sockets.
+# Covers one tick and the time that an answer spends in sockets.
 _DEADLINE_MARGIN_SECONDS = 0.015
-# The leader pays for every frame, so small batches are spaced. A lone request leaves at once.
-# The interval grows with the region's gateways, which bounds their frames per second together.
-_FLUSH_INTERVAL_SECONDS_PER_GATEWAY = 0.0003
-_MIN_FLUSH_INTERVAL_SECONDS = 0.0005
-_MAX_FLUSH_INTERVAL_SECONDS = 0.005
-# A batch that holds this many requests for each second of the interval does not wait.
-_FULL_BATCH_RATE = 100_000
+# Most decisions take less, so that they need no receipt.
+_RECEIPT_DEADLINE_SHARE = 0.25
 # A slower answer lowers the admission limit before any request misses the deadline.
 _CONGESTED_DEADLINE_SHARE = 0.6
 # A `cancelling` answer is already durable, so it waits only this long for `cancelled`. A request
 # waits no longer for a leader, because the rest of the deadline is too short for a decision.
 _EARLY_DEADLINE_SHARE = 0.75
-# Up to this size, finding that all senders differ is cheaper than sorting by sender.
-_SMALL_BATCH_SIZE = 128
-_SITE_KEY_MASK = (1 << 32) - 1
-_MAX_SENDER_NUMBER = (1 << 31) - 1
-_REQUEST_SIZE = REQUEST_RECORD.size
+# An undecided shift has room for one waiting request, so two copies displace each other. The
+# displaced one waits this long before it asks again, and twice as long the next two times.
+_REPEAT_SECONDS = 0.01
+_MAX_REPEAT_DOUBLING_COUNT = 2
+# From this many adjacent answers to one frame, array operations are faster than a loop.
+_MIN_ARRAY_SIZE = 12
+_TAG_COUNT = 1 << 32
 _ANSWER_SIZE = ANSWER_RECORD.size
-_STATUS_OFFSET = ANSWER_DTYPE.fields["status"][1]  # type: ignore[index]
-# The statuses that are forwarded without a further check.
-_DECISIONS = bytes(set(Status) - {Status.PENDING, Status.CANCELLING, Status.REJECTED})
-
-SendOperations = Callable[[memoryview], object]
-
-
-def _group_answers(
-    answers: Records, sender_ids: Slots, arrival_times: NDArray[np.float64]
-) -> tuple[Records, Iterable[tuple[int, int, float]]]:
-    """Make each sender's answers adjacent, so that it gets one write.
-
-    A group is the sender ID, the index after its last answer, and that request's arrival time.
-    """
-    count = len(answers)
-    if count <= _SMALL_BATCH_SIZE and len(set(id_list := sender_ids.tolist())) == count:
-        return answers, zip(id_list, range(1, count + 1), arrival_times.tolist(), strict=True)
-    order = sender_ids.argsort(kind="stable")
-    sender_ids = sender_ids[order]
-    is_last = np.ones(count, bool)
-    np.not_equal(sender_ids[1:], sender_ids[:-1], is_last[:-1])
-    lasts = is_last.nonzero()[0]
-    columns = (sender_ids[lasts], lasts + 1, arrival_times[order[lasts]])
-    return answers.take(order), zip(*(column.tolist() for column in columns), strict=True)
+_ANSWER_WORD_COUNT = _ANSWER_SIZE // 4
+_MAX_FRAME_BYTES = MAX_REQUESTS_PER_FRAME * FORWARDED_SIZE
+_ACCEPTED = Status.ACCEPTED.value
+_PENDING = Status.PENDING.value
+_REPEAT_FLAG = Flag.REPEAT.value
 
 
 class Dispatcher:
@@ -77,233 +57,253 @@ class Dispatcher:
     def __init__(self, region_index: int, deadline_seconds: float) -> None:
         self.admission = AdmissionControl()
         self.statistics = AnswerStatistics()
+        self.receipt_seconds = deadline_seconds * _RECEIPT_DEADLINE_SHARE
+        # When the leader last sent anything. The owner sets it.
+        self.leader_time = float("-inf")
+        # The admitted requests that wait for `flush_requests`.
+        self.queued_count = 0
         self._region_index = region_index
-        self.set_gateway_count(1)
         self._timeout_seconds = max(
             deadline_seconds - _DEADLINE_MARGIN_SECONDS, deadline_seconds / 2
         )
         self._congested_seconds = deadline_seconds * _CONGESTED_DEADLINE_SHARE
         self._early_seconds = min(deadline_seconds * _EARLY_DEADLINE_SHARE, self._timeout_seconds)
-        self._table = RequestTable()
-        self._receivers: dict[int, Callable[[bytes], None]] = {}
-        self._sender_number = 0
-        self._send: SendOperations | None = None
-        # No request from this sequence number on has been sent to any replica.
-        self._sent_sequence = self._table.end_sequence
-        # (deadline, end sequence number) of each batch, oldest first.
-        self._deadlines: deque[tuple[float, int]] = deque()
-        self._early_deadlines: deque[tuple[float, int]] = deque()
-        self._early_sequence = self._table.end_sequence
-        self._tags_to_repeat: list[Slots] = []
-        self._queued_requests: list[bytes] = []
-        self._queued_sender_ids: list[int] = []
-        self._queued_count = 0
-        self._flush_time = float("-inf")
+        self._refusals = RefusalBudgets()
+        self._send: Callable[[bytes], object] | None = None
+        self._leader_start_time = float("-inf")
+        # A random start keeps answers to this gateway's previous process from matching.
+        self._next_tag = secrets.randbits(32)
+        self._frames_by_tag: dict[int, RequestFrame] = {}
+        self._queued_frames: list[RequestFrame] = []
+        # An unanswered frame moves through these queues, after the receipt interval and the early
+        # deadline. Each is in order of arrival.
+        self._new_frames: deque[RequestFrame] = deque()
+        self._slow_frames: deque[RequestFrame] = deque()
+        self._late_frames: deque[RequestFrame] = deque()
+        self._slow_senders: set[Sender] = set()
+        # A heap of (due time, tag), and by tag the repeats so far and the last CANCELLING answer.
+        self._repeats: list[tuple[float, int]] = []
+        self._repeat_counts: dict[int, int] = {}
+        self._cancelling_answers: dict[int, bytes] = {}
+        self._outputs: dict[Sender, list[bytes]] = {}
 
-    def set_gateway_count(self, gateway_count: int) -> None:
-        """Adapt the spacing of small batches to the number of gateways in the region."""
-        seconds = max(
-            gateway_count * _FLUSH_INTERVAL_SECONDS_PER_GATEWAY, _MIN_FLUSH_INTERVAL_SECONDS
-        )
-        self._flush_interval_seconds = min(seconds, _MAX_FLUSH_INTERVAL_SECONDS)
-        self._full_batch_size = self._flush_interval_seconds * _FULL_BATCH_RATE
+    @property
+    def is_busy(self) -> bool:
+        return bool(self._new_frames or self._slow_frames or self._late_frames)
 
-    def add_sender(self, site_key: int, receive_answers: Callable[[bytes], None]) -> int:
-        """Return a sender ID whose requests act as `site_key`."""
-        while True:
-            self._sender_number = self._sender_number % _MAX_SENDER_NUMBER + 1
-            sender_id = self._sender_number << 32 | site_key
-            if sender_id not in self._receivers:
-                self._receivers[sender_id] = receive_answers
-                return sender_id
-
-    def remove_sender(self, sender_id: int) -> None:
-        """Discard the sender's future answers. Its requests are still executed."""
-        del self._receivers[sender_id]
-
-    def find_busy_senders(self) -> set[int]:
-        """Return the IDs of the senders that await an answer."""
-        table = self._table
-        slots = table.find_live_slots(table.start_sequence, table.end_sequence)
-        return {*np.unique(table.sender_ids[slots]).tolist(), *self._queued_sender_ids}
-
-    def submit_requests(self, sender_id: int, requests: bytes) -> None:
-        """Queue whole REQUEST_RECORDs for `flush_requests`, or reject all of them at once."""
-        count = len(requests) // _REQUEST_SIZE
-        site_key = sender_id & _SITE_KEY_MASK
-        used_count = self._table.end_sequence - self._table.start_sequence
-        has_slots = used_count + 2 * (self._queued_count + count) <= CAPACITY
-        if has_slots and self.admission.admit_requests(site_key >> SITE_INDEX_BITS, count):
-            self._queued_requests.append(requests)
-            self._queued_sender_ids.append(sender_id)
-            self._queued_count += count
-        else:
-            self.statistics.shed_count += count
-            self._receivers[sender_id](
-                create_rejections(requests, site_key, self._region_index, Reason.OVERLOADED)
-            )
-
-    def flush_if_due(self, now: float) -> bool:
-        """Flush, unless the batch is small and the last one recent. Return False if it waits."""
+    def submit_requests(
+        self, sender: Sender, records: bytes, now: float, record_size: int = REQUEST_RECORD.size
+    ) -> None:
+        """Queue whole records for `flush_requests`, or reject all of them at once."""
+        count = len(records) // record_size
+        if self._next_tag + count > _TAG_COUNT:
+            self._next_tag = 0
+        frame = RequestFrame(sender, records, record_size, self._next_tag, count, now)
         if (
-            now - self._flush_time < self._flush_interval_seconds
-            and 0 < self._queued_count < self._full_batch_size
-        ):
-            return False
-        self.flush_requests(now)
-        return True
-
-    def flush_requests(self, now: float) -> None:
-        """Start the deadline of the queued requests, and send them if there is a leader."""
-        frames = self._queued_requests
-        if not frames:
+            sender.site_key in self._refusals.blocked_site_keys
+            and self._refusals.is_blocked(frame, now)
+        ) or not self.admission.admit_requests(sender.operator_index, count):
+            self.statistics.shed_count += count
+            sender.receive_answers(self._create_answers(frame, records, Reason.OVERLOADED))
             return
-        self._flush_time = now
-        sender_ids: list[int] | Slots = self._queued_sender_ids
-        if self._queued_count > len(frames):
-            sender_ids = np.repeat(sender_ids, [len(frame) // _REQUEST_SIZE for frame in frames])
-        self._queued_requests, self._queued_sender_ids, self._queued_count = [], [], 0
-        operations = self._table.append_requests(b"".join(frames), sender_ids, now)
-        end_sequence = self._table.end_sequence
-        self._deadlines.append((now + self._timeout_seconds, end_sequence))
-        self._early_deadlines.append((now + self._early_seconds, end_sequence))
-        if self._send is not None:
-            self._sent_sequence = end_sequence
-            self._send_operations(operations)
+        if count == 1:
+            self._frames_by_tag[frame.first_tag] = frame
+        else:
+            self._frames_by_tag.update(zip(frame.tags, itertools.repeat(frame)))
+        self._next_tag += count
+        if not sender.open_count:
+            sender.quiet_start_time = now
+        sender.open_count += count
+        self.queued_count += count
+        self._queued_frames.append(frame)
+        self._new_frames.append(frame)
 
-    def set_leader(self, send: SendOperations | None) -> None:
+    def flush_requests(self) -> None:
+        """Send the queued requests. Without a leader they wait for `set_leader`."""
+        frames, self._queued_frames, self.queued_count = self._queued_frames, [], 0
+        self._send_frames(frames)
+
+    def set_leader(self, send: Callable[[bytes], object] | None, now: float) -> None:
         """Send every unanswered request to a new leader or connection. None holds them."""
-        self._send = send
-        if send is None:
-            return
-        table = self._table
-        table.mark_resent(table.find_live_slots(table.start_sequence, self._sent_sequence))
-        self._sent_sequence = table.end_sequence
-        slots = table.find_live_slots(table.start_sequence, table.end_sequence)
-        self._send_operations(table.operations.take(slots))
+        self._send, self._leader_start_time = send, now
+        self._queued_frames, self.queued_count = [], 0
+        self._send_frames([*self._late_frames, *self._slow_frames, *self._new_frames])
 
     def handle_answers(self, payload: bytes, now: float) -> None:
         """Process an ANSWERS frame from any replica."""
-        answers, slots = self._table.match_answers(np.frombuffer(bytearray(payload), ANSWER_DTYPE))
-        if payload[_STATUS_OFFSET::_ANSWER_SIZE].translate(None, _DECISIONS):
-            answers, slots = self._select_final_answers(answers, slots, now)
-        if len(slots) > 1:
-            answers, slots = self._table.drop_duplicates(answers, slots)
-        if len(slots):
-            if now - self._table.arrival_times.item(slots.item(0)) > self._congested_seconds:
-                self.admission.decrease_limit(now)
-            self._deliver_answers(answers, slots, now)
-            # A receiver may have submitted its next request.
-            self.flush_if_due(now)
+        tags = memoryview(payload).cast("I")[ANSWER_TAG_WORD::_ANSWER_WORD_COUNT].tolist()
+        end = 0
+        for frame, group in itertools.groupby([*map(self._frames_by_tag.get, tags)]):
+            start = end
+            end += len([*group])
+            if frame is None or (
+                end - start >= _MIN_ARRAY_SIZE
+                and self._handle_decisions(
+                    frame, tags[start:end], payload[start * _ANSWER_SIZE : end * _ANSWER_SIZE], now
+                )
+            ):
+                continue
+            for index in range(start, end):
+                offset = index * _ANSWER_SIZE
+                self._handle_answer(
+                    frame, tags[index], payload[offset : offset + _ANSWER_SIZE], now
+                )
+        self._deliver_answers(now)
 
     def handle_tick(self, now: float) -> None:
-        """Answer the requests whose deadline has come, and repeat those that must be repeated."""
-        table = self._table
-        self._deliver_early_answers(now)
-        end_sequence = self._pop_due_sequence(self._deadlines, now)
-        if self.admission.in_flight_count:
-            self._expire_requests(
-                table.start_sequence, end_sequence, Status.UNKNOWN, Reason.NONE, now
-            )
-        table.start_sequence = end_sequence
-        self._sent_sequence = max(self._sent_sequence, end_sequence)
-        if self._tags_to_repeat:
-            slots = table.find_slots_by_tag(np.unique(np.concatenate(self._tags_to_repeat)))
-            self._tags_to_repeat.clear()
-            table.mark_resent(slots)
-            self._send_operations(table.operations.take(slots))
-        self.admission.increase_limit(TICK_SECONDS)
-        self.statistics.count_statuses()
-        self.flush_if_due(now)
+        """Send the receipts and repeats that are due, and answer requests at their deadline."""
+        for frame in self._pop_due_frames(self._new_frames, now - self.receipt_seconds):
+            self._slow_frames.append(frame)
+            self._slow_senders.add(frame.sender)
+        for frame in self._pop_due_frames(self._slow_frames, now - self._early_seconds):
+            self._late_frames.append(frame)
+            self._expire_requests(frame, now, is_early=True)
+        for frame in self._pop_due_frames(self._late_frames, now - self._timeout_seconds):
+            self._expire_requests(frame, now, is_early=False)
+        self._deliver_answers(now)
+        self._send_receipts(now)
+        self._send_repeats(now)
+        self.admission.increase_limit(now)
 
-    def _pop_due_sequence(self, deadlines: deque[tuple[float, int]], now: float) -> int:
-        """Remove the batches that are due from `deadlines`, and return their end sequence."""
-        end_sequence = self._table.start_sequence
-        while deadlines and deadlines[0][0] <= now:
-            end_sequence = deadlines.popleft()[1]
-        return end_sequence
+    def _send_frames(self, frames: list[RequestFrame]) -> None:
+        if self._send is None:
+            return
+        requests = []
+        for frame in frames:
+            frame.send_count += 1
+            if frame.open_count * frame.record_size == len(frame.records):
+                requests.append(frame.encode_requests())
+            elif frame.open_count:
+                requests += map(frame.encode_request, self._list_open_tags(frame))
+        self._send_requests(b"".join(requests))
 
-    def _deliver_early_answers(self, now: float) -> None:
-        start_sequence = max(self._early_sequence, self._table.start_sequence)
-        end_sequence = self._pop_due_sequence(self._early_deadlines, now)
-        if end_sequence > start_sequence:
-            self._early_sequence = end_sequence
-            unsent_sequence = max(self._sent_sequence, start_sequence)
-            self._expire_requests(
-                unsent_sequence, end_sequence, Status.REJECTED, Reason.NO_LEADER, now
-            )
-            slots = self._table.find_live_slots(start_sequence, end_sequence)
-            if len(slots):
-                answers, is_stored = self._table.find_cancelling(slots)
-                self._deliver_answers(answers.compress(is_stored), slots[is_stored], now)
-
-    def _send_operations(self, operations: Records) -> None:
-        for start in range(0, len(operations), MAX_REQUESTS_PER_FRAME):
+    def _send_requests(self, requests: bytes) -> None:
+        for start in range(0, len(requests), _MAX_FRAME_BYTES):
             if self._send is not None:
-                frame = operations[start : start + MAX_REQUESTS_PER_FRAME]
-                # Exporting a structured array's buffer would build its format string every time.
-                self._send(frame.view(np.uint8).data)
+                self._send(requests[start : start + _MAX_FRAME_BYTES])
 
-    def _select_final_answers(
-        self, answers: Records, slots: Slots, now: float
-    ) -> tuple[Records, Slots]:
-        table = self._table
-        statuses = answers["status"]
-        is_cancelling = statuses == Status.CANCELLING.value
-        if np.count_nonzero(is_cancelling):
-            table.store_cancelling(answers.compress(is_cancelling), slots[is_cancelling])
-        is_interim = is_cancelling | (statuses == Status.PENDING.value)
-        needs_repeat = (answers["flags"] & Flag.REPEAT.value).astype(bool)
-        is_rejected = statuses == Status.REJECTED.value
-        if np.count_nonzero(is_rejected):
-            reasons = answers["reason"]
-            if np.count_nonzero(is_rejected & (reasons == Reason.OVERLOADED)):
-                self.admission.decrease_limit(now)
-            # A rejection speaks for one copy. It settles a resent request only if every other copy
-            # is rejected too, which is not so for a window that time moves into the horizon.
-            is_conclusive = (reasons == Reason.NOT_FOUND) | (
-                (reasons == Reason.INVALID) & (answers["defect"] != Defect.DISTANT_WINDOW)
-            )
-            is_inconclusive = is_rejected & ~is_conclusive & table.is_resent(slots)
-            is_interim |= is_inconclusive
-            needs_repeat |= is_inconclusive & (reasons != Reason.OVERLOADED)
-        needs_repeat &= is_interim
-        if np.count_nonzero(needs_repeat):
-            self._tags_to_repeat.append(table.get_tags(slots[needs_repeat]))
-        is_final = ~is_interim
-        return answers.compress(is_final), slots[is_final]
+    def _handle_decisions(
+        self, frame: RequestFrame, tags: list[int], answers: bytes, now: float
+    ) -> bool:
+        """Finish many requests at once, or return False if any answer needs `_handle_answer`."""
+        if answers[ANSWER_STATUS_OFFSET::_ANSWER_SIZE].translate(None, DECISIONS):
+            return False
+        restored = frame.restore_tags(answers)
+        if restored is None or len(self._frames_by_tag.keys() & tags) < len(tags):
+            return False
+        self._finish_requests(frame, tags, restored, now)
+        return True
 
-    def _expire_requests(
-        self, start_sequence: int, end_sequence: int, status: Status, reason: Reason, now: float
-    ) -> None:
-        if start_sequence >= end_sequence:
+    def _handle_answer(self, frame: RequestFrame, tag: int, record: bytes, now: float) -> None:
+        _, reason, status, flags, defect = ANSWER_VERDICT.unpack(record)
+        if (status == _PENDING and not flags & _REPEAT_FLAG) or tag not in self._frames_by_tag:
             return
-        slots = self._table.find_live_slots(start_sequence, end_sequence)
-        if not len(slots):
+        answer = frame.restore_tag(tag, record)
+        if answer is None:
             return
-        operations = self._table.operations.take(slots)
-        answers = create_answers(operations, self._region_index, status, reason)
-        stored_answers, is_stored = self._table.find_cancelling(slots)
-        answers[is_stored] = stored_answers[is_stored]
-        if np.count_nonzero(answers["status"] == Status.UNKNOWN):
+        if status == _ACCEPTED:
+            self._finish_requests(frame, [tag], answer, now)
+            return
+        is_overloaded = reason == Reason.OVERLOADED
+        if is_overloaded and frame.get_kind(tag) == Kind.RESERVE:
             self.admission.decrease_limit(now)
-        self._deliver_answers(answers, slots, now)
+        repeat_count = self._repeat_counts.get(tag, 0)
+        if is_final(status, reason, defect, has_other_copy=frame.send_count + repeat_count > 1):
+            self._finish_requests(frame, [tag], answer, now)
+            return
+        if status == Status.CANCELLING:
+            self._cancelling_answers[tag] = answer
+        if flags & _REPEAT_FLAG or (status == Status.REJECTED and not is_overloaded):
+            self._repeat_counts[tag] = repeat_count + 1
+            delay_seconds = _REPEAT_SECONDS * 2 ** min(repeat_count, _MAX_REPEAT_DOUBLING_COUNT)
+            heapq.heappush(self._repeats, (now + delay_seconds, tag))
 
-    def _deliver_answers(self, answers: Records, slots: Slots, now: float) -> None:
-        table = self._table
-        table.release_slots(slots)
-        answers["tag"] = table.client_tags[slots]
-        answers, groups = _group_answers(
-            answers, table.sender_ids[slots], table.arrival_times[slots]
+    def _finish_requests(
+        self, frame: RequestFrame, tags: list[int], answers: bytes, now: float
+    ) -> None:
+        for tag in tags:
+            del self._frames_by_tag[tag]
+        if self._repeat_counts or self._cancelling_answers:
+            for tag in tags:
+                self._repeat_counts.pop(tag, None)
+                self._cancelling_answers.pop(tag, None)
+        frame.open_count -= len(tags)
+        latency_seconds = now - frame.arrival_time
+        self.statistics.record_latency(latency_seconds, len(tags))
+        # An election, a lookup on disk or a cancellation that awaits a dead region is no overload.
+        if (
+            latency_seconds > self._congested_seconds
+            and self._send is not None
+            and frame.arrival_time >= self._leader_start_time
+            and frame.get_kind(tags[0]) == Kind.RESERVE
+        ):
+            self.admission.decrease_limit(now)
+        self._outputs.setdefault(frame.sender, []).append(answers)
+
+    def _deliver_answers(self, now: float) -> None:
+        """Give each sender its finished answers in one call, which may submit further requests."""
+        outputs, self._outputs = self._outputs, {}
+        for sender, parts in outputs.items():
+            answers = b"".join(parts)
+            statuses = answers[ANSWER_STATUS_OFFSET::_ANSWER_SIZE]
+            count = len(statuses)
+            sender.open_count -= count
+            sender.quiet_start_time = now
+            self.admission.release_requests(sender.operator_index, count)
+            if statuses.count(_ACCEPTED) == count:
+                self.statistics.status_counts[_ACCEPTED] += count
+            else:
+                self.statistics.count_statuses(statuses)
+                self._refusals.charge_site(sender.site_key, answers, now)
+            sender.receive_answers(answers)
+
+    @staticmethod
+    def _pop_due_frames(frames: deque[RequestFrame], max_arrival_time: float) -> list[RequestFrame]:
+        """Remove the leading frames that are answered or due, and return the unanswered ones."""
+        due_frames = []
+        while frames and (not frames[0].open_count or frames[0].arrival_time <= max_arrival_time):
+            if (frame := frames.popleft()).open_count:
+                due_frames.append(frame)
+        return due_frames
+
+    def _list_open_tags(self, frame: RequestFrame) -> list[int]:
+        return [tag for tag in frame.tags if tag in self._frames_by_tag]
+
+    def _expire_requests(self, frame: RequestFrame, now: float, is_early: bool) -> None:
+        tags = self._list_open_tags(frame)
+        if not frame.send_count:
+            answers = self._create_answers(frame, frame.records, Reason.NO_LEADER)
+            self._finish_requests(frame, tags, answers, now)
+            return
+        for tag in self._cancelling_answers.keys() & tags:
+            self._finish_requests(frame, [tag], self._cancelling_answers[tag], now)
+        if not is_early and (tags := self._list_open_tags(frame)):
+            records = b"".join(map(frame.get_record, tags))
+            answers = self._create_answers(frame, records, Reason.NONE, Status.UNKNOWN)
+            self._finish_requests(frame, tags, answers, now)
+
+    def _create_answers(
+        self, frame: RequestFrame, records: bytes, reason: Reason, status: Status = Status.REJECTED
+    ) -> bytes:
+        return create_local_answers(
+            records, frame.sender.site_key, self._region_index, reason, status, frame.record_size
         )
-        records = answers.tobytes()
-        self.statistics.statuses += records[_STATUS_OFFSET::_ANSWER_SIZE]
-        start = 0
-        for sender_id, end, arrival_time in groups:
-            count = end - start
-            self.admission.release_requests((sender_id & _SITE_KEY_MASK) >> SITE_INDEX_BITS, count)
-            receive_answers = self._receivers.get(sender_id)
-            if receive_answers is not None:
-                receive_answers(records[start * _ANSWER_SIZE : end * _ANSWER_SIZE])
-            self.statistics.record_latency(now - arrival_time, count)
-            start = end
+
+    def _send_receipts(self, now: float) -> None:
+        """Withhold them while the leader is silent, because this gateway may be cut off."""
+        self._slow_senders = {sender for sender in self._slow_senders if sender.open_count}
+        due_time = now - self.receipt_seconds
+        if self._send is not None and self.leader_time > due_time:
+            for sender in self._slow_senders:
+                if sender.quiet_start_time <= due_time and sender.send_receipt is not None:
+                    sender.quiet_start_time = now
+                    self.statistics.receipt_count += 1
+                    sender.send_receipt()
+
+    def _send_repeats(self, now: float) -> None:
+        requests = []
+        while self._repeats and self._repeats[0][0] <= now:
+            _, tag = heapq.heappop(self._repeats)
+            if frame := self._frames_by_tag.get(tag):
+                requests.append(frame.encode_request(tag))
+        self._send_requests(b"".join(requests))

@@ -4,45 +4,39 @@ import itertools
 from bisect import bisect_left
 from collections.abc import Callable, Iterable, Iterator
 
-import numpy as np
 from prometheus_client.core import CounterMetricFamily, HistogramMetricFamily, Metric
 from prometheus_client.registry import Collector
 
 from cerise.protocol.codes import Status
 from cerise.protocol.health import LATENCY_BOUNDS_SECONDS
 
-_STATUS_BUFFER_BYTES = 1024
-
 
 class AnswerStatistics:
     """Answers by status, and the time from reading a request to answering it."""
 
     def __init__(self) -> None:
-        # One byte for each answer that `count_statuses` has not counted yet.
-        self.statuses = bytearray()
+        self.status_counts = [0] * 256
+        self.receipt_count = 0
         # Requests rejected at admission. They appear in no other counter.
         self.shed_count = 0
         # The last bucket has no upper bound.
         self.latency_counts = [0] * (len(LATENCY_BOUNDS_SECONDS) + 1)
         self._latency_sum_seconds = 0.0
-        self._status_counts = np.zeros(256, np.int64)
 
     def record_latency(self, latency_seconds: float, answer_count: int) -> None:
         """Add `answer_count` observations of `latency_seconds`."""
         self.latency_counts[bisect_left(LATENCY_BOUNDS_SECONDS, latency_seconds)] += answer_count
         self._latency_sum_seconds += latency_seconds * answer_count
 
-    def count_statuses(self, min_count: int = _STATUS_BUFFER_BYTES) -> None:
-        """Empty `statuses` into the counters if it holds at least `min_count` answers."""
-        if len(self.statuses) >= min_count:
-            statuses, self.statuses = self.statuses, bytearray()
-            self._status_counts += np.bincount(np.frombuffer(statuses, np.uint8), minlength=256)
+    def count_statuses(self, statuses: bytes) -> None:
+        """Count answers, given one status byte for each."""
+        for status in set(statuses):
+            self.status_counts[status] += statuses.count(status)
 
     def get_answer_counts(self) -> dict[str, int]:
         """Return the number of answers by status name."""
-        self.count_statuses(min_count=1)
         return {
-            status.name.lower(): int(self._status_counts[status])
+            status.name.lower(): self.status_counts[status]
             for status in Status
             if status is not Status.PENDING
         }
@@ -57,6 +51,9 @@ class AnswerStatistics:
         yield answers
         yield CounterMetricFamily(
             "cerise_gateway_shed_requests", "Requests rejected at admission.", self.shed_count
+        )
+        yield CounterMetricFamily(
+            "cerise_gateway_receipts", "Receipts sent for slow requests.", self.receipt_count
         )
         bounds = [*map(str, LATENCY_BOUNDS_SECONDS), "+Inf"]
         yield HistogramMetricFamily(

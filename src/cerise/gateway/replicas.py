@@ -38,7 +38,6 @@ class ReplicaGroup:
         self._revocations = revocations
         self._leader: Connection | None = None
         self._leader_term = (-1, -1)
-        self._announcement_time = 0.0
         self._call_deadlines: set[asyncio.Timeout] = set()
         self._leadership_decoder = msgspec.msgpack.Decoder(Leadership)
         router = Router()
@@ -71,7 +70,7 @@ class ReplicaGroup:
             return
         if leader.buffered_byte_count > _MAX_BUFFERED_BYTES:
             leader.close()
-        elif now - self._announcement_time > _LEADER_SILENCE_SECONDS:
+        elif now - self._dispatcher.leader_time > _LEADER_SILENCE_SECONDS:
             self._drop_leader(leader)
 
     async def call_leader(self, call: ControlCall) -> bytes:
@@ -130,8 +129,11 @@ class ReplicaGroup:
         for node, link in zip(self._nodes, self._links, strict=True):
             link.host, link.port = self._context.get_address(node)
 
-    def _handle_answers(self, _connection: Connection, _kind: int, payload: bytes) -> None:
-        self._dispatcher.handle_answers(payload, time.monotonic())
+    def _handle_answers(self, connection: Connection, _kind: int, payload: bytes) -> None:
+        now = time.monotonic()
+        if connection is self._leader:
+            self._dispatcher.leader_time = now
+        self._dispatcher.handle_answers(payload, now)
 
     def _handle_leadership(self, connection: Connection, _kind: int, payload: bytes) -> None:
         leadership = self._leadership_decoder.decode(payload)
@@ -140,7 +142,7 @@ class ReplicaGroup:
             self._drop_leader(connection)
         # Without a leader a lower term is accepted too, since a restore from backups lowers it.
         elif term >= self._leader_term or self._leader is None:
-            self._announcement_time = time.monotonic()
+            self._dispatcher.leader_time = time.monotonic()
             if connection is not self._leader or term != self._leader_term:
                 self._leader_term = term
                 self._set_leader(connection)
@@ -163,5 +165,6 @@ class ReplicaGroup:
         while self._call_deadlines:
             self._call_deadlines.pop().reschedule(0)
         self._dispatcher.set_leader(
-            None if leader is None else lambda records: leader.send(FrameKind.REQUESTS, records)
+            None if leader is None else lambda records: leader.send(FrameKind.REQUESTS, records),
+            time.monotonic(),
         )

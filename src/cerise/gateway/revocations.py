@@ -1,58 +1,181 @@
-"""The revocations that sites have not acknowledged, and their delivery."""
+"""The revocations that sites have not acknowledged, and their paced delivery.
 
+No call takes longer, and no frame or buffer grows, with the number of revocations.
+"""
+
+from bisect import bisect_right
+from collections import deque
 from collections.abc import Callable
 
 from cerise.protocol.codes import Flag
-from cerise.protocol.wire import ANSWER_RECORD, Answer
+from cerise.protocol.wire import ANSWER_RECORD, REVOCATION_KEY
 
-Subscriber = Callable[[bytes], None]
+_RECORD_SIZE = ANSWER_RECORD.size
+_ID_SIZE = 16
+_MAX_PAGE_BYTES = 128 * _RECORD_SIZE
+_MAX_DELIVERIES_PER_TICK = 32
+_MAX_FREED_PAGES_PER_TICK = 256
+
+
+def _find_record(page: bytearray, shift_id: bytes) -> int:
+    """Return the offset of the record with `shift_id`, or the end of `page`."""
+    offset = page.find(shift_id)
+    while offset > 0 and offset % _RECORD_SIZE:
+        offset = page.find(shift_id, offset + 1)
+    return len(page) if offset < 0 else offset
+
+
+class _SiteRecords:
+    """One site's records, in pages that partition the IDs by their bytes."""
+
+    __slots__ = ("min_ids", "pages")
+
+    def __init__(self) -> None:
+        self.min_ids = [b""]
+        self.pages = [bytearray()]
+
+    def set_record(self, shift_id: bytes, record: bytes) -> int:
+        """Store `record`, or delete the stored one if it is empty. Return the change in count."""
+        index = bisect_right(self.min_ids, shift_id) - 1
+        page = self.pages[index]
+        previous_size = len(page)
+        offset = _find_record(page, shift_id)
+        page[offset : offset + _RECORD_SIZE] = record
+        if len(page) > _MAX_PAGE_BYTES:
+            self._split_page(index)
+        elif not page and len(self.pages) > 1:
+            del self.pages[index], self.min_ids[max(index, 1)]
+        return (len(page) - previous_size) // _RECORD_SIZE
+
+    def _split_page(self, index: int) -> None:
+        page = bytes(self.pages[index])
+        offsets = range(0, len(page), _RECORD_SIZE)
+        records = sorted(page[offset : offset + _RECORD_SIZE] for offset in offsets)
+        middle = len(records) // 2
+        halves = (records[:middle], records[middle:])
+        self.pages[index : index + 1] = [bytearray().join(half) for half in halves]
+        self.min_ids.insert(index + 1, records[middle][:_ID_SIZE])
+
+
+class Subscription:
+    """One connection's share of the delivery.
+
+    `send(records)` returns False, and takes nothing, while the connection has unsent output.
+    """
+
+    __slots__ = ("cursor", "is_scheduled", "needs_scan", "queue", "send", "site_key")
+
+    def __init__(self, site_key: int, send: Callable[[bytes], bool]) -> None:
+        self.site_key = site_key
+        self.send = send
+        # At most one page of new records. More set `needs_scan`, which sends all of the site's.
+        self.queue = b""
+        self.needs_scan = True
+        # The position of the scan in progress.
+        self.cursor: bytes | None = None
+        self.is_scheduled = False
 
 
 class RevocationRegistry:
-    """A copy of the leader's set. A site gets each revocation at once and on every connection."""
+    """A copy of the leader's set. Every subscription gets each revocation at least once."""
 
-    def __init__(self) -> None:
-        self._records_by_site: dict[int, dict[tuple[int, int], bytes]] = {}
-        self._subscribers_by_site: dict[int, list[Subscriber]] = {}
+    def __init__(self, request_tick: Callable[[], None]) -> None:
+        """After `request_tick`, the owner calls `handle_tick` regularly while `is_busy`."""
+        self.revocation_count = 0
+        # False until the leader has sent its whole set.
+        self.is_complete = False
+        self._request_tick = request_tick
+        self._records_by_site: dict[int, _SiteRecords] = {}
+        self._discarded_sites: list[_SiteRecords] = []
+        self._subscriptions_by_site: dict[int, list[Subscription]] = {}
+        self._scheduled: deque[Subscription] = deque()
 
-    def count_revocations(self) -> int:
-        return sum(map(len, self._records_by_site.values()))
+    @property
+    def is_busy(self) -> bool:
+        return bool(self._scheduled or self._discarded_sites)
 
-    def get_records(self, site_key: int) -> bytes:
-        """Return the ANSWER_RECORDs of the site's unacknowledged revocations."""
-        return b"".join(self._records_by_site.get(site_key, {}).values())
+    def read_page(self, site_key: int, cursor: bytes) -> tuple[bytes, bytes | None]:
+        """Return some of the site's ANSWER_RECORDs and the next cursor, or None after the last.
 
-    def add_subscriber(self, site_key: int, subscriber: Subscriber) -> None:
-        """Call `subscriber` with the site's current revocations, and later with new ones."""
-        self._subscribers_by_site.setdefault(site_key, []).append(subscriber)
-        if records := self.get_records(site_key):
-            subscriber(records)
+        The first cursor is empty. A scan may repeat records if others are acknowledged meanwhile.
+        """
+        site = self._records_by_site.get(site_key)
+        if site is None:
+            return b"", None
+        end = bisect_right(site.min_ids, cursor)
+        return bytes(site.pages[end - 1]), site.min_ids[end] if end < len(site.pages) else None
 
-    def remove_subscriber(self, site_key: int, subscriber: Subscriber) -> None:
-        subscribers = self._subscribers_by_site[site_key]
-        subscribers.remove(subscriber)
-        if not subscribers:
-            del self._subscribers_by_site[site_key]
+    def add_subscription(self, subscription: Subscription) -> None:
+        """Send the first page of the site's revocations now, and the others in later ticks."""
+        self._subscriptions_by_site.setdefault(subscription.site_key, []).append(subscription)
+        self._deliver_page(subscription)
+
+    def remove_subscription(self, subscription: Subscription) -> None:
+        subscription.queue, subscription.needs_scan, subscription.cursor = b"", False, None
+        subscriptions = self._subscriptions_by_site[subscription.site_key]
+        subscriptions.remove(subscription)
+        if not subscriptions:
+            del self._subscriptions_by_site[subscription.site_key]
 
     def clear_revocations(self) -> None:
         """Forget everything, before a leader sends its whole set."""
-        self._records_by_site.clear()
+        self._discarded_sites += self._records_by_site.values()
+        self._records_by_site, self.revocation_count, self.is_complete = {}, 0, False
+        self._request_tick()
 
     def apply_revocations(self, payload: bytes) -> None:
-        """Process a REVOCATIONS frame from the leader."""
-        new_records_by_site: dict[int, list[bytes]] = {}
-        for offset in range(0, len(payload), ANSWER_RECORD.size):
-            record = payload[offset : offset + ANSWER_RECORD.size]
-            answer = Answer(*ANSWER_RECORD.unpack(record))
-            records = self._records_by_site.setdefault(answer.site_key, {})
-            if answer.flags & Flag.UNACKNOWLEDGED.value:
-                records[answer.id_high, answer.id_low] = record
-                new_records_by_site.setdefault(answer.site_key, []).append(record)
+        """Process a REVOCATIONS frame from the leader. An empty one ends its whole set."""
+        self.is_complete |= not payload
+        for index, (shift_id, site_key, flags) in enumerate(REVOCATION_KEY.iter_unpack(payload)):
+            site = self._records_by_site.get(site_key)
+            if site is None:
+                site = self._records_by_site[site_key] = _SiteRecords()
+            if flags & Flag.UNACKNOWLEDGED.value:
+                record = payload[index * _RECORD_SIZE : (index + 1) * _RECORD_SIZE]
+                self.revocation_count += site.set_record(shift_id, record)
+                for subscription in self._subscriptions_by_site.get(site_key, ()):
+                    self._queue_record(subscription, record)
             else:
-                records.pop((answer.id_high, answer.id_low), None)
-                if not records:
-                    del self._records_by_site[answer.site_key]
-        for site_key, new_records in new_records_by_site.items():
-            # A failed write removes its subscriber from the list.
-            for subscriber in list(self._subscribers_by_site.get(site_key, ())):
-                subscriber(b"".join(new_records))
+                self.revocation_count += site.set_record(shift_id, b"")
+                if not site.pages[0]:
+                    del self._records_by_site[site_key]
+
+    def handle_tick(self) -> None:
+        """Send one page to each of the next subscriptions, and free some discarded pages."""
+        for _ in range(min(len(self._scheduled), _MAX_DELIVERIES_PER_TICK)):
+            subscription = self._scheduled.popleft()
+            subscription.is_scheduled = False
+            self._deliver_page(subscription)
+        for _ in range(_MAX_FREED_PAGES_PER_TICK):
+            if not self._discarded_sites:
+                break
+            pages = self._discarded_sites[-1].pages
+            pages.pop()
+            if not pages:
+                self._discarded_sites.pop()
+
+    def _queue_record(self, subscription: Subscription, record: bytes) -> None:
+        if len(subscription.queue) < _MAX_PAGE_BYTES:
+            subscription.queue += record
+        else:
+            subscription.needs_scan = True
+        self._schedule_delivery(subscription)
+
+    def _schedule_delivery(self, subscription: Subscription) -> None:
+        if not subscription.is_scheduled:
+            subscription.is_scheduled = True
+            self._scheduled.append(subscription)
+            self._request_tick()
+
+    def _deliver_page(self, subscription: Subscription) -> None:
+        if subscription.needs_scan and subscription.cursor is None:
+            subscription.queue, subscription.needs_scan, subscription.cursor = b"", False, b""
+        queue, cursor, page = subscription.queue, subscription.cursor, b""
+        # The state advances first, because a failed write removes the subscription.
+        subscription.queue = b""
+        if cursor is not None:
+            page, subscription.cursor = self.read_page(subscription.site_key, cursor)
+        if (queue or page) and not subscription.send(queue + page):
+            subscription.queue, subscription.cursor = queue, cursor
+        if subscription.queue or subscription.needs_scan or subscription.cursor is not None:
+            self._schedule_delivery(subscription)

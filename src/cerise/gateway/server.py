@@ -16,8 +16,15 @@ from cerise.gateway.site_connection import SiteConnection
 from cerise.runtime.context import NodeContext
 from cerise.transport.tls_server import TlsServer
 
-# The loop's timer resolution. On a busy gateway the next read flushes a held batch sooner.
-_FLUSH_DELAY_SECONDS = 0.001
+# The leader pays for every frame, so small batches are spaced. A lone request leaves at once.
+# The interval grows with the region's gateways, which bounds their frames per second together.
+_FLUSH_INTERVAL_SECONDS_PER_GATEWAY = 0.00025
+_MIN_FLUSH_INTERVAL_SECONDS = 0.0005
+_MAX_FLUSH_INTERVAL_SECONDS = 0.004
+# A batch that holds this many requests for each second of the interval does not wait.
+_FULL_BATCH_RATE = 100_000
+# The resolution of the loop's timers. A shorter wait blocks the loop instead.
+_MIN_TIMER_SECONDS = 0.001
 _TOKEN_CHECK_SECONDS = 1.0
 _TOKEN_CHECKS_PER_SLICE = 200
 _GOAWAY_SECONDS = 5.0
@@ -35,7 +42,9 @@ class Gateway:
     """The listeners and timers around GatewayServices."""
 
     def __init__(self, context: NodeContext) -> None:
-        self._services = services = GatewayServices(context)
+        self._services = services = GatewayServices(
+            context, self._request_tick, self._request_flush
+        )
         self._connections: set[SiteConnection] = set()
         site_server = TlsServer(
             context.listen_host,
@@ -54,17 +63,20 @@ class Gateway:
         )
         self._servers = [site_server, http_server]
         self._loop = asyncio.get_running_loop()
-        self._timer = self._loop.call_later(TICK_SECONDS, self._handle_tick)
-        self._flush_timer: asyncio.TimerHandle | None = None
+        self._has_tick_timer = self._has_flush_timer = False
+        self._flush_time = float("-inf")
+        self._set_flush_interval(context.alliance)
+        context.on_alliance_change(self._set_flush_interval)
         context.registry.register(CallbackCollector(self._collect_metrics))
         context.on_alliance_change(self._apply_token_revocations)
         context.set_readiness(lambda: services.replicas.has_leader)
         context.set_status(lambda: {"site_connection_count": services.site_connection_count})
 
     async def check_tokens(self) -> None:
-        """Close connections whose token has expired, until cancelled."""
+        """Close connections whose token has expired, and tick while idle, until cancelled."""
         while True:
             await asyncio.sleep(_TOKEN_CHECK_SECONDS)
+            self._request_tick()
             for index, connection in enumerate(list(self._connections), start=1):
                 connection.check_token()
                 if index % _TOKEN_CHECKS_PER_SLICE == 0:
@@ -80,7 +92,6 @@ class Gateway:
         deadline = time.monotonic() + _DRAIN_SECONDS
         while self._services.dispatcher.admission.in_flight_count and time.monotonic() < deadline:
             await asyncio.sleep(TICK_SECONDS)
-        self._timer.cancel()
         for server in self._servers:
             server.close()
         self._services.replicas.close()
@@ -103,9 +114,8 @@ class Gateway:
             notified_count = due_count
             if elapsed > _GRACE_SECONDS:
                 expired = connections[: 1 + int((elapsed - _GRACE_SECONDS) * rate)]
-                busy_sender_ids = self._services.dispatcher.find_busy_senders()
                 for connection in self._connections.intersection(expired):
-                    connection.close_if_idle(busy_sender_ids)
+                    connection.close_if_idle()
             await asyncio.sleep(_RELEASE_STEP_SECONDS)
 
     def _apply_token_revocations(self, _alliance: Alliance) -> None:
@@ -113,25 +123,55 @@ class Gateway:
         for connection in list(self._connections):
             connection.check_token()
 
+    def _set_flush_interval(self, alliance: Alliance) -> None:
+        gateway_count = alliance.topology.regions[self._services.region_index].gateway_count
+        seconds = max(
+            gateway_count * _FLUSH_INTERVAL_SECONDS_PER_GATEWAY, _MIN_FLUSH_INTERVAL_SECONDS
+        )
+        self._flush_interval_seconds = min(seconds, _MAX_FLUSH_INTERVAL_SECONDS)
+
     def _flush_requests(self) -> None:
-        is_flushed = self._services.dispatcher.flush_if_due(time.monotonic())
-        if is_flushed and self._flush_timer is not None:
-            self._flush_timer.cancel()
-            self._flush_timer = None
-        elif not is_flushed and self._flush_timer is None:
-            self._flush_timer = self._loop.call_later(
-                _FLUSH_DELAY_SECONDS, self._flush_held_requests
-            )
+        """Forward what a group of reads has queued, unless it is little and the last was recent."""
+        dispatcher = self._services.dispatcher
+        if not dispatcher.queued_count:
+            return
+        self._request_tick()
+        interval_seconds = self._flush_interval_seconds
+        is_small = dispatcher.queued_count < interval_seconds * _FULL_BATCH_RATE
+        if interval_seconds < _MIN_TIMER_SECONDS:
+            dispatcher.flush_requests()
+            if is_small:
+                # The requests and answers that arrive meanwhile share one wake-up.
+                time.sleep(interval_seconds)
+        elif not is_small or time.monotonic() - self._flush_time >= interval_seconds:
+            self._flush_time = time.monotonic()
+            dispatcher.flush_requests()
+        else:
+            self._request_flush()
+
+    def _request_flush(self) -> None:
+        if not self._has_flush_timer:
+            self._has_flush_timer = True
+            self._loop.call_later(_MIN_TIMER_SECONDS, self._flush_held_requests)
 
     def _flush_held_requests(self) -> None:
-        self._flush_timer = None
+        self._has_flush_timer = False
         self._flush_requests()
 
+    def _request_tick(self) -> None:
+        if not self._has_tick_timer:
+            self._has_tick_timer = True
+            self._loop.call_later(TICK_SECONDS, self._handle_tick)
+
     def _handle_tick(self) -> None:
-        self._timer = self._loop.call_later(TICK_SECONDS, self._handle_tick)
-        now = time.monotonic()
-        self._services.replicas.check_leader(now)
-        self._services.dispatcher.handle_tick(now)
+        services, now = self._services, time.monotonic()
+        self._has_tick_timer = False
+        if services.dispatcher.is_busy or services.revocations.is_busy:
+            self._request_tick()
+        services.replicas.check_leader(now)
+        services.dispatcher.handle_tick(now)
+        services.revocations.handle_tick()
+        self._flush_requests()
 
     def _collect_metrics(self) -> Iterator[Metric]:
         services = self._services
@@ -147,7 +187,7 @@ class Gateway:
             (
                 "unacknowledged_revocations",
                 "Revoked shifts whose site has not acknowledged.",
-                services.revocations.count_revocations(),
+                services.revocations.revocation_count,
             ),
         ):
             yield GaugeMetricFamily(f"cerise_gateway_{name}", description, float(value))

@@ -1,6 +1,8 @@
 """The state that all of a gateway's client connections share."""
 
-from collections import Counter
+import asyncio
+from collections import Counter, defaultdict
+from collections.abc import Callable
 
 import msgspec
 
@@ -19,6 +21,8 @@ from cerise.runtime.context import NodeContext
 
 # For each operator and token role, so that an operator's sites cannot block its control room.
 MAX_CONCURRENT_CALL_COUNT = 8
+# So that one site cannot block its operator's other sites.
+MAX_CONCURRENT_SITE_CALL_COUNT = 2
 
 
 def format_gateway_url(gateway: Node) -> str:
@@ -30,7 +34,13 @@ def format_gateway_url(gateway: Node) -> str:
 class GatewayServices:
     """Authentication, the request path and control-room calls."""
 
-    def __init__(self, context: NodeContext) -> None:
+    def __init__(
+        self,
+        context: NodeContext,
+        request_tick: Callable[[], None],
+        request_flush: Callable[[], None],
+    ) -> None:
+        """`request_flush` follows a submission that may have been made outside a socket read."""
         self.context = context
         topology = context.alliance.topology
         self.region_index = context.node.region_index
@@ -39,13 +49,14 @@ class GatewayServices:
         self.codec = ShiftCodec(topology)
         context.on_alliance_change(self._update_alliance)
         self.dispatcher = Dispatcher(self.region_index, topology.reservations.deadline_ms / 1000)
-        self.dispatcher.set_gateway_count(topology.regions[self.region_index].gateway_count)
-        self.revocations = RevocationRegistry()
+        self.revocations = RevocationRegistry(request_tick)
         self.replicas = ReplicaGroup(context, self.dispatcher, self.revocations)
+        self.request_flush = request_flush
         self.site_connection_count = 0
         # Closed binary connections by FailureCode.
         self.failure_counts: Counter[str] = Counter()
-        self._call_counts: Counter[tuple[int, TokenRole]] = Counter()
+        # The site index of each call in progress.
+        self._callers: dict[tuple[int, TokenRole], list[int]] = defaultdict(list)
 
     def authenticate_token(self, token: bytes) -> Principal:
         """Return the principal of `token`, or raise AuthorizationError."""
@@ -53,23 +64,29 @@ class GatewayServices:
 
     async def execute_call(self, principal: Principal, call: ControlCall) -> bytes:
         """Authorize `call` and return its result in MessagePack."""
-        caller = (principal.operator_index, principal.role)
-        if self._call_counts[caller] >= MAX_CONCURRENT_CALL_COUNT:
+        callers = self._callers[principal.operator_index, principal.role]
+        if len(callers) >= MAX_CONCURRENT_CALL_COUNT:
             raise UnavailableError(
-                f"this operator has {MAX_CONCURRENT_CALL_COUNT} calls in progress; retry later"
+                f"this operator has {len(callers)} calls in progress; retry later"
             )
-        self._call_counts[caller] += 1
-        try:
-            return await self._forward_call(principal, call)
-        finally:
-            self._call_counts[caller] -= 1
+        own_count = callers.count(principal.site_index)
+        if principal.role is TokenRole.SITE and own_count >= MAX_CONCURRENT_SITE_CALL_COUNT:
+            raise UnavailableError(f"this site has {own_count} calls in progress; retry later")
+
+        def finish_call(task: asyncio.Task[bytes]) -> None:
+            callers.remove(principal.site_index)
+            if not task.cancelled():
+                task.exception()
+
+        # The leader works on a call even if its caller disconnects, so it keeps counting.
+        callers.append(principal.site_index)
+        task = asyncio.create_task(self._forward_call(principal, call))
+        task.add_done_callback(finish_call)
+        return await asyncio.shield(task)
 
     def _update_alliance(self, alliance: Alliance) -> None:
         self.verifier.update_alliance(alliance)
         self.codec = ShiftCodec(alliance.topology)
-        self.dispatcher.set_gateway_count(
-            alliance.topology.regions[self.region_index].gateway_count
-        )
 
     async def _forward_call(self, principal: Principal, call: ControlCall) -> bytes:
         topology = self.context.alliance.topology

@@ -1,41 +1,42 @@
 """The gateway's side of one connection of the binary site protocol."""
 
 import asyncio
+import time
 
 import msgspec
 
 from cerise.config.alliance import read_manifest
 from cerise.errors import AuthorizationError, CeriseError, InputError
 from cerise.gateway.authorization import get_site_key
+from cerise.gateway.request_frame import Sender
+from cerise.gateway.revocations import Subscription
 from cerise.gateway.services import MAX_CONCURRENT_CALL_COUNT, GatewayServices
 from cerise.identity.principal import Principal, TokenRole
 from cerise.protocol import wire
 from cerise.protocol.control import ControlCall
+from cerise.protocol.frames import FrameError, SiteFrameParser
 from cerise.protocol.wire import FailureCode, SiteFrame, encode_frame
 from cerise.transport.tls_server import AcceptedStream
 
 _HEADER_SIZE = wire.FRAME_HEADER.size
-_REQUEST_SIZE = wire.REQUEST_RECORD.size
-_REQUESTS = SiteFrame.REQUESTS.value
+_LONE_REQUEST_FRAME_SIZE = _HEADER_SIZE + wire.REQUEST_RECORD.size
+_LONE_REQUEST_HEADER = encode_frame(SiteFrame.REQUESTS, bytes(wire.REQUEST_RECORD.size))[
+    :_HEADER_SIZE
+]
+_RECEIPT_FRAME = encode_frame(SiteFrame.RECEIPT)
 _ANSWERS = SiteFrame.ANSWERS.value
 _pack_header = wire.FRAME_HEADER.pack
-_unpack_header = wire.FRAME_HEADER.unpack_from
 _call_decoder: msgspec.msgpack.Decoder[ControlCall] = msgspec.msgpack.Decoder(ControlCall)
 
 # The frames that a client may send, with their largest payloads.
 _LIMITS_BEFORE_HELLO = {SiteFrame.HELLO.value: wire.MAX_HELLO_BYTES}
 _LIMITS_AFTER_HELLO = {
-    _REQUESTS: wire.MAX_RECORDS_PER_FRAME * _REQUEST_SIZE,
+    **{kind: wire.MAX_RECORDS_PER_FRAME * size for kind, size in wire.REQUEST_SIZES.items()},
     SiteFrame.CALL.value: wire.MAX_CALL_BYTES,
     SiteFrame.PING.value: 0,
+    SiteFrame.RECEIPT.value: 0,
     SiteFrame.MANIFEST.value: wire.MANIFEST_REQUEST.size,
 }
-
-
-class _FrameError(Exception):
-    def __init__(self, code: FailureCode, message: str) -> None:
-        super().__init__(message)
-        self.code = code
 
 
 class SiteConnection:
@@ -44,13 +45,13 @@ class SiteConnection:
     __slots__ = (
         "_call_tasks",
         "_connections",
-        "_input",
-        "_limits",
+        "_parser",
         "_principal",
-        "_sender_id",
+        "_sender",
         "_sent_revision",
         "_services",
         "_stream",
+        "_subscription",
     )
 
     def __init__(
@@ -60,104 +61,104 @@ class SiteConnection:
         self._services = services
         self._connections = connections
         self._stream = stream
-        self._input = b""
-        self._limits = _LIMITS_BEFORE_HELLO
+        self._parser = SiteFrameParser(_LIMITS_BEFORE_HELLO)
         self._principal: Principal | None = None
-        # Not 0 while the connection is open with a site's token.
-        self._sender_id = 0
+        # Both are set while the connection is open with a site's token.
+        self._sender: Sender | None = None
+        self._subscription: Subscription | None = None
         self._sent_revision = 0
         self._call_tasks: list[asyncio.Task[None]] = []
 
     def handle_data(self, data: bytes) -> None:
         """Process the complete frames in `data` and keep the rest."""
-        if self._input:
-            data = self._input + data
-            self._input = b""
-        offset = other_frame_count = 0
-        requests = []
+        if (
+            len(data) == _LONE_REQUEST_FRAME_SIZE
+            and data[:_HEADER_SIZE] == _LONE_REQUEST_HEADER
+            and self._sender is not None
+            and not self._parser.partial_frame
+        ):
+            self._services.dispatcher.submit_requests(
+                self._sender, data[_HEADER_SIZE:], time.monotonic()
+            )
+            return
         try:
-            while len(data) - offset >= _HEADER_SIZE:
-                length, kind, version = _unpack_header(data, offset)
-                if version != wire.PROTOCOL_VERSION or length > self._limits.get(kind, -1):
-                    raise self._create_header_error(length, kind, version)
-                end = offset + _HEADER_SIZE + length
-                if end > len(data):
-                    break
-                payload = data[end - length : end]
-                offset = end
-                if kind == _REQUESTS and self._sender_id and length and not length % _REQUEST_SIZE:
-                    requests.append(payload)
-                elif (other_frame_count := other_frame_count + 1) <= wire.MAX_PIPELINED_FRAME_COUNT:
-                    self._handle_frame(kind, payload)
-                else:
-                    message = (
-                        f"more than {other_frame_count - 1} frames besides REQUESTS came at once"
-                    )
-                    raise _FrameError(FailureCode.UNAVAILABLE, f"{message}; wait for their replies")
-        except _FrameError as error:
+            payloads_by_size = self._handle_frames(data)
+        except FrameError as error:
             # The requests read together with the bad frame could not be answered, so none is run.
             self._fail_connection(error.code, str(error))
         except AuthorizationError as error:
             self._fail_connection(FailureCode.UNAUTHORIZED, str(error))
         else:
-            self._input = data[offset:]
-            # A failed write may have closed the connection.
-            if requests and self._sender_id:
-                self._services.dispatcher.submit_requests(self._sender_id, b"".join(requests))
+            for record_size, payloads in payloads_by_size:
+                # A failed write may have closed the connection.
+                if self._sender is not None:
+                    self._services.dispatcher.submit_requests(
+                        self._sender, b"".join(payloads), time.monotonic(), record_size
+                    )
 
     def handle_close(self) -> None:
         """Release the connection's registrations."""
-        if self._input:
+        if size := len(self._parser.partial_frame):
             self._send_failure(
                 FailureCode.TRUNCATED_FRAME,
-                f"the connection ended {len(self._input)} bytes into a frame, which was ignored",
+                f"the connection ended {size} bytes into a frame, which was ignored",
             )
         for task in self._call_tasks:
             task.cancel()
         self._connections.discard(self)
-        self._limits = {}
-        if self._sender_id and self._principal is not None:
+        self._parser.limits = {}
+        if self._subscription is not None:
             self._services.site_connection_count -= 1
-            self._services.dispatcher.remove_sender(self._sender_id)
-            self._sender_id = 0
-            self._services.revocations.remove_subscriber(
-                get_site_key(self._principal), self._send_revocations
-            )
+            self._services.revocations.remove_subscription(self._subscription)
+            self._sender = self._subscription = None
 
     def send_goaway(self) -> None:
         """Ask the client to move to another gateway, unless the connection has closed."""
         if self in self._connections:
             self._stream.write(encode_frame(SiteFrame.GOAWAY))
 
-    def close_if_idle(self, busy_sender_ids: set[int]) -> None:
+    def close_if_idle(self) -> None:
         """Close the connection unless it awaits something."""
-        if not (self._sender_id in busy_sender_ids or self._call_tasks or self._input):
+        has_requests = self._sender is not None and self._sender.open_count
+        if not (has_requests or self._call_tasks or self._parser.partial_frame):
             self._stream.close()
 
     def check_token(self) -> None:
         """Close the connection if its token has expired or been revoked."""
         try:
-            if self._principal is not None and self._limits:
+            if self._principal is not None and self._parser.limits:
                 self._services.verifier.check_principal(self._principal)
         except AuthorizationError as error:
             self._fail_connection(FailureCode.UNAUTHORIZED, str(error))
 
-    def _create_header_error(self, length: int, kind: int, version: int) -> _FrameError:
-        if version != wire.PROTOCOL_VERSION:
-            return _FrameError(
-                FailureCode.UNSUPPORTED_VERSION,
-                f"protocol version={version} is not supported; use {wire.PROTOCOL_VERSION}",
-            )
-        if kind not in self._limits:
-            expected = " or ".join(SiteFrame(each).name for each in self._limits)
-            return _FrameError(
-                FailureCode.MALFORMED_FRAME, f"frame kind={kind} is unexpected; send {expected}"
-            )
-        return _FrameError(
-            FailureCode.OVERSIZED_FRAME,
-            f"a {SiteFrame(kind).name} frame of {length} bytes exceeds the limit of "
-            f"{self._limits[kind]}; send smaller frames",
-        )
+    def _handle_frames(self, data: bytes) -> list[tuple[int, list[bytes]]]:
+        """Return runs of request payloads with their record size, and handle the other frames."""
+        runs: list[tuple[int, list[bytes]]] = []
+        other_frame_count = 0
+        for kind, payload in self._parser.parse_frames(data):
+            record_size = wire.REQUEST_SIZES.get(kind)
+            if record_size is None:
+                other_frame_count += 1
+                if other_frame_count > wire.MAX_PIPELINED_FRAME_COUNT:
+                    raise FrameError(
+                        FailureCode.UNAVAILABLE,
+                        f"more than {wire.MAX_PIPELINED_FRAME_COUNT} frames besides REQUESTS came "
+                        "at once; wait for their replies",
+                    )
+                self._handle_frame(kind, payload)
+                continue
+            if self._sender is None and self._principal is not None:
+                get_site_key(self._principal)
+            if not payload or len(payload) % record_size:
+                raise FrameError(
+                    FailureCode.MALFORMED_FRAME,
+                    f"a {SiteFrame(kind).name} frame of {len(payload)} bytes is not a positive "
+                    f"multiple of {record_size}; send whole records",
+                )
+            if not runs or runs[-1][0] != record_size:
+                runs.append((record_size, []))
+            runs[-1][1].append(payload)
+        return runs
 
     def _handle_frame(self, kind: int, payload: bytes) -> None:
         if self._principal is None:
@@ -170,32 +171,33 @@ class SiteConnection:
             self._handle_call(self._principal, payload)
         elif kind == SiteFrame.MANIFEST:
             self._send_manifest(payload)
-        else:
-            get_site_key(self._principal)
-            raise _FrameError(
-                FailureCode.MALFORMED_FRAME,
-                f"a REQUESTS frame of {len(payload)} bytes is not a positive multiple of "
-                f"{_REQUEST_SIZE}; send whole records",
-            )
+        elif self._sender is not None:
+            self._sender.send_receipt = self._send_receipt
 
     def _handle_hello(self, token: bytes) -> None:
         services = self._services
         principal = self._principal = services.authenticate_token(token)
-        self._limits = _LIMITS_AFTER_HELLO
+        self._parser.limits = _LIMITS_AFTER_HELLO
         self._stream.mark_authenticated()
         self._connections.add(self)
         site_key = get_site_key(principal) if principal.role is TokenRole.SITE else None
-        welcome = wire.Welcome(services.region_name, site_key, services.context.alliance.revision)
+        welcome = wire.Welcome(
+            services.region_name,
+            site_key,
+            services.context.alliance.revision,
+            round(1000 * services.dispatcher.receipt_seconds),
+        )
         self._stream.write(encode_frame(SiteFrame.WELCOME, msgspec.json.encode(welcome)))
         if site_key is not None and not self._stream.is_closed:
             services.site_connection_count += 1
-            self._sender_id = services.dispatcher.add_sender(site_key, self._send_answers)
-            services.revocations.add_subscriber(site_key, self._send_revocations)
+            self._sender = Sender(site_key, self._send_answers)
+            self._subscription = Subscription(site_key, self._send_revocations)
+            services.revocations.add_subscription(self._subscription)
 
     def _handle_call(self, principal: Principal, payload: bytes) -> None:
         header, body = payload[: wire.CALL_HEADER.size], payload[wire.CALL_HEADER.size :]
         if len(header) < wire.CALL_HEADER.size:
-            raise _FrameError(FailureCode.MALFORMED_FRAME, "a CALL frame lacks its call number")
+            raise FrameError(FailureCode.MALFORMED_FRAME, "a CALL frame lacks its call number")
         if len(self._call_tasks) >= MAX_CONCURRENT_CALL_COUNT:
             message = f"this connection has {MAX_CONCURRENT_CALL_COUNT} calls in progress"
             self._send_call_error(header, FailureCode.UNAVAILABLE, message)
@@ -221,7 +223,7 @@ class SiteConnection:
 
     def _send_manifest(self, request: bytes) -> None:
         if len(request) != wire.MANIFEST_REQUEST.size:
-            raise _FrameError(FailureCode.MALFORMED_FRAME, "a MANIFEST frame lacks its revision")
+            raise FrameError(FailureCode.MALFORMED_FRAME, "a MANIFEST frame lacks its revision")
         (client_revision,) = wire.MANIFEST_REQUEST.unpack(request)
         context, manifest = self._services.context, b""
         if context.alliance.revision > max(client_revision, self._sent_revision):
@@ -229,21 +231,27 @@ class SiteConnection:
             try:
                 manifest = read_manifest(context.directory.path)
             except InputError:
-                raise _FrameError(FailureCode.UNAVAILABLE, "cannot read the manifest") from None
+                raise FrameError(FailureCode.UNAVAILABLE, "cannot read the manifest") from None
         self._stream.write(encode_frame(SiteFrame.MANIFEST, manifest))
 
     def _send_answers(self, records: bytes) -> None:
         self._stream.write(_pack_header(len(records), _ANSWERS, wire.PROTOCOL_VERSION) + records)
 
-    def _send_revocations(self, records: bytes) -> None:
+    def _send_receipt(self) -> None:
+        self._stream.write(_RECEIPT_FRAME)
+
+    def _send_revocations(self, records: bytes) -> bool:
+        if self._stream.has_unsent_output:
+            return False
         self._stream.write(encode_frame(SiteFrame.REVOCATIONS, records))
+        return True
 
     def _send_call_error(self, header: bytes, code: FailureCode, message: str) -> None:
         failure = msgspec.json.encode(wire.Failure(code, message))
         self._stream.write(encode_frame(SiteFrame.CALL_ERROR, header + failure))
 
     def _send_failure(self, code: FailureCode, message: str) -> None:
-        self._input = b""
+        self._parser.partial_frame.clear()
         self._services.failure_counts[code] += 1
         failure = msgspec.json.encode(wire.Failure(code, message))
         self._stream.write(encode_frame(SiteFrame.ERROR, failure))

@@ -4,7 +4,9 @@ import functools
 import os
 import time
 import uuid
+from collections.abc import Sequence
 from datetime import UTC, datetime
+from numbers import Integral
 from typing import Literal, cast
 
 import msgspec
@@ -22,7 +24,7 @@ from cerise.protocol.codes import (
     Reason,
     Status,
 )
-from cerise.protocol.wire import Answer
+from cerise.protocol.wire import REQUEST_RECORD, Answer, SiteFrame
 
 ShiftStatus = Literal[
     "accepted", "refused", "cancelling", "cancelled", "revoked", "rejected", "unknown", "forgotten"
@@ -131,9 +133,27 @@ def compute_intervals(start_seconds: float, end_seconds: float) -> tuple[int, in
     return start_interval, end_interval - start_interval
 
 
+def _check_power(name: str, power_kw: int) -> None:
+    is_integer = type(power_kw) is int or (
+        isinstance(power_kw, Integral) and not isinstance(power_kw, bool)
+    )
+    if not is_integer or not 0 < power_kw <= MAX_POWER_KW:
+        raise InputError(f"{name}={power_kw!r} is invalid; use an int from 1 to {MAX_POWER_KW}")
+
+
 def encode_reference(kind: Kind, shift_id: str) -> RequestFields:
     """Return the request of `kind`, other than RESERVE, for an existing shift."""
     return (*parse_shift_id(shift_id), 0, 0, 0, kind, 0)
+
+
+def pack_requests(requests: Sequence[RequestFields], first_tag: int) -> tuple[int, bytes]:
+    """Return the kind and payload of a frame of `requests`, which get consecutive tags."""
+    pack = REQUEST_RECORD.pack
+    records = [
+        pack(fields[0], fields[1], tag, *fields[2:])
+        for tag, fields in enumerate(requests, first_tag)
+    ]
+    return SiteFrame.REQUESTS, b"".join(records)
 
 
 class ShiftRequest(msgspec.Struct, frozen=True, kw_only=True):
@@ -205,10 +225,7 @@ class ShiftCodec:
         self, shift_id: str, destination: str, power_kw: int, window: tuple[float, float]
     ) -> RequestFields:
         """Return a RESERVE request, or raise InputError for a value that the record cannot hold."""
-        if type(power_kw) is not int or not 0 < power_kw <= MAX_POWER_KW:
-            raise InputError(
-                f"power_kw={power_kw!r} is invalid; use an int from 1 to {MAX_POWER_KW}"
-            )
+        _check_power("power_kw", power_kw)
         start_interval, interval_count = compute_intervals(*window)
         if interval_count > HORIZON_INTERVAL_COUNT + 1:
             raise InputError(_DEFECT_DETAILS[Defect.DISTANT_WINDOW])

@@ -11,6 +11,8 @@ from enum import IntEnum, StrEnum
 
 import msgspec
 
+from cerise.errors import AuthorizationError, CeriseError, InputError, UnavailableError
+
 PROTOCOL_VERSION = 1
 
 # payload_length, frame kind, protocol version
@@ -19,8 +21,19 @@ FRAME_HEADER = struct.Struct("<IHH")
 # `kind` is a `codes.Kind`. Only RESERVE reads the power, the window and the destination. `tag` is
 # any number that the client chooses; the answer echoes it.
 REQUEST_RECORD = struct.Struct("<QQIIIHBB")
+# The fields of REQUEST_RECORD, then max_delay_intervals, min_power_kw, alternative_count,
+# alternative_destinations, replaced_id_high and replaced_id_low, as in `records.REQUEST_DTYPE`.
+FLEXIBLE_REQUEST_RECORD = struct.Struct("<QQIIIHBB6xhIB3sQQ")
 # The fields of Answer, in the layout of `records.ANSWER_DTYPE`.
 ANSWER_RECORD = struct.Struct("<QQIIIHBBIxB10sBBBBIIxxBB")
+# The tag, reason, status, flags and defect of an ANSWER_RECORD.
+ANSWER_VERDICT = struct.Struct("<32xIxB10xBxB11xBx")
+# The ID as bytes, the site key and the flags of an ANSWER_RECORD.
+REVOCATION_KEY = struct.Struct("<16sI30xB13x")
+ANSWER_STATUS_OFFSET = 48
+# The index of the tag among the 32-bit words of a request, and of an answer.
+REQUEST_TAG_WORD = 4
+ANSWER_TAG_WORD = 8
 # The call number that starts a CALL, RESULT or CALL_ERROR payload.
 CALL_HEADER = struct.Struct("<I")
 # The client's revision, which is the payload of its MANIFEST frame.
@@ -66,6 +79,17 @@ class SiteFrame(IntEnum):
     # Client: MANIFEST_REQUEST. Gateway: the signed manifest if its revision is higher than the
     # client's and than any sent on this connection, and otherwise empty.
     MANIFEST = 12
+    # Client: 1 to MAX_RECORDS_PER_FRAME FLEXIBLE_REQUEST_RECORDs.
+    FLEXIBLE_REQUESTS = 13
+    # Client: empty, to enable receipts. Gateway: empty, whenever it has a leader, has unanswered
+    # requests of this connection, and has sent no answer for `Welcome.receipt_interval_ms`.
+    RECEIPT = 14
+
+
+REQUEST_SIZES: dict[int, int] = {
+    SiteFrame.REQUESTS.value: REQUEST_RECORD.size,
+    SiteFrame.FLEXIBLE_REQUESTS.value: FLEXIBLE_REQUEST_RECORD.size,
+}
 
 
 class FailureCode(StrEnum):
@@ -117,8 +141,20 @@ class Welcome(msgspec.Struct, frozen=True):
     region: str
     site_key: int | None
     manifest_revision: int = 0
+    # 0 from a gateway that does not know RECEIPT.
+    receipt_interval_ms: int = 0
 
 
-def encode_frame(kind: SiteFrame, payload: bytes = b"") -> bytes:
+def encode_frame(kind: int, payload: bytes = b"") -> bytes:
     """Return the header and `payload` as one frame."""
     return FRAME_HEADER.pack(len(payload), kind, PROTOCOL_VERSION) + payload
+
+
+def decode_failure(payload: bytes) -> CeriseError:
+    """Return the exception that a Failure in JSON stands for."""
+    failure = msgspec.json.decode(payload, type=Failure)
+    error_types = {
+        FailureCode.UNAUTHORIZED: AuthorizationError,
+        FailureCode.UNAVAILABLE: UnavailableError,
+    }
+    return error_types.get(failure.code, InputError)(failure.message)

@@ -15,6 +15,7 @@ import time
 from collections.abc import Callable
 
 from cerise.errors import UnavailableError
+from cerise.transport.addresses import create_listening_socket
 from cerise.transport.sockets import configure_tcp_socket
 from cerise.transport.streams import StreamHandler
 
@@ -75,6 +76,10 @@ class AcceptedStream:
         self.is_closed = False
         self._poller.register(descriptor, select.EPOLLIN)
         self._handler: StreamHandler | None = server.create_handler(self)
+
+    @property
+    def has_unsent_output(self) -> bool:
+        return bool(self._output)
 
     def mark_authenticated(self) -> None:
         """Lift the time and rate limits that apply before authentication."""
@@ -245,13 +250,9 @@ class TlsServer:
         finish_poll: Callable[[], None] = lambda: None,
     ) -> None:
         try:
-            family = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0][0]
-            self._listener = socket.create_server(
-                (host, port), family=family, backlog=_LISTEN_BACKLOG
-            )
+            self._listener = create_listening_socket(host, port, _LISTEN_BACKLOG)
         except OSError as error:
             raise UnavailableError(f"cannot listen on {host}:{port}: {error.strerror}") from error
-        self._listener.setblocking(False)
         # Accepted sockets inherit these options.
         configure_tcp_socket(self._listener)
         self._listener.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)

@@ -1,5 +1,6 @@
 """The shift endpoints. They run without a task, on the dispatcher's callbacks."""
 
+import time
 from collections.abc import Callable
 from typing import Annotated
 
@@ -9,6 +10,7 @@ from cerise.config.alliance import Role
 from cerise.errors import InputError
 from cerise.gateway.authorization import get_site_key
 from cerise.gateway.http.openapi import ApiRequest, Endpoint
+from cerise.gateway.request_frame import Sender
 from cerise.gateway.services import GatewayServices, format_gateway_url
 from cerise.protocol.codes import (
     HORIZON_INTERVAL_COUNT,
@@ -78,10 +80,17 @@ class NewShiftBatch(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     shifts: Annotated[list[NewShift], msgspec.Meta(min_length=1, max_length=MAX_BATCH_SIZE)]
 
 
-class ShiftList(msgspec.Struct, frozen=True):
+class ShiftList(msgspec.Struct, frozen=True, omit_defaults=True):
     """Shifts. For a batch, they are in the order of the requests."""
 
     shifts: list[Shift]
+    next_cursor: Annotated[str, msgspec.Meta(description="Pass it as cursor for more.")] | None = (
+        None
+    )
+
+
+class _PageQuery(msgspec.Struct, frozen=True):
+    cursor: Annotated[str, msgspec.Meta(pattern="^([0-9a-f]{2}){0,64}$")] = ""
 
 
 class ShiftEndpoints:
@@ -122,7 +131,9 @@ class ShiftEndpoints:
                 Endpoint(*reference, Shift, path_types={"id": _ShiftId}, extra_statuses=statuses)
                 for reference in references
             ),
-            Endpoint("GET", "/v1/revocations", self.list_revocations, ShiftList),
+            Endpoint(
+                "GET", "/v1/revocations", self.list_revocations, ShiftList, query_type=_PageQuery
+            ),
         ]
 
     def request_shift(self, request: ApiRequest) -> None:
@@ -141,7 +152,6 @@ class ShiftEndpoints:
         A malformed item fails the whole batch, which books nothing. Otherwise each item has its
         own status.
         """
-        dispatcher = self._services.dispatcher
         site_key = get_site_key(request.principal)
         records = []
         for index, shift in enumerate(request.parse_body(self._batch_decoder).shifts):
@@ -157,12 +167,10 @@ class ShiftEndpoints:
                 answer = Answer(*answer_fields)
                 shifts[answer.tag] = self._services.codec.decode_answer(answer)
             if len(shifts) == len(records):
-                dispatcher.remove_sender(sender_id)
                 ordered = [shifts[index] for index in range(len(records))]
                 request.respond(Response(_encode_json(ShiftList(ordered))))
 
-        sender_id = dispatcher.add_sender(site_key, receive_answers)
-        dispatcher.submit_requests(sender_id, b"".join(records))
+        self._submit_records(Sender(site_key, receive_answers), b"".join(records))
 
     def get_shift(self, request: ApiRequest) -> None:
         """Read the current state of a shift."""
@@ -179,11 +187,17 @@ class ShiftEndpoints:
     def list_revocations(self, request: ApiRequest) -> Response:
         """List the site's revoked shifts that it has not acknowledged."""
         services = self._services
-        records = services.revocations.get_records(get_site_key(request.principal))
+        site_key = get_site_key(request.principal)
+        cursor: bytes | None = bytes.fromhex(request.parse_query(_PageQuery).cursor)
+        records = b""
+        while cursor is not None and len(records) < MAX_BATCH_SIZE * ANSWER_RECORD.size:
+            page, cursor = services.revocations.read_page(site_key, cursor)
+            records += page
         if not services.replicas.has_leader:
             raise HttpError(503, "the region has no leader; retry later", _RETRY_HEADERS)
         answers = (Answer(*fields) for fields in ANSWER_RECORD.iter_unpack(records))
-        return Response(_encode_json(ShiftList(list(map(services.codec.decode_answer, answers)))))
+        shifts = list(map(services.codec.decode_answer, answers))
+        return Response(_encode_json(ShiftList(shifts, cursor.hex() if cursor else None)))
 
     def _encode_shift(self, shift: NewShift) -> RequestFields:
         codec = self._services.codec
@@ -214,14 +228,17 @@ class ShiftEndpoints:
     def _submit_request(
         self, site_key: int, fields: RequestFields, respond: Callable[[Response], None]
     ) -> None:
-        dispatcher = self._services.dispatcher
 
         def receive_answer(record: bytes) -> None:
-            dispatcher.remove_sender(sender_id)
             respond(self._create_response(Answer(*ANSWER_RECORD.unpack(record))))
 
-        sender_id = dispatcher.add_sender(site_key, receive_answer)
-        dispatcher.submit_requests(sender_id, REQUEST_RECORD.pack(*fields[:2], 0, *fields[2:]))
+        self._submit_records(
+            Sender(site_key, receive_answer), REQUEST_RECORD.pack(*fields[:2], 0, *fields[2:])
+        )
+
+    def _submit_records(self, sender: Sender, records: bytes) -> None:
+        self._services.dispatcher.submit_requests(sender, records, time.monotonic())
+        self._services.request_flush()
 
     def _create_response(self, answer: Answer) -> Response:
         shift = self._services.codec.decode_answer(answer)

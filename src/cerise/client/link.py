@@ -1,0 +1,125 @@
+"""The state of one connection to a gateway, and the interface to the code that performs the I/O."""
+
+import math
+from collections.abc import Callable
+from enum import IntEnum
+from typing import Protocol
+
+import msgspec
+
+from cerise.config.alliance import Node
+from cerise.protocol.frames import SiteFrameParser
+from cerise.protocol.wire import REQUEST_SIZES, REQUEST_TAG_WORD
+
+
+class Transport(Protocol):
+    """A TLS connection."""
+
+    def write(self, data: bytes, /) -> None: ...
+
+    def abort(self) -> None: ...
+
+
+class Driver(Protocol):
+    """The effects of a session. Transports and `open_connection` must not call it back."""
+
+    def open_connection(self, link: "Link", /) -> Transport:
+        """Connect to `link.gateway`, and later call `handle_connected` or `handle_close`."""
+
+    def call_at(self, time: float, callback: Callable[[float], None], /) -> None:
+        """Call `callback(now)` once, with `now >= time`."""
+
+    def deliver_answers(self, records: bytes, /) -> None:
+        """Take ANSWER_RECORDs that are final, or the most informative ones at the timeout."""
+
+    def abandon_request(self, tag: int, is_uncertain: bool, /) -> None:
+        """Take a request that ends without an answer. If `is_uncertain`, it may be in the log."""
+
+    def handle_frame(self, link: "Link", kind: int, payload: bytes, /) -> None:
+        """Take WELCOME, or a frame that the session does not interpret."""
+
+
+class LinkState(IntEnum):
+    """In order of preference for new requests."""
+
+    # The gateway has shown that it has a leader.
+    RESPONSIVE = 0
+    # WELCOME has arrived, and the first PING has not returned yet.
+    UNVERIFIED = 1
+    SILENT = 2
+    CONNECTING = 3
+    CLOSED = 4
+
+
+class SentFrame(msgspec.Struct, gc=False):
+    """A frame of requests, kept until each has an answer on its connection."""
+
+    kind: int
+    records: bytes
+    send_time: float
+    deadline: float
+    records_by_tag: dict[int, bytes] | None = None
+
+    def list_tags(self) -> list[int]:
+        words = memoryview(self.records).cast("I")
+        return words[REQUEST_TAG_WORD :: REQUEST_SIZES[self.kind] // 4].tolist()
+
+    def get_record(self, tag: int) -> bytes:
+        if self.records_by_tag is None:
+            size = REQUEST_SIZES[self.kind]
+            self.records_by_tag = {
+                each: self.records[index * size : (index + 1) * size]
+                for index, each in enumerate(self.list_tags())
+            }
+        return self.records_by_tag[tag]
+
+
+class Link:
+    """One connection. Times are monotonic seconds."""
+
+    __slots__ = (
+        "call_count",
+        "check_time",
+        "gateway",
+        "has_silence_timer",
+        "is_leaving",
+        "parser",
+        "pending",
+        "ping_reply_count",
+        "ping_time",
+        "receipt_timeout_seconds",
+        "receive_time",
+        "round_trip_seconds",
+        "state",
+        "transport",
+        "wait_start_time",
+    )
+    transport: Transport
+
+    def __init__(self, gateway: Node, connect_deadline: float) -> None:
+        self.gateway = gateway
+        self.parser = SiteFrameParser()
+        self.state = LinkState.CONNECTING
+        # The gateway sent GOAWAY, or the manifest no longer lists it.
+        self.is_leaving = False
+        # The unanswered requests by tag, and when there last were none.
+        self.pending: dict[int, SentFrame] = {}
+        self.wait_start_time = 0.0
+        self.has_silence_timer = False
+        # The driver's calls in progress, which keep a surplus connection open.
+        self.call_count = 0
+        # The connect deadline, and afterwards when the pool next considers a PING.
+        self.check_time = connect_deadline
+        self.receive_time = self.ping_time = -math.inf
+        self.ping_reply_count = 0
+        # The shortest one measured.
+        self.round_trip_seconds = 0.0
+        self.receipt_timeout_seconds = math.inf
+
+    @property
+    def is_open(self) -> bool:
+        return self.state < LinkState.CONNECTING
+
+    @property
+    def is_healthy(self) -> bool:
+        return self.state is LinkState.RESPONSIVE and not self.is_leaving

@@ -1,0 +1,317 @@
+"""A site's requests to one region, repeated across gateways until each has a final answer.
+
+It does no I/O and takes the time as an argument, so the client and the load generator run the same
+code. docs/site-protocol.md states its rules, and journal/client-failover.md their reasons.
+"""
+
+import functools
+from collections.abc import Iterable, Sequence
+from random import Random
+
+import msgspec
+
+from cerise.client.link import Driver, Link, LinkState, SentFrame
+from cerise.client.pool import GatewayPool, compute_backoff_seconds
+from cerise.config.alliance import Node
+from cerise.errors import CeriseError, UnavailableError
+from cerise.protocol import wire
+from cerise.protocol.codes import Reason, Status
+from cerise.protocol.frames import FrameError
+from cerise.protocol.outcomes import DECISIONS, TRANSIENT_REASONS, is_final
+from cerise.protocol.wire import ANSWER_STATUS_OFFSET, ANSWER_TAG_WORD, SiteFrame, encode_frame
+
+# A connection closes if a request has no answer this long after the gateway's deadline.
+_NETWORK_MARGIN_SECONDS = 0.5
+# A token bucket limits how often silence makes the session send its open requests a second time.
+_MAX_FAILOVER_BURST = 5.0
+_FAILOVERS_PER_SECOND = 0.5
+_ANSWER_SIZE = wire.ANSWER_RECORD.size
+_REQUESTS = SiteFrame.REQUESTS.value
+_ANSWERS = SiteFrame.ANSWERS.value
+_RESPONSIVE = LinkState.RESPONSIVE
+
+
+class _Retry(msgspec.Struct, gc=False):
+    """A request that its first copy did not settle."""
+
+    tag: int
+    kind: int
+    record: bytes
+    deadline: float
+    failure_count: int = 0
+    # A copy that no longer awaits an answer may be in the log.
+    is_uncertain: bool = False
+    # The most informative answer so far, or empty.
+    answer: bytes = b""
+
+    def record_failure(self, answer: bytes) -> None:
+        """Take the answer to one copy, which is empty if its connection closed."""
+        self.failure_count += 1
+        if answer and answer[ANSWER_STATUS_OFFSET] == Status.REJECTED:
+            if not self.is_uncertain:
+                self.answer = answer
+            return
+        self.is_uncertain = True
+        if not self.answer or self.answer[ANSWER_STATUS_OFFSET] != Status.CANCELLING:
+            self.answer = answer
+
+
+class SiteSession:
+    """Sends on the pool's primary link, and also on another once that is silent.
+
+    A request has at most one unanswered copy on each link. Each ends in exactly one
+    `deliver_answers` or `abandon_request`. Without `retries_overload`, `overloaded` is delivered
+    at once, unless another copy exists.
+    """
+
+    def __init__(
+        self,
+        driver: Driver,
+        gateways: Sequence[Node],
+        token: str,
+        deadline_seconds: float,
+        random: Random,
+        retries_overload: bool = True,
+    ) -> None:
+        self.pool = GatewayPool(driver, gateways, random, self._handle_link_change)
+        self.attempt_seconds = deadline_seconds + _NETWORK_MARGIN_SECONDS
+        # Requests repeated because of silence, and links that closed with unanswered requests.
+        self.repeat_count = self.disconnect_count = 0
+        self._driver = driver
+        self._token = token
+        self._random = random
+        self._retried_reasons = (
+            TRANSIENT_REASONS if retries_overload else TRANSIENT_REASONS - {Reason.OVERLOADED}
+        )
+        self._retries: dict[int, _Retry] = {}
+        # The retries that wait for an open link.
+        self._unsent: dict[int, _Retry] = {}
+        self._failover_budget = _MAX_FAILOVER_BURST
+        self._failover_time = float("-inf")
+
+    def start(self, now: float) -> None:
+        """Connect without waiting for a request."""
+        self.pool.start(now)
+
+    def close(self) -> None:
+        """Close the connections and forget every request."""
+        self._retries.clear()
+        self._unsent.clear()
+        for link in self.pool.links:
+            link.pending.clear()
+        self.pool.close()
+
+    def submit_requests(
+        self, records: bytes, now: float, timeout_seconds: float, kind: int = _REQUESTS
+    ) -> None:
+        """Send one frame of records, whose tags the session has not seen.
+
+        After `timeout_seconds` no further copy is sent, but those in flight are still awaited.
+        """
+        frame = SentFrame(kind, records, now, now + timeout_seconds)
+        link = self.pool.primary
+        if link is None:
+            self.pool.start(now)
+            self._resend_requests([self._get_retry(tag, frame) for tag in frame.list_tags()], now)
+        else:
+            self._send_frame(link, frame)
+
+    def discard_requests(self, tags: Iterable[int]) -> None:
+        """Stop repeating these requests, and ignore their answers."""
+        for tag in tags:
+            self._retries.pop(tag, None)
+            self._unsent.pop(tag, None)
+            for link in self.pool.links:
+                link.pending.pop(tag, None)
+
+    def handle_connected(self, link: Link, now: float) -> None:
+        """Authenticate on a connection whose TLS handshake is complete."""
+        link.ping_time = now
+        link.transport.write(encode_frame(SiteFrame.HELLO, self._token.encode()))
+
+    def handle_close(self, link: Link, error: CeriseError, now: float) -> None:
+        """Handle a failed or closed connection. A repetition has no effect."""
+        self.pool.fail_link(link, error, now)
+
+    def handle_data(self, link: Link, data: bytes, now: float) -> None:
+        """Process plaintext from the gateway."""
+        link.receive_time = now
+        try:
+            for kind, payload in link.parser.parse_frames(data):
+                if kind == _ANSWERS and not len(payload) % _ANSWER_SIZE:
+                    self._handle_answers(link, payload, now)
+                elif link.state is not LinkState.CLOSED:
+                    self._handle_frame(link, kind, payload, now)
+        except (FrameError, msgspec.DecodeError) as error:
+            message = f"{link.gateway.name} sent an invalid frame ({error}); upgrade cerise"
+            self.pool.fail_link(link, UnavailableError(message), now)
+
+    def _handle_frame(self, link: Link, kind: int, payload: bytes, now: float) -> None:
+        if kind == SiteFrame.RECEIPT:
+            self.pool.mark_responsive(link, now)
+        elif kind == SiteFrame.PING:
+            self.pool.handle_ping(link, now)
+        elif kind == SiteFrame.GOAWAY:
+            self.pool.handle_goaway(link, now)
+        elif kind == SiteFrame.ERROR:
+            self.pool.fail_link(link, wire.decode_failure(payload), now)
+        else:
+            self._driver.handle_frame(link, kind, payload)
+            if kind == SiteFrame.WELCOME:
+                self.pool.handle_welcome(link, msgspec.json.decode(payload, type=wire.Welcome), now)
+
+    def _send_frame(self, link: Link, frame: SentFrame) -> None:
+        if not link.pending:
+            link.wait_start_time = frame.send_time
+            if not link.has_silence_timer:
+                self._set_silence_timer(link, frame.send_time)
+        link.pending.update(dict.fromkeys(frame.list_tags(), frame))
+        link.transport.write(encode_frame(frame.kind, frame.records))
+
+    def _handle_answers(self, link: Link, answers: bytes, now: float) -> None:
+        pending = link.pending
+        tags = memoryview(answers).cast("I")[ANSWER_TAG_WORD :: _ANSWER_SIZE // 4]
+        frames = [pending.pop(tag, None) for tag in tags]
+        are_decisions = not answers[ANSWER_STATUS_OFFSET::_ANSWER_SIZE].translate(None, DECISIONS)
+        if are_decisions and not self._retries and all(frames):
+            self._driver.deliver_answers(answers)
+        else:
+            self._resolve_answers(link, answers, frames, now)
+        if are_decisions and link.state is not _RESPONSIVE:
+            self.pool.mark_responsive(link, now)
+
+    def _resolve_answers(
+        self, link: Link, answers: bytes, frames: list[SentFrame | None], now: float
+    ) -> None:
+        """Deliver the final answers and repeat the other requests. A frame is None if settled."""
+        final_answers, failed = [], []
+        has_leader = True
+        for index, frame in enumerate(frames):
+            if frame is None:
+                continue
+            answer = answers[index * _ANSWER_SIZE : (index + 1) * _ANSWER_SIZE]
+            tag, reason, status, _, defect = wire.ANSWER_VERDICT.unpack(answer)
+            retry = self._retries.get(tag)
+            has_other_copy = retry is not None and (retry.is_uncertain or self._is_in_flight(tag))
+            if reason in self._retried_reasons or not is_final(
+                status, reason, defect, has_other_copy
+            ):
+                failed.append(self._get_retry(tag, frame))
+                failed[-1].record_failure(answer)
+                has_leader &= reason != Reason.NO_LEADER
+            else:
+                final_answers.append(answer)
+                if retry is not None:
+                    self.discard_requests([tag])
+        if not has_leader:
+            self.pool.mark_silent(link, now)
+        if failed:
+            self._schedule_retries(failed, now)
+        if final_answers:
+            self._driver.deliver_answers(b"".join(final_answers))
+
+    def _get_retry(self, tag: int, frame: SentFrame) -> _Retry:
+        if tag not in self._retries:
+            self._retries[tag] = _Retry(tag, frame.kind, frame.get_record(tag), frame.deadline)
+        return self._retries[tag]
+
+    def _is_in_flight(self, tag: int) -> bool:
+        return any(tag in link.pending for link in self.pool.links)
+
+    def _schedule_retries(self, retries: list[_Retry], now: float) -> None:
+        failure_count = min(retry.failure_count for retry in retries)
+        retry_time = now + compute_backoff_seconds(failure_count, self._random)
+        self._expire_requests([retry for retry in retries if retry.deadline <= retry_time], now)
+        if timely := [retry for retry in retries if retry.deadline > retry_time]:
+            self._driver.call_at(retry_time, functools.partial(self._resend_requests, timely))
+
+    def _resend_requests(self, retries: list[_Retry], now: float) -> None:
+        retries = [retry for retry in retries if retry.tag in self._retries]
+        if (link := self.pool.primary) is not None:
+            self._send_copies(link, [each for each in retries if each.tag not in link.pending], now)
+        elif not self.pool.is_running:
+            self._expire_requests(retries, now)
+        else:
+            retries_by_deadline: dict[float, list[_Retry]] = {}
+            for retry in retries:
+                self._unsent[retry.tag] = retry
+                retries_by_deadline.setdefault(retry.deadline, []).append(retry)
+            for deadline, group in retries_by_deadline.items():
+                self._driver.call_at(deadline, functools.partial(self._expire_requests, group))
+
+    def _send_copies(self, link: Link, retries: list[_Retry], now: float) -> None:
+        for kind in wire.REQUEST_SIZES:
+            records = [retry.record for retry in retries if retry.kind == kind]
+            for start in range(0, len(records), wire.MAX_RECORDS_PER_FRAME):
+                payload = b"".join(records[start : start + wire.MAX_RECORDS_PER_FRAME])
+                self._send_frame(link, SentFrame(kind, payload, now, deadline=now))
+
+    def _expire_requests(self, retries: list[_Retry], _now: float) -> None:
+        """End these requests, except those of which a copy still awaits its answer."""
+        answers = []
+        for retry in retries:
+            if retry.tag in self._retries and not self._is_in_flight(retry.tag):
+                self.discard_requests([retry.tag])
+                if retry.answer:
+                    answers.append(retry.answer)
+                else:
+                    self._driver.abandon_request(retry.tag, retry.is_uncertain)
+        if answers:
+            self._driver.deliver_answers(b"".join(answers))
+
+    def _handle_link_change(self, link: Link, now: float) -> None:
+        if link.state is LinkState.CLOSED and link.pending:
+            self.disconnect_count += 1
+            lost = [self._get_retry(tag, frame) for tag, frame in link.pending.items()]
+            link.pending.clear()
+            for retry in lost:
+                retry.record_failure(b"")
+            self._schedule_retries(lost, now)
+        if self._unsent and (self.pool.primary is not None or not self.pool.is_running):
+            unsent, self._unsent = self._unsent, {}
+            self._resend_requests(list(unsent.values()), now)
+        for other in self.pool.links:
+            if other.state is LinkState.SILENT:
+                self._repeat_requests(other, now)
+
+    def _get_silence_seconds(self, link: Link) -> float:
+        return min(link.receipt_timeout_seconds + link.round_trip_seconds, self.attempt_seconds)
+
+    def _set_silence_timer(self, link: Link, start_time: float) -> None:
+        link.has_silence_timer = True
+        self._driver.call_at(
+            start_time + self._get_silence_seconds(link),
+            functools.partial(self._check_silence, link),
+        )
+
+    def _check_silence(self, link: Link, now: float) -> None:
+        link.has_silence_timer = False
+        if not link.pending:
+            return
+        start_time = max(link.receive_time, link.wait_start_time)
+        if now >= next(iter(link.pending.values())).send_time + self.attempt_seconds:
+            message = f"{link.gateway.name} did not respond within {self.attempt_seconds:.3g} s"
+            self.pool.fail_link(link, UnavailableError(message), now)
+        elif now < start_time + self._get_silence_seconds(link):
+            self._set_silence_timer(link, start_time)
+        else:
+            self._set_silence_timer(link, now)
+            self.pool.mark_silent(link, now)
+            self._repeat_requests(link, now)
+
+    def _repeat_requests(self, silent_link: Link, now: float) -> None:
+        """Send the silent link's requests on the best other link too, if the budget permits."""
+        refill = (now - self._failover_time) * _FAILOVERS_PER_SECOND
+        budget = min(self._failover_budget + refill, _MAX_FAILOVER_BURST)
+        link = self.pool.select_link(excluded=silent_link)
+        if link is None or budget < 1:
+            return
+        retries = [
+            retry
+            for tag, frame in silent_link.pending.items()
+            if tag not in link.pending and (retry := self._get_retry(tag, frame)).deadline > now
+        ]
+        if retries:
+            self._failover_budget, self._failover_time = budget - 1, now
+            self.repeat_count += len(retries)
+            self._send_copies(link, retries, now)
