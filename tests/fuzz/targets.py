@@ -65,7 +65,7 @@ def create_transport_frame_target() -> Target:
 
 
 def _create_manifest() -> messages.Manifest:
-    file = messages.FileInfo("state", 10, bytes(4))
+    file = messages.FileInfo("state", 10, 7)
     return messages.Manifest(
         epoch=1, position=messages.LogPosition(5, 2, 1000, ((0, 1),)), files=(file,)
     )
@@ -80,7 +80,7 @@ def create_raft_message_target() -> Target:
     examples = [
         messages.Append(1, 2, 0, 3, 0, 4, 2, 4, 0, [messages.Record(2, 1000, b"entry")]),
         messages.VoteRequest(1, 2, 0, 3, True, False, 4, 2, 0),
-        messages.SnapshotOffer(1, 2, 0, 3, _create_manifest()),
+        messages.SnapshotOffer(1, 2, 0, 3, messages.LogPosition(), *_create_manifest().files),
         messages.ChunkResponse(1, 2, 0, 3, "state", 0, b"data"),
     ]
     encoded = list(map(messages.encode_message, examples))

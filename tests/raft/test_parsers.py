@@ -14,7 +14,7 @@ from cerise.raft.messages import FileInfo, LogPosition, Manifest, Record
 from cerise.raft.segment_format import decode_frame, encode_frame, seal_frame
 
 SALT = b"saltsalt"
-MANIFEST = Manifest(0, LogPosition(5, 2, 99, ((0, 7),)), (FileInfo("raft-data-5", 3, bytes(4)),))
+MANIFEST = Manifest(0, LogPosition(5, 2, 99, ((0, 7),)), (FileInfo("raft-data-5", 3, 7),))
 
 quick = settings(max_examples=100, deadline=None, derandomize=True)
 counts = st.integers(0, 2**63 - 1)
@@ -35,7 +35,9 @@ valid_messages = st.one_of(
     st.builds(messages.Append, *headers, *(counts,) * 5, records),
     st.builds(messages.AppendResponse, *headers, *(counts,) * 3, st.booleans(), counts, conflicts),
     st.builds(messages.VoteRequest, *headers, st.booleans(), st.booleans(), *(counts,) * 3),
-    st.builds(messages.SnapshotOffer, *headers, st.just(MANIFEST)),
+    st.builds(
+        messages.SnapshotOffer, *headers, st.just(MANIFEST.position), st.just(*MANIFEST.files)
+    ),
     st.builds(messages.ChunkResponse, *headers, st.just("a.b"), counts, st.binary(max_size=9)),
 )
 
@@ -102,7 +104,7 @@ def test_any_changed_or_missing_manifest_byte_is_damage_and_not_a_newer_version(
 
 def test_newer_manifest_version_is_refused(monkeypatch: pytest.MonkeyPatch) -> None:
     with monkeypatch.context() as patch:
-        patch.setattr(snapshots, "_VERSION", 2)
+        patch.setattr(snapshots, "_VERSION", 3)
         data = snapshots.encode_manifest(MANIFEST)
     with pytest.raises(snapshots.UnsupportedVersionError, match="upgrade this node"):
         snapshots.decode_manifest(data)

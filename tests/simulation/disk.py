@@ -82,6 +82,9 @@ class SimulatedDisk:
     def list_names(self) -> list[str]:
         return list(self.image.files)
 
+    def get_file_size(self, name: str) -> int:
+        return len(self.image.files[name])
+
     def read_file(self, name: str, offset: int, size: int) -> bytes:
         if name not in self.image.files:
             raise FileNotFoundError(errno.ENOENT, "no such file", name)

@@ -60,6 +60,9 @@ class MemberDirectory:
     def list_names(self) -> list[str]:
         return [path.name for path in self.files_directory.iterdir()]
 
+    def get_file_size(self, name: str) -> int:
+        return (self.files_directory / name).stat().st_size
+
     def read_file(self, name: str, offset: int, size: int) -> bytes:
         with (self.files_directory / name).open("rb", buffering=0) as file:
             return os.pread(file.fileno(), size, offset)

@@ -77,6 +77,8 @@ class FileStore(Protocol):
 
     def list_names(self) -> list[str]: ...
 
+    def get_file_size(self, name: str) -> int: ...
+
     def read_file(self, name: str, offset: int, size: int) -> bytes:
         """Return `size` bytes, or fewer at the end of the file."""
 

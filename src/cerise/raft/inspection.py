@@ -46,10 +46,7 @@ def inspect_storage(path: Path) -> tuple[StorageReport, HardState]:
         raise StorageError(f"cannot read {directory.files_directory}: {error}") from error
     files = manifest.files if manifest else ()
     for file in files:
-        for chunk_index in range(file.chunk_count):
-            store.read_chunk(file, chunk_index)
-    if manifest is not None:
-        store.verify_files(manifest)
+        store.verify_file(file)
     position = manifest.position if manifest else LogPosition()
     check_continuity(log, position)
     log.attach_snapshot(position)

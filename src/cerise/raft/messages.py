@@ -39,19 +39,16 @@ class Record(msgspec.Struct, array_like=True, frozen=True, gc=False, omit_defaul
 
 
 class FileInfo(msgspec.Struct, array_like=True, frozen=True):
-    """A snapshot file with the CRC-32 (4 bytes, little-endian) of each `CHUNK_BYTES` of it."""
+    """A snapshot file."""
 
     name: FileName
     size: Count
-    checksums: bytes
-
-    def __post_init__(self) -> None:
-        if len(self.checksums) != 4 * -(-self.size // CHUNK_BYTES):
-            raise ValueError(f"file {self.name}: the checksum count does not fit size={self.size}")
+    # The CRC-32 of the CRC-32s (4 bytes, little-endian) of each `CHUNK_BYTES` of the file.
+    checksum: Count
 
     @property
     def chunk_count(self) -> int:
-        return len(self.checksums) // 4
+        return max(-(-self.size // CHUNK_BYTES), 1)
 
 
 class LogPosition(msgspec.Struct, array_like=True, frozen=True):
@@ -142,12 +139,16 @@ class NonceSuperseded(BaseMessage, tag=6, frozen=True):
 class SnapshotOffer(BaseMessage, tag=7, frozen=True):
     """The entries that the receiver needs are compacted. It should download this snapshot."""
 
-    manifest: Manifest
+    position: LogPosition
+    # The encoded Manifest, which is downloaded like the files that it names.
+    manifest_file: FileInfo
 
 
 class ChunkRequest(BaseMessage, tag=8, frozen=True):
     file_name: FileName
     chunk_index: Count
+    # The file has failed its checksum after a download, so its owner should verify it.
+    is_suspect: bool = False
 
 
 class ChunkResponse(BaseMessage, tag=9, frozen=True):

@@ -1,6 +1,6 @@
 """Saves, offers, serves and installs one member's snapshots, and compacts its log."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import partial
 
 import structlog
@@ -11,13 +11,14 @@ from cerise.raft.download import Download
 from cerise.raft.host import Host, LogStore, ResultT, is_disk_full_error
 from cerise.raft.interface import Snapshot
 from cerise.raft.messages import (
+    CHUNK_BYTES,
     ChunkRequest,
     ChunkResponse,
-    FileInfo,
+    LogPosition,
     Manifest,
     SnapshotOffer,
 )
-from cerise.raft.snapshots import SnapshotStore, check_file_names
+from cerise.raft.snapshots import SnapshotStore, StoredSnapshot, prepare_snapshot
 
 # A peer that has been silent for this many retry intervals holds back neither saves nor compaction.
 _ACTIVE_RETRY_COUNT = 8
@@ -50,9 +51,11 @@ class SnapshotManager:
         self._wake = wake
         self._restore = restore
         self.manifest: Manifest | None = None
-        self._file_by_name: dict[str, FileInfo] = {}
-        # Files that any snapshot has named, including snapshots replaced before they were saved.
-        self._named_files: set[str] = set()
+        self._stored: StoredSnapshot | None = None
+        # The file names of snapshots that were replaced before they were saved, or failed.
+        self._unsaved_name_lists: list[Iterable[str]] = []
+        # A file of the stored snapshot cannot be served until the application has replaced it.
+        self._is_stored_damaged = False
         self._pending: Snapshot | None = None
         self._pending_time = 0.0
         self._is_saving = False
@@ -63,15 +66,14 @@ class SnapshotManager:
         self._transfer_time = float("-inf")
         self.snapshot_index = 0
         if manifest is not None:
-            self._adopt_manifest(manifest)
+            self._adopt_snapshot(prepare_snapshot(manifest))
 
     def request_save(self, snapshot: Snapshot) -> None:
-        check_file_names(snapshot.file_names)
         if self._pending is None:
             self._pending_time = self._state.now
         elif self._pending.log_index > snapshot.log_index:
             return
-        self._named_files.update(snapshot.file_names)
+        self._unsaved_name_lists.append(snapshot.file_names)
         self._pending = snapshot
 
     def handle_message(self, message: SnapshotOffer | ChunkRequest | ChunkResponse) -> None:
@@ -80,11 +82,10 @@ class SnapshotManager:
         elif isinstance(message, ChunkResponse):
             if self._download is not None:
                 self._download.handle_chunk(message)
-        elif not (self._is_saving or self.is_installing or self._holds_entries(message.manifest)):
+        elif not (self._is_saving or self.is_installing or self._holds_entries(message.position)):
             if self._download is None:
-                self._download = Download(self._state, self._host, self._store, self._wake)
-            manifest = replace(message.manifest, epoch=message.epoch)
-            self._download.accept_offer(manifest, self.manifest)
+                self._download = Download(self._state, self._host, self._store, self._wake, message)
+            self._download.accept_offer(message)
 
     def advance(self) -> None:
         if self._download is not None:
@@ -93,21 +94,23 @@ class SnapshotManager:
             self._start_save(self._pending)
         leader = self._core.leader
         state = self._state
-        if leader is None or self.manifest is None:
+        if leader is None or self._stored is None:
             return
         if state.now - self._offer_time >= state.options.transfer_retry_seconds:
             for progress in leader.progress_by_slot.values():
                 if progress.needs_snapshot and self._is_recent(progress.contact_time):
                     self._offer_time = self._transfer_time = state.now
-                    offer = SnapshotOffer(*state.get_header(), self.manifest)
+                    stored = self._stored
+                    offer = SnapshotOffer(
+                        *state.get_header(), stored.manifest.position, stored.manifest_file
+                    )
                     state.outbox.append((progress.slot, offer))
 
     def _is_recent(self, time_seconds: float) -> bool:
         limit_seconds = _ACTIVE_RETRY_COUNT * self._state.options.transfer_retry_seconds
         return self._state.now - time_seconds < limit_seconds
 
-    def _holds_entries(self, manifest: Manifest) -> bool:
-        position = manifest.position
+    def _holds_entries(self, position: LogPosition) -> bool:
         return (
             position.log_index <= self._state.commit_index
             or self._state.log.get_term(position.log_index) == position.term
@@ -121,6 +124,7 @@ class SnapshotManager:
         # A save deletes files that a follower may be downloading.
         if (
             self._is_recent(self._transfer_time)
+            and not self._is_stored_damaged
             and state.now - self._pending_time < _MAX_SAVE_DELAY_SECONDS
         ):
             return
@@ -134,14 +138,12 @@ class SnapshotManager:
             self._finish_save,
         )
 
-    def _finish_save(self, get_manifest: Callable[[], Manifest]) -> None:
+    def _finish_save(self, get_stored: Callable[[], StoredSnapshot]) -> None:
         self._is_saving = False
         self._wake()
-        manifest = _get_unless_disk_full(get_manifest)
-        if manifest is None:
-            return
-        self._adopt_manifest(manifest)
-        self._compact_log()
+        if (stored := _get_unless_disk_full(get_stored)) is not None:
+            self._adopt_snapshot(stored)
+            self._compact_log()
 
     def _compact_log(self) -> None:
         state = self._state
@@ -159,62 +161,75 @@ class SnapshotManager:
         log.compact(log_index)
         self._log_store.compact_log(log.base.log_index)
 
-    def _adopt_manifest(self, manifest: Manifest) -> None:
-        self.manifest = manifest
-        self._file_by_name = {file.name: file for file in manifest.files}
-        self.snapshot_index = manifest.position.log_index
-        kept_names = {*self._file_by_name, *(self._pending.file_names if self._pending else ())}
-        obsolete_names = sorted(self._named_files - kept_names)
-        self._named_files = kept_names
-        if obsolete_names:
-            self._run_cleanup(partial(self._store.delete_files, obsolete_names))
+    def _adopt_snapshot(self, stored: StoredSnapshot) -> None:
+        name_lists, previous = self._unsaved_name_lists, self._stored
+        if previous is not None:
+            name_lists.append(previous.file_by_name)
+        self._stored, self.manifest, self._is_stored_damaged = stored, stored.manifest, False
+        self.snapshot_index = stored.manifest.position.log_index
+        pending_names = self._pending.file_names if self._pending else ()
+        self._unsaved_name_lists = [pending_names]
+        if name_lists:
+            delete_files = self._store.delete_obsolete_files
+            self._run_cleanup(partial(delete_files, name_lists, stored.file_by_name, pending_names))
 
     def _run_cleanup(self, function: Callable[[], None]) -> None:
         self._host.run_in_background(function, lambda get_result: get_result())
 
     def _serve_chunk(self, request: ChunkRequest) -> None:
-        file = self._file_by_name.get(request.file_name)
-        if file is None or request.chunk_index >= file.chunk_count or self.is_installing:
+        stored = self._stored
+        if stored is None or self.is_installing:
             return
-
+        file = stored.file_by_name.get(request.file_name)
+        if file is None or request.chunk_index >= file.chunk_count:
+            return
         self._transfer_time = self._state.now
 
-        def send_chunk(get_chunk: Callable[[], bytes]) -> None:
-            if self._file_by_name.get(file.name) == file and not self.is_installing:
-                header = self._state.get_header()
-                response = ChunkResponse(*header, file.name, request.chunk_index, get_chunk())
-                self._state.outbox.append((request.slot, response))
-                self._wake()
+        def read_chunk() -> bytes | None:
+            if file is not stored.manifest_file:
+                return self._store.serve_chunk(file, request.chunk_index, request.is_suspect)
+            offset = request.chunk_index * CHUNK_BYTES
+            return stored.encoded_manifest[offset : offset + CHUNK_BYTES]
 
-        self._host.run_in_background(
-            partial(self._store.serve_chunk, file, request.chunk_index), send_chunk
-        )
+        def send_chunk(get_chunk: Callable[[], bytes | None]) -> None:
+            if self._stored is not stored or self.is_installing:
+                return
+            if (chunk := get_chunk()) is None:
+                self._is_stored_damaged = True
+            else:
+                header = self._state.get_header()
+                response = ChunkResponse(*header, file.name, request.chunk_index, chunk)
+                self._state.outbox.append((request.slot, response))
+            self._wake()
+
+        self._host.run_in_background(read_chunk, send_chunk)
 
     def _advance_download(self, download: Download) -> None:
-        manifest = download.manifest
-        if manifest is None or self._holds_entries(manifest):
+        if self._holds_entries(download.offer.position):
             self._download = None
             self._run_cleanup(self._store.delete_downloads)
             return
         if self._core.follower is not None:
             download.advance(self._core.follower.leader_slot)
-        if download.is_complete:
+        if download.is_complete and download.manifest is not None:
             self._download = None
             self.is_installing = True
-            names = download.list_downloaded_names(manifest)
+            manifest = replace(download.manifest, epoch=download.offer.epoch)
             self._host.run_in_background(
-                partial(self._store.install_download, manifest, names),
+                partial(self._store.install_download, manifest, download.complete_files),
                 partial(self._finish_install, manifest),
             )
             self._run_cleanup(self._store.delete_downloads)
 
-    def _finish_install(self, manifest: Manifest, get_snapshot: Callable[[], Snapshot]) -> None:
+    def _finish_install(
+        self, manifest: Manifest, get_result: Callable[[], tuple[StoredSnapshot, Snapshot]]
+    ) -> None:
         self.is_installing = False
         self._wake()
-        snapshot = _get_unless_disk_full(get_snapshot)
-        if snapshot is None:
-            self._named_files.update(file.name for file in manifest.files)
+        if (result := _get_unless_disk_full(get_result)) is None:
+            self._unsaved_name_lists.append(file.name for file in manifest.files)
             return
+        stored, snapshot = result
         self.installed_count += 1
         self._pending = None
         self._state.log.attach_snapshot(manifest.position)
@@ -222,7 +237,7 @@ class SnapshotManager:
         if self._core.follower is not None:
             self._core.follower.handle_snapshot()
         self._restore(snapshot)
-        self._adopt_manifest(manifest)
+        self._adopt_snapshot(stored)
         self._log_store.compact_log(snapshot.log_index)
         _logger.info("snapshot installed", log_index=snapshot.log_index)
 

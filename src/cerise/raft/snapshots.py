@@ -4,7 +4,10 @@ import contextlib
 import re
 import struct
 import zlib
-from collections.abc import Iterable
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator
+from itertools import count, takewhile
+from typing import NamedTuple
 
 import msgspec
 
@@ -15,7 +18,9 @@ from cerise.raft.messages import (
     CHUNK_BYTES,
     DECODE_ERRORS,
     FILE_NAME_PATTERN,
+    Count,
     FileInfo,
+    FileName,
     LogPosition,
     Manifest,
 )
@@ -26,7 +31,7 @@ _TEMPORARY_MANIFEST_NAME = "raft-manifest.tmp"
 _DOWNLOAD_PREFIX = "raft-download-"
 _DAMAGED_PREFIX = "raft-damaged-"
 _MAGIC = b"CERISNAP"
-_VERSION = 1
+_VERSION = 2
 # Magic, version and the CRC-32 of both; then the CRC-32 of the MessagePack manifest that follows.
 _HEADER = struct.Struct("<8sIII")
 
@@ -35,17 +40,41 @@ class UnsupportedVersionError(StorageError):
     """An intact file is from a newer release. Unlike damage, this is never repaired."""
 
 
-def compute_chunk_checksum(chunk: bytes | memoryview) -> bytes:
-    return zlib.crc32(chunk).to_bytes(4, "little")
+class StoredSnapshot(NamedTuple):
+    """A manifest, prepared in the background for the members that download it."""
+
+    manifest: Manifest
+    encoded_manifest: bytes
+    manifest_file: FileInfo
+    file_by_name: dict[str, FileInfo]
 
 
-def is_chunk_valid(file: FileInfo, chunk_index: int, chunk: bytes) -> bool:
-    expected_size = min(CHUNK_BYTES, file.size - chunk_index * CHUNK_BYTES)
-    expected_checksum = file.checksums[4 * chunk_index : 4 * chunk_index + 4]
-    return len(chunk) == expected_size and compute_chunk_checksum(chunk) == expected_checksum
+def _compute_chunk_checksums(chunks: Iterable[bytes | memoryview]) -> bytes:
+    return b"".join(zlib.crc32(chunk).to_bytes(4, "little") for chunk in chunks if chunk)
 
 
-def check_file_names(names: Iterable[str]) -> None:
+def _describe_chunks(name: str, chunks: Iterable[bytes | memoryview]) -> FileInfo:
+    size = checksum = 0
+    for chunk in chunks:
+        size += len(chunk)
+        checksum = zlib.crc32(_compute_chunk_checksums([chunk]), checksum)
+    return FileInfo(name, size, checksum)
+
+
+def _split_chunks(data: bytes) -> list[memoryview]:
+    offsets = range(0, max(1, len(data)), CHUNK_BYTES)
+    return [memoryview(data)[offset : offset + CHUNK_BYTES] for offset in offsets]
+
+
+def prepare_snapshot(manifest: Manifest) -> StoredSnapshot:
+    data = encode_manifest(manifest)
+    name = f"{MANIFEST_NAME}-{manifest.position.log_index}"
+    manifest_file = _describe_chunks(name, _split_chunks(data))
+    file_by_name = {file.name: file for file in (manifest_file, *manifest.files)}
+    return StoredSnapshot(manifest, data, manifest_file, file_by_name)
+
+
+def _check_file_names(names: Iterable[str]) -> None:
     """Raise ValueError for a name that an application may not use in a snapshot."""
     for name in names:
         if name.startswith(RESERVED_PREFIX) or not re.match(FILE_NAME_PATTERN, name):
@@ -68,17 +97,28 @@ def decode_manifest(data: bytes) -> Manifest:
     magic, version, version_checksum, body_checksum = _HEADER.unpack_from(data)
     if magic != _MAGIC or version_checksum != zlib.crc32(data[:12]):
         raise StorageError(f"{MANIFEST_NAME} has a damaged header")
-    if version != _VERSION:
+    if not 1 <= version <= _VERSION:
         raise UnsupportedVersionError(
-            f"{MANIFEST_NAME} has version={version}, but this release reads version {_VERSION}; "
+            f"{MANIFEST_NAME} has version={version}, but this release reads 1 to {_VERSION}; "
             "upgrade this node"
         )
     if body_checksum != zlib.crc32(data[_HEADER.size :]):
         raise StorageError(f"{MANIFEST_NAME} fails its checksum")
     try:
+        if version == 1:
+            return _decode_version_1(data[_HEADER.size :])
         return msgspec.msgpack.decode(data[_HEADER.size :], type=Manifest)
     except DECODE_ERRORS as error:
         raise StorageError(f"{MANIFEST_NAME} is invalid: {error}") from None
+
+
+def _decode_version_1(body: bytes) -> Manifest:
+    """Version 1 listed the checksum of every chunk."""
+    epoch, position, files = msgspec.msgpack.decode(
+        body, type=tuple[Count, LogPosition, list[tuple[FileName, Count, bytes]]]
+    )
+    infos = (FileInfo(name, size, zlib.crc32(checksums)) for name, size, checksums in files)
+    return Manifest(epoch, position, tuple(infos))
 
 
 class SnapshotStore:
@@ -86,11 +126,13 @@ class SnapshotStore:
 
     def __init__(self, files: FileStore) -> None:
         self.files = files
+        # Set by an application that replaces its own damaged files. It gets the file's name.
+        self.request_repair: Callable[[str], None] | None = None
 
     def read_manifest(self) -> Manifest | None:
         if MANIFEST_NAME not in self.files.list_names():
             return None
-        return decode_manifest(self._read_whole_file(MANIFEST_NAME))
+        return decode_manifest(b"".join(self._iterate_chunks(MANIFEST_NAME)))
 
     def verify_files(self, manifest: Manifest) -> None:
         """Raise StorageError unless every file of `manifest` is complete and its data file intact.
@@ -101,94 +143,120 @@ class SnapshotStore:
         if missing_names:
             raise StorageError(f"snapshot file {min(missing_names)} is missing")
         for file in manifest.files:
-            if file.size and len(self.files.read_file(file.name, file.size - 1, 2)) != 1:
+            if self.files.get_file_size(file.name) != file.size:
                 raise StorageError(f"snapshot file {file.name} does not have size={file.size}")
-        self.read_snapshot(manifest)
+        self.verify_file(manifest.files[0])
+
+    def verify_file(self, file: FileInfo) -> None:
+        """Read the whole file, and raise StorageError unless it is intact."""
+        if _describe_chunks(file.name, self._iterate_chunks(file.name)) != file:
+            raise StorageError(f"snapshot file {file.name} is damaged")
 
     def read_snapshot(self, manifest: Manifest) -> Snapshot:
         data_file, *application_files = manifest.files
-        data = b"".join(self.read_chunk(data_file, i) for i in range(data_file.chunk_count))
-        return Snapshot(
-            manifest.position.log_index, data, tuple(file.name for file in application_files)
-        )
+        chunks = list(self._iterate_chunks(data_file.name))
+        if _describe_chunks(data_file.name, chunks) != data_file:
+            raise StorageError(f"snapshot file {data_file.name} is damaged")
+        names = tuple(file.name for file in application_files)
+        return Snapshot(manifest.position.log_index, b"".join(chunks), names)
 
-    def read_chunk(self, file: FileInfo, chunk_index: int) -> bytes:
-        """Return a verified chunk, or raise StorageError."""
-        try:
-            chunk = self.files.read_file(file.name, chunk_index * CHUNK_BYTES, CHUNK_BYTES)
-        except OSError as error:
-            raise StorageError(f"cannot read snapshot file {file.name}: {error}") from error
-        if not is_chunk_valid(file, chunk_index, chunk):
-            raise StorageError(f"snapshot file {file.name} is damaged in chunk {chunk_index}")
-        return chunk
+    def serve_chunk(self, file: FileInfo, chunk_index: int, is_suspect: bool) -> bytes | None:
+        """Return the chunk, or None if the application will replace its damaged file.
 
-    def serve_chunk(self, file: FileInfo, chunk_index: int) -> bytes:
-        """Like `read_chunk`, but a damaged file is renamed so that the next start repairs it."""
+        Any other damaged file is renamed, so that the next start repairs it.
+        """
         try:
-            return self.read_chunk(file, chunk_index)
+            if is_suspect:
+                self.verify_file(file)
+            return self._read_chunk(file.name, chunk_index)
         except StorageError:
+            if self.request_repair is not None and not file.name.startswith(RESERVED_PREFIX):
+                self.request_repair(file.name)
+                return None
             with contextlib.suppress(OSError):
                 self.files.rename_file(file.name, _DAMAGED_PREFIX + file.name)
             raise
 
     def save_snapshot(
         self, epoch: int, position: LogPosition, snapshot: Snapshot, previous: Manifest | None
-    ) -> Manifest:
+    ) -> StoredSnapshot:
         """Make `snapshot` the stored one. Files of `previous` are not read again."""
-        data_name = f"{RESERVED_PREFIX}data-{position.log_index}"
-        data = memoryview(snapshot.data)
-        checksums = b""
-        try:
-            # Writing a chunk at a time keeps the log's own writes from queueing behind a burst.
-            for offset in range(0, max(1, len(data)), CHUNK_BYTES):
-                chunk = data[offset : offset + CHUNK_BYTES]
-                self.files.write_file(data_name, offset, chunk)
-                if chunk:
-                    checksums += compute_chunk_checksum(chunk)
-        except OSError:
-            self.files.delete_file(data_name)
-            raise
         known_files = {file.name: file for file in previous.files} if previous else {}
-        files = [known_files.get(name) or self._describe_file(name) for name in snapshot.file_names]
-        manifest = Manifest(epoch, position, (FileInfo(data_name, len(data), checksums), *files))
-        self._write_manifest(manifest)
-        return manifest
+        new_names = [name for name in snapshot.file_names if name not in known_files]
+        _check_file_names(new_names)
+        for name in new_names:
+            known_files[name] = _describe_chunks(name, self._iterate_chunks(name))
+        data_name = f"{RESERVED_PREFIX}data-{position.log_index}"
+        self._write_file(data_name, snapshot.data)
+        data_file = _describe_chunks(data_name, _split_chunks(snapshot.data))
+        files = (data_file, *(known_files[name] for name in snapshot.file_names))
+        return self._write_manifest(Manifest(epoch, position, files))
 
-    def write_downloaded_chunk(self, file: FileInfo, chunk_index: int, chunk: bytes) -> None:
-        self.files.write_file(_DOWNLOAD_PREFIX + file.name, chunk_index * CHUNK_BYTES, chunk)
+    def write_downloaded_chunks(
+        self, file: FileInfo, first_index: int, chunks: list[bytes]
+    ) -> bytes:
+        """Return the checksums of the chunks."""
+        name = _DOWNLOAD_PREFIX + file.name
+        self.files.write_file(name, first_index * CHUNK_BYTES, b"".join(chunks))
+        return _compute_chunk_checksums(chunks)
 
-    def install_download(self, manifest: Manifest, downloaded_names: Iterable[str]) -> Snapshot:
+    def plan_download(
+        self, manifest_file: FileInfo, downloaded_files: set[FileInfo]
+    ) -> tuple[Manifest, set[FileInfo], deque[FileInfo]]:
+        """Return a downloaded manifest, its downloaded and its missing files. Delete the rest."""
+        data = b"".join(self._iterate_chunks(_DOWNLOAD_PREFIX + manifest_file.name))
+        manifest, stored = decode_manifest(data), self.read_manifest()
+        kept_files = downloaded_files.intersection(manifest.files)
+        self.delete_downloads(kept_files)
+        present_files = kept_files.union(stored.files if stored else ())
+        return manifest, kept_files, deque(x for x in manifest.files if x not in present_files)
+
+    def install_download(
+        self, manifest: Manifest, downloaded_files: set[FileInfo]
+    ) -> tuple[StoredSnapshot, Snapshot]:
         """Make a completely downloaded snapshot the stored one."""
-        for name in downloaded_names:
-            self.files.rename_file(_DOWNLOAD_PREFIX + name, name)
-        self._write_manifest(manifest)
-        return self.read_snapshot(manifest)
+        for file in manifest.files:
+            if file in downloaded_files:
+                self.files.rename_file(_DOWNLOAD_PREFIX + file.name, file.name)
+        return self._write_manifest(manifest), self.read_snapshot(manifest)
 
     def delete_files(self, names: Iterable[str]) -> None:
         for name in names:
             self.files.delete_file(name)
 
-    def delete_downloads(self) -> None:
-        self.delete_files(n for n in self.files.list_names() if n.startswith(_DOWNLOAD_PREFIX))
+    def delete_obsolete_files(
+        self, name_lists: Iterable[Iterable[str]], *kept_name_lists: Iterable[str]
+    ) -> None:
+        self.delete_files(sorted(set[str]().union(*name_lists).difference(*kept_name_lists)))
+
+    def delete_downloads(self, kept_files: Iterable[FileInfo] = ()) -> None:
+        names = [name for name in self.files.list_names() if name.startswith(_DOWNLOAD_PREFIX)]
+        self.delete_obsolete_files([names], (_DOWNLOAD_PREFIX + file.name for file in kept_files))
 
     def delete_unnamed_files(self, manifest: Manifest | None) -> None:
         kept_names = {MANIFEST_NAME, *(file.name for file in (manifest.files if manifest else ()))}
         self.delete_files(name for name in self.files.list_names() if name not in kept_names)
 
-    def _write_manifest(self, manifest: Manifest) -> None:
-        self.files.write_file(_TEMPORARY_MANIFEST_NAME, 0, encode_manifest(manifest))
+    def _write_manifest(self, manifest: Manifest) -> StoredSnapshot:
+        stored = prepare_snapshot(manifest)
+        self._write_file(_TEMPORARY_MANIFEST_NAME, stored.encoded_manifest)
         self.files.rename_file(_TEMPORARY_MANIFEST_NAME, MANIFEST_NAME)
+        return stored
 
-    def _read_whole_file(self, name: str) -> bytes:
-        data = bytearray()
-        while chunk := self.files.read_file(name, len(data), CHUNK_BYTES):
-            data += chunk
-        return bytes(data)
+    def _write_file(self, name: str, data: bytes) -> None:
+        try:
+            # Writing a chunk at a time keeps the log's own writes from queueing behind a burst.
+            for chunk_index, chunk in enumerate(_split_chunks(data)):
+                self.files.write_file(name, chunk_index * CHUNK_BYTES, chunk)
+        except OSError:
+            self.files.delete_file(name)
+            raise
 
-    def _describe_file(self, name: str) -> FileInfo:
-        size = 0
-        checksums = bytearray()
-        while chunk := self.files.read_file(name, size, CHUNK_BYTES):
-            size += len(chunk)
-            checksums += compute_chunk_checksum(chunk)
-        return FileInfo(name, size, bytes(checksums))
+    def _read_chunk(self, name: str, chunk_index: int) -> bytes:
+        try:
+            return self.files.read_file(name, chunk_index * CHUNK_BYTES, CHUNK_BYTES)
+        except OSError as error:
+            raise StorageError(f"cannot read snapshot file {name}: {error}") from error
+
+    def _iterate_chunks(self, name: str) -> Iterator[bytes]:
+        return takewhile(len, (self._read_chunk(name, chunk_index) for chunk_index in count()))

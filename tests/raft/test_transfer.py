@@ -1,0 +1,62 @@
+"""Snapshot transfers of many files, and of a file that the application repairs."""
+
+from cerise.raft.messages import CHUNK_BYTES, encode_message
+from tests.raft.scenario import Scenario
+
+
+def create_idle_scenario() -> Scenario:
+    scenario = Scenario(snapshot_interval=10)
+    scenario.start_load()
+    scenario.run_for(0.3)
+    scenario.stop_load()
+    scenario.run_for(0.1)
+    return scenario
+
+
+def test_no_message_grows_with_the_number_of_files() -> None:
+    scenario = create_idle_scenario()
+    leader, wiped, _ = scenario.list_nodes_leader_first()
+    names = tuple(f"{index:0200}" for index in range(2000))
+    leader.files.update(dict.fromkeys(names, b""))
+    save_snapshot, send_message, sizes = leader.raft.save_snapshot, leader.send_message, [0]
+
+    def record_size(slot, message):
+        sizes.append(len(encode_message(message)))
+        send_message(slot, message)
+
+    leader.send_message = record_size
+    leader.raft.save_snapshot = lambda snapshot: save_snapshot(
+        snapshot._replace(file_names=snapshot.file_names + names)
+    )
+    for index in range(12):
+        scenario.commit_payload(b"entry %d;" % index)
+    scenario.run_for(0.1)
+    wiped.wipe_disk()
+    wiped.start()
+    restore_snapshot = wiped.application.restore_snapshot
+    wiped.application.restore_snapshot = lambda snapshot: restore_snapshot(
+        snapshot._replace(file_names=snapshot.file_names[: -len(names)])
+    )
+
+    scenario.run_until(lambda: wiped.raft.applied_index > 0)
+
+    assert set(names) <= set(wiped.files)
+    assert CHUNK_BYTES < max(sizes) < CHUNK_BYTES + 1000 < len(wiped.files["raft-manifest"])
+
+
+def test_leader_asks_its_application_to_replace_a_damaged_file() -> None:
+    scenario = create_idle_scenario()
+    leader, wiped, _ = scenario.list_nodes_leader_first()
+    damaged_names: set[str] = set()
+    leader.raft._snapshot_store.request_repair = damaged_names.add
+    name = leader.application.state.file_names[0]
+    leader.files[name] = bytes(len(leader.files[name]))
+    wiped.wipe_disk()
+    wiped.start()
+
+    scenario.run_until(lambda: damaged_names)
+
+    assert (damaged_names, wiped.raft.applied_index) == ({name}, 0)
+    scenario.start_load()
+    scenario.run_until(lambda: wiped.raft.applied_index > 0)
+    assert leader.failure is None
