@@ -20,6 +20,7 @@ import structlog
 # Each module has `run_random_scenario(seed) -> Counter`, which raises on a violation.
 MODULE_BY_SCENARIO = {
     "raft": "tests.raft.scenario",
+    "fencing": "tests.raft.fencing_scenario",
     "reservations": "tests.reservations.simulation.scenario",
     "rounds": "tests.rounds.simulated_log",
     "operators": "tests.rounds.simulation.scenario",

@@ -34,6 +34,17 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} reaches no leader."}
+      - alert: CeriseNeedsResumption
+        expr: cerise_raft_needs_resumption == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Start the absent peers of {{ $labels.instance }}, or run `cerise node resume`."
+      - alert: CeriseClockWrong
+        expr: abs(cerise_raft_clock_error_seconds) > 10
+        labels: {severity: critical}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is {{ $value }} s ahead of log time."
       - alert: CeriseFrequentElections
         expr: increase(cerise_raft_elections_total[10m]) > 5
         labels: {severity: warning}

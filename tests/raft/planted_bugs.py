@@ -8,7 +8,8 @@ from typing import Any
 
 import pytest
 
-from cerise.raft import election, quorum
+from cerise.raft import election, fencing, quorum, resumption
+from cerise.raft.clock import LogClock
 from cerise.raft.core import RaftCore
 from cerise.raft.election import Campaign
 from cerise.raft.follower import Follower
@@ -72,14 +73,14 @@ def skip_recovery(monkeypatch: pytest.MonkeyPatch) -> None:
 
 
 def count_recovering_acknowledgements(monkeypatch: pytest.MonkeyPatch) -> None:
-    mutate_function(monkeypatch, Leader.handle_response, "not message.is_recovering", "True")
+    mutate_function(monkeypatch, Leader._admit_member, "= not message.is_recovering", "= True")
 
 
 def count_recovering_votes(monkeypatch: pytest.MonkeyPatch) -> None:
-    def tally_votes(votes: Any, slot: int, member_count: int, log: RaftLog) -> Any:
-        victory = quorum.tally_votes(votes, slot, member_count, log)
+    def tally_votes(votes: Any, slot: int, member_count: int, log: RaftLog, nonces: Any) -> Any:
+        victory = quorum.tally_votes(votes, slot, member_count, log, nonces)
         is_majority = 2 * len(votes) > member_count and log.last_index > 0
-        return victory or (quorum.Victory.MAJORITY if is_majority else None)
+        return victory or (quorum.Victory() if is_majority else None)
 
     monkeypatch.setattr(election, "tally_votes", tally_votes)
 
@@ -95,7 +96,7 @@ def ignore_voter_nonce(monkeypatch: pytest.MonkeyPatch) -> None:
 
 
 def trust_unverified_disks(monkeypatch: pytest.MonkeyPatch) -> None:
-    mutate_function(monkeypatch, quorum.tally_votes, "DiskState.FORCED in disk_states", "True")
+    mutate_function(monkeypatch, quorum.tally_votes, "vote.disk_state is DiskState.FORCED", "True")
 
 
 def read_without_quorum(monkeypatch: pytest.MonkeyPatch) -> None:
@@ -104,7 +105,7 @@ def read_without_quorum(monkeypatch: pytest.MonkeyPatch) -> None:
 
 
 def use_leader_clock(monkeypatch: pytest.MonkeyPatch) -> None:
-    old = "self._compute_majority_time_ms()"
+    old = "state.clock.get_time_ms(state.now)"
     mutate_function(monkeypatch, Leader.append_entry, old, "state.wall_time_ms")
 
 
@@ -122,3 +123,77 @@ def keep_overwritten_entries_on_replay(monkeypatch: pytest.MonkeyPatch) -> None:
     mutate_function(
         monkeypatch, RaftLog.replay_write, "self.truncate(write.previous_index)", "pass"
     )
+
+
+def follow_majority_clock_step(monkeypatch: pytest.MonkeyPatch) -> None:
+    old = "self._disagreement = majority_ms, now"
+    mutate_function(monkeypatch, LogClock.compare_wall_clocks, old, "self._step_clock(majority_ms)")
+
+
+def trust_clocks_after_restart(monkeypatch: pytest.MonkeyPatch) -> None:
+    mutate_function(monkeypatch, LogClock.compare_wall_clocks, "log_time_ms == 0", "True")
+
+
+def rely_on_uncommitted_fence(monkeypatch: pytest.MonkeyPatch) -> None:
+    mutate_function(monkeypatch, fencing.is_fence_committed, "state.commit_index", "log.last_index")
+
+
+def rely_on_fence_after_restart(monkeypatch: pytest.MonkeyPatch) -> None:
+    mutate_function(monkeypatch, fencing.find_fenced_slot, "state.is_recovering or ", "")
+
+
+def keep_fence_until_rejoin_commits(monkeypatch: pytest.MonkeyPatch) -> None:
+    def is_fence_committed(state: MemberState, slot: int) -> bool:
+        return (slot, fencing.FENCED_NONCE) in state.log.get_position(state.commit_index).nonces
+
+    monkeypatch.setattr(fencing, "is_fence_committed", is_fence_committed)
+
+
+def end_fence_by_election(monkeypatch: pytest.MonkeyPatch) -> None:
+    new = "{vote.fenced_slot for vote in votes if len(votes) < member_count}"
+    mutate_function(monkeypatch, quorum.tally_votes, "{vote.fenced_slot for vote in votes}", new)
+
+
+def rely_on_fence_after_unfenced_vote(monkeypatch: pytest.MonkeyPatch) -> None:
+    mutate_function(monkeypatch, fencing.find_fenced_slot, "state.unfenced_vote_term", "0")
+
+
+def keep_counting_fenced_member(monkeypatch: pytest.MonkeyPatch) -> None:
+    mutate_function(monkeypatch, Leader._fence_absent_member, "absent.is_voter = False", "pass")
+
+
+def admit_recovered_member(monkeypatch: pytest.MonkeyPatch) -> None:
+    mutate_function(
+        monkeypatch, Leader._admit_member, "elif not message.is_recovering", "elif False"
+    )
+
+
+def elect_fenced_candidate(monkeypatch: pytest.MonkeyPatch) -> None:
+    old = "log.is_admitted(vote.slot, vote.nonce)"
+    mutate_function(monkeypatch, quorum.tally_votes, old, f"(vote.slot == candidate_slot or {old})")
+
+
+def let_fence_elect_fenced_member(monkeypatch: pytest.MonkeyPatch) -> None:
+    mutate_function(monkeypatch, quorum.tally_votes, "candidate_slot not in fenced_slots", "True")
+
+
+def admit_member_that_lacks_its_fence(monkeypatch: pytest.MonkeyPatch) -> None:
+    mutate_function(monkeypatch, Leader._admit_member, "message.match_index >= fence_index", "True")
+
+
+def resume_without_operator(monkeypatch: pytest.MonkeyPatch) -> None:
+    mutate_function(monkeypatch, quorum.tally_votes, "nonce in vouched_nonces", "log.last_index")
+
+
+def vouch_for_later_incarnations(monkeypatch: pytest.MonkeyPatch) -> None:
+    mutate_function(monkeypatch, quorum.tally_votes, "nonce in vouched_nonces", "vouched_nonces")
+
+
+def vouch_for_unverified_disks(monkeypatch: pytest.MonkeyPatch) -> None:
+    for function, owner in (
+        (quorum.tally_votes, "vote"),
+        (resumption.list_resumable_nonces, "peer"),
+    ):
+        mutate_function(
+            monkeypatch, function, f"{owner}.disk_state is DiskState.ESTABLISHED", f"{owner}.nonce"
+        )

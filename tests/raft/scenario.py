@@ -110,12 +110,21 @@ def run_random_scenario(seed: int) -> Counter[str]:
         member_count=5 if seed % 2 else 3,
         snapshot_interval=(7, 30, NO_SNAPSHOTS)[seed % 3],
         file_size=(0, 100, 100, 100, 100, 100, 2 * CHUNK_BYTES + 1)[seed % 7] if seed % 3 else 50,
-        options=_LARGE_WINDOW_OPTIONS if seed // 18 % 2 else SIMULATION_OPTIONS,
+        options=dataclasses.replace(
+            _LARGE_WINDOW_OPTIONS if seed // 18 % 2 else SIMULATION_OPTIONS,
+            fence_after_silence_seconds=0.0,
+        ),
         deferral_probability=0.03 if seed % 5 == 2 else 0.0,
     )
     scenario.start_load(mean_gap_seconds=0.008)
     faults = RandomFaults(scenario.simulation, mean_gap_seconds=(0.03, 0.1, 0.2)[seed // 6 % 3])
-    faults.run(2.0)
+    return run_with_faults(scenario, faults, 2.0)
+
+
+def run_with_faults(
+    scenario: Scenario, faults: RandomFaults, duration_seconds: float
+) -> Counter[str]:
+    faults.run(duration_seconds)
     faults.heal()
     scenario.check_progress()
     checker = scenario.group.checker

@@ -119,7 +119,7 @@ def test_snapshots_bound_the_log_and_the_files() -> None:
         assert len(node.files) == 5
 
 
-def test_second_restart_stops_three_members_until_the_first_is_back() -> None:
+def test_two_simultaneous_crashes_stop_three_members_until_both_are_back() -> None:
     scenario = Scenario()
     _, absent, restarted = scenario.list_nodes_leader_first()
     absent.crash()

@@ -10,43 +10,15 @@ import pytest
 from cerise.raft.messages import Append, VoteRequest, VoteResponse
 from tests.raft import planted_bugs
 from tests.raft.scenario import Scenario
+from tests.raft.scripting import (
+    end_term,
+    finish_scenario,
+    hold_also,
+    is_vote_message,
+    permit_campaigns,
+)
 from tests.simulation.events import InvariantError
 from tests.simulation.network import Packet
-from tests.simulation.node import SimulatedNode
-
-
-def is_vote_message(packet: Packet, kind: type[VoteRequest | VoteResponse]) -> bool:
-    return isinstance(packet.message, kind) and not packet.message.is_pre_vote
-
-
-def permit_campaigns(scenario: Scenario, *candidates: SimulatedNode) -> None:
-    """Let only `candidates` pass a pre-vote, and deliver everything else."""
-    names = {node.name for node in candidates}
-    scenario.network.should_hold = lambda packet: (
-        isinstance(packet.message, VoteRequest) and packet.source not in names
-    )
-
-
-def hold_also(scenario: Scenario, should_hold: Callable[[Packet], bool]) -> None:
-    previous = scenario.network.should_hold
-    assert previous is not None
-    scenario.network.should_hold = lambda packet: previous(packet) or should_hold(packet)
-
-
-def end_term(scenario: Scenario, leader: SimulatedNode) -> None:
-    """Make the group leaderless without restarting anybody."""
-    scenario.network.should_hold = lambda _packet: True
-    scenario.run_until(lambda: not leader.raft.is_leader)
-    scenario.run_for(0.1)
-    scenario.network.held_packets.clear()
-
-
-def finish_scenario(scenario: Scenario) -> None:
-    scenario.network.heal()
-    for node in scenario.nodes:
-        node.resume()
-        node.start()
-    scenario.check_progress()
 
 
 def run_stale_leader_restores_wiped_member() -> None:
@@ -169,7 +141,30 @@ def run_wiped_majority_outvotes_old_disk() -> None:
     assert scenario.group.get_leader() is None
 
 
+def run_deposed_leader_overwrites_acknowledged_entry() -> None:
+    """C acknowledges B's first entry, and then gets A's entry of the previous term."""
+    scenario = Scenario()
+    a, b, c = scenario.list_nodes_leader_first()
+    scenario.network.should_hold = lambda packet: packet.source == a.name
+    a.application.propose(b"overwriting")
+    scenario.run_for(0.005)
+    delayed_appends = [p for p in scenario.network.held_packets if p.destination == c.name]
+    a.pause()
+    scenario.network.isolate([a.name])
+    permit_campaigns(scenario, b)
+    scenario.run_until(lambda: b.raft.is_leader)
+    scenario.network.heal()
+    scenario.network.isolate([b.name])
+    scenario.network.deliver_packets(delayed_appends)
+    a.resume()
+    scenario.run_for(1.0)
+
+    finish_scenario(scenario)
+    assert not scenario.is_committed(b"overwriting")
+
+
 TRAPS = [
+    (run_deposed_leader_overwrites_acknowledged_entry, planted_bugs.ignore_term_of_append),
     (run_stale_leader_restores_wiped_member, planted_bugs.count_recovering_acknowledgements),
     (run_wiped_candidate_reuses_votes, planted_bugs.ignore_candidate_nonce),
     (run_wiped_voter_grants_delayed_request, planted_bugs.ignore_voter_nonce),

@@ -31,8 +31,9 @@ def test_same_seed_gives_same_run() -> None:
         planted_bugs.skip_recovery,
         planted_bugs.read_without_quorum,
         planted_bugs.use_leader_clock,
+        planted_bugs.follow_majority_clock_step,
+        planted_bugs.trust_clocks_after_restart,
         planted_bugs.let_log_time_decrease,
-        planted_bugs.ignore_term_of_append,
     ],
 )
 def test_random_faults_catch_planted_bug(

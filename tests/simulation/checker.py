@@ -21,6 +21,8 @@ class SafetyChecker:
         # By (epoch, term): the leader's slot and nonce.
         self.leaders: dict[tuple[int, int], tuple[int, int]] = {}
         self.counts: Counter[str] = Counter()
+        # How far log time may be ahead. Only wrong clocks that are within a tolerance raise it.
+        self.max_time_error_ms = 0
         # The term of the member that first applied the last entry.
         self._commit_term = 0
 
@@ -33,6 +35,11 @@ class SafetyChecker:
                 raise InvariantError(f"{node.name} is the second leader of term {term}")
             return
         self.leaders[key] = node.slot, state.nonce
+        founder_count = sum(
+            admission.is_unanimous and admission.log_index == node.raft.core.leader.first_index
+            for admission in state.log.admission_by_slot.values()
+        )
+        self.counts["recoveries_without_every_member"] += 0 < founder_count < len(self._nodes)
         if self.entries and term > self._commit_term:
             last = self.entries[-1]
             if last.log_index > state.log.base.log_index and (
@@ -55,8 +62,8 @@ class SafetyChecker:
             raise InvariantError(f"entry {entry.log_index} is applied before a majority synced it")
         if self.entries and entry.time_ms < self.entries[-1].time_ms:
             raise InvariantError(f"log time decreases at entry {entry.log_index}")
-        if sum(other.max_wall_time_ms >= entry.time_ms for other in self._nodes) < majority:
-            raise InvariantError(f"entry {entry.log_index} is ahead of a majority of the clocks")
+        if entry.time_ms > node.simulation.get_true_time_ms() + self.max_time_error_ms:
+            raise InvariantError(f"entry {entry.log_index} is ahead of the true time")
         self.entries.append(entry)
         self._commit_term = max(self._commit_term, node.raft.state.hard_state.term)
 

@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Callable, Collection
 
 from cerise.raft.member import RaftMember
+from cerise.raft.resumption import list_resumable_nonces, vouch_for_members
 from tests.simulation.disk import DiskImage
 from tests.simulation.node import SimulatedNode
 from tests.simulation.simulation import Group, Simulation
@@ -12,7 +13,7 @@ DAY_MS = 86_400_000
 
 
 class RandomFaults:
-    """Stays within the fault model: at most a minority of a group has lost data or a wrong clock.
+    """Stays within the fault model: at most a minority of a group has lost data.
 
     Each run enables a random subset of the fault kinds, so that rare combinations get their turn.
     """
@@ -22,12 +23,14 @@ class RandomFaults:
         simulation: Simulation,
         mean_gap_seconds: float = 0.1,
         excluded_kinds: Collection[str] = (),
+        required_kinds: Collection[str] = (),
     ) -> None:
         self._simulation = simulation
         self._random = simulation.random
         self._mean_gap_seconds = mean_gap_seconds
         self._old_disks: dict[str, list[DiskImage]] = {}
         self._stopping_member_by_name: dict[str, RaftMember] = {}
+        self._is_healed = False
         self.counts: Counter[str] = Counter()
         injectors: dict[str, Callable[[SimulatedNode], None]] = {
             "crash": self._crash_node,
@@ -41,17 +44,22 @@ class RandomFaults:
             "stalled_disk": self._stall_disk,
             "full_disk": self._fill_disk,
             "clock_jump": self._jump_clock,
+            "majority_clock_step": self._step_majority_clocks,
+            "second_restart": self._restart_second_member,
+            "resumption": self._resume_group,
             "partition": self._partition_group,
             "group_isolation": self._isolate_group,
             "lossy_network": self._degrade_network,
         }
         kinds = [kind for kind in injectors if kind not in excluded_kinds]
         self._kinds = self._random.sample(kinds, self._random.randint(len(kinds) // 3, len(kinds)))
+        self._kinds += required_kinds
         self._injectors = injectors
 
     def run(self, duration_seconds: float) -> None:
         """Advance the simulation while injecting faults. Some of them last until `heal`."""
         simulation = self._simulation
+        self._is_healed = False
         end_time = simulation.now + duration_seconds
         while simulation.now < end_time:
             gap_seconds = self._random.expovariate(1 / self._mean_gap_seconds)
@@ -67,6 +75,7 @@ class RandomFaults:
 
     def heal(self) -> None:
         """End every fault and start every node."""
+        self._is_healed = True
         self._simulation.network.heal()
         for node in self._simulation.nodes:
             node.is_disk_stalled = node.disk.is_full = False
@@ -145,6 +154,57 @@ class RandomFaults:
         if _is_minority([jumping_node], group):
             jumping_node.clock_offset_ms = self._random.choice([-DAY_MS, -5000, 5000, DAY_MS])
             self._undo_later(setattr, jumping_node, "clock_offset_ms", 0)
+            if jumping_node.clock_offset_ms == 5000 and "majority_clock_step" in self._kinds:
+                # Log time may follow this clock while the others are further off.
+                group.checker.max_time_error_ms = 5000
+
+    def _step_majority_clocks(self, _node: SimulatedNode) -> None:
+        # Wrong clocks in most groups would confirm each other.
+        nodes = self._simulation.groups[0].nodes
+        offset_ms = self._random.choice([-DAY_MS, DAY_MS // 24, 10 * DAY_MS])
+        stepped_count = self._random.randint(len(nodes) // 2 + 1, len(nodes))
+        if not nodes[0].group.options.confirms_own_clock:
+            for member in self._random.sample(nodes, stepped_count):
+                member.clock_offset_ms = offset_ms
+                self._undo_later(setattr, member, "clock_offset_ms", 0)
+            if self._random.random() < 0.3:
+                self._cut_group_power(nodes[0])
+
+    def _restart_second_member(self, node: SimulatedNode) -> None:
+        """Keep `node` away for long enough to be fenced, and meanwhile restart another member."""
+        network = self._simulation.network
+        absence_seconds = self._random.uniform(0.3, 1.2)
+        begin, end = self._random.choice(
+            [
+                (node.crash, node.start),
+                (node.pause, node.resume),
+                (lambda: network.isolate([node.name]), network.heal),
+                (lambda: network.partition([node.name], network.names, True), network.heal),
+            ]
+        )
+        begin()
+        self._simulation.call_later(absence_seconds, end)
+        for _ in range(self._random.randint(1, 3)):
+            restart = self._random.choice(
+                [self._crash_node, self._wipe_disk, self._restore_old_disk]
+            )
+            second = self._random.choice([n for n in node.group.nodes if n is not node])
+            delay_seconds = self._random.uniform(0.18, absence_seconds + 0.1)
+            self._simulation.call_later(delay_seconds, self._inject_unless_healed, restart, second)
+
+    def _inject_unless_healed(
+        self, inject: Callable[[SimulatedNode], None], node: SimulatedNode
+    ) -> None:
+        if not self._is_healed:
+            inject(node)
+
+    def _resume_group(self, node: SimulatedNode) -> None:
+        """Cut the group's power, keep `node` down, and let an operator resume the others."""
+        for member in node.group.nodes:
+            member.crash(is_power_loss=True)
+            self._simulation.call_later(0.7 if member is node else 0.02, member.start)
+        delay_seconds = self._random.uniform(0.1, 0.7)
+        self._simulation.call_later(delay_seconds, _vouch_if_true, node.group)
 
     def _partition_group(self, node: SimulatedNode) -> None:
         others = [name for name in node.group.node_names if name != node.name]
@@ -168,6 +228,20 @@ class RandomFaults:
         network.duplicate_probability = self._random.choice([0.0, 0.05, 0.3])
         network.delay_probability = self._random.choice([0.02, 0.2, 0.6])
         self._undo_later(network.heal)
+
+
+def _vouch_if_true(group: Group) -> None:
+    """Do what `cerise node resume` does, unless a disk is an old copy that looks established."""
+    if not any(node.has_lost_data for node in group.nodes):
+        for node in group.nodes:
+            if (
+                node.is_running
+                and node.raft.leader_slot is None
+                and list_resumable_nonces(node.raft.state)
+            ):
+                vouch_for_members(node.raft.state)
+                group.checker.counts["vouchers"] += 1
+                return
 
 
 def _is_minority(nodes: Collection[SimulatedNode], group: Group) -> bool:

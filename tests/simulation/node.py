@@ -47,7 +47,6 @@ class SimulatedNode:
         self.is_running = False
         self.is_paused = False
         self.clock_offset_ms = 0
-        self.max_wall_time_ms = 0
         # The time that a log write takes is drawn between half and twice this.
         self.sync_seconds = 0.0007
         self.is_disk_stalled = False
@@ -72,9 +71,7 @@ class SimulatedNode:
         return self.simulation.now
 
     def get_wall_time_ms(self) -> int:
-        time_ms = START_WALL_TIME_MS + int(1000 * self.simulation.now) + self.clock_offset_ms
-        self.max_wall_time_ms = max(self.max_wall_time_ms, time_ms)
-        return time_ms
+        return self.simulation.get_true_time_ms() + self.clock_offset_ms
 
     def get_steal_percent(self) -> int | None:
         return self.steal_percent

@@ -7,7 +7,7 @@ from cerise.raft.timing import RaftOptions
 from tests.simulation.checker import SafetyChecker
 from tests.simulation.events import EventQueue
 from tests.simulation.network import Endpoint, MessageHandler, Network
-from tests.simulation.node import SimulatedNode
+from tests.simulation.node import START_WALL_TIME_MS, SimulatedNode
 
 # Production timers, with limits so small that short runs read from disk and transfer snapshots.
 SIMULATION_OPTIONS = RaftOptions(
@@ -73,6 +73,9 @@ class Simulation(EventQueue):
         self.network = Network(self)
         self.groups: list[Group] = []
         self.nodes: list[SimulatedNode] = []
+
+    def get_true_time_ms(self) -> int:
+        return START_WALL_TIME_MS + int(1000 * self.now)
 
     def add_group(
         self,

@@ -13,10 +13,10 @@ from cerise.cli.common import format_option, format_table, print_result
 from cerise.cluster.admin_client import fetch_node_status
 from cerise.cluster.backup import BackupIndex, create_backup, restore_backup, verify_backup
 from cerise.cluster.preflight import run_preflight
-from cerise.cluster.recovery import recover_group
+from cerise.cluster.recovery import confirm_group_time, recover_group, resume_group
 from cerise.cluster.roles import load_role
 from cerise.config.layout import NodeDirectory
-from cerise.config.units import format_time, parse_duration_seconds
+from cerise.config.units import format_time, parse_duration_seconds, parse_time_seconds
 from cerise.errors import CeriseError, InputError, UnavailableError
 from cerise.runtime.process import run_node
 
@@ -115,17 +115,57 @@ def restore_node(backup: Path, directory: Path) -> None:
     _print_backup(restore_backup(backup, NodeDirectory(directory)), "Verified and restored")
 
 
+@command.command("confirm-time")
+@node_argument
+@click.argument("current_time", metavar="TIME")
+@format_option
+def confirm_time(directory: NodeDirectory, current_time: str) -> None:
+    """Tell the group of the node in DIRECTORY that it is now TIME, as its clocks show.
+
+    Take TIME, in RFC 3339, from an independent source. Time that is confirmed cannot be taken back.
+    """
+    time_seconds = parse_time_seconds(current_time)
+    confirm_group_time(directory, time_seconds)
+    time_text = format_time(time_seconds)
+    print_result(
+        {"confirmed": time_text}, lambda: f"The group follows the clocks that show {time_text}."
+    )
+
+
+@command.command("resume")
+@node_argument
+@format_option
+def resume_after_power_loss(directory: NodeDirectory) -> None:
+    """Let the group of the running node in DIRECTORY serve without its stopped members.
+
+    Nothing is deleted. Run it only if the absent members are stopped, not merely cut off, and no
+    running member's disk was rolled back to a copy, such as a snapshot of its machine.
+    """
+    has_resumed = resume_group(directory)
+    print_result(
+        {"resumed": has_resumed},
+        lambda: "The group has resumed." if has_resumed else "The group already has a leader.",
+    )
+
+
 @command.command("force-recover")
 @node_argument
 @click.option("--confirm", is_flag=True, help="Accept the loss. Without it, nothing is changed.")
+@click.option(
+    "--discard-log",
+    is_flag=True,
+    help="Set this disk's data aside too, and rebuild from the other regions alone. "
+    "For a region whose log time is ahead.",
+)
 @format_option
-def force_recovery(directory: NodeDirectory, confirm: bool) -> None:
+def force_recovery(directory: NodeDirectory, confirm: bool, discard_log: bool) -> None:
     """Restart a Raft group from this stopped node, after a majority of its disks were lost."""
-    report, peer_names = recover_group(directory, is_confirmed=confirm)
+    report, peer_names = recover_group(directory, is_confirmed=confirm, discard_log=discard_log)
     last_time = format_time(report.last_time_ms / 1000)
+    extent = "has ever acknowledged" if discard_log else "acknowledged later"
     loss = (
         f"This disk ends at term {report.last_term}, index {report.last_index}, written at "
-        f"{last_time}. Whatever the group acknowledged later is lost, except for the shifts that "
+        f"{last_time}. Whatever the group {extent} is lost, except for the shifts that "
         "other regions recorded. The lines that leave a recovered region take no new shifts until "
         "their owners repeat any later limits, closures and quotas, and run `cerise line confirm`."
     )

@@ -31,9 +31,15 @@ START_TIMEOUT_SECONDS = 300.0
 _STOP_TIMEOUT_SECONDS = 12.0
 _STREAM_TIMEOUT_SECONDS = 5.0
 _POLL_SECONDS = 0.05
+# While every Raft member runs, a node that has asked for an operator this long will not be ready.
+_ACTION_TIMEOUT_SECONDS = 15.0
 _LOG_TAIL_BYTES = 3000
 # Imports cost each node about a second of CPU time, so more nodes than this are forked.
 _MAX_SPAWNED_NODES_PER_CORE = 2
+
+
+class ActionRequiredError(UnavailableError):
+    """A node runs, but needs an operator to become ready."""
 
 
 class ProcessStatus(msgspec.Struct, frozen=True):
@@ -100,7 +106,8 @@ class LocalCluster:
     ) -> None:
         """Start the stopped nodes of `roles` (default: all) and return once they are ready.
 
-        On failure or interruption, the nodes that this call started are stopped again.
+        On failure or interruption, the nodes that this call started are stopped again, unless
+        one awaits an operator's command.
         """
         nodes = self.list_nodes(roles)
         if not nodes:
@@ -124,6 +131,8 @@ class LocalCluster:
             }:
                 self.wait_for_leader(region_index, role, timeout_seconds)
             self._wait_for_streams([node for node in nodes if node.role is Role.REPLICA])
+        except ActionRequiredError:
+            raise
         except BaseException:
             self._wait_for_launchers()
             self._signal_and_wait([node.name for node in stopped_nodes], signal.SIGKILL)
@@ -223,7 +232,12 @@ class LocalCluster:
         deadline = time.monotonic() + timeout_seconds
         all_names = list(names)
         for name in all_names:
-            while not self.get_node_status(name).get("ready"):
+            action_time = time.monotonic()
+            while not (status := self.get_node_status(name)).get("ready"):
+                if not (status.get("action") and self._have_raft_members_loaded()):
+                    action_time = time.monotonic()
+                elif time.monotonic() - action_time > _ACTION_TIMEOUT_SECONDS:
+                    raise ActionRequiredError(f"node {name} is not ready: {status['action']}")
                 for other_name in all_names:
                     if self.get_pid(other_name) is None:
                         raise CeriseError(
@@ -235,6 +249,10 @@ class LocalCluster:
                         + self._read_log_tail(name)
                     )
                 time.sleep(_POLL_SECONDS)
+
+    def _have_raft_members_loaded(self) -> bool:
+        nodes = [node for node in self.list_nodes(RAFT_ROLES) if self.get_pid(node.name)]
+        return all("has_leader" in self.get_node_status(node.name) for node in nodes)
 
     def _wait_for_streams(self, replicas: list[Node]) -> None:
         """Let the leaders reach each other, or the first shifts would be refused.

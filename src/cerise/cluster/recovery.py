@@ -1,21 +1,60 @@
-"""Forced recovery of a Raft group from one node's disk."""
+"""Commands that bring a Raft group back: confirming its time, resuming it, forcing a recovery."""
 
 import asyncio
 import contextlib
+import time
 
+import msgspec
+
+from cerise.cluster.admin_client import fetch_node_status
 from cerise.cluster.roles import RAFT_ROLES, get_group_key
 from cerise.config.alliance import Node, Role
 from cerise.config.layout import NodeDirectory
 from cerise.errors import AuthorizationError, InputError, UnavailableError
+from cerise.identity.tls import get_node_identity
 from cerise.raft.force_recovery import force_recover
 from cerise.raft.inspection import StorageReport
+from cerise.raft.operator_calls import OPERATOR_CALL_METHOD, ConfirmTime, OperatorCall, Resume
 from cerise.runtime.context import NodeContext
 from cerise.runtime.gossip import install_update, pull_update
 from cerise.runtime.lock import check_data_owner, lock_node_directory
+from cerise.transport import open_connection
+
+_CALL_TIMEOUT_SECONDS = 5.0
+_RESUME_TIMEOUT_SECONDS = 30.0
+_POLL_SECONDS = 0.05
+
+
+def confirm_group_time(directory: NodeDirectory, time_seconds: float) -> None:
+    """Tell the leader of the node's group that the clocks that show `time_seconds` are right."""
+    context = NodeContext(directory)
+    call = ConfirmTime(int(1000 * time_seconds))
+    for member in _list_members(context):
+        with contextlib.suppress(UnavailableError):
+            asyncio.run(_call_member(context, member, call))
+            return
+    raise UnavailableError(f"the group of {context.node.name} has no leader; start its members")
+
+
+def resume_group(directory: NodeDirectory) -> bool:
+    """Have the running node's group elect a leader. Return False if it already had one."""
+    context = NodeContext(directory)
+    _list_members(context)
+    if asyncio.run(_call_member(context, context.node, Resume())):
+        return False
+    deadline = time.monotonic() + _RESUME_TIMEOUT_SECONDS
+    while not fetch_node_status(directory).get("has_leader"):
+        if time.monotonic() > deadline:
+            raise UnavailableError(
+                f"{context.node.name} has no leader after {_RESUME_TIMEOUT_SECONDS:g} s; "
+                "check that the other members still run, and repeat the command"
+            )
+        time.sleep(_POLL_SECONDS)
+    return True
 
 
 def recover_group(
-    directory: NodeDirectory, *, is_confirmed: bool
+    directory: NodeDirectory, *, is_confirmed: bool, discard_log: bool = False
 ) -> tuple[StorageReport, list[str]]:
     """Return what the stopped node holds and its peers' names, after a recovery if `is_confirmed`.
 
@@ -23,16 +62,39 @@ def recover_group(
     """
     context = NodeContext(directory)
     node = context.node
-    if node.role not in RAFT_ROLES:
-        raise InputError(f"{node.name} has no Raft log; pass a replica or an aggregator")
-    peers = [peer for peer in context.alliance.list_nodes(*get_group_key(node)) if peer != node]
+    peers = [peer for peer in _list_members(context) if peer != node]
+    if discard_log and node.role is not Role.REPLICA:
+        raise InputError(f"no other group can rebuild the log of {node.name}; omit --discard-log")
     with lock_node_directory(directory):
         check_data_owner(directory)
         if is_confirmed:
             asyncio.run(_check_peers_are_stopped(context, peers))
             asyncio.run(_install_latest_manifest(context))
-        report = force_recover(directory.raft_directory, is_dry_run=not is_confirmed)
+        report = force_recover(
+            directory.raft_directory, is_dry_run=not is_confirmed, discard_log=discard_log
+        )
     return report, [peer.name for peer in peers]
+
+
+def _list_members(context: NodeContext) -> list[Node]:
+    node = context.node
+    if node.role not in RAFT_ROLES:
+        raise InputError(f"{node.name} has no Raft log; pass a replica or an aggregator")
+    return context.alliance.list_nodes(*get_group_key(node))
+
+
+async def _call_member(context: NodeContext, member: Node, call: OperatorCall) -> bool:
+    identity = get_node_identity(context.alliance, member)
+    connection = await open_connection(
+        *context.get_address(member), identity, context.tls.peer_client
+    )
+    with contextlib.closing(connection):
+        result = await connection.call(
+            OPERATOR_CALL_METHOD,
+            msgspec.msgpack.encode(call),
+            timeout_seconds=_CALL_TIMEOUT_SECONDS,
+        )
+    return msgspec.msgpack.decode(result, type=bool)
 
 
 async def _install_latest_manifest(context: NodeContext) -> None:

@@ -19,11 +19,13 @@ from cerise.raft.messages import (
     VoteResponse,
 )
 from cerise.raft.quorum import Victory
+from cerise.raft.resumption import list_resumable_nonces
 from cerise.raft.state import MemberState
 from cerise.raft.timing import LEADER_LEASE_FRACTION
 
 _FIRST_ATTEMPT_JITTER = 0.2
 _RETRY_JITTER = 1.0
+_RESUMPTION_ATTEMPT_COUNT = 10
 
 
 class RaftCore:
@@ -65,6 +67,8 @@ class RaftCore:
         if message.nonce in state.log.superseded_nonces and type(message) is not Append:
             state.outbox.append((message.slot, NonceSuperseded(*state.get_header(), message.nonce)))
             return False
+        contact = state.contact_by_slot[message.slot]
+        contact.contact_time, contact.nonce = state.now, message.nonce
         if self._silent_leader is not None and self._silent_leader[0] == message.nonce:
             state.detector.record_false_alarm(state.now, state.now - self._silent_leader[1])
             self._silent_leader = None
@@ -91,6 +95,7 @@ class RaftCore:
             else:
                 self._handle_vote_request(message)
         elif type(message) is VoteResponse:
+            contact.disk_state = message.disk_state
             if self.campaign is not None:
                 self.campaign.handle_response(message)
         elif type(message) is SnapshotOffer:
@@ -102,6 +107,7 @@ class RaftCore:
 
     def handle_disconnect(self, slot: int) -> None:
         """React to a reset connection, which usually means that the peer's process has ended."""
+        self.state.contact_by_slot[slot].record_disconnect(self.state.now)
         if self.leader is not None:
             self.leader.handle_disconnect(slot)
         elif slot == self.leader_slot:
@@ -122,7 +128,9 @@ class RaftCore:
         """Run check-quorum, or start a pre-vote after the election timeout."""
         state = self.state
         if self.leader is not None:
-            if not self.leader.may_continue():
+            if self.leader.may_continue():
+                self.leader.check_members()
+            else:
                 self.step_down()
         elif state.now >= self._election_deadline:
             # Another attempt cannot succeed before the previous vote is on disk.
@@ -147,6 +155,19 @@ class RaftCore:
         if self.follower is not None:
             self.follower.send_response()
         return self._election_deadline
+
+    def is_stop_pending(self) -> bool:
+        """Whether a stopping member should stay until an absent member is fenced."""
+        if self.leader is not None:
+            return self.leader.is_fence_pending
+        follower = self.follower
+        return follower is not None and self.leader_slot is not None and follower.is_fence_pending
+
+    def needs_resumption(self) -> bool:
+        """Whether elections keep failing although `vouch_for_members` would let one succeed."""
+        return self._attempt_count >= _RESUMPTION_ATTEMPT_COUNT and bool(
+            list_resumable_nonces(self.state)
+        )
 
     def step_down(self) -> None:
         self._abandon_role()
@@ -181,6 +202,7 @@ class RaftCore:
                 )
             follower = self.follower = Follower(state, message.slot)
             self._leader_nonce = message.nonce
+            state.vouched_nonces = ()
         elif state.now - follower.contact_time > state.options.election_timeout_seconds / 2:
             state.detector.record_stall(state.now, state.now - follower.contact_time)
         follower.contact_time = state.now
@@ -205,6 +227,8 @@ class RaftCore:
         state = self.state
         is_granted = not self._has_live_leader()
         if is_granted:
+            if state.nonce in request.vouched_nonces:
+                state.vouched_nonces = request.vouched_nonces
             is_granted = election.is_log_current(state, request)
             campaign = self.campaign
             # Ranks apply only to the first attempt: in a partial partition the best-ranked member
@@ -257,6 +281,7 @@ class RaftCore:
         if state.is_recovering:
             state.finish_recovery()
         self.campaign = None
+        state.vouched_nonces = ()
         self.leader = Leader(state, victory, votes)
         self.leader_slot = state.slot
         self._attempt_count = self._leaderless_term_count = 0

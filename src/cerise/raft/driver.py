@@ -202,8 +202,10 @@ class RaftDriver:
         deadline = time.monotonic() + _STOP_TIMEOUT_FACTOR * self._options.election_timeout_seconds
         # The successor may need this member's vote. Without a connected majority there is none.
         while (
-            was_leader
-            and member.leader_slot in (own_slot, None)
+            (
+                member.core.is_stop_pending()
+                or (was_leader and member.leader_slot in (own_slot, None))
+            )
             and len(self._connections) >= len(self._peers) / 2 > 0
             and time.monotonic() < deadline
         ):

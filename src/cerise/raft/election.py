@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from cerise.raft.fencing import find_fenced_slot
 from cerise.raft.messages import VoteRequest, VoteResponse
 from cerise.raft.quorum import Victory, tally_votes
 from cerise.raft.state import MemberState
@@ -10,6 +11,10 @@ from cerise.raft.state import MemberState
 def create_vote_response(
     state: MemberState, is_pre_vote: bool, is_granted: bool, candidate_nonce: int
 ) -> VoteResponse:
+    # An operator may resume the group with the fenced member.
+    fenced_slot = None if state.vouched_nonces else find_fenced_slot(state)
+    if fenced_slot is None and not is_pre_vote:
+        state.unfenced_vote_term = state.hard_state.term
     return VoteResponse(
         *state.get_header(),
         is_pre_vote,
@@ -18,6 +23,8 @@ def create_vote_response(
         state.is_recovering,
         state.hard_state.disk_state,
         state.wall_time_ms,
+        state.clock.get_time_ms(state.now),
+        fenced_slot,
     )
 
 
@@ -76,6 +83,7 @@ class Campaign:
             state.log.last_index,
             state.log.last_term,
             self._nonce_by_slot.get(slot, 0),
+            state.vouched_nonces,
         )
         state.outbox.append((slot, request))
 
@@ -94,4 +102,6 @@ class Campaign:
         # The requests leave before the candidate's own vote is durable; the win must wait for it.
         if not self.is_pre_vote and not state.is_hard_state_durable:
             return None
-        return tally_votes(self.granted_by_slot, state.slot, state.member_count, state.log)
+        return tally_votes(
+            self.granted_by_slot, state.slot, state.member_count, state.log, state.vouched_nonces
+        )

@@ -14,6 +14,7 @@ class Follower:
         self._state = state
         self.leader_slot = leader_slot
         self.contact_time = state.now
+        self.is_fence_pending = False
         # Entries up to here equal the leader's. Later ones may be left over from an older term.
         self._verified_index = state.commit_index
         self._generation = 0
@@ -36,7 +37,9 @@ class Follower:
         ):
             self._is_response_due = True
         self._generation = message.generation
+        self.is_fence_pending = message.is_fence_pending
         state.replicated_index = message.replicated_index
+        state.clock.follow_clock(state.now, message.clock_time_ms, message.clock_step_count)
         self._read_sequence = max(self._read_sequence, message.read_sequence)
 
         log_index = message.previous_index

@@ -26,11 +26,14 @@ def create_forced_state(hard_state: HardState, now_seconds: float) -> HardState:
     return replace(hard_state, epoch=epoch, disk_state=DiskState.FORCED)
 
 
-def force_recover(path: Path, *, is_dry_run: bool = False) -> StorageReport:
+def force_recover(
+    path: Path, *, is_dry_run: bool = False, discard_log: bool = False
+) -> StorageReport:
     """Declare the stopped member's directory `path` authoritative, and return what it holds.
 
     Whatever the group acknowledged after `last_index` is lost. Every other slot must then start
-    with an empty directory; the group elects a leader once all of them run.
+    with an empty directory; the group elects a leader once all of them run. With `discard_log`
+    the log and the snapshot are set aside, and the new epoch starts empty.
     """
     directory = MemberDirectory(path)
     check_log_exists(directory)
@@ -46,6 +49,9 @@ def force_recover(path: Path, *, is_dry_run: bool = False) -> StorageReport:
         if is_dry_run:
             return report
         hard_state = create_forced_state(hard_state, time.time())
+        if discard_log:
+            directory.quarantine_paths(sorted(directory.log_directory.iterdir()))
+            directory.quarantine_files()
         # No peer will replace what was set aside, so the end of recovery must not delete it.
         if directory.quarantine_directory.exists():
             directory.quarantine_directory.rename(path / f"damaged-before-{hard_state.epoch}")

@@ -6,6 +6,8 @@ Both sides are sans-I/O, so the socket driver and the simulator run the same app
 from collections.abc import Callable, Sequence
 from typing import NamedTuple, Protocol
 
+from cerise.raft.clock import ClockState, LogClock
+
 
 class Entry(NamedTuple):
     """A committed log entry. Raft's own entries reach the application with an empty `payload`."""
@@ -45,6 +47,12 @@ class RaftHandle(Protocol):
     @property
     def epoch(self) -> int:
         """The group epoch, which a forced recovery raises."""
+
+    @property
+    def clock(self) -> LogClock:
+        """The source of log time. A leader's application confirms its steps."""
+
+    def get_clock_state(self) -> ClockState: ...
 
     def request_proposal(self) -> None:
         """Have `Application.take_proposal` called as soon as the log can take another entry."""

@@ -3,8 +3,17 @@
 from collections import deque
 from collections.abc import Mapping, Sequence
 
+from cerise.raft import fencing
 from cerise.raft.log import get_record_size, take_records
-from cerise.raft.messages import Append, AppendResponse, Record, TimeoutNow, VoteResponse
+from cerise.raft.messages import (
+    FENCED_NONCE,
+    Append,
+    AppendResponse,
+    NonceSuperseded,
+    Record,
+    TimeoutNow,
+    VoteResponse,
+)
 from cerise.raft.quorum import Victory, compute_majority_value
 from cerise.raft.state import MemberState
 
@@ -12,6 +21,7 @@ from cerise.raft.state import MemberState
 _QUORUM_TIMEOUT_FACTOR = 3
 # Whatever its window, a follower may catch up this many times as fast as the log grows.
 _CATCH_UP_RATE_FACTOR = 2
+_CLOCK_CHECK_SECONDS = 0.1
 
 
 class Progress:
@@ -42,7 +52,6 @@ class Progress:
         self.sent_read_sequence = 0
         self.read_sequence = 0
         self.contact_time = now
-        self.wall_time_ms = 0
 
     def rewind(self, next_index: int) -> None:
         """Abandon what is in flight and probe at `next_index`."""
@@ -66,9 +75,16 @@ class Leader:
             slot: Progress(slot, self.first_index, state.now) for slot in state.peer_slots
         }
         self._followers = list(self.progress_by_slot.values())
-        for progress in self._followers:
-            if progress.slot in votes:
-                progress.wall_time_ms = votes[progress.slot].wall_time_ms
+        for vote in votes.values():
+            state.clock.record_wall_time(state.now, vote.slot, vote.wall_time_ms)
+            if state.clock.get_time_ms(state.now) == 0:
+                state.clock.follow_clock(state.now, vote.clock_time_ms, 0)
+        self._check_clock()
+        self.is_fence_pending = any(
+            state.log.is_admitted(slot, FENCED_NONCE) for slot in state.peer_slots
+        )
+        # Check-quorum waits for these voters even while they catch up.
+        self._founding_nonces = {nonce for _, nonce in victory.admitted_nonces}
         self._start_time = self._quorum_time = state.now
         self.read_sequence = 0
         self._resignation_deadline: float | None = None
@@ -76,19 +92,13 @@ class Leader:
         # A transfer waits until the deadline for one of these to acknowledge the last entry.
         self._preferred_successors: list[Progress] = []
         self._preference_deadline: float | None = None
-        if victory is Victory.UNANIMOUS:
-            nonces = tuple((slot, votes[slot].nonce) for slot in sorted(votes))
-            self.append_entry(b"", nonces, is_unanimous=True)
-        elif state.log.is_admitted(state.slot, state.nonce):
-            self.append_entry(b"")
-        else:
-            self.append_entry(b"", ((state.slot, state.nonce),))
+        self.append_entry(b"", victory.admitted_nonces, bool(victory.admitted_nonces))
 
     def append_entry(
         self, payload: bytes, nonces: tuple[tuple[int, int], ...] = (), is_unanimous: bool = False
     ) -> None:
         state = self._state
-        time_ms = max(state.log.last_time_ms, self._compute_majority_time_ms())
+        time_ms = max(state.log.last_time_ms, state.clock.get_time_ms(state.now))
         record = Record(state.hard_state.term, time_ms, payload, nonces, is_unanimous)
         state.log.append(record)
         for progress in self._followers:
@@ -105,14 +115,12 @@ class Leader:
             progress.nonce = message.nonce
             progress.match_index = progress.read_sequence = 0
             progress.is_voter = False
-            if not log.is_admitted(message.slot, message.nonce):
-                self.append_entry(b"", ((message.slot, message.nonce),))
-        if not message.is_recovering:
-            progress.is_voter = True
+        if not progress.is_voter:
+            self._admit_member(progress, message)
         progress.contact_time = state.now
         progress.is_fit_to_lead = message.is_fit_to_lead
         progress.steal_percent = message.steal_percent
-        progress.wall_time_ms = message.wall_time_ms
+        state.clock.record_wall_time(state.now, message.slot, message.wall_time_ms)
         progress.read_sequence = max(progress.read_sequence, message.read_sequence)
         if progress.match_index < message.match_index <= log.last_index:
             progress.match_index = message.match_index
@@ -235,7 +243,12 @@ class Leader:
         if self._resignation_deadline is not None and state.now > self._resignation_deadline:
             return False
         contact_times = sorted(
-            (p.contact_time for p in self._followers if p.is_voter), reverse=True
+            (
+                p.contact_time
+                for p in self._followers
+                if p.is_voter or p.nonce in self._founding_nonces
+            ),
+            reverse=True,
         )
         required_count = state.member_count // 2
         if required_count == 0:
@@ -243,6 +256,13 @@ class Leader:
         if len(contact_times) >= required_count:
             self._quorum_time = max(self._quorum_time, contact_times[required_count - 1])
         return state.now - self._quorum_time < self._get_quorum_timeout_seconds()
+
+    def check_members(self) -> None:
+        """Compare the members' clocks and fence an absent member. Call it at each timer."""
+        if self._state.now >= self._clock_check_time:
+            self._check_clock()
+        if self._state.member_count == fencing.FENCING_MEMBER_COUNT:
+            self._fence_absent_member()
 
     def extend_deadlines(self, duration_seconds: float) -> None:
         """Discount a time in which this process did not run and could not receive."""
@@ -329,10 +349,51 @@ class Leader:
     def _get_quorum_timeout_seconds(self) -> float:
         return _QUORUM_TIMEOUT_FACTOR * self._state.detector.get_timeout_seconds(self._state.now)
 
-    def _compute_majority_time_ms(self) -> int:
-        times_ms = [progress.wall_time_ms for progress in self._followers]
-        times_ms.append(self._state.wall_time_ms)
-        return compute_majority_value(times_ms)
+    def _check_clock(self) -> None:
+        state, clock = self._state, self._state.clock
+        self._clock_check_time = state.now + _CLOCK_CHECK_SECONDS
+        clock.record_wall_time(state.now, state.slot, state.wall_time_ms)
+        clock.compare_wall_clocks(state.now, state.log.last_time_ms)
+        if state.options.confirms_own_clock:
+            clock.confirm_by_readings(state.now, [clock.get_reading(state.now)])
+
+    def _admit_member(self, progress: Progress, message: AppendResponse) -> None:
+        """Take the next step by which a follower becomes a voter."""
+        state = self._state
+        if state.log.is_admitted(message.slot, message.nonce):
+            progress.is_voter = not message.is_recovering
+        elif not message.is_recovering:
+            # It would count before its Rejoin is committed, and so could bypass a fence.
+            state.outbox.append((message.slot, NonceSuperseded(*state.get_header(), message.nonce)))
+        else:
+            # A member that holds its fence can no longer recover by an earlier Rejoin. The fence
+            # also stays while the third member depends on it.
+            fence_index = state.log.fence_index_by_slot.get(message.slot)
+            if fence_index is None or (
+                message.match_index >= fence_index and any(p.is_voter for p in self._followers)
+            ):
+                self.append_entry(b"", ((message.slot, message.nonce),))
+
+    def _fence_absent_member(self) -> None:
+        state = self._state
+        absent, present = self._followers
+        if absent.contact_time > present.contact_time:
+            absent, present = present, absent
+        absence_time = state.now - (
+            fencing.ABSENCE_TIMEOUT_FACTOR * state.options.election_timeout_seconds
+        )
+        if state.log.is_admitted(absent.slot, FENCED_NONCE):
+            self.is_fence_pending = not fencing.is_fence_committed(state, absent.slot)
+            return
+        self.is_fence_pending = (
+            present.is_voter and absent.contact_time < absence_time < present.contact_time
+        )
+        if self.is_fence_pending and (
+            not (state.is_fit_to_lead and present.is_fit_to_lead)
+            or fencing.is_fence_due(state, absent.slot, state.now - absent.contact_time)
+        ):
+            absent.is_voter = False
+            self.append_entry(b"", ((absent.slot, FENCED_NONCE),))
 
     def _send_append(self, progress: Progress, records: list[Record], size: int) -> None:
         state = self._state
@@ -346,6 +407,9 @@ class Leader:
             self.read_sequence,
             records,
             state.replicated_index,
+            state.clock.get_time_ms(state.now),
+            state.clock.step_count,
+            self.is_fence_pending,
         )
         state.outbox.append((progress.slot, message))
         progress.send_time = state.now

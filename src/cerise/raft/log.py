@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from cerise.raft.messages import Count, DiskState, LogPosition, Record
+from cerise.raft.messages import FENCED_NONCE, Count, DiskState, LogPosition, Record
 
 # Counted for each entry besides its payload, so that limits in bytes also bound the entry count.
 RECORD_OVERHEAD_BYTES = 1024
@@ -234,6 +234,11 @@ class RaftLog:
             Admission(self.base.log_index, slot, nonce, False) for slot, nonce in self.base.nonces
         ] + self._admissions
         self.admission_by_slot = {admission.slot: admission for admission in admissions}
+        self.fence_index_by_slot = {
+            admission.slot: admission.log_index
+            for admission in admissions
+            if admission.nonce == FENCED_NONCE
+        }
         self.superseded_nonces = {admission.nonce for admission in admissions} - {
             admission.nonce for admission in self.admission_by_slot.values()
         }

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from functools import partial
 
 from cerise.errors import StorageError
+from cerise.raft.clock import ClockState, LogClock
 from cerise.raft.core import RaftCore
 from cerise.raft.entry_reader import EntryReader
 from cerise.raft.host import FileStore, Host, LogStore
@@ -101,6 +102,14 @@ class RaftMember:
     def epoch(self) -> int:
         return self.state.hard_state.epoch
 
+    @property
+    def clock(self) -> LogClock:
+        return self.state.clock
+
+    def get_clock_state(self) -> ClockState:
+        state = self.state
+        return state.clock.get_state(state.now, state.wall_time_ms, state.log.last_time_ms)
+
     def request_proposal(self) -> None:
         if not self._is_proposal_requested:
             self._is_proposal_requested = True
@@ -135,6 +144,9 @@ class RaftMember:
             is_recovering=state.is_recovering,
             is_disk_stalled=self._is_disk_stalled,
             disk_state=state.hard_state.disk_state.name.lower(),
+            needs_resumption=self.core.needs_resumption(),
+            clock_state=self.get_clock_state(),
+            clock_error_seconds=state.get_clock_error_ms() / 1000,
             epoch=self.epoch,
             term=self.term,
             last_index=self._log.last_index,

@@ -9,6 +9,8 @@ from cerise.errors import InputError
 
 MAX_ENTRY_BYTES = 16 << 20
 CHUNK_BYTES = 256 << 10
+# No incarnation draws this nonce, so a slot for which the log admits it counts toward nothing.
+FENCED_NONCE = 0
 FILE_NAME_PATTERN = r"\A[A-Za-z0-9_][A-Za-z0-9._-]{0,199}\Z"
 DECODE_ERRORS = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)
 
@@ -33,8 +35,9 @@ class Record(msgspec.Struct, array_like=True, frozen=True, gc=False, omit_defaul
     term: Count
     time_ms: Count
     payload: bytes = b""
-    # (slot, nonce) pairs that this entry admits: one for a Rejoin, all after a unanimous election.
+    # (slot, nonce) pairs that this entry admits: one for a Rejoin or a fence, or a winner's voters.
     nonces: tuple[tuple[Count, Count], ...] = ()
+    # The nonces are those of a winner's voters, which need not wait for the entry's commit.
     is_unanimous: bool = False
 
 
@@ -87,6 +90,8 @@ class VoteRequest(BaseMessage, tag=1, frozen=True):
     last_term: Count
     # The receiver's nonce as the pre-vote collected it, or 0.
     voter_nonce: Count
+    # The incarnations for whose disks an operator has vouched.
+    vouched_nonces: tuple[Count, ...] = ()
 
 
 class VoteResponse(BaseMessage, tag=2, frozen=True):
@@ -96,6 +101,10 @@ class VoteResponse(BaseMessage, tag=2, frozen=True):
     is_recovering: bool
     disk_state: DiskState
     wall_time_ms: Count
+    # The voter's log clock, or 0 while that is unknown.
+    clock_time_ms: Count = 0
+    # The slot whose fence proves that the voter has every committed entry.
+    fenced_slot: Count | None = None
 
 
 class Append(BaseMessage, tag=3, frozen=True):
@@ -110,6 +119,10 @@ class Append(BaseMessage, tag=3, frozen=True):
     records: list[Record]
     # Every member has the entries up to here, so nobody needs to retain them past a snapshot.
     replicated_index: Count = 0
+    clock_time_ms: Count = 0
+    clock_step_count: Count = 0
+    # A member is absent and has no committed fence, so a stopping follower should wait.
+    is_fence_pending: bool = False
 
 
 class AppendResponse(BaseMessage, tag=4, frozen=True):

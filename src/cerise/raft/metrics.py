@@ -12,6 +12,8 @@ _GAUGE_DESCRIPTIONS = {
     "is_leader": "1 if this member leads its group.",
     "is_recovering": "1 until this member has rejoined its group after a start.",
     "is_disk_stalled": "1 while a log write is overdue, as on a hung or full disk.",
+    "needs_resumption": "1 while the group needs its absent members or `cerise node resume`.",
+    "clock_error_seconds": "This machine's wall clock minus the group's log time.",
     "epoch": "0, or the epoch of the last forced recovery of the group.",
     "term": "The current term.",
     "commit_index": "The last log index known to be committed.",

@@ -7,6 +7,7 @@ from cerise.identity.tls import get_node_identity
 from cerise.raft.driver import RaftDriver, RaftPeer, initialize_storage
 from cerise.raft.exit_order import start_exit_threads
 from cerise.raft.metrics import RaftCollector
+from cerise.raft.operator_calls import describe_member, serve_operator_calls
 from cerise.raft.timing import WIDE_AREA_OPTIONS, RaftOptions
 from cerise.runtime.context import NodeContext
 from cerise.transport import Router
@@ -22,7 +23,7 @@ def create_driver(context: NodeContext, router: Router) -> RaftDriver:
         start_exit_threads()
         nodes = context.alliance.list_nodes(Role.REPLICA, context.node.region_index)
         options = replace(
-            RaftOptions(),
+            RaftOptions(confirms_own_clock=True),
             heartbeat_seconds=settings.heartbeat_ms / 1000,
             election_timeout_seconds=settings.election_timeout_ms / 1000,
         )
@@ -50,4 +51,7 @@ def create_driver(context: NodeContext, router: Router) -> RaftDriver:
 
     context.on_alliance_change(update_addresses)
     context.registry.register(RaftCollector(driver.member))
+    context.set_raft_status(lambda: describe_member(driver.member))
+    identities = [get_node_identity(context.alliance, node) for node in nodes]
+    serve_operator_calls(router, driver.member, identities)
     return driver

@@ -1,15 +1,16 @@
 """Quorum arithmetic and the rules by which a candidate wins."""
 
-import enum
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
+from dataclasses import dataclass
 
 from cerise.raft.log import RaftLog
 from cerise.raft.messages import DiskState, VoteResponse
 
 
-class Victory(enum.Enum):
-    MAJORITY = enum.auto()
-    UNANIMOUS = enum.auto()
+@dataclass(frozen=True)
+class Victory:
+    # The (slot, nonce) pairs that the winner's first entry admits, if it needed recovering voters.
+    admitted_nonces: tuple[tuple[int, int], ...] = ()
 
 
 def compute_majority_value(values: list[int]) -> int:
@@ -23,21 +24,26 @@ def tally_votes(
     candidate_slot: int,
     member_count: int,
     log: RaftLog,
+    vouched_nonces: Collection[int],
 ) -> Victory | None:
     """Decide an election or a pre-vote. `granted_by_slot` includes the candidate's own vote."""
     votes = granted_by_slot.values()
-    if not granted_by_slot[candidate_slot].is_recovering:
-        recovered_count = sum(
-            not vote.is_recovering
-            and (vote.slot == candidate_slot or log.is_admitted(vote.slot, vote.nonce))
-            for vote in votes
-        )
-        if 2 * recovered_count > member_count:
-            return Victory.MAJORITY
-    if len(votes) == member_count:
-        disk_states = [vote.disk_state for vote in votes]
-        if DiskState.FORCED in disk_states:
-            return Victory.UNANIMOUS
-        if 2 * disk_states.count(DiskState.ESTABLISHED) > member_count:
-            return Victory.UNANIMOUS
-    return None
+    recovered_slots = [
+        vote.slot
+        for vote in votes
+        if not vote.is_recovering and log.is_admitted(vote.slot, vote.nonce)
+    ]
+    if candidate_slot in recovered_slots and 2 * len(recovered_slots) > member_count:
+        return Victory()
+    nonces = tuple(sorted((vote.slot, vote.nonce) for vote in votes))
+    if fenced_slots := {vote.fenced_slot for vote in votes} - {None}:
+        # The voter relies on the fence until its own log ends it, so no election may.
+        nonces = tuple(item for item in nonces if item[0] not in fenced_slots)
+        has_won = len(nonces) == member_count - 1 and candidate_slot not in fenced_slots
+        return Victory(nonces) if has_won else None
+    established_nonces = [vote.nonce for vote in votes if vote.disk_state is DiskState.ESTABLISHED]
+    if len(votes) < member_count:
+        established_nonces = [nonce for nonce in established_nonces if nonce in vouched_nonces]
+    elif any(vote.disk_state is DiskState.FORCED for vote in votes):
+        return Victory(nonces)
+    return Victory(nonces) if 2 * len(established_nonces) > member_count else None

@@ -4,8 +4,10 @@ import random
 
 from msgspec.structs import replace
 
+from cerise.raft.clock import LogClock
 from cerise.raft.log import HardState, RaftLog
 from cerise.raft.messages import DiskState, Message
+from cerise.raft.peers import PeerContact
 from cerise.raft.timing import FailureDetector, RaftOptions
 
 
@@ -29,6 +31,12 @@ class MemberState:
         self.log = log
         self.random_source = random_source
         self.detector = FailureDetector(options)
+        self.clock = LogClock(member_count)
+        self.contact_by_slot = {other: PeerContact() for other in self.peer_slots}
+        # The last term in which this member's vote named no fenced slot.
+        self.unfenced_vote_term = 0
+        # Set by `cerise node resume`, until there is a leader.
+        self.vouched_nonces: tuple[int, ...] = ()
         self.now = now
         self.wall_time_ms = 0
         self.hard_state = hard_state
@@ -49,6 +57,11 @@ class MemberState:
     def get_header(self) -> tuple[int, int, int, int]:
         """Return the fields with which every message starts."""
         return self.hard_state.epoch, self.hard_state.term, self.slot, self.nonce
+
+    def get_clock_error_ms(self) -> int:
+        """Return how far the wall clock is ahead of the time that the next entry would get."""
+        log_time_ms = max(self.clock.get_time_ms(self.now), self.log.last_time_ms)
+        return self.wall_time_ms - log_time_ms if log_time_ms else 0
 
     def begin_recovery(self) -> None:
         """Become a new incarnation, which assumes that the disk may be an old copy."""

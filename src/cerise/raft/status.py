@@ -2,6 +2,8 @@
 
 import msgspec
 
+from cerise.raft.clock import ClockState
+
 
 class MemberStatus(msgspec.Struct, frozen=True):
     """A member's state for monitoring."""
@@ -11,6 +13,9 @@ class MemberStatus(msgspec.Struct, frozen=True):
     is_recovering: bool
     is_disk_stalled: bool
     disk_state: str
+    needs_resumption: bool
+    clock_state: ClockState
+    clock_error_seconds: float
     epoch: int
     term: int
     last_index: int

@@ -30,6 +30,12 @@ class RaftOptions:
     handover_steal_percent: int | None = 15
     # A term lasts this long first, which bounds the handovers while steal time moves around.
     steal_handover_delay_seconds: float = 10.0
+    # A member of a group of three is fenced after this long a silence, or sooner if its process
+    # ends or another member stops.
+    fence_after_silence_seconds: float = 30.0
+    # Whether the members are in different regions, so that their own wall clocks can confirm a
+    # clock step. Otherwise the application asks other groups.
+    confirms_own_clock: bool = False
     # Unanswered snapshot offers and chunk requests are repeated after this time.
     transfer_retry_seconds: float = 0.25
     max_message_bytes: int = 1 << 20
@@ -52,6 +58,7 @@ WIDE_AREA_OPTIONS = RaftOptions(
     commit_delay_seconds=0.0,
     disk_stall_seconds=5.0,
     handover_steal_percent=None,
+    confirms_own_clock=True,
     transfer_retry_seconds=1.0,
     catch_up_window_bytes=1 << 20,
     max_retained_bytes=64 << 20,

@@ -50,6 +50,7 @@ class NodeContext:
         self._alliance_callbacks: list[Callable[[Alliance], None]] = []
         self._is_ready: Callable[[], bool] = lambda: False
         self._get_role_status: Callable[[], Mapping[str, object]] = dict
+        self._get_raft_status: Callable[[], Mapping[str, object]] = dict
 
     @property
     def listen_host(self) -> str:
@@ -115,8 +116,12 @@ class NodeContext:
         """Whether peers and sites refuse new connections to this node."""
         return time.time() > self.certificate_expiry_seconds
 
+    def set_raft_status(self, get_status: Callable[[], Mapping[str, object]]) -> None:
+        """Add the fields that every Raft member has to /status."""
+        self._get_raft_status = get_status
+
     def is_ready(self) -> bool:
         return not (self.stop_event.is_set() or self.is_certificate_expired) and self._is_ready()
 
     def get_role_status(self) -> Mapping[str, object]:
-        return self._get_role_status()
+        return {**self._get_raft_status(), **self._get_role_status()}

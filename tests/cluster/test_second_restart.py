@@ -1,0 +1,61 @@
+"""A real region restarts replicas while another stays down."""
+
+import pytest
+
+from tests.cluster.shifts import TWO_REGIONS, create_client, request_shift
+from tests.support.clusters import (
+    format_topology,
+    run_cerise,
+    run_cerise_json,
+    run_cluster,
+    wait_until,
+)
+
+REPLICAS = [f"north-replica-{index}" for index in range(3)]
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with run_cluster(tmp_path_factory.mktemp("cluster"), format_topology(TWO_REGIONS)) as running:
+        yield running
+
+
+def test_second_replica_restarts_beside_a_silent_one(cluster):
+    leader = cluster.wait_for_leader(0)
+    silent, follower = (name for name in REPLICAS if name != leader)
+    with create_client(cluster.path) as client:
+        cluster.pause_node(silent)
+        shift = request_shift(client)
+        # This takes the status timeout, by when the leader has noticed the silence.
+        assert cluster.get_node_status(silent) == {}
+        cluster.restart_node(leader)
+        cluster.kill_node(follower)
+        cluster.start_node(follower)
+
+        assert request_shift(client).status == "accepted"
+        assert client.get_shift(shift.id, source="north").status == "accepted"
+    cluster.resume_node(silent)
+    cluster.wait_until_ready(REPLICAS)
+
+
+def test_operator_resumes_region_after_power_loss(cluster):
+    node_path = cluster.get_node_directory(REPLICAS[0]).path
+    with create_client(cluster.path) as client:
+        shift = request_shift(client)
+        cluster.kill_node(*REPLICAS)
+        cluster.start_node(REPLICAS[0], wait=False)
+        wait_until(lambda: "has_leader" in cluster.get_node_status(REPLICAS[0]))
+        assert "no majority" in run_cerise("node", "resume", node_path, exit_code=4).stderr
+
+        cluster.start_node(REPLICAS[1], wait=False)
+        action = wait_until(lambda: cluster.get_node_status(REPLICAS[0]).get("action"))
+        assert "cerise node resume" in action
+        assert b"cerise_raft_needs_resumption 1.0" in cluster.fetch_admin_page(
+            REPLICAS[0], "/metrics"
+        )
+        assert run_cerise_json("node", "resume", node_path) == {"resumed": True}
+
+        assert request_shift(client).status == "accepted"
+        assert client.get_shift(shift.id, source="north").status == "accepted"
+        assert run_cerise_json("node", "resume", node_path) == {"resumed": False}
+    cluster.start_node(REPLICAS[2])
