@@ -128,6 +128,14 @@ def test_change_that_would_reinterpret_stored_state_is_refused(
         check_topology_change(parse_topology(SMALLEST), parse_topology(text))
 
 
+def test_retention_can_change() -> None:
+    longer = parse_topology(SMALLEST + "[reservations]\nretention_seconds = 3000000")
+
+    changes = check_topology_change(parse_topology(SMALLEST), longer)
+
+    assert changes == ["change [reservations] retention_seconds to 3000000"]
+
+
 def test_running_training_can_change_its_timeouts_but_not_its_period() -> None:
     text = DEFAULT_TOPOLOGY_PATH.read_text() + "[training]\n"
 

@@ -176,7 +176,7 @@ class AsyncClient:
         self,
         cursor: str | None = None,
         *,
-        since: str | None = None,
+        since: str | datetime | None = None,
         limit: int = 1000,
         source: str | None = None,
         line: str | None = None,
@@ -184,8 +184,8 @@ class AsyncClient:
     ) -> events.EventBatch:
         """Return the events after `cursor` (default: the oldest retained) that the token may read.
 
-        `since`, a time such as `now` or `-1h`, replaces the cursor. With `line`, the events are
-        those of the shifts that use its direction from `source`.
+        `since`, a datetime or a text such as `-1h`, replaces the cursor. With `line`, the events
+        are those of the shifts that use its direction from `source`.
         """
         if limit < 1:
             raise InputError(f"limit={limit} is too low; use at least 1")
@@ -196,7 +196,7 @@ class AsyncClient:
         direction = None if line is None else lines.find_direction(topology, line, source or "")
         shift_filter = control.ShiftFilter(direction=direction, include_refused=include_refused)
         calls = {
-            index: control.ReadEvents(filter=shift_filter, cursor=stamps[index])
+            index: control.ReadEvents(filter=shift_filter, cursor=stamps[index], limit=limit)
             for index in self._select_regions(source)
         }
         pages, errors = await self._call_regions(calls, control.EventPage)

@@ -1,6 +1,6 @@
 """The changes to a topology that a running alliance can adopt."""
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 import msgspec
 
@@ -14,6 +14,11 @@ _CORRECTION_BY_FIXED_FIELD = {
     ("line", "region_indexes"): "restore its regions, and add a new line instead",
     ("line", "limits_kw"): "restore the initial limits, and use `cerise line set-limit`",
     ("operator", "region_index"): "its certificate names the region; set its previous region",
+}
+# Retention enters each region's log, so its replicas adopt it at the same entry.
+_ADJUSTABLE_FIELDS_BY_TABLE: dict[str, Collection[str]] = {
+    "reservations": ("retention_seconds", "refusal_retention_seconds"),
+    "training": ADJUSTABLE_FIELDS,
 }
 
 
@@ -31,8 +36,8 @@ def check_topology_change(old: Topology, new: Topology) -> list[str]:
     for table in fixed_tables:
         old_settings, new_settings = getattr(old, table), getattr(new, table)
         for field in _list_changed_fields(old_settings, new_settings):
-            if table == "training" and field in ADJUSTABLE_FIELDS:
-                changes.append(f"change [training] {field} to {getattr(new_settings, field)}")
+            if field in _ADJUSTABLE_FIELDS_BY_TABLE.get(table, ()):
+                changes.append(f"change [{table}] {field} to {getattr(new_settings, field)}")
                 continue
             raise InputError(
                 f"[{table}] {field}={getattr(new_settings, field)} cannot change in an existing "

@@ -140,6 +140,10 @@ class ScanShifts(Call, frozen=True, kw_only=True):
     cursor: bytes = b""
 
 
+class ListShifts(ScanShifts, frozen=True, kw_only=True):
+    """Like ScanShifts, for the shifts that hold capacity and whose window has not passed."""
+
+
 class ReadEvents(Call, frozen=True, kw_only=True):
     """Read transitions with a stamp above `cursor`, in stamp order. Returns EventPage.
 
@@ -149,6 +153,37 @@ class ReadEvents(Call, frozen=True, kw_only=True):
 
     filter: ShiftFilter = ShiftFilter()
     cursor: int | None = 0
+    limit: int = MAX_PAGE_ROW_COUNT
+
+
+class ReadTotals(Call, frozen=True, kw_only=True):
+    """Read the settlement totals of the filter's intervals. Returns TotalsPage.
+
+    Pass each page's `next_interval` as the `cursor` until it is None, and add the pages up.
+    """
+
+    filter: ShiftFilter = ShiftFilter()
+    cursor: int | None = None
+
+
+class RouteTotal(msgspec.Struct, frozen=True):
+    """What one operator's accepted shifts on one route have reserved."""
+
+    operator_index: int
+    source: int
+    destination: int
+    directions: tuple[int, ...]
+    shift_count: int
+    energy_mwh: float
+    # Reserved, and then cancelled by the site.
+    cancelled_mwh: float
+
+
+class TotalsPage(msgspec.Struct, frozen=True):
+    """Result of ReadTotals."""
+
+    totals: list[RouteTotal]
+    next_interval: int | None
 
 
 class ShiftPage(msgspec.Struct, frozen=True):
@@ -199,4 +234,4 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
     unconfirmed_lines: list[str] = []
 
 
-ControlCall = LineChange | ListLines | ScanShifts | ReadEvents | GetStatus
+ControlCall = LineChange | ListLines | ScanShifts | ListShifts | ReadEvents | GetStatus

@@ -13,7 +13,7 @@ from cerise.errors import InputError
 from cerise.protocol.codes import STAMP_COUNTER_BITS
 from cerise.protocol.control import EventPage
 from cerise.protocol.lines import get_stamp_time, split_site_key
-from cerise.protocol.shifts import Shift, ShiftCodec
+from cerise.protocol.shifts import Shift, ShiftCodec, get_unix_seconds
 from cerise.protocol.wire import ANSWER_RECORD, Answer
 
 _CURSOR_PREFIX = "v1"
@@ -49,12 +49,19 @@ def format_cursor(stamps: list[int]) -> str:
     return ".".join([_CURSOR_PREFIX, *(f"{stamp:x}" for stamp in stamps)])
 
 
-def get_start_stamps(region_count: int, cursor: str | None, since: str | None) -> list[int]:
+def get_start_stamps(
+    region_count: int, cursor: str | None, since: str | datetime | None
+) -> list[int]:
     """Return each region's stamp at `cursor` or at the time `since`, and otherwise 0."""
     if since is not None:
         if cursor is not None:
             raise InputError("since and cursor exclude each other; pass one of them")
-        stamp = (int(parse_time_seconds(since) * 1000) << STAMP_COUNTER_BITS) - 1
+        seconds = (
+            parse_time_seconds(since)
+            if isinstance(since, str)
+            else get_unix_seconds("since", since)
+        )
+        stamp = (round(seconds * 1e6) // 1000 << STAMP_COUNTER_BITS) - 1
         return [min(max(stamp, 0), _MAX_STAMP)] * region_count
     if cursor is not None and re.fullmatch(_CURSOR_PATTERN, cursor) is None:
         raise InputError(

@@ -92,6 +92,9 @@ def _serve_call(replica: Replica, call: control.ControlCall, reply: Reply) -> No
         selection = _create_selection(machine, call.filter)._replace(
             min_id_time_ms=start_key[0] >> 16
         )
+        if isinstance(call, control.ListShifts):
+            start_interval = max(selection.start_interval, machine.lines.current_interval)
+            selection = selection._replace(include_released=False, start_interval=start_interval)
         view = machine.store.create_view(selection)
         replica.host.run_job("queries", lambda: _read_shift_page(view, start_key), reply)
     elif isinstance(call, control.ReadEvents):

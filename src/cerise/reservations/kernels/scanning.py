@@ -14,6 +14,7 @@ from cerise.reservations.kernels.shifts import (
     get_end_interval,
     get_id_time_ms,
     is_forgotten,
+    is_holding,
     is_open,
     was_accepted,
 )
@@ -41,6 +42,7 @@ class Selection(NamedTuple):
     status_mask: int = ANY
     include_open: bool = True
     include_settled: bool = True
+    include_released: bool = True
     refusal_floor_ms: int = 0
     retention_floor_interval: int = 0
 
@@ -57,6 +59,7 @@ def _uses_direction(row: Record, direction: int) -> bool:
 def _is_selected(row: Record, selection: Selection) -> Any:
     return (
         (selection.include_open if is_open(row) else selection.include_settled)
+        and (selection.include_released or is_holding(row))
         and np.int64(max(row.decided_stamp, row.ended_stamp)) > selection.after_stamp
         and selection.min_id_time_ms <= get_id_time_ms(row) < selection.max_id_time_ms
         and selection.status_mask >> np.int64(row.status) & 1 == 1
