@@ -8,7 +8,10 @@ from pathlib import Path
 import numpy as np
 import pytest
 from scipy.special import huber
+from structlog.testing import capture_logs
 
+from cerise.cluster.preflight import run_preflight
+from cerise.config.alliance import Role
 from cerise.errors import InputError
 from cerise.learning.custom_trainer import load_trainer
 from cerise.learning.model.layout import Network
@@ -19,6 +22,7 @@ from tests.learning.builders import (
     create_random_state,
     flatten_arrays,
 )
+from tests.support.clusters import create_cluster, format_topology
 
 PARAMETERS = LAYOUT.get_arrays(create_random_state().parameters, Network.METER)
 EXAMPLES = create_random_examples(20)
@@ -90,11 +94,52 @@ def test_trainer_that_claims_to_clip_and_does_not_is_refused(install_trainer) ->
         trainer(PARAMETERS, EXAMPLES, 0.1)
 
 
-def test_wrong_array_shape_is_refused(install_trainer) -> None:
-    trainer = install_trainer(lambda arrays, *_: {n: a.T for n, a in arrays.items()}, "trainer")
+@pytest.mark.parametrize(
+    ("convert_result", "message"),
+    [
+        (lambda arrays: {n: a.T for n, a in arrays.items()}, r"expected .*\(8, 8\)"),
+        (lambda arrays: {n: a.astype(np.int64) for n, a in arrays.items()}, "dtype int64"),
+        (lambda arrays: dict.fromkeys(arrays), "dtype object"),
+        (lambda arrays: {name: [[1.0], []] for name in arrays}, "expected a NumPy array"),
+        (lambda arrays: list(arrays.values()), "a list; expected a mapping"),
+    ],
+)
+def test_invalid_result_is_refused(install_trainer, convert_result, message: str) -> None:
+    trainer = install_trainer(lambda arrays, *_: convert_result(arrays), "cerise")
 
-    with pytest.raises(InputError, match=r"expected .*\(8, 199\)"):
-        trainer(PARAMETERS, EXAMPLES, None)
+    with pytest.raises(InputError, match=message):
+        trainer(PARAMETERS, EXAMPLES, 1.0)
+
+
+@pytest.mark.parametrize("clipping", ["trainer", "cerise"])
+@pytest.mark.parametrize("clip_norm", [None, 1.0])
+def test_non_finite_example_is_skipped_with_a_warning(install_trainer, clipping, clip_norm) -> None:
+    def overflow_on_first_example(parameters, examples, clip_norm):
+        gradients = compute_gradient_sum(parameters, examples, clip_norm)
+        if np.array_equal(examples.targets[0], EXAMPLES.targets[0]):
+            next(iter(gradients.values()))[0] = np.inf
+        return gradients
+
+    with capture_logs() as logs:
+        actual = install_trainer(overflow_on_first_example, clipping)(
+            PARAMETERS, EXAMPLES, clip_norm
+        )
+
+    expected = compute_gradient_sum(PARAMETERS, EXAMPLES.select_rows(1, 20), clip_norm)
+    np.testing.assert_allclose(flatten_arrays(actual), flatten_arrays(expected), atol=1e-3)
+    assert [(log["log_level"], log["skipped"]) for log in logs] == [("warning", "some")]
+
+
+def test_preflight_reports_a_trainer_that_cannot_be_imported(tmp_path: Path) -> None:
+    cluster = create_cluster(tmp_path, format_topology(operator_count=10, settings=""))
+    directory = cluster.get_node_directory(cluster.list_nodes([Role.OPERATOR])[0].name)
+    directory.data_directory.mkdir(exist_ok=True)
+    text = 'function = "absent_module:train"\nclipping = "cerise"'
+    (directory.data_directory / "trainer.toml").write_text(text)
+
+    (check,) = (check for check in run_preflight(directory) if check.result == "error")
+
+    assert (check.name, "absent_module" in check.detail) == ("trainer", True)
 
 
 @pytest.mark.parametrize(

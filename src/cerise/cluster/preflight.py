@@ -59,6 +59,7 @@ def run_preflight(directory: NodeDirectory) -> list[Check]:
         ("ports", _check_ports),
         ("disk", _check_disk),
         ("file_limit", _check_file_limit),
+        ("trainer", _check_trainer),
         ("peers", _check_peers),
     ):
         try:
@@ -159,6 +160,17 @@ def _check_file_limit(context: NodeContext) -> Iterator[Check]:
         )
     else:
         yield Check("file_limit", "ok", f"{limit} open files")
+
+
+def _check_trainer(context: NodeContext) -> Iterator[Check]:
+    if context.node.role is not Role.OPERATOR:
+        return
+    # Imported on use: it loads SciPy.
+    from cerise.learning.custom_trainer import FILE_NAME, load_trainer
+
+    if (context.data_directory / FILE_NAME).exists():
+        load_trainer(context.data_directory)
+        yield Check("trainer", "ok", f"the function in {FILE_NAME} can be imported")
 
 
 def _check_peers(context: NodeContext) -> Iterator[Check]:

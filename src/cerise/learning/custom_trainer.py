@@ -2,19 +2,22 @@
 
 import math
 import pkgutil
+from collections.abc import Mapping
 from pathlib import Path
 from typing import Literal
 
 import msgspec
 import numpy as np
+import structlog
 
 from cerise.errors import InputError
 from cerise.learning.features import Examples
-from cerise.learning.model.layout import NamedArrays
+from cerise.learning.model.layout import FloatArray, NamedArrays
 from cerise.learning.trainer import Trainer, compute_gradient_sum
 
 FILE_NAME = "trainer.toml"
 _NORM_TOLERANCE = 1.001
+_logger = structlog.get_logger(__name__)
 
 
 class TrainerSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -43,10 +46,10 @@ def load_trainer(data_directory: Path) -> Trainer:
         ) from None
     try:
         function = pkgutil.resolve_name(settings.function)
-    except (ImportError, AttributeError, ValueError) as error:
+    except Exception as error:  # Importing runs the module, which may raise anything.
         raise InputError(
-            f"{path}: cannot import function={settings.function!r} ({error}); install its module "
-            "or add its directory to PYTHONPATH"
+            f"{path}: cannot import function={settings.function!r} ({error!r}); install its "
+            "module or add its directory to PYTHONPATH"
         ) from error
     if not callable(function):
         raise InputError(f"{path}: function={settings.function!r} is not callable")
@@ -64,32 +67,53 @@ class CheckedTrainer:
         self, parameters: NamedArrays, examples: Examples, clip_norm: float | None
     ) -> NamedArrays:
         example_count = len(examples.inputs)
-        if clip_norm is None:
-            return self._call_function(parameters, examples, None)
-        if self._settings.clipping == "trainer":
+        if clip_norm is None or self._settings.clipping == "trainer":
             gradients = self._call_function(parameters, examples, clip_norm)
-            if _compute_norm(gradients) > _NORM_TOLERANCE * clip_norm * example_count:
-                raise InputError(
-                    f"{self._settings.function} did not clip each example to "
-                    f'clip_norm={clip_norm}; correct it or set clipping = "cerise"'
-                )
-            return gradients
+            norm = _compute_norm(gradients)
+            if math.isfinite(norm):
+                if clip_norm is not None and norm > _NORM_TOLERANCE * clip_norm * example_count:
+                    raise InputError(
+                        f"{self._settings.function} did not clip each example to "
+                        f'clip_norm={clip_norm}; correct it or set clipping = "cerise"'
+                    )
+                return gradients
+        return self._sum_finite_gradients(parameters, examples, clip_norm)
+
+    def _sum_finite_gradients(
+        self, parameters: NamedArrays, examples: Examples, clip_norm: float | None
+    ) -> NamedArrays:
+        """Skip non-finite gradients. Failing the round would reveal that one was sampled."""
         totals = {name: np.zeros_like(array) for name, array in parameters.items()}
-        for index in range(example_count):
+        skipped_count = 0
+        for index in range(len(examples.inputs)):
             example = examples.select_rows(index, index + 1)
             gradients = self._call_function(parameters, example, None)
             norm = _compute_norm(gradients)
-            # Failing the round instead would reveal that this example was sampled.
-            if math.isfinite(norm):
-                for name, total in totals.items():
-                    total += gradients[name] * np.float32(clip_norm / max(norm, clip_norm))
+            if not math.isfinite(norm):
+                skipped_count += 1
+                continue
+            factor = 1 if clip_norm is None else clip_norm / max(norm, clip_norm)
+            for name, total in totals.items():
+                total += gradients[name] * np.float32(factor)
+        if skipped_count:
+            _logger.warning(
+                "the trainer returned NaN or infinity; those examples are skipped",
+                function=self._settings.function,
+                skipped="all" if skipped_count == len(examples.inputs) else "some",
+                correction="compute in float32, or lower the loss scale",
+            )
         return totals
 
     def _call_function(
         self, parameters: NamedArrays, examples: Examples, clip_norm: float | None
     ) -> NamedArrays:
-        result = self._function(parameters, examples, clip_norm)
-        gradients = {name: np.asarray(array, np.float32) for name, array in result.items()}
+        result: object = self._function(parameters, examples, clip_norm)
+        if not isinstance(result, Mapping):
+            raise InputError(
+                f"{self._settings.function} returned a {type(result).__name__}; expected a mapping "
+                "from each name in parameters to its gradient"
+            )
+        gradients = {name: self._convert_array(name, array) for name, array in result.items()}
         actual = {name: array.shape for name, array in gradients.items()}
         expected = {name: array.shape for name, array in parameters.items()}
         if actual != expected:
@@ -97,6 +121,21 @@ class CheckedTrainer:
                 f"{self._settings.function} returned arrays {actual}; expected {expected}"
             )
         return gradients
+
+    def _convert_array(self, name: str, value: object) -> FloatArray:
+        try:
+            array = np.asarray(value)
+        except (TypeError, ValueError, RuntimeError) as error:
+            raise InputError(
+                f"{self._settings.function} returned {name} as a {type(value).__name__} ({error}); "
+                "expected a NumPy array"
+            ) from error
+        if array.dtype.kind != "f":
+            raise InputError(
+                f"{self._settings.function} returned {name} with dtype {array.dtype}; expected "
+                "floating-point gradients, such as float32"
+            )
+        return array.astype(np.float32, copy=False)
 
 
 def _compute_norm(arrays: NamedArrays) -> float:
