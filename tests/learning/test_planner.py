@@ -9,6 +9,7 @@ import pytest
 
 from cerise.errors import InputError
 from cerise.learning.forecast import Policy
+from cerise.learning.model.dimensions import QUANTILE_LEVELS
 from cerise.learning.outlook import compute_outlook
 from cerise.learning.planner import plan_site
 from cerise.learning.sites import (
@@ -32,7 +33,9 @@ def create_invalid_outlook(random: np.random.Generator, interval_seconds: int) -
         values[random.integers(len(values), size=5)] = np.nan, np.inf, -np.inf, 1e300, -1e300
         return values
 
-    return Outlook(interval_seconds, draw_values(), draw_values(), {"south": draw_values()})
+    offsets_kw = np.column_stack([draw_values() for _ in QUANTILE_LEVELS])
+    remote_prices = {"south": draw_values()}
+    return Outlook(interval_seconds, draw_values(), draw_values(), remote_prices, offsets_kw)
 
 
 @pytest.mark.parametrize("interval_seconds", [3600, 300])
@@ -47,7 +50,7 @@ def test_jobs_meet_energy_deadline_and_cap_under_any_forecast(seed, interval_sec
         even_kw[release:deadline] += mean_kw
         energy_kwh = mean_kw * (deadline - release) * outlook.interval_hours
         jobs.append(Job(energy_kwh, mean_kw * random.uniform(1, 3), release, deadline))
-    cap_kw, tariff = even_kw.max(), Tariff(100, 50)
+    cap_kw, tariff = even_kw.max(), Tariff(100, 50, demand_price=10 * (seed % 3))
     accepted = [Shift("south", -2, 9, 5000)]
 
     for site, efficiency in (
@@ -70,7 +73,9 @@ def test_jobs_meet_energy_deadline_and_cap_under_any_forecast(seed, interval_sec
 @pytest.mark.parametrize("seed", range(12))
 def test_battery_stays_within_its_limits_under_any_forecast(seed, interval_seconds) -> None:
     outlook = create_invalid_outlook(np.random.default_rng(seed), interval_seconds)
-    bank = BatteryBank(1000, 400, 100, 700, Tariff(100, 50), efficiency=0.9)
+    bank = BatteryBank(
+        1000, 400, 100, 700, Tariff(100, 50, demand_price=10 * (seed % 3)), efficiency=0.9
+    )
 
     power_kw = plan_site(bank, outlook).power_kw
 
@@ -103,6 +108,70 @@ def test_plan_is_as_cheap_as_exhaustive_search(seed: int, job_count: int) -> Non
     expected = min(compute_cost(total) for total in totals if total.max() <= 3)
     plan = plan_site(DataCenterPark(jobs, 3, tariff), outlook)
     assert compute_cost(plan.power_kw) == pytest.approx(expected)
+
+
+@pytest.mark.parametrize(
+    "create_site",
+    [
+        lambda tariff: DataCenterPark([Job(100, 100, 0, 2)], 100, tariff),
+        lambda tariff: ChargingDepot([Job(50, 100, 0, 2)] * 2, 100, tariff, 1),
+        lambda tariff: BatteryBank(100, 100, 0, 100, tariff, 1),
+    ],
+)
+@pytest.mark.parametrize(("price_difference", "expected_kw"), [(5, 5), (20, 20), (50, 50)])
+def test_cheap_interval_is_filled_until_the_expected_overrun_costs_more(
+    create_site, price_difference: float, expected_kw: float
+) -> None:
+    """The first load is uniform from 0 to 100 kW, so `p` kW overrun with probability `p` / 100."""
+    offsets_kw = np.outer([100, 0], QUANTILE_LEVELS)
+    outlook = Outlook(3600, np.array([0.0, price_difference]), np.zeros(2), {}, offsets_kw)
+
+    plan = plan_site(create_site(Tariff(100, 100)), outlook)
+
+    assert plan.power_kw == pytest.approx([expected_kw, 100 - expected_kw], abs=1e-4)
+
+
+@pytest.mark.parametrize(
+    "create_site",
+    [
+        lambda tariff: DataCenterPark([Job(240, 500, 0, 288)], 500, tariff),
+        lambda tariff: ChargingDepot([Job(120, 500, 0, 288)] * 2, 500, tariff, 1),
+        lambda tariff: BatteryBank(240, 500, 0, 240, tariff, 1),
+    ],
+)
+@pytest.mark.parametrize(
+    ("fields", "expected_peak_kw"),
+    [
+        ({"demand_price": 10}, 60),
+        ({"demand_price": 10, "peak_kw": 150}, 150),
+        # One kW more in the cheap hour saves 0.1 a day, which repays 2 in 30 days but not in 10.
+        ({"demand_price": 2, "remaining_days": 30}, 290),
+        ({"demand_price": 2, "remaining_days": 10}, 60),
+    ],
+)
+def test_peak_is_raised_only_if_the_rest_of_the_billing_period_repays_it(
+    create_site, fields: dict, expected_peak_kw: float
+) -> None:
+    outlook = Outlook(300, np.repeat([0.0, 100], [12, 276]), np.full(288, 50.0))
+
+    plan = plan_site(create_site(Tariff(**fields)), outlook)
+
+    assert 50 + plan.power_kw.max() == pytest.approx(expected_peak_kw)
+
+
+def test_load_in_another_region_does_not_count_toward_the_peak() -> None:
+    outlook = Outlook(3600, np.full(24, 50.0), np.zeros(24), {"south": np.full(24, 60.0)})
+    site = DataCenterPark([Job(100, 100, 0, 1)], 100, Tariff(demand_price=10, peak_kw=30), 100)
+
+    assert [shift.power_kw for shift in plan_site(site, outlook).shifts] == [70]
+
+
+def test_job_due_in_three_days_takes_its_share_of_the_cheap_hours_today() -> None:
+    outlook = Outlook(3600, np.arange(24.0)[::-1], np.zeros(24))
+
+    plan = plan_site(DataCenterPark([Job(1800, 100, 0, 72)], 500), outlook)
+
+    assert plan.power_kw.tolist() == [0] * 18 + [100] * 6
 
 
 def test_battery_trades_only_when_the_spread_covers_its_losses() -> None:
@@ -139,7 +208,7 @@ def test_refusals_lead_to_the_next_best_region_and_then_home() -> None:
     [
         (lambda: DataCenterPark([Job(500, 100, 0, 4)], 100), "energy_kwh=500 does not fit"),
         (lambda: DataCenterPark([Job(300, 100, 0, 4)] * 2, 100), "cannot all meet"),
-        (lambda: DataCenterPark([Job(1, 100, 0, 5)], 100), "deadline_index=5"),
+        (lambda: DataCenterPark([Job(400, 100, 0, 7)] * 2, 100), "cannot all meet"),
         (lambda: ChargingDepot([Job(np.nan, 100, 0, 4)], 100), "energy_kwh=nan"),
         (lambda: BatteryBank(1000, 10, 0, 1000), "final_kwh=1000 cannot be reached"),
     ],
@@ -180,7 +249,7 @@ def test_five_minute_plan_waits_out_a_price_spike() -> None:
         outlook = compute_outlook(Policy(), meter, prices, START_SECONDS, 300)
         first_hour_kw.append(plan_site(site, outlook).power_kw[:12].mean())
 
-    assert first_hour_kw == [0, 100]
+    assert first_hour_kw == pytest.approx([0, 100])
 
 
 def test_generated_series_continues_in_a_later_call() -> None:

@@ -8,9 +8,11 @@ import pytest
 from cerise.learning.sites import Outlook
 from cerise.site.settings import Job, SiteSettings
 from cerise.site.state import load_state
-from cerise.site.workload import Workload
+from cerise.site.workload import MAX_JOB_COUNT, Workload, sum_by_name
 
 START = 1_800_000_000
+# Tomorrow always looks cheaper, so every job is delayed as long as possible.
+FALLING_PRICES = 100 - np.arange(24.0)
 
 
 def create_job(
@@ -21,16 +23,28 @@ def create_job(
     return Job(name=name, energy_kwh=energy_kwh, max_power_kw=power_kw, release=first, deadline=end)
 
 
-def create_workload(kind: str = "data_center", **fields: float) -> Workload:
-    settings = SiteSettings(kind=kind, power_cap_kw=100, interval_minutes=60, **fields)
-    return Workload(settings, load_state(None))
+class HourlyWorkload(Workload):
+    def __init__(self, kind: str = "data_center", power_cap_kw: float = 100, **fields: float):
+        settings = SiteSettings(kind=kind, power_cap_kw=power_cap_kw, interval_minutes=60, **fields)
+        self.tariff, self.state = settings.create_tariff(), load_state(None)
+        super().__init__(settings, self.state)
 
 
-def decide_hour(workload: Workload, hour: int, prices: np.ndarray):
+def decide_hour(workload: HourlyWorkload, hour: int, prices: np.ndarray):
     start = START + 3600 * hour
-    missed_kwh = workload.remove_expired_jobs(start)
-    plan = workload.create_plan(start, Outlook(3600, prices, prices), [], [])
-    return workload.commit_interval(start, plan), missed_kwh
+    shortfalls = workload.remove_expired_jobs(start)
+    schedule = workload.create_schedule(start, Outlook(3600, prices, prices), workload.tariff)
+    workload.state.commitments = [workload.commit_interval(start, schedule)]
+    return workload.state.commitments[0], sum_by_name(shortfalls + schedule.list_shortfalls())
+
+
+def run_jobs(workload: HourlyWorkload, jobs: list[Job], hours, prices: np.ndarray):
+    """Decide as the daemon does. Returns each hour's power, and each hour's shortfalls."""
+    results = []
+    for hour in hours:
+        workload.replace_jobs(jobs, START + 3600 * hour)
+        results.append(decide_hour(workload, hour, prices))
+    return [commitment.power_kw for commitment, _ in results], [missed for _, missed in results]
 
 
 def draw_prices(generator: np.random.Generator) -> np.ndarray:
@@ -43,24 +57,25 @@ def draw_prices(generator: np.random.Generator) -> np.ndarray:
 @pytest.mark.parametrize("seed", range(4))
 def test_every_admitted_job_finishes_within_its_window_and_the_cap(kind: str, seed: int) -> None:
     generator = np.random.default_rng(seed)
-    workload = create_workload(kind, subscribed_kw=80, overrun_price=50)
+    workload = HourlyWorkload(kind, subscribed_kw=80, overrun_price=50, demand_price=seed % 2)
     admitted: list[Job] = []
     delivered_kwh: dict[str, float] = {}
-    for hour in range(40):
+    for hour in range(62):
         if hour < 16:
             release = hour + generator.uniform(0, 4)
             job = create_job(
                 str(hour),
-                generator.uniform(50, 400),
+                generator.uniform(50, 800),
                 generator.uniform(30, 120),
                 release,
-                release + generator.uniform(2, 20),
+                release + generator.uniform(2, 40),
             )
             open_jobs = [
                 each for each in admitted if each.deadline.timestamp() > START + 3600 * hour
             ]
             if not workload.replace_jobs([*open_jobs, job], START + 3600 * hour):
                 admitted.append(job)
+            workload.replace_jobs(admitted, START + 3600 * hour)
         commitment, missed_kwh = decide_hour(workload, hour, draw_prices(generator))
         assert not missed_kwh
         assert sum(commitment.job_power_kw.values()) <= 100 + 1e-6
@@ -78,7 +93,7 @@ def test_every_admitted_job_finishes_within_its_window_and_the_cap(kind: str, se
 def test_battery_stays_within_its_capacity_and_cap() -> None:
     generator, workload = (
         np.random.default_rng(0),
-        create_workload("battery_bank", capacity_kwh=250),
+        HourlyWorkload("battery_bank", capacity_kwh=250),
     )
     stored_kwh = [125.0]
     for hour in range(48):
@@ -88,17 +103,18 @@ def test_battery_stays_within_its_capacity_and_cap() -> None:
     assert (min(stored_kwh), max(stored_kwh)) == pytest.approx((0, 250), abs=1e-4)
 
 
-def test_job_that_would_endanger_an_admitted_one_is_rejected() -> None:
-    workload, first = create_workload(), create_job("first", 300, 100, 0, 4)
+def test_job_that_would_endanger_an_admitted_one_gets_only_the_spare_capacity() -> None:
+    workload, first = HourlyWorkload(), create_job("first", 300, 100, 0, 4)
     assert workload.replace_jobs([first], START) == {}
     jobs = [create_job("large", 101, 100, 0, 4), create_job("small", 100, 100, 0, 4), first]
     reasons = workload.replace_jobs([*jobs, create_job("distant", 1, 1, 0, 25)], START)
-    assert reasons.keys() == {"large", "distant"}
+    assert reasons.keys() == {"large"}
     assert "cannot all meet their deadlines" in reasons["large"]
+    assert decide_hour(workload, 0, FALLING_PRICES)[1] == {"large": pytest.approx(101)}
 
 
 def test_job_that_is_withdrawn_and_added_again_keeps_its_progress() -> None:
-    workload, job = create_workload(), create_job("a", 150, 100, 0, 10)
+    workload, job = HourlyWorkload(), create_job("a", 150, 100, 0, 10)
     powers_kw = []
     for hour, jobs in enumerate([[job], [], [job], [job]]):
         workload.replace_jobs(jobs, START + 3600 * hour)
@@ -107,8 +123,51 @@ def test_job_that_is_withdrawn_and_added_again_keeps_its_progress() -> None:
 
 
 def test_after_downtime_the_site_runs_at_its_cap_and_reports_the_shortfall() -> None:
-    workload = create_workload()
+    workload = HourlyWorkload()
     workload.replace_jobs([create_job("a", 400, 100, 0, 4), create_job("b", 100, 100, 0, 5)], START)
-    results = [decide_hour(workload, hour, -np.arange(24.0)) for hour in (1, 2, 3, 4, 5)]
+    results = [decide_hour(workload, hour, FALLING_PRICES) for hour in (1, 2, 3, 4, 5)]
     assert [commitment.power_kw for commitment, _ in results] == pytest.approx([100] * 4 + [0])
-    assert [missed for _, missed in results] == [{}, {}, {}, {"a": pytest.approx(100)}, {}]
+    assert [missed for _, missed in results] == [{"a": pytest.approx(100)}] * 4 + [{}]
+
+
+@pytest.mark.parametrize(
+    "jobs",
+    [
+        [create_job("a", 2700, 100, 0, 30)],
+        [create_job("a", 1500, 100, 0, 40), create_job("b", 2400, 100, 0, 40)],
+        # The second job is released after the outlook's end, and then takes all capacity.
+        [create_job("a", 2550, 100, 0, 40), create_job("b", 1400, 100, 26, 40)],
+    ],
+)
+def test_jobs_due_after_the_outlook_start_in_time(jobs: list[Job]) -> None:
+    powers_kw, shortfalls = run_jobs(HourlyWorkload(), jobs, range(41), FALLING_PRICES)
+    assert sum(powers_kw) == pytest.approx(sum(job.energy_kwh for job in jobs))
+    assert not any(shortfalls)
+
+
+def test_long_timetable_may_repeat_names_and_exceed_the_job_limit() -> None:
+    jobs = [create_job("van", 50, 50, 2 * n, 2 * n + 1) for n in range(MAX_JOB_COUNT + 50)]
+    powers_kw, shortfalls = run_jobs(HourlyWorkload(), jobs[::-1], range(3), FALLING_PRICES)
+    assert (powers_kw, shortfalls) == (pytest.approx([50, 0, 50]), [{}] * 3)
+
+
+def test_vehicle_that_cannot_be_filled_charges_at_full_power_and_reports_the_rest() -> None:
+    workload, jobs = HourlyWorkload("charging_depot", 500), [create_job("bus", 160, 150, 0, 1)]
+    powers_kw, shortfalls = run_jobs(workload, jobs, range(3), FALLING_PRICES)
+    assert powers_kw == pytest.approx([150, 0, 0])
+    assert shortfalls == [{"bus": pytest.approx(160 - 0.95 * 150)}] * 2 + [{}]
+
+
+@pytest.mark.parametrize(("energy_kwh", "deadline"), [(300, 3), (1000, 10)])
+def test_change_that_no_longer_fits_replaces_the_admitted_job(energy_kwh, deadline) -> None:
+    workload = HourlyWorkload()
+    assert run_jobs(workload, [create_job("a", 300, 100, 0, 10)], [0], FALLING_PRICES)[0] == [0]
+    changed = create_job("a", energy_kwh, 100, 0, deadline)
+    results = run_jobs(workload, [changed], [1], FALLING_PRICES)
+    assert results == ([pytest.approx(100)], [{"a": pytest.approx(100)}])
+
+
+@pytest.mark.parametrize("deadline", [-0.5, 0.5])
+def test_job_without_a_whole_interval_is_reported_once(deadline: float) -> None:
+    jobs = [create_job("short", 10, 100, -1, deadline), create_job("old", 10, 100, -9, -5)]
+    assert run_jobs(HourlyWorkload(), jobs, range(3), FALLING_PRICES)[1] == [{"short": 10}, {}, {}]

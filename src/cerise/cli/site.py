@@ -42,7 +42,7 @@ def _format_decision(decision: Decision) -> str:
         parts.append(f"local policy ({decision.fallback_reason})")
     else:
         parts.append(f"model {decision.model_version} (age {decision.model_age_rounds})")
-    parts += [f"job {name!r} missed {kwh:.1f} kWh" for name, kwh in decision.missed_kwh.items()]
+    parts += [f"job {name!r} misses {kwh:.1f} kWh" for name, kwh in decision.missed_kwh.items()]
     return ", ".join(parts)
 
 

@@ -1,4 +1,4 @@
-"""Least-cost schedules for data center parks, charging depots and battery banks.
+"""Schedules of least expected cost for data center parks, charging depots and battery banks.
 
 Forecasts enter only the objective. Energy, deadlines and power caps are constraints that do not
 depend on them, so they hold whatever a model says.
@@ -10,6 +10,10 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from cerise.learning.history.series import Values
+from cerise.learning.model.dimensions import QUANTILE_COUNT
+from cerise.learning.planning.costs import HOME_SEGMENT_COUNT, Supply, create_supply
+from cerise.learning.planning.periods import create_periods
+from cerise.learning.planning.solver import maximize_energies, solve_battery, solve_jobs
 from cerise.learning.sites import (
     BatteryBank,
     ChargingDepot,
@@ -18,12 +22,12 @@ from cerise.learning.sites import (
     Outlook,
     Shift,
     Site,
-    Tariff,
 )
-from cerise.learning.solver import fill_cheapest_segments, solve_battery, solve_jobs
 
 MAX_PRICE = 1e6
+_MAX_LOAD_KW = 1e8
 _ACCEPTED_COST = -4 * MAX_PRICE  # Below every price, so that accepted shifts are used first.
+_REQUEST_COST = 1e-5  # At equal prices the load stays at home.
 _ROUNDING_KW = 1e-6
 
 
@@ -55,31 +59,49 @@ def plan_site(
     outlook = replace(
         outlook,
         prices=_bound_values(outlook.prices, MAX_PRICE),
-        base_load_kw=_bound_values(outlook.base_load_kw, 1e9),
+        base_load_kw=_bound_values(outlook.base_load_kw, _MAX_LOAD_KW),
     )
+    loads_kw = np.tile(outlook.base_load_kw[:, None], QUANTILE_COUNT)
+    if outlook.load_offsets_kw is not None:
+        loads_kw += np.sort(_bound_values(outlook.load_offsets_kw, _MAX_LOAD_KW))
+    count, cap_kw = len(outlook.prices), site.power_cap_kw
     if isinstance(site, BatteryBank):
-        power_kw = solve_battery(site, outlook)
-        return Plan(power_kw, power_kw, np.empty((0, len(power_kw))))
-    costs, capacities = compute_home_segments(
-        site.tariff, outlook.prices, outlook.base_load_kw, site.power_cap_kw
+        hours = np.full(count, outlook.interval_hours)
+        supply = create_supply(site.tariff, outlook.prices, loads_kw - cap_kw, hours, 2 * cap_kw)
+        power_kw = solve_battery(site, supply)
+        return Plan(power_kw, power_kw, np.empty((0, count)))
+
+    jobs = _list_grid_jobs(site)
+    for job in jobs:
+        job.check_window(outlook.interval_hours, cap_kw)
+    periods = create_periods(jobs, outlook.prices)
+    prices, hours = outlook.prices[periods.sources], outlook.interval_hours * periods.durations
+    supply = create_supply(site.tariff, prices, loads_kw[periods.sources], hours, cap_kw)
+    limits_kw = periods.compute_power_limits(jobs)
+    if isinstance(site, DataCenterPark) and (site.movable_kw or accepted):
+        return _plan_with_shifts(site, outlook, supply, limits_kw, accepted, refused)
+    job_power_kw = solve_jobs(jobs, limits_kw, supply, cap_kw)[0][:, :count]
+    return Plan(job_power_kw.sum(axis=0), job_power_kw.sum(axis=0), job_power_kw)
+
+
+def compute_feasible_shares(site: DataCenterPark | ChargingDepot, outlook: Outlook) -> Values:
+    """Return the largest share of each job's energy that fits. Earlier jobs have priority."""
+    jobs = _list_grid_jobs(site)
+    periods = create_periods(jobs, outlook.prices)
+    limits_kw, hours = (
+        periods.compute_power_limits(jobs),
+        outlook.interval_hours * periods.durations,
     )
-    if isinstance(site, ChargingDepot):
-        jobs = [
-            replace(vehicle, energy_kwh=vehicle.energy_kwh / site.charging_efficiency)
-            for vehicle in site.vehicles
-        ]
-        job_power_kw = _schedule_jobs(jobs, costs, capacities, outlook.interval_hours)
-        return Plan(job_power_kw.sum(axis=0), job_power_kw.sum(axis=0), job_power_kw)
-    return _plan_data_center(site, outlook, costs, capacities, accepted, refused)
+    energies_kwh = maximize_energies(jobs, limits_kw, hours, site.power_cap_kw)
+    return np.asarray(energies_kwh / [job.energy_kwh or 1.0 for job in jobs])
 
 
-def compute_home_segments(
-    tariff: Tariff, prices: Values, base_load_kw: Values, power_cap_kw: float
-) -> tuple[Values, Values]:
-    """Return costs and capacities with a last axis of 2: within and above the subscribed power."""
-    within_kw = np.clip(tariff.subscribed_kw - base_load_kw, 0, power_cap_kw)
-    costs = np.stack([prices, prices + tariff.overrun_price], axis=-1)
-    return costs, np.stack([within_kw, power_cap_kw - within_kw], axis=-1)
+def _list_grid_jobs(site: DataCenterPark | ChargingDepot) -> Sequence[Job]:
+    """Return the jobs with the energy that they draw from the grid."""
+    if isinstance(site, DataCenterPark):
+        return site.jobs
+    efficiency = site.charging_efficiency
+    return [replace(job, energy_kwh=job.energy_kwh / efficiency) for job in site.vehicles]
 
 
 def _bound_values(values: Values, limit: float) -> Values:
@@ -87,61 +109,35 @@ def _bound_values(values: Values, limit: float) -> Values:
     return bounded
 
 
-def _schedule_jobs(
-    jobs: Sequence[Job], costs: Values, capacities: Values, interval_hours: float
-) -> Values:
-    """Return (job, interval) power. Each interval's segments must be in ascending cost order."""
-    for job in jobs:
-        job.check_window(len(costs), interval_hours, float(capacities[0].sum()))
-    if len(jobs) != 1:
-        return solve_jobs(jobs, costs, capacities, interval_hours)
-    (job,) = jobs
-    limits_kw = np.zeros((len(costs), 1))
-    limits_kw[job.release_index : job.deadline_index] = job.max_power_kw
-    capacities = _truncate_segments(capacities, limits_kw)
-    return fill_cheapest_segments(costs, capacities, job.energy_kwh / interval_hours)[None]
-
-
-def _truncate_segments(capacities: Values, limits_kw: Values) -> Values:
-    totals_kw: Values = np.minimum(capacities.cumsum(axis=1), limits_kw)
-    return np.asarray(np.diff(totals_kw, prepend=0, axis=1))
-
-
-def _plan_data_center(
+def _plan_with_shifts(
     site: DataCenterPark,
     outlook: Outlook,
-    home_costs: Values,
-    home_capacities: Values,
+    home_supply: Supply,
+    limits_kw: Values,
     accepted: Sequence[Shift],
     refused: Sequence[Shift],
 ) -> Plan:
-    interval_count = len(outlook.prices)
-    accepted_kw = np.zeros(interval_count)
+    count = len(outlook.prices)
+    accepted_kw = np.zeros(count)
     for shift in accepted:
         accepted_kw[shift.intervals] += shift.power_kw
     regions, remote_costs = _find_cheapest_regions(site, outlook, refused)
     remote_kw = np.where(remote_costs < np.inf, np.maximum(site.movable_kw - accepted_kw, 0), 0)
     remote_costs = np.minimum(remote_costs, 2 * MAX_PRICE)
 
-    # Segment columns: home within the subscription, home above it, remote, already accepted.
-    costs = np.column_stack([home_costs, remote_costs, np.full(interval_count, _ACCEPTED_COST)])
-    capacities = np.column_stack([home_capacities, remote_kw, accepted_kw])
-    order = np.argsort(costs, axis=1, kind="stable")
-    sorted_capacities = _truncate_segments(
-        np.take_along_axis(capacities, order, axis=1), np.array(site.power_cap_kw)
+    # Two more segments in each of the outlook's intervals: remote, and already accepted.
+    costs, capacities_kw = (
+        np.pad(array, ((0, 0), (0, 2))) for array in (home_supply.costs, home_supply.capacities_kw)
     )
-    job_power_kw = _schedule_jobs(
-        site.jobs,
-        np.take_along_axis(costs, order, axis=1),
-        sorted_capacities,
-        outlook.interval_hours,
-    )
+    costs[:count, -2], capacities_kw[:count, -2] = remote_costs + _REQUEST_COST, remote_kw
+    costs[:count, -1], capacities_kw[:count, -1] = _ACCEPTED_COST, accepted_kw
+    supply = replace(home_supply, costs=costs, capacities_kw=capacities_kw)
+    job_power_kw, used_kw = solve_jobs(site.jobs, limits_kw, supply, site.power_cap_kw)
+    job_power_kw = job_power_kw[:, :count]
     power_kw = job_power_kw.sum(axis=0)
-    used_kw = np.empty_like(capacities)
-    np.put_along_axis(used_kw, order, _truncate_segments(sorted_capacities, power_kw[:, None]), 1)
 
     home_kw = np.maximum(power_kw - accepted_kw, 0)
-    shift_kw = np.floor(used_kw[:, 2] + _ROUNDING_KW)
+    shift_kw = np.floor(used_kw[:count, HOME_SEGMENT_COUNT] + _ROUNDING_KW)
     savings = outlook.interval_hours * (
         site.tariff.compute_cost_rate(outlook.prices, outlook.base_load_kw, home_kw)
         - site.tariff.compute_cost_rate(outlook.prices, outlook.base_load_kw, home_kw - shift_kw)

@@ -24,12 +24,17 @@ def _check_range(owner: object, names: str, low: float = 0, high: float = 1e12) 
 
 @dataclass(frozen=True)
 class Outlook:
-    """Expected prices and inflexible load. A NaN in `remote_prices` rules that shift out."""
+    """Expected prices and inflexible load. A NaN in `remote_prices` rules that shift out.
+
+    `load_offsets_kw` is (interval, quantile): each quantile of the load less `base_load_kw`.
+    Without it the load counts as certain.
+    """
 
     interval_seconds: int
     prices: Values
     base_load_kw: Values
     remote_prices: Mapping[str, Values] = field(default_factory=dict)
+    load_offsets_kw: Values | None = None
 
     @property
     def interval_hours(self) -> float:
@@ -38,17 +43,25 @@ class Outlook:
 
 @dataclass(frozen=True)
 class Tariff:
-    """Energy that the whole site draws above `subscribed_kw` costs `overrun_price` extra."""
+    """Energy that the whole site draws above `subscribed_kw` costs `overrun_price` extra.
+
+    Each kW of the whole site's peak in a billing period costs `demand_price`. The peak so far is
+    `peak_kw`, and the period ends in `remaining_days`.
+    """
 
     subscribed_kw: float = math.inf
     overrun_price: float = 0.0
+    demand_price: float = 0.0
+    peak_kw: float = 0.0
+    remaining_days: float = 30.0
 
     def __post_init__(self) -> None:
-        _check_range(self, "subscribed_kw", high=math.inf)
-        _check_range(self, "overrun_price", high=1e6)
+        _check_range(self, "subscribed_kw peak_kw", high=math.inf)
+        _check_range(self, "overrun_price demand_price", high=1e6)
+        _check_range(self, "remaining_days", low=1, high=366)
 
     def compute_cost_rate(self, prices: Values, base_load_kw: Values, power_kw: Values) -> Values:
-        """Return the cost per hour that drawing `power_kw` adds to that of the base load."""
+        """Return the cost per hour that drawing `power_kw` adds, without the demand charge."""
         excess_kw = base_load_kw - self.subscribed_kw
         overrun_kw: Values = np.maximum(excess_kw + power_kw, 0) - np.maximum(excess_kw, 0)
         return (prices * power_kw + self.overrun_price * overrun_kw) / 1000
@@ -67,13 +80,8 @@ class Job:
         _check_range(self, "energy_kwh max_power_kw release_index")
         _check_range(self, "deadline_index", low=self.release_index)
 
-    def check_window(self, interval_count: int, interval_hours: float, cap_kw: float) -> None:
-        """Raise InputError unless the job fits into the horizon when it runs alone."""
-        if self.deadline_index > interval_count:
-            raise InputError(
-                f"deadline_index={self.deadline_index} is beyond the outlook's "
-                f"{interval_count} intervals; split the job"
-            )
+    def check_window(self, interval_hours: float, cap_kw: float) -> None:
+        """Raise InputError unless the job meets its deadline when it runs alone."""
         hours = (self.deadline_index - self.release_index) * interval_hours
         power_kw = min(self.max_power_kw, cap_kw)
         if self.energy_kwh > hours * power_kw * (1 + 1e-9) + 1e-9:

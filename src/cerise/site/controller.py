@@ -17,16 +17,16 @@ from cerise.config.alliance import Alliance, Role
 from cerise.errors import AuthorizationError, InputError
 from cerise.identity.principal import TokenRole, read_unverified_principal
 from cerise.learning import sites
-from cerise.learning.planner import Plan
 from cerise.protocol.codes import HORIZON_INTERVAL_COUNT, INTERVAL_SECONDS
+from cerise.site.billing import compute_current_tariff, record_home_energy
 from cerise.site.bookings import Bookings
 from cerise.site.follower import ModelFollower
 from cerise.site.forecasts import ForecastSource
 from cerise.site.freshness import Clocks, FallbackReason, Selection
 from cerise.site.settings import Job, SiteSettings
-from cerise.site.state import load_state, save_state
+from cerise.site.state import STATE_FILE_NAME, load_state, save_state
 from cerise.site.view import AllianceView
-from cerise.site.workload import HORIZON_SECONDS, Workload
+from cerise.site.workload import HORIZON_SECONDS, Schedule, Workload, sum_by_name
 
 # Later shifts are planned but not yet requested, because their forecasts will still change.
 BOOKING_WINDOW_SECONDS = 3600
@@ -64,7 +64,7 @@ class Decision(msgspec.Struct, frozen=True):
     model_version: int | None
     model_age_rounds: int | None
     fallback_reason: FallbackReason | None
-    # The energy that jobs lacked at their deadline, because intervals went undecided.
+    # The energy that each job will lack at its deadline, or lacked if that has just passed.
     missed_kwh: dict[str, float]
 
 
@@ -116,7 +116,7 @@ class Site:
         self._prices, self._meter = prices, meter
         self._apply_setpoints = apply_setpoints
         self._on_shift = on_shift
-        self._state_path = data_directory and data_directory / "state.json"
+        self._state_path = data_directory and data_directory / STATE_FILE_NAME
         self._state = load_state(self._state_path)
         self.follower = ModelFollower(
             view, self._token, model_path=data_directory and data_directory / "model", clocks=clocks
@@ -164,17 +164,25 @@ class Site:
         return self._state.commitments[-1].end if self._state.commitments else 0
 
     def replace_jobs(self, jobs: Sequence[Job], start: int) -> dict[str, str]:
-        """Make `jobs` the workload from the interval at `start`. Returns why any was rejected.
+        """Make `jobs` the workload from Unix time `start`. Returns why any is not admitted.
 
         An admitted job meets its deadline if `decide_interval` is called for every interval.
+        Any other job gets the capacity that is left.
         """
         self._check_start(start)
         return self._workload.replace_jobs(jobs, start)
 
-    def set_stored_energy(self, stored_kwh: float) -> None:
-        """Correct a battery bank's energy at the end of the last decided interval."""
-        self.settings.create_planner_site([], stored_kwh)
-        self._state.stored_kwh = stored_kwh
+    @property
+    def measurement_id(self) -> str | None:
+        """The caller's name for the latest energy correction. It is saved with that correction."""
+        return self._state.measurement_id
+
+    def set_stored_energy(self, stored_kwh: float | None, measurement_id: str = "") -> None:
+        """Correct a battery bank's energy at the end of the last decided interval, unless None."""
+        if stored_kwh is not None:
+            self.settings.create_planner_site([], stored_kwh)
+            self._state.stored_kwh = stored_kwh
+        self._state.measurement_id = measurement_id
 
     async def decide_interval(self, start: int) -> Decision:
         """Plan 24 hours from Unix time `start`, request shifts, and fix the first interval.
@@ -185,13 +193,16 @@ class Site:
         async with self._planning_lock:
             self._check_start(start)
             self._connect_client()
-            missed_kwh = self._workload.remove_expired_jobs(start)
+            shortfalls = self._workload.remove_expired_jobs(start)
             self._bookings.remove_ended(start - self.settings.interval_seconds)
             await self._bookings.settle_bookings(self._client)
-            selection, plan = await self._negotiate_plan(start, [])
-            self._bookings.release_unused(start, plan.power_kw)
-            commitment = self._workload.commit_interval(start, plan)
+            selection, schedule = await self._negotiate_plan(start, [])
+            self._bookings.release_unused(start, schedule.plan.power_kw)
+            commitment = self._workload.commit_interval(start, schedule)
             self._state.commitments = [*self._state.commitments[-1:], commitment]
+            if self.settings.demand_price:
+                hours = self.settings.interval_seconds / 3600
+                record_home_energy(self._state, start, hours * self.get_setpoints()[-1].home_kw)
             self._save_state()
         # Equipment that fails to follow must not hold up later decisions.
         publishing = self._start_task(self._publish_setpoints())
@@ -203,7 +214,7 @@ class Site:
             version,
             None if version is None else selection.current_round - version,
             selection.fallback_reason,
-            missed_kwh,
+            sum_by_name(shortfalls + schedule.list_shortfalls()),
         )
 
     def get_setpoints(self) -> list[Setpoint]:
@@ -232,19 +243,23 @@ class Site:
 
     async def _negotiate_plan(
         self, start: int, refused: list[sites.Shift]
-    ) -> tuple[Selection, Plan]:
+    ) -> tuple[Selection, Schedule]:
         """Request the plan's next shifts and plan again, until it needs no more or none is left."""
         remaining_count = MAX_REQUEST_ROUND_COUNT
         window_count = BOOKING_WINDOW_SECONDS // self.settings.interval_seconds
+        tariff = self.settings.create_tariff()
+        if tariff.demand_price:
+            meters = self._meter.read_history(start).values()
+            tariff = compute_current_tariff(self.settings, self._state, meters, start)
         while True:
             # The model is selected for each plan, because a request may outlast its validity.
             selection = self.follower.guard.select_model()
             outlook = self._create_outlook(selection, start, 0 if remaining_count else window_count)
             accepted = self._bookings.list_accepted(start)
-            plan = self._workload.create_plan(start, outlook, accepted, refused)
-            shifts = [shift for shift in plan.shifts if shift.start_index < window_count]
+            schedule = self._workload.create_schedule(start, outlook, tariff, accepted, refused)
+            shifts = [shift for shift in schedule.plan.shifts if shift.start_index < window_count]
             if not shifts:
-                return selection, plan
+                return selection, schedule
             remaining_count -= 1
             answers = await self._bookings.request_shifts(self._client, start, shifts)
             for shift, answer in zip(shifts, answers, strict=True):
@@ -260,7 +275,7 @@ class Site:
         starts = np.arange(start, start + HORIZON_SECONDS, interval_seconds)
         base_load_kw = np.zeros(len(starts))
         prices = self._prices.compute_forecasts(selection.model, start)
-        if self.settings.overrun_price:
+        if self.settings.overrun_price or self.settings.demand_price:
             base_load_kw = sum(
                 self._meter.compute_forecasts(selection.model, start).values(), base_load_kw
             )

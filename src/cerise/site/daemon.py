@@ -16,9 +16,10 @@ from cerise.files import write_file_atomically
 from cerise.identity.manifests import install_manifest
 from cerise.learning.history.series import Series, SeriesKind
 from cerise.site.controller import DECISION_LEAD_SECONDS, Decision, Setpoint, Site
-from cerise.site.directory import SiteDirectory
+from cerise.site.directory import Inputs, SiteDirectory
 from cerise.site.forecasts import ForecastSource
 from cerise.site.freshness import Clocks
+from cerise.site.state import STATE_FILE_NAME
 from cerise.site.view import AllianceView
 from cerise.site.workload import HORIZON_SECONDS
 
@@ -37,7 +38,7 @@ class SiteDaemon:
     def __init__(self, directory: SiteDirectory, clocks: Clocks | None = None) -> None:
         self._directory = directory
         self._settings = directory.load_site_settings()
-        self._stored_kwh = directory.load_inputs().stored_kwh
+        directory.load_inputs()
         directory.read_history(SeriesKind.PRICE, 0)
         directory.data_directory.mkdir(mode=0o700, exist_ok=True)
         view = AllianceView(
@@ -63,8 +64,11 @@ class SiteDaemon:
             data_directory=directory.data_directory,
             clocks=clocks,
         )
-        if self._stored_kwh is not None and not self.site.decided_until:
-            self.site.set_stored_energy(self._stored_kwh)
+        if self.site.measurement_id is None:
+            # Release 0.1.0 recorded no ID. It had read a file that is older than its state.
+            state_time_ns = (directory.data_directory / STATE_FILE_NAME).stat().st_mtime_ns
+            is_applied = self._get_inputs_time_ns() < state_time_ns
+            self.site.set_stored_energy(None, self._load_inputs()[1] if is_applied else "")
 
     async def run(
         self, on_decision: Callable[[Decision], None], *, is_single: bool = False
@@ -91,20 +95,25 @@ class SiteDaemon:
                 else:
                     await asyncio.sleep(_POLL_SECONDS)
 
+    def _get_inputs_time_ns(self) -> int:
+        try:
+            return self._directory.inputs_path.stat().st_mtime_ns
+        except FileNotFoundError:
+            return 0
+
+    def _load_inputs(self) -> tuple[Inputs, str]:
+        """Return `jobs.toml`, and a measurement ID that changes whenever the file is written."""
+        time_ns = self._get_inputs_time_ns()
+        inputs = self._directory.load_inputs()
+        return inputs, f"{time_ns} {inputs.stored_kwh}"
+
     def _update_inputs(self, start: int) -> None:
         try:
-            inputs = self._directory.load_inputs()
-            if inputs.stored_kwh is not None and inputs.stored_kwh != self._stored_kwh:
-                self.site.set_stored_energy(inputs.stored_kwh)
-            self._stored_kwh = inputs.stored_kwh
-            end = start + self._settings.interval_seconds
-            jobs = [
-                job
-                for job in inputs.jobs
-                if end <= job.deadline.timestamp() <= start + HORIZON_SECONDS
-            ]
-            for name, reason in self.site.replace_jobs(jobs, start).items():
-                _logger.error("job_rejected", job=name, reason=reason)
+            inputs, measurement_id = self._load_inputs()
+            if measurement_id != self.site.measurement_id:
+                self.site.set_stored_energy(inputs.stored_kwh, measurement_id)
+            for name, reason in self.site.replace_jobs(inputs.jobs, start).items():
+                _logger.error("job_not_admitted", job=name, reason=reason)
         except InputError as error:
             _logger.error("jobs_not_updated", reason=str(error))
 

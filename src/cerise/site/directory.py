@@ -28,7 +28,7 @@ class Inputs(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """The contents of `jobs.toml`, which the daemon reads before each decision."""
 
     jobs: list[Job] = msgspec.field(name="job", default_factory=list)
-    # A battery bank's measured energy. It is applied when the value changes.
+    # A battery bank's measured energy. It is applied once each time that the file is written.
     stored_kwh: float | None = None
 
 

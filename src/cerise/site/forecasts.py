@@ -39,7 +39,7 @@ class ForecastSource:
     """
 
     def __init__(self, read_history: ReadHistory, interval_seconds: int, *, is_meter: bool) -> None:
-        self._read_history = read_history
+        self.read_history = read_history
         self._interval_seconds = interval_seconds
         self._is_meter = is_meter
         self._tunings: dict[int | None, _Tuning] = {}
@@ -56,7 +56,7 @@ class ForecastSource:
         if tuning.forecasts is not None and tuning.forecast_start == start:
             return tuning.forecasts
         forecasts = {}
-        for name, series in self._read_history(start).items():
+        for name, series in self.read_history(start).items():
             if np.isnan(series.select_range(start - MAX_SILENCE_SECONDS, start + 1).values).all():
                 continue
             if name not in tuning.forecasters:

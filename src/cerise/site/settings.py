@@ -3,6 +3,7 @@
 import math
 from datetime import datetime
 from typing import Annotated, Literal
+from zoneinfo import ZoneInfo
 
 import msgspec
 
@@ -40,6 +41,9 @@ class SiteSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_o
     interval_minutes: Literal[5, 10, 15, 20, 30, 60] = 5
     subscribed_kw: float = math.inf
     overrun_price: float = 0.0
+    demand_price: float = 0.0
+    billing_day: Annotated[int, msgspec.Meta(ge=1, le=28)] = 1
+    billing_timezone: str = "UTC"
     movable_kw: float = 0.0
     shift_price: float = 0.0
     capacity_kwh: float = 0.0
@@ -50,6 +54,12 @@ class SiteSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_o
             raise InputError(f"a {self.kind} cannot move load; remove movable_kw")
         if bool(self.capacity_kwh) != (self.kind == "battery_bank"):
             raise InputError("a battery_bank, and no other kind, needs a capacity_kwh above 0")
+        try:
+            ZoneInfo(self.billing_timezone)
+        except (KeyError, ValueError, OSError):
+            raise InputError(
+                f"billing_timezone={self.billing_timezone!r} is not a name such as Europe/Berlin"
+            ) from None
         self.create_planner_site([], 0.0)
 
     @property
@@ -63,7 +73,7 @@ class SiteSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_o
 
     def create_tariff(self) -> sites.Tariff:
         """Return the site's tariff."""
-        return sites.Tariff(self.subscribed_kw, self.overrun_price)
+        return sites.Tariff(self.subscribed_kw, self.overrun_price, self.demand_price)
 
     def create_planner_site(self, jobs: list[sites.Job], stored_kwh: float) -> sites.Site:
         """Return the planner's input. A bank ends the 24 hours half full, if it can."""

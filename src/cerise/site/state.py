@@ -10,6 +10,7 @@ from cerise.site.settings import Job
 from cerise.versioning import decode_versioned_json
 
 FORMAT_VERSION = 1
+STATE_FILE_NAME = "state.json"
 
 
 class Progress(msgspec.Struct):
@@ -18,6 +19,8 @@ class Progress(msgspec.Struct):
     job: Job
     delivered_kwh: float = 0.0
     is_active: bool = True
+    # A job that is not admitted gets the capacity that the admitted ones leave.
+    is_admitted: bool = True
 
 
 class Commitment(msgspec.Struct, frozen=True):
@@ -49,6 +52,10 @@ class SiteState(msgspec.Struct):
     jobs: list[Progress] = []
     # A battery bank's energy at the end of the last commitment. None stands for half full.
     stored_kwh: float | None = None
+    # Identifies the latest correction of `stored_kwh`. None in a file of release 0.1.0.
+    measurement_id: str | None = None
+    # The flexible energy at home by hour since the Unix epoch, kept under a demand charge.
+    home_kwh_by_hour: dict[int, float] = {}
     # The last two: the running interval, and the next one if it is decided.
     commitments: list[Commitment] = []
     bookings: dict[str, Booking] = {}
@@ -57,7 +64,7 @@ class SiteState(msgspec.Struct):
 def load_state(path: Path | None) -> SiteState:
     """Return the state in `path`, or an empty one."""
     if path is None or not path.exists():
-        return SiteState(FORMAT_VERSION)
+        return SiteState(FORMAT_VERSION, measurement_id="")
     state = decode_versioned_json(path.read_bytes(), path, SiteState, FORMAT_VERSION)
     # The file may predate a revocation that the site has already acknowledged.
     for booking in state.bookings.values():

@@ -1,15 +1,17 @@
 """A site's jobs or battery: admission, planning and the accounting of decided intervals."""
 
 import math
+from collections import defaultdict
 from collections.abc import Iterable, Sequence
-from dataclasses import replace
+from dataclasses import dataclass, replace
+from datetime import datetime
 
 import numpy as np
 
 from cerise.errors import InputError
 from cerise.learning import sites
-from cerise.learning.model.layout import HORIZON_HOURS
-from cerise.learning.planner import Plan, plan_site
+from cerise.learning.model.dimensions import HORIZON_HOURS
+from cerise.learning.planner import Plan, compute_feasible_shares, plan_site
 from cerise.site.settings import Job, SiteSettings
 from cerise.site.state import Commitment, Progress, SiteState
 
@@ -17,6 +19,38 @@ HORIZON_SECONDS = 3600 * HORIZON_HOURS
 MAX_JOB_COUNT = 1000
 # The solver's rounding can leave this share of a job's energy undelivered.
 ENERGY_TOLERANCE = 1e-6
+# Without slack, rounding could make a plan with no spare time infeasible one step later.
+_SLACK = ENERGY_TOLERANCE / 1000
+
+
+@dataclass(frozen=True)
+class Schedule:
+    """A plan, and the energy that each job of `plan.job_power_kw` will lack at its deadline."""
+
+    plan: Plan
+    jobs: list[Job]
+    shortfalls_kwh: list[float]
+
+    def list_shortfalls(self) -> list[tuple[Job, float]]:
+        pairs = zip(self.jobs, self.shortfalls_kwh, strict=True)
+        return [(job, kwh) for job, kwh in pairs if kwh > ENERGY_TOLERANCE * job.energy_kwh]
+
+
+def sum_by_name(amounts: Iterable[tuple[Job, float]]) -> dict[str, float]:
+    """Return the total of the positive `amounts` for each job name."""
+    totals: dict[str, float] = defaultdict(float)
+    for job, amount in amounts:
+        if amount > 0:
+            totals[job.name] += amount
+    return dict(totals)
+
+
+def _get_key(job: Job) -> tuple[str, datetime]:
+    return job.name, job.deadline
+
+
+def _compute_latest_start(job: Job) -> float:
+    return job.deadline.timestamp() - 3600 * job.energy_kwh / max(job.max_power_kw, 1e-9)
 
 
 class Workload:
@@ -36,114 +70,136 @@ class Workload:
     def replace_jobs(self, jobs: Sequence[Job], start: int) -> dict[str, str]:
         """Make `jobs` the workload, and return by name why a job was not admitted.
 
-        A job is admitted only if every admitted job can still finish at home. A changed job
-        that is not admitted keeps its earlier form.
+        A job is admitted only if every admitted job can still finish at home. Any other job runs
+        as far as they allow.
         """
-        if len({job.name for job in jobs}) < len(jobs) or len(jobs) > MAX_JOB_COUNT:
-            raise InputError(f"jobs need distinct names, and at most {MAX_JOB_COUNT} are allowed")
         if jobs and self._settings.kind == "battery_bank":
             raise InputError("a battery_bank has no jobs; remove them")
-        names = {job.name for job in jobs}
-        for progress in self._state.jobs:
+        jobs = self._select_open_jobs(jobs, start)
+        records = {_get_key(progress.job): progress for progress in self._state.jobs}
+        listed_jobs = set(jobs)
+        for progress in records.values():
+            progress.is_admitted &= progress.is_active and progress.job in listed_jobs
             # An expired job stays until `remove_expired_jobs` has reported it.
-            progress.is_active &= progress.job.name in names or self._is_expired(progress, start)
-        active_jobs = {progress.job for progress in self._state.jobs if progress.is_active}
-        return self._admit_jobs([job for job in jobs if job not in active_jobs], start)
+            progress.is_active &= self._is_expired(progress, start)
+        candidates = []
+        for job in jobs:
+            progress = records.setdefault(_get_key(job), Progress(job, is_admitted=False))
+            progress.job = job
+            progress.is_active |= not self._is_expired(progress, start)
+            if progress.is_active and not progress.is_admitted:
+                candidates.append(progress)
+        self._state.jobs = list(records.values())
+        return self._admit_jobs(candidates, start)
 
-    def remove_expired_jobs(self, start: int) -> dict[str, float]:
-        """Forget the jobs whose deadline is before the end of the interval at `start`.
+    def remove_expired_jobs(self, start: int) -> list[tuple[Job, float]]:
+        """End the jobs whose deadline is before the end of the interval at `start`.
 
-        Returns the energy that unfinished ones lack, which only downtime causes.
+        Returns the energy that the unfinished ones lack.
         """
-        missed_kwh = {
-            progress.job.name: progress.job.energy_kwh - progress.delivered_kwh
+        shortfalls = [
+            (progress.job, progress.job.energy_kwh - progress.delivered_kwh)
             for progress in self._list_unfinished()
             if self._is_expired(progress, start)
-        }
-        self._state.jobs = [each for each in self._state.jobs if not self._is_expired(each, start)]
-        return missed_kwh
+        ]
+        self._state.jobs = [p for p in self._state.jobs if p.job.deadline.timestamp() > start]
+        for progress in self._state.jobs:
+            progress.is_active &= not self._is_expired(progress, start)
+        return shortfalls
 
-    def create_plan(
+    def create_schedule(
         self,
         start: int,
         outlook: sites.Outlook,
-        accepted: Sequence[sites.Shift],
-        refused: Sequence[sites.Shift],
-    ) -> Plan:
-        """Return the cheapest plan, or the most urgent one if downtime has made a job late."""
-        jobs = [self._convert_job(progress, start) for progress in self._list_unfinished()]
-        site = self._settings.create_planner_site(jobs, self.stored_kwh)
-        if not jobs and not isinstance(site, sites.BatteryBank):
-            idle_kw = np.zeros(len(outlook.prices))
-            return Plan(idle_kw, idle_kw, np.empty((0, len(idle_kw))))
-        try:
-            return plan_site(site, outlook, accepted, refused)
-        except InputError:
-            return self._create_urgent_plan(jobs, len(outlook.prices))
+        tariff: sites.Tariff,
+        accepted: Sequence[sites.Shift] = (),
+        refused: Sequence[sites.Shift] = (),
+    ) -> Schedule:
+        """Return the cheapest plan among those that deliver the most, to admitted jobs first."""
+        records = sorted(self._list_unfinished(), key=lambda p: (not p.is_admitted, p.job.deadline))
+        jobs = [self._convert_job(progress, start) for progress in records]
+        shortfalls_kwh = [0.0] * len(jobs)
 
-    def commit_interval(self, start: int, plan: Plan) -> Commitment:
-        """Account for the first interval of `plan`, which must be the latest that was created."""
+        def create_site() -> sites.Site:
+            return replace(self._settings.create_planner_site(jobs, self.stored_kwh), tariff=tariff)
+
+        site = create_site()
+        try:
+            plan = plan_site(site, outlook, accepted, refused)
+        except InputError:
+            if isinstance(site, sites.BatteryBank):
+                raise
+            for index, share in enumerate(compute_feasible_shares(site, outlook).tolist()):
+                job = jobs[index]
+                shortfalls_kwh[index] = job.energy_kwh * (1 - share)
+                jobs[index] = replace(job, energy_kwh=job.energy_kwh * share * (1 - _SLACK))
+            plan = plan_site(create_site(), outlook, accepted, refused)
+        return Schedule(plan, [progress.job for progress in records], shortfalls_kwh)
+
+    def commit_interval(self, start: int, schedule: Schedule) -> Commitment:
+        """Account for the first interval of `schedule`."""
         settings, cap_kw = self._settings, self._settings.power_cap_kw
-        power_kw = float(np.clip(plan.power_kw[0], -cap_kw, cap_kw))
-        job_power_kw = {}
-        for progress, row in zip(self._list_unfinished(), plan.job_power_kw, strict=True):
-            if row[0] > 0:
-                job_power_kw[progress.job.name] = float(row[0])
-                progress.delivered_kwh += (
-                    float(row[0]) * self._interval_hours * settings.job_efficiency
-                )
+        power_kw = float(np.clip(schedule.plan.power_kw[0], -cap_kw, cap_kw))
+        powers = list(zip(schedule.jobs, schedule.plan.job_power_kw[:, 0].tolist(), strict=True))
+        records = {_get_key(progress.job): progress for progress in self._state.jobs}
+        for job, job_kw in powers:
+            delivered_kwh = job_kw * self._interval_hours * settings.job_efficiency
+            records[_get_key(job)].delivered_kwh += delivered_kwh
         site = settings.create_planner_site([], self.stored_kwh)
         if isinstance(site, sites.BatteryBank):
             change_kwh = site.compute_stored_change(power_kw, self._interval_hours)
             self._state.stored_kwh = self.stored_kwh + change_kwh
-        return Commitment(start, start + settings.interval_seconds, power_kw, job_power_kw)
+        return Commitment(start, start + settings.interval_seconds, power_kw, sum_by_name(powers))
+
+    def _select_open_jobs(self, jobs: Sequence[Job], start: int) -> list[Job]:
+        """Drop the jobs that were due by the last decision, and the least urgent of too many."""
+        commitments = self._state.commitments
+        since = commitments[-1].start if commitments else start - self._settings.interval_seconds
+        jobs = [job for job in jobs if job.deadline.timestamp() > since]
+        if len(set(map(_get_key, jobs))) < len(jobs):
+            raise InputError("jobs with the same deadline need distinct names")
+        later_jobs = [job for job in jobs if job.deadline.timestamp() > start + HORIZON_SECONDS]
+        free_count = MAX_JOB_COUNT - (len(jobs) - len(later_jobs))
+        if free_count < 0:
+            raise InputError(f"at most {MAX_JOB_COUNT} jobs may be due in {HORIZON_HOURS} hours")
+        deferred_jobs = set(sorted(later_jobs, key=_compute_latest_start)[free_count:])
+        return [job for job in jobs if job not in deferred_jobs]
 
     def _is_expired(self, progress: Progress, start: int) -> bool:
         return progress.job.deadline.timestamp() < start + self._settings.interval_seconds
 
-    def _list_unfinished(self, records: Iterable[Progress] | None = None) -> list[Progress]:
+    def _list_unfinished(self) -> list[Progress]:
         return [
             progress
-            for progress in (self._state.jobs if records is None else records)
+            for progress in self._state.jobs
             if progress.is_active
             and progress.delivered_kwh < progress.job.energy_kwh * (1 - ENERGY_TOLERANCE)
         ]
 
-    def _admit_jobs(self, jobs: Sequence[Job], start: int) -> dict[str, str]:
-        """Admit `jobs` together, or else each half in order, which needs few solver calls."""
-        if not jobs:
+    def _admit_jobs(self, candidates: Sequence[Progress], start: int) -> dict[str, str]:
+        """Admit `candidates` together, or else each half in order, which needs few solver calls."""
+        if not candidates:
             return {}
-        names = {job.name for job in jobs}
-        records = {
-            (each.job.name, each.job.deadline): Progress(
-                each.job, each.delivered_kwh, each.is_active and each.job.name not in names
-            )
-            for each in self._state.jobs
-        }
-        for job in jobs:
-            previous = records.get((job.name, job.deadline), Progress(job))
-            records[job.name, job.deadline] = Progress(job, previous.delivered_kwh)
+        new_jobs = {progress.job for progress in candidates}
         planner_jobs = [
-            self._convert_job(progress, start)
-            for progress in self._list_unfinished(records.values())
-            if progress.job.name in names or not self._is_expired(progress, start)
+            self._convert_job(each, start)
+            for each in self._list_unfinished()
+            if each.job in new_jobs or (each.is_admitted and not self._is_expired(each, start))
         ]
         zeros = np.zeros(HORIZON_SECONDS // self._settings.interval_seconds)
         try:
-            if any(job.deadline.timestamp() > start + HORIZON_SECONDS for job in jobs):
-                raise InputError(
-                    f"the deadline is more than {HORIZON_HOURS} hours away; add it later"
-                )
             plan_site(
-                self._settings.create_planner_site(planner_jobs, 0.0),
+                replace(self._settings.create_planner_site(planner_jobs, 0), tariff=sites.Tariff()),
                 sites.Outlook(self._settings.interval_seconds, zeros, zeros),
             )
         except InputError as error:
-            if len(jobs) == 1:
-                return {jobs[0].name: str(error)}
-            middle = len(jobs) // 2
-            return self._admit_jobs(jobs[:middle], start) | self._admit_jobs(jobs[middle:], start)
-        self._state.jobs = list(records.values())
+            if len(candidates) == 1:
+                return {candidates[0].job.name: str(error)}
+            middle = len(candidates) // 2
+            reasons = self._admit_jobs(candidates[:middle], start)
+            return reasons | self._admit_jobs(candidates[middle:], start)
+        for progress in candidates:
+            progress.is_admitted = True
         return {}
 
     def _convert_job(self, progress: Progress, start: int) -> sites.Job:
@@ -151,27 +207,7 @@ class Workload:
         job, interval_seconds = progress.job, self._settings.interval_seconds
         release_index = max(math.ceil((job.release.timestamp() - start) / interval_seconds), 0)
         deadline_index = math.floor((job.deadline.timestamp() - start) / interval_seconds)
-        # Without slack, rounding could make a plan with no spare time infeasible one step later.
-        slack_kwh = job.energy_kwh * ENERGY_TOLERANCE / 1000
-        remaining_kwh = job.energy_kwh - progress.delivered_kwh - slack_kwh
+        remaining_kwh = job.energy_kwh * (1 - _SLACK) - progress.delivered_kwh
         return sites.Job(
             remaining_kwh, job.max_power_kw, release_index, max(deadline_index, release_index)
         )
-
-    def _create_urgent_plan(self, jobs: Sequence[sites.Job], interval_count: int) -> Plan:
-        """Run as much as the cap allows, at home, the job with the least spare time first."""
-        kwh_per_kw = self._interval_hours * self._settings.job_efficiency
-        job_power_kw = np.zeros((len(jobs), interval_count))
-        jobs = [replace(job, max_power_kw=max(job.max_power_kw, 1e-9)) for job in jobs]
-        spare_counts = [
-            job.deadline_index - job.energy_kwh / (kwh_per_kw * job.max_power_kw) for job in jobs
-        ]
-        for row in np.argsort(spare_counts):
-            job = jobs[row]
-            limits_kw = np.clip(
-                self._settings.power_cap_kw - job_power_kw.sum(axis=0), 0, job.max_power_kw
-            )
-            limits_kw[: job.release_index] = limits_kw[job.deadline_index :] = 0
-            cumulative_kw = np.minimum(limits_kw.cumsum(), job.energy_kwh / kwh_per_kw)
-            job_power_kw[row] = np.diff(cumulative_kw, prepend=0)
-        return Plan(job_power_kw.sum(axis=0), job_power_kw.sum(axis=0), job_power_kw)

@@ -14,10 +14,9 @@ from cerise.learning.forecast import Forecaster, Policy, is_rule
 from cerise.learning.history.series import Values
 from cerise.learning.model.layout import HISTORY_HOURS, HORIZON_HOURS
 from cerise.learning.outlook import interpolate_hours, merge_published_prices
-from cerise.learning.planner import compute_home_segments, plan_site
+from cerise.learning.planner import plan_site
 from cerise.learning.series import HourlySeries
-from cerise.learning.sites import BatteryBank, ChargingDepot, Job, Outlook, Tariff
-from cerise.learning.solver import fill_cheapest_segments
+from cerise.learning.sites import BatteryBank, ChargingDepot, DataCenterPark, Job, Outlook, Tariff
 from cerise.learning.tuning import tune_forecaster
 
 SiteKind = Literal["data-center", "depot", "battery"]
@@ -161,17 +160,23 @@ class SiteDays:
             published = np.full(forecast.shape, np.nan)
             published[:, 0] = self._prices[:, index]
             prices = merge_published_prices(forecast, published, self._interval_seconds)
-            segments = compute_home_segments(self._tariff, prices, loads[:, index:], POWER_CAP_KW)
-            power_kw[:, index] = fill_cheapest_segments(*segments, remaining_kw)[:, 0]
+            for row, total_kw in enumerate(remaining_kw):
+                energy_kwh = max(total_kw / self._intervals_per_hour, 0)
+                site = self._create_park(energy_kwh, interval_count - index)
+                outlook = Outlook(self._interval_seconds, prices[row], loads[row, index:])
+                power_kw[row, index] = plan_site(site, outlook).power_kw[0]
             remaining_kw -= power_kw[:, index]
         return power_kw
 
+    def _create_park(self, energy_kwh: float, interval_count: int) -> DataCenterPark:
+        job = Job(energy_kwh, POWER_CAP_KW, 0, interval_count)
+        return DataCenterPark([job], POWER_CAP_KW, self._tariff)
+
     def _plan_days(self, prices: Values, loads: Values) -> Values:
+        site: BatteryBank | ChargingDepot | DataCenterPark
         if self._task.site_kind == "data-center":
-            segments = compute_home_segments(self._tariff, prices, loads, POWER_CAP_KW)
-            return fill_cheapest_segments(*segments, DAILY_ENERGY_KWH * self._intervals_per_hour)
-        site: BatteryBank | ChargingDepot
-        if self._task.site_kind == "battery":
+            site = self._create_park(DAILY_ENERGY_KWH, prices.shape[1])
+        elif self._task.site_kind == "battery":
             half_kwh = BATTERY_KWH / 2
             site = BatteryBank(BATTERY_KWH, POWER_CAP_KW, half_kwh, half_kwh, self._tariff)
         else:

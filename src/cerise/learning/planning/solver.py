@@ -1,0 +1,121 @@
+"""Exact solvers for jobs and for a battery bank."""
+
+from collections.abc import Sequence
+from dataclasses import replace
+
+import numpy as np
+
+from cerise.learning.history.series import Values
+from cerise.learning.planning.costs import Supply
+from cerise.learning.planning.program import Indexes, LinearProgram
+from cerise.learning.sites import BatteryBank, Job
+
+# Per MWh and period of delay. At equal prices a job runs early, which leaves time to spare.
+_DELAY_COST = 1e-5
+
+
+def solve_jobs(
+    jobs: Sequence[Job], limits_kw: Values, supply: Supply, power_cap_kw: float
+) -> tuple[Values, Values]:
+    """Return the cheapest power that completes every job, by (job, period) and (period, segment).
+
+    `limits_kw` is the highest power of each (job, period).
+    """
+    energies_kwh = np.array([job.energy_kwh for job in jobs])
+    if not jobs or (len(jobs) == 1 and not supply.tariff.demand_price):
+        period_limits_kw = np.minimum(limits_kw.sum(axis=0), power_cap_kw)
+        used_kw = _fill_cheapest_segments(supply, period_limits_kw, energies_kwh.sum())
+        return np.tile(used_kw.sum(axis=1), (len(jobs), 1)), used_kw
+    program = LinearProgram()
+    delay_costs = _DELAY_COST * np.arange(len(supply.hours))[:, None]
+    segments = replace(supply, costs=supply.costs + delay_costs).add_segments(program)
+    balances = program.add_constraints(0, np.zeros(len(segments)))
+    program.add_terms(balances[:, None], segments, -1)
+    is_capped = supply.capacities_kw.sum(axis=1) > power_cap_kw
+    caps = program.add_constraints(0, np.full((is_capped.sum(), 1), power_cap_kw))
+    program.add_terms(caps, segments[is_capped])
+    totals = program.add_constraints(energies_kwh, energies_kwh)
+    powers = _add_job_powers(program, limits_kw, supply.hours, totals, balances)
+    solution = program.find_optimum(
+        f"the {len(jobs)} jobs cannot all meet their deadlines within "
+        f"power_cap_kw={power_cap_kw:g}; extend a deadline or raise the cap"
+    )
+    power_kw = np.zeros(limits_kw.shape)
+    power_kw[limits_kw > 0] = solution[powers]
+    return power_kw, solution[segments]
+
+
+def maximize_energies(
+    jobs: Sequence[Job], limits_kw: Values, hours: Values, power_cap_kw: float
+) -> Values:
+    """Return the most energy that each job can get without taking any from a job before it.
+
+    The feasible energies form a polymatroid, so any descending weights give that order.
+    """
+    program = LinearProgram()
+    energies = program.add_variables(np.arange(-len(jobs), 0), [job.energy_kwh for job in jobs])
+    totals = program.add_constraints(0, np.zeros(len(jobs)))
+    program.add_terms(totals, energies, -1)
+    caps = program.add_constraints(0, np.full(len(hours), power_cap_kw))
+    _add_job_powers(program, limits_kw, hours, totals, caps)
+    return program.find_optimum("the jobs' energy_kwh and max_power_kw are out of range")[energies]
+
+
+def _add_job_powers(
+    program: LinearProgram, limits_kw: Values, hours: Values, by_job: Indexes, by_period: Indexes
+) -> Indexes:
+    """Add a power for each positive limit to `by_period`, and its energy to `by_job`."""
+    job_indexes, period_indexes = np.nonzero(limits_kw)
+    powers = program.add_variables(0, limits_kw[job_indexes, period_indexes])
+    program.add_terms(by_job[job_indexes], powers, hours[period_indexes])
+    program.add_terms(by_period[period_indexes], powers)
+    return powers
+
+
+def _fill_cheapest_segments(supply: Supply, limits_kw: Values, energy_kwh: float) -> Values:
+    """The optimum for a single job without a demand charge, much faster than the linear program."""
+    hours = supply.hours[:, None]
+    available_kwh = hours * _take_cheapest(supply.costs, supply.capacities_kw, limits_kw[:, None])
+    used_kwh = _take_cheapest(supply.costs.ravel(), available_kwh.ravel(), energy_kwh)
+    return used_kwh.reshape(available_kwh.shape) / hours
+
+
+def _take_cheapest(costs: Values, amounts: Values, total: Values | float) -> Values:
+    """Return the cheapest parts of `amounts` that sum to `total` along the last axis."""
+    order = np.argsort(costs, kind="stable")
+    sorted_amounts = np.take_along_axis(amounts, order, -1)
+    cheaper_amounts = sorted_amounts.cumsum(axis=-1) - sorted_amounts
+    parts = np.empty_like(amounts)
+    np.put_along_axis(parts, order, np.clip(total - cheaper_amounts, 0, sorted_amounts), -1)
+    return parts
+
+
+def solve_battery(bank: BatteryBank, supply: Supply) -> Values:
+    """Return the bank's grid power per interval. `supply` starts at its full discharge."""
+    program, hours, cap_kw = LinearProgram(), supply.hours, bank.power_cap_kw
+    zeros = np.zeros(len(hours))
+    charges, discharges = program.add_variables([zeros, zeros], cap_kw)
+    balances = program.add_constraints(zeros + cap_kw, cap_kw)
+    program.add_terms(balances[:, None], supply.add_segments(program))
+    program.add_terms(balances, charges, -1)
+    program.add_terms(balances, discharges)
+    energies = program.add_variables(0, bank.capacity_kwh, np.append(zeros[1:], bank.final_kwh))
+    initial_kwh = np.append(bank.stored_kwh, zeros[1:])
+    changes = program.add_constraints(initial_kwh, initial_kwh)
+    program.add_terms(changes, energies)
+    program.add_terms(changes[1:], energies[:-1], -1)
+    program.add_terms(changes, charges, -hours * bank.efficiency)
+    program.add_terms(changes, discharges, hours / bank.efficiency)
+    solution = program.find_optimum(
+        f"final_kwh={bank.final_kwh:g} cannot be reached from stored_kwh={bank.stored_kwh:g} at "
+        f"power_cap_kw={cap_kw:g}; lower final_kwh"
+    )
+    # At negative prices the program charges and discharges at once to waste energy, which a bank
+    # cannot do. Only the net power is kept; it stores more, so it is cut when the bank is full.
+    power_kw: Values = solution[charges] - solution[discharges]
+    stored_kwh = bank.stored_kwh
+    for index, duration in enumerate(hours):
+        room_kw = max(bank.capacity_kwh - stored_kwh, 0) / (duration * bank.efficiency)
+        power_kw[index] = min(power_kw[index], room_kw)
+        stored_kwh += bank.compute_stored_change(power_kw[index], duration)
+    return power_kw
