@@ -127,7 +127,7 @@ def test_operator_cannot_revoke_for_another(stopped_cluster: LocalCluster, tmp_p
     assert load_revocations(tmp_path) == ()
 
 
-def test_revocations_are_bounded_for_each_operator_and_expire(
+def test_revocations_are_bounded_for_each_operator_and_outlast_a_wrong_clock(
     stopped_cluster: LocalCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.setattr(revocations, "MAX_REVOCATION_COUNT_PER_OPERATOR", 2)
@@ -143,7 +143,12 @@ def test_revocations_are_bounded_for_each_operator_and_expire(
         ]
     ]
 
+    assert merge_revocations(tmp_path, alliance, entries[:1]) == 0
     assert merge_revocations(tmp_path, alliance, entries) == 1
+    assert [entry.token_id for entry in load_revocations(tmp_path)] == ["a", "b", "c"]
+
+    monkeypatch.setattr(time, "time", lambda: 2**37)
+    assert merge_revocations(tmp_path, alliance, entries) == 0
     assert [entry.token_id for entry in load_revocations(tmp_path)] == ["a", "b", "c"]
 
 

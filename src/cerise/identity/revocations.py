@@ -4,7 +4,7 @@ An operator revokes without the authority, and any node can pass the entries on.
 """
 
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -45,23 +45,33 @@ def sign_revocation(
 def merge_revocations(path: Path, alliance: Alliance, revocations: Iterable[Revocation]) -> int:
     """Add `revocations` to the directory `path`. Returns how many exceeded an operator's limit.
 
-    Expired entries, and those of operators whose keys `alliance` lacks, are dropped. An invalid
-    signature raises AuthorizationError and adds nothing.
+    Entries of operators whose keys `alliance` lacks are dropped. The clock may be wrong, so an
+    expired entry is dropped only to make room. An invalid signature raises AuthorizationError and
+    adds nothing.
     """
     with lock_public_files(path):
         min_expiry_seconds = time.time() - _GRACE_SECONDS
         stored = load_revocations(path)
-        merged = {entry for entry in stored if entry.expiry_seconds > min_expiry_seconds}
+        merged = set(stored)
+        expired_by_operator = defaultdict(list)
+        for entry in sorted(stored, key=lambda each: each.expiry_seconds, reverse=True):
+            if entry.expiry_seconds <= min_expiry_seconds:
+                expired_by_operator[entry.operator_index].append(entry)
         counts = Counter(entry.operator_index for entry in merged)
         public_keys = dict(enumerate(alliance.operator_public_keys))
         surplus_count = 0
         for entry in revocations:
             public_key = public_keys.get(entry.operator_index)
-            if not public_key or entry in merged or entry.expiry_seconds <= min_expiry_seconds:
+            if not public_key or entry in merged:
                 continue
             if counts[entry.operator_index] >= MAX_REVOCATION_COUNT_PER_OPERATOR:
-                surplus_count += 1
-                continue
+                if entry.expiry_seconds <= min_expiry_seconds:
+                    continue
+                if not expired_by_operator[entry.operator_index]:
+                    surplus_count += 1
+                    continue
+                merged.remove(expired_by_operator[entry.operator_index].pop())
+                counts[entry.operator_index] -= 1
             try:
                 Ed25519PublicKey.from_public_bytes(public_key).verify(
                     entry.signature, _encode_statement(alliance, entry)
