@@ -1,0 +1,39 @@
+# Restarting a member while another is down
+
+## Problem
+Every start is recovering, because a member cannot tell that its disk is an old copy. With one of three
+members dead, restarting a second left one vote that counted, and the region stayed down until the first
+returned. After a power loss, one machine that stayed down did the same. The only way out was a forced
+recovery, which discards two disks.
+
+## Options
+| Option | Outcome |
+| --- | --- |
+| Trust a disk after a clean stop | Considered. A copy of a cleanly stopped disk looks the same |
+| **Fence the absent member** | Chosen for a second restart. After the fence commits, every commit needs both others, so either one that has not restarted holds everything. With five members that does not follow |
+| Let the survivor commit the other's `Rejoin` alone | Considered. A delayed message makes each of two live members think itself the survivor |
+| Let the restarted member vote without comparing logs | Considered. Unnecessary: whichever of the two has the longer log can win, since the survivor's vote certifies it. No commit rule changes |
+| Store the fence's commit on disk, so that both may restart | Considered. It changes the log's format, and is unsafe once an operator has resumed with the fenced member |
+| Ask the other regions how far the log went | Considered. They hear nothing of limit changes, refusals or a cancellation's first step. A lost limit overloads a line, so each change would have to wait for another region |
+| **An operator vouches for the running disks** | Chosen for a power loss. Two restarted members cannot distinguish it from "A is an old copy, B lagged, C is down". The vouching names their nonces, so it ends with their processes |
+
+A fenced member that returns cannot replace another that has just failed. That costs nothing if its
+process ended, since it returns recovering anyway, so a connection reset fences it after 0.18 s. A silent
+one may only be cut off, and gets 30 s.
+
+## Rules, and the executions that need them
+`tests/raft/test_fencing.py` runs each execution with the real rules, and again without the rule, where
+the checker must report a lost entry.
+
+| Rule | Execution without it |
+| --- | --- |
+| The fence must be known to be committed | The other two elect a leader and overwrite it |
+| A restarted member proves nothing | Its old copy holds a fence that has ended |
+| An uncommitted `Rejoin` ends the fence | It commits unnoticed |
+| No election ends a fence that a voter relies on | A unanimous winner commits with the fenced member, and the voter never gets its first entry |
+| After a vote that named no fence, a member names none until it holds an entry of that term | It learns of the fence's commit from that same winner |
+| The leader stops counting the member, and readmits only a recovering incarnation that holds the fence | Compaction forgets the retired nonce, so an old answer would count before its `Rejoin` commits |
+| A fenced candidate cannot win, by a majority or by the two others' votes | It counts its own log toward commits |
+
+All but the last half of the last rule came from reasoning. That one was a bug in the first version, which
+seed 198 of 1,500 random runs with frequent fencing found. The 2,000 general runs before them had missed it.
