@@ -32,7 +32,12 @@ from cerise.identity.principal import TokenRole
 from cerise.identity.tls import create_site_context, get_server_name
 from cerise.protocol import wire
 from cerise.protocol.codes import INTERVAL_SECONDS, Kind, Reason, Status
-from cerise.protocol.records import ANSWER_DTYPE, OPERATION_DTYPE, Records, join_records
+from cerise.protocol.records import (
+    ANSWER_DTYPE,
+    REQUEST_DTYPE,
+    Records,
+    join_records,
+)
 
 TOPOLOGY = parse_topology("""
 region = [{ name = "north", gateway_count = 1 }, { name = "south", gateway_count = 1 }]
@@ -102,7 +107,7 @@ def connect_site(cluster: LocalCluster) -> Iterator[Callable[[Records], Records]
 
 def book_shifts(cluster: LocalCluster) -> Records:
     """Return the answers of one connection's accepted shifts."""
-    requests = np.zeros(wire.MAX_RECORDS_PER_FRAME, OPERATION_DTYPE)
+    requests = np.zeros(wire.MAX_RECORDS_PER_FRAME, REQUEST_DTYPE)
     requests[["kind", "power_kw", "interval_count", "destination"]] = (Kind.RESERVE, 1, 1, 1)
     requests["start_interval"] = time.time() // INTERVAL_SECONDS + 500
     generator = np.random.default_rng()

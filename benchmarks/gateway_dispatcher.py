@@ -10,7 +10,10 @@ import numpy as np
 from cerise.gateway.dispatcher import Dispatcher
 from cerise.gateway.request_frame import Sender
 from cerise.protocol.codes import Kind, Reason, Status
-from cerise.protocol.records import OPERATION_DTYPE, create_answers
+from cerise.protocol.records import (
+    REQUEST_DTYPE,
+    create_answers,
+)
 from cerise.protocol.wire import ANSWER_RECORD, REQUEST_RECORD
 
 BATCH_COUNT = 3000
@@ -33,7 +36,7 @@ def measure_batches(frame_count: int, frame_size: int) -> float:
             dispatcher.submit_requests(sender, frame, now)
         dispatcher.flush_requests()
         seconds += time.perf_counter() - start_time
-        operations = np.frombuffer(sent.pop(), OPERATION_DTYPE)
+        operations = np.frombuffer(sent.pop(), REQUEST_DTYPE)
         answers = create_answers(operations, 0, Status.ACCEPTED, Reason.NONE).tobytes()
         start_time = time.perf_counter()
         dispatcher.handle_answers(answers, now)

@@ -28,7 +28,10 @@ from cerise.identity.principal import TokenRole
 from cerise.identity.tls import create_site_context, get_server_name
 from cerise.protocol import wire
 from cerise.protocol.codes import INTERVAL_SECONDS, Kind, Status
-from cerise.protocol.records import ANSWER_DTYPE, OPERATION_DTYPE
+from cerise.protocol.records import (
+    ANSWER_DTYPE,
+    REQUEST_DTYPE,
+)
 
 OPERATOR_COUNT = 14
 FRAME_SIZE = 1000
@@ -46,7 +49,7 @@ def book_shifts(cluster: LocalCluster, operator_index: int, count: int) -> int:
     alliance, source = cluster.alliance, operator_index % 2
     gateway = alliance.list_nodes(Role.GATEWAY, source)[0]
     token = load_default_token(cluster.path, alliance, TokenRole.SITE, operator_index)
-    operations = np.zeros(FRAME_SIZE, OPERATION_DTYPE)
+    operations = np.zeros(FRAME_SIZE, REQUEST_DTYPE)
     operations["power_kw"], operations["kind"] = 1, Kind.RESERVE
     operations["start_interval"] = START.timestamp() // INTERVAL_SECONDS
     operations["interval_count"], operations["destination"] = 12, 1 - source

@@ -11,7 +11,10 @@ from collections import Counter
 import numpy as np
 
 from cerise.protocol.codes import INTERVAL_MS, Kind
-from cerise.protocol.records import OPERATION_DTYPE, view_bytes
+from cerise.protocol.records import (
+    REQUEST_DTYPE,
+    view_bytes,
+)
 from cerise.reservations.batch import FORMAT_VERSION, Batch, Chunk, Configuration
 from cerise.reservations.precompile import load_kernels
 from cerise.reservations.state_machine import StateMachine
@@ -53,19 +56,20 @@ def measure_apply(batch_size, batch_count, limit_kw):
             machine.refresh_arrays()
         machine.apply_batch(batch, time_ms)
         elapsed_ns[machine.region] += time.perf_counter_ns() - start_ns
+        machine.outputs.answer_counts.fill(0)
         machine.outputs.counts.fill(0)
 
     source, *participants = machines
     for time_ms in range(
         START_INTERVAL * INTERVAL_MS, START_INTERVAL * INTERVAL_MS + batch_count + 1
     ):
-        requests = np.zeros(batch_size, OPERATION_DTYPE)
+        requests = np.zeros(batch_size, REQUEST_DTYPE)
         requests["id_high"] = time_ms << 16 | 0x7000
         requests["id_low"] = generator.integers(2**63, size=batch_size)
         requests["start_interval"] = START_INTERVAL + generator.zipf(1.3, batch_size) % 288
         requests["interval_count"] = generator.integers(1, 13, batch_size)
         requests["power_kw"] = generator.integers(1, 100, batch_size)
-        requests["kind"], requests["destination"], requests["reason"] = Kind.RESERVE, 2, 1
+        requests["kind"], requests["destination"], requests["route_mask"] = Kind.RESERVE, 2, 1
         votes = [chunk for sender in participants for chunk in read_chunks(sender, source)]
         apply_batch(source, time_ms, votes, view_bytes(requests))
         for participant in participants:

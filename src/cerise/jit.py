@@ -46,5 +46,16 @@ def compile_subroutine(function: Callable[Parameters, Result]) -> Callable[Param
 
     It is always inlined, because a call would copy the descriptor of every array that it is given.
     """
-    options = {"_nrt": False, "no_cpython_wrapper": True, "no_cfunc_wrapper": True}
-    return cast(Callable[Parameters, Result], numba.njit(forceinline=True, **options)(function))
+    return _create_subroutine(function, forceinline=True)
+
+
+def compile_cold_subroutine(function: Callable[Parameters, Result]) -> Callable[Parameters, Result]:
+    """Compile a subroutine that is not forced inline: a large one, off the most common path."""
+    return _create_subroutine(function, forceinline=False)
+
+
+def _create_subroutine(
+    function: Callable[Parameters, Result], **options: bool
+) -> Callable[Parameters, Result]:
+    options |= {"_nrt": False, "no_cpython_wrapper": True, "no_cfunc_wrapper": True}
+    return cast(Callable[Parameters, Result], numba.njit(**options)(function))

@@ -10,7 +10,7 @@ from cerise.gateway.admission import MAX_LIMIT, MIN_LIMIT, REFUSALS_PER_SECOND, 
 from cerise.gateway.dispatcher import TICK_SECONDS, Dispatcher
 from cerise.gateway.request_frame import Sender
 from cerise.protocol.codes import Defect, Flag, Kind, Reason, Status
-from cerise.protocol.records import ANSWER_DTYPE, OPERATION_DTYPE, Records, create_answers
+from cerise.protocol.records import ANSWER_DTYPE, REQUEST_DTYPE, Records, create_answers
 from cerise.protocol.wire import ANSWER_RECORD, REQUEST_RECORD, Answer
 
 SITE_KEY = 3 << 24 | 17
@@ -38,7 +38,7 @@ class Harness:
 
     def elect_leader(self) -> None:
         self.dispatcher.set_leader(
-            lambda frame: self.sent.append(np.frombuffer(bytes(frame), OPERATION_DTYPE)), self.now
+            lambda frame: self.sent.append(np.frombuffer(bytes(frame), REQUEST_DTYPE)), self.now
         )
 
     def submit_requests(

@@ -3,7 +3,11 @@
 import numpy as np
 
 from cerise.protocol.codes import INTERVAL_MS, Kind, Status
-from cerise.protocol.records import OPERATION_DTYPE, join_records, view_bytes
+from cerise.protocol.records import (
+    REQUEST_DTYPE,
+    join_records,
+    view_bytes,
+)
 from cerise.reservations.batch import FORMAT_VERSION, Batch, Chunk, create_configuration
 from cerise.reservations.leader.bulk_work import BulkWork, create_directives
 from cerise.reservations.snapshots import Snapshotter, restore_machine
@@ -62,7 +66,7 @@ class ScriptedRegion:
         changes=(),
     ):
         """Apply one batch, and return the results of its changes."""
-        payload = view_bytes(join_records(requests, OPERATION_DTYPE))
+        payload = view_bytes(join_records(requests, REQUEST_DTYPE))
         batch = Batch(
             FORMAT_VERSION,
             self.epoch,
@@ -79,16 +83,19 @@ class ScriptedRegion:
         outputs = self.machine.outputs
         for gateway_index in range(2):
             self.answers += list(
-                outputs.answers[gateway_index, : outputs.counts[gateway_index]].copy()
+                outputs.answers[gateway_index, : outputs.answer_counts[gateway_index]].copy()
             )
-        self.revocations += list(outputs.revocations[: outputs.counts[-2]].copy())
+        self.revocations += list(
+            outputs.revocations[: outputs.counts[0]["revocation_count"]].copy()
+        )
+        outputs.answer_counts.fill(0)
         outputs.counts.fill(0)
         return results
 
     def submit(self, request, kind=Kind.RESERVE, hint_mask=ALL_ROUTES, **options):
         """Commit one request, and return its answer if it has one yet."""
         first_index = len(self.answers)
-        self.commit([change_fields(request, kind=kind, reason=hint_mask)], **options)
+        self.commit([change_fields(request, kind=kind, route_mask=hint_mask)], **options)
         return self.answers[-1] if len(self.answers) > first_index else None
 
     def get_status(self, request):

@@ -10,7 +10,10 @@ from cerise.config.reservations import ReservationSettings
 from cerise.config.topology import Line, Operator, Region, Topology
 from cerise.errors import StorageError
 from cerise.protocol.codes import SITE_INDEX_BITS, Kind
-from cerise.protocol.records import OPERATION_DTYPE, view_bytes
+from cerise.protocol.records import (
+    REQUEST_DTYPE,
+    view_bytes,
+)
 
 NORTH, CENTRAL, SOUTH = range(3)
 CHAIN = ((NORTH, CENTRAL), (CENTRAL, SOUTH))
@@ -42,7 +45,7 @@ def create_request(
     time_ms, destination, power_kw, start_interval, interval_count=1, operator_index=0, id_low=None
 ):
     """Return one RESERVE record with a new ID."""
-    request = np.zeros(1, OPERATION_DTYPE)
+    request = np.zeros(1, REQUEST_DTYPE)
     request["id_high"] = time_ms << 16 | 0x7000
     request["id_low"] = next(_id_counter) if id_low is None else id_low
     request["site_key"] = operator_index << SITE_INDEX_BITS | 1

@@ -9,7 +9,12 @@ import numpy as np
 import pytest
 
 from cerise.protocol.codes import Kind, Reason, Status
-from cerise.protocol.records import ANSWER_DTYPE, view_bytes, view_operations
+from cerise.protocol.records import (
+    ANSWER_DTYPE,
+    REQUEST_DTYPE,
+    view_bytes,
+    view_records,
+)
 from cerise.reservations.batch import FORMAT_VERSION, Batch
 from cerise.reservations.leader.bulk_work import create_directives
 from cerise.reservations.leader.cold_requests import ColdRequests
@@ -146,7 +151,7 @@ class ScriptedLeader:
         self.queue.handle_tick()
 
     def _submit_requests(self, gateway_index, payload):
-        requests = view_operations(payload)
+        requests = view_records(payload, REQUEST_DTYPE)
         self.submitted += [(gateway_index, tag) for tag in requests["tag"].tolist()]
         self._region.commit([requests])
 

@@ -25,7 +25,9 @@ from cerise.identity.tls import (
 )
 from cerise.protocol import control
 from cerise.protocol.codes import INTERVAL_SECONDS, Kind
-from cerise.protocol.records import OPERATION_DTYPE
+from cerise.protocol.records import (
+    REQUEST_DTYPE,
+)
 from cerise.protocol.replica_wire import CONTROL_CALL_METHOD, FrameKind
 from cerise.protocol.shifts import create_shift_id, parse_shift_id
 from cerise.raft import messages
@@ -129,7 +131,7 @@ def read_limit_kw(cluster: LocalCluster) -> int:
 
 
 def encode_request() -> bytes:
-    request = np.zeros(1, OPERATION_DTYPE)
+    request = np.zeros(1, REQUEST_DTYPE)
     request["id_high"], request["id_low"] = parse_shift_id(create_shift_id())
     request["start_interval"] = time.time() // INTERVAL_SECONDS + 6
     request["power_kw"] = request["interval_count"] = 1

@@ -12,6 +12,9 @@ from cerise.protocol.codes import INTERVAL_MS, Kind, Reason, Status
 from cerise.protocol.records import SHIFT_DTYPE, join_records
 from cerise.reservations import events
 from cerise.reservations.batch import create_configuration, decode_batch, encode_message
+from cerise.reservations.records import (
+    join_rows,
+)
 from cerise.reservations.store import sealing, view
 from cerise.reservations.store.directory import DirectoryStorage
 from tests.reservations.scripted import ScriptedGrid
@@ -25,7 +28,7 @@ def grid():
 
 def scan_shifts(region, **conditions):
     selection = region.machine.select_retained()._replace(**conditions)
-    return join_records(list(region.machine.store.create_view(selection).iterate_pages()))
+    return join_rows(list(region.machine.store.create_view(selection).iterate_pages()))
 
 
 def read_all_events(region, cursor=0):
@@ -37,7 +40,7 @@ def read_all_events(region, cursor=0):
         )
         pages.append(np.frombuffer(page.rows, SHIFT_DTYPE))
         cursor, has_more = page.next_cursor, page.has_more
-    return join_records(pages)
+    return join_records(pages, SHIFT_DTYPE)
 
 
 @pytest.mark.parametrize(
@@ -140,7 +143,7 @@ def test_store_agrees_with_a_dictionary_through_seals_merges_and_restarts(seed, 
 
 def test_table_and_outbox_grow_under_one_large_batch(grid):
     north = grid.regions[NORTH]
-    requests = np.repeat(change_fields(grid.create_request(CENTRAL, 1), reason=1), 100_000)
+    requests = np.repeat(change_fields(grid.create_request(CENTRAL, 1), route_mask=1), 100_000)
     requests["id_low"] = np.arange(len(requests))
 
     north.commit([requests])
@@ -213,7 +216,7 @@ def test_full_disk_delays_sealing_and_loses_nothing(grid, monkeypatch):
 
 
 def test_entry_of_a_newer_format_is_refused_and_not_taken_for_damage():
-    with pytest.raises(CeriseError, match=r"format_version=3.*upgrade") as raised:
-        decode_batch(encode_message([3, "unknown", "fields"]))
+    with pytest.raises(CeriseError, match=r"format_version=4.*upgrade") as raised:
+        decode_batch(encode_message([4, "unknown", "fields"]))
 
     assert not isinstance(raised.value, StorageError)

@@ -12,6 +12,7 @@ import msgspec
 from cerise.config.privacy import PrivacySettings
 from cerise.config.raft import RaftSettings
 from cerise.config.reservations import ReservationSettings
+from cerise.config.sharing import SharingSettings
 from cerise.config.training import TrainingSettings
 from cerise.errors import InputError
 
@@ -79,6 +80,7 @@ class Topology(msgspec.Struct, frozen=True):
     raft: RaftSettings = msgspec.field(default_factory=RaftSettings)
     training: TrainingSettings = msgspec.field(default_factory=TrainingSettings)
     privacy: PrivacySettings = msgspec.field(default_factory=PrivacySettings)
+    sharing: SharingSettings = msgspec.field(default_factory=SharingSettings)
 
     @property
     def direction_count(self) -> int:

@@ -12,6 +12,7 @@ import msgspec
 from cerise.config.privacy import PrivacySettings
 from cerise.config.raft import RaftSettings
 from cerise.config.reservations import ReservationSettings
+from cerise.config.sharing import SharingSettings
 from cerise.config.topology import (
     MAX_LINE_COUNT,
     MAX_OPERATOR_COUNT,
@@ -81,6 +82,7 @@ class _File(_Table):
     raft: RaftSettings = msgspec.field(default_factory=RaftSettings)
     training: TrainingSettings = msgspec.field(default_factory=TrainingSettings)
     privacy: PrivacySettings = msgspec.field(default_factory=PrivacySettings)
+    sharing: SharingSettings = msgspec.field(default_factory=SharingSettings)
 
 
 def read_topology_file(path: Path) -> bytes:
@@ -147,6 +149,7 @@ def parse_topology(text: str) -> Topology:
         raft=file.raft,
         training=training,
         privacy=file.privacy,
+        sharing=file.sharing,
     )
     _check_every_region_has_line(topology)
     return topology

@@ -13,10 +13,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cerise.protocol.codes import SITE_INDEX_BITS, Reason, Status
-from cerise.protocol.records import OPERATION_DTYPE, create_answers
+from cerise.protocol.records import REQUEST_DTYPE, create_answers
 from cerise.protocol.wire import ANSWER_RECORD, ANSWER_TAG_WORD, REQUEST_RECORD, REQUEST_TAG_WORD
 
-FORWARDED_SIZE = OPERATION_DTYPE.itemsize
+FORWARDED_SIZE = REQUEST_DTYPE.itemsize
 _ID_SIZE = 16
 _KIND_OFFSET = 30
 # The start of a forwarded request: ID, site key, the plain fields and the gateway's tag. The
@@ -143,6 +143,6 @@ def create_local_answers(
 
 @functools.lru_cache(maxsize=65_536)
 def _get_answer_template(site_key: int, region_index: int, status: Status, reason: Reason) -> bytes:
-    answer = create_answers(np.zeros(1, OPERATION_DTYPE), region_index, status, reason)
+    answer = create_answers(np.zeros(1, REQUEST_DTYPE), region_index, status, reason)
     answer["site_key"] = site_key
     return answer.tobytes()

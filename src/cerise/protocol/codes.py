@@ -9,6 +9,9 @@ HORIZON_INTERVAL_COUNT = 576
 MAX_POWER_KW = 2**31 - 1
 # Pads a route, and marks an answer that names no line.
 NO_DIRECTION = 255
+MAX_DESTINATION_COUNT = 4
+# Pads a list of destinations.
+NO_REGION = 255
 # A site key is `operator_index << SITE_INDEX_BITS | site_index`.
 SITE_INDEX_BITS = 24
 # A stamp is `log_time_ms << STAMP_COUNTER_BITS` plus a counter. It increases strictly in a region.
@@ -16,7 +19,7 @@ STAMP_COUNTER_BITS = 20
 
 
 class Kind(IntEnum):
-    """What an operation record asks for."""
+    """What a request, directive or message asks for."""
 
     # From a site, through a gateway.
     RESERVE = 1
@@ -34,8 +37,10 @@ class Kind(IntEnum):
     COMMIT = 33
     ABORT = 34
     RELEASE = 35
-    # The shift is accepted, or revoked and unacknowledged. It is booked even if it is unknown.
+    # The shift is accepted, or revoked and unacknowledged. An unknown one is booked if it fits.
     RESTORE = 36
+    # To every region, after a forced recovery: end this replaced shift, and report it if known.
+    REPLACED = 37
     # From a participant to the source region.
     VOTE = 48
     RELEASED = 49
@@ -45,6 +50,8 @@ class Kind(IntEnum):
     REPORT_RELEASE = 52
     # In either direction, after a forced recovery: the sender has resent all of its records.
     RESEND_FINISHED = 64
+    # In either direction: what was requested for the flexible shift of the next message.
+    TERMS = 65
 
 
 class Status(IntEnum):
@@ -75,9 +82,12 @@ class Reason(IntEnum):
     EXPIRED = 7
     # The line's owner has not confirmed its limits since a forced recovery.
     LINE_UNCONFIRMED = 8
+    # The replaced shift is undecided, or part of another replacement that is not complete.
+    REPLACEMENT_PENDING = 9
     # Status.REVOKED
     CURTAILED = 16
     REGION_RECOVERED = 17
+    REPLACED = 18
     # Status.REJECTED
     INVALID = 32
     UNAUTHORIZED = 33
@@ -103,6 +113,12 @@ class Defect(IntEnum):
     EMPTY_WINDOW = 8
     PAST_WINDOW = 9
     DISTANT_WINDOW = 10
+    MIN_POWER = 11
+    LATEST_START = 12
+    DESTINATIONS = 13
+    REPLACED_UNKNOWN = 14
+    REPLACED_FINISHED = 15
+    REPLACED_NOT_ACCEPTED = 16
 
 
 class Flag(IntFlag):

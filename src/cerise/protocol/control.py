@@ -192,6 +192,8 @@ class ShiftPage(msgspec.Struct, frozen=True):
     rows: bytes
     next_cursor: bytes
     has_more: bool
+    # A TERMS_DTYPE record for each row, or none if all rows are plain.
+    terms: bytes = b""
 
 
 class EventPage(msgspec.Struct, frozen=True):
@@ -202,6 +204,8 @@ class EventPage(msgspec.Struct, frozen=True):
     has_more: bool
     # The source's log time of each event, as little-endian uint64. If absent, that of its stamp.
     times_ms: bytes = b""
+    # As in ShiftPage.
+    terms: bytes = b""
 
 
 class GetStatus(Call, frozen=True, kw_only=True):

@@ -1,4 +1,4 @@
-"""Fixed-width records, which keep one layout from the gateway to the disk.
+"""The fixed-width records that clients, gateways and replicas exchange.
 
 Line directions are numbered `2 * line_index` (forward) and `2 * line_index + 1` (reverse).
 Intervals are numbered `unix_seconds // 300`.
@@ -11,30 +11,33 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cerise.config.routes import MAX_ROUTE_LENGTH
-from cerise.protocol.codes import NO_DIRECTION
+from cerise.protocol.codes import MAX_DESTINATION_COUNT, NO_DIRECTION
 
 Records = NDArray[Any]
+Fields = list[tuple[Any, ...]]
 
-_OPERATION_FIELDS: list[tuple[Any, ...]] = [
+KEY_FIELDS: Fields = [
     # The UUIDv7 as an integer is `id_high << 64 | id_low`, so `id_high >> 16` is its time in ms.
     ("id_high", "<u8"),
     ("id_low", "<u8"),
     ("site_key", "<u4"),
+]
+BOOKING_FIELDS: Fields = [
+    *KEY_FIELDS,
     ("power_kw", "<u4"),
     ("start_interval", "<u4"),
     ("interval_count", "<u2"),
     ("kind", "u1"),
     ("destination", "u1"),
-    # The gateway's correlation number and its index in the region. Answers echo both.
-    ("tag", "<u4"),
-    ("gateway_index", "u1"),
+]
+# What an answer repeats of its request. `tag` is the gateway's correlation number.
+_ECHOED_FIELDS: Fields = [*BOOKING_FIELDS, ("tag", "<u4"), ("gateway_index", "u1")]
+_ECHOED_BYTES = np.dtype((np.void, np.dtype(_ECHOED_FIELDS).itemsize))
+STATUS_FIELDS: Fields = [
+    *_ECHOED_FIELDS,
     ("reason", "u1"),
     # Line directions from source to destination, padded with NO_DIRECTION.
     ("route", "u1", (MAX_ROUTE_LENGTH,)),
-]
-
-_ANSWER_FIELDS: list[tuple[Any, ...]] = [
-    *_OPERATION_FIELDS,
     ("status", "u1"),
     ("source", "u1"),
     ("flags", "u1"),
@@ -42,25 +45,48 @@ _ANSWER_FIELDS: list[tuple[Any, ...]] = [
     ("limiting_direction", "u1"),
     ("limiting_interval", "<u4"),
     ("free_kw", "<u4"),
-    # Bit `i` is set while the source awaits the region at the end of `route[i]`.
-    ("awaited_mask", "<u2"),
-    ("defect", "u1"),
-    # Counts the shift's transitions. Of two stored copies, the higher revision is current.
-    ("revision", "u1"),
+]
+# `revision` counts the changes of the shift's record, up to 255.
+_ANSWER_FIELDS: Fields = [*STATUS_FIELDS, ("reserved", "<u2"), ("defect", "u1"), ("revision", "u1")]
+# A stamp is 0 until the shift is decided, or ended.
+STAMP_FIELDS: Fields = [("decided_stamp", "<u8"), ("ended_stamp", "<u8")]
+# The shift of the same site and source that this one replaces, or 0.
+_REPLACED_ID_FIELDS: Fields = [("replaced_id_high", "<u8"), ("replaced_id_low", "<u8")]
+TERMS_FIELDS: Fields = [
+    *_REPLACED_ID_FIELDS,
+    ("requested_power_kw", "<u4"),
+    ("min_power_kw", "<u4"),
+    ("earliest_start_interval", "<u4"),
+    ("latest_start_interval", "<u4"),
+    # In order of preference, padded with NO_REGION.
+    ("destinations", "u1", (MAX_DESTINATION_COUNT,)),
 ]
 
-# 48 bytes: a request, or a message between regions.
-OPERATION_DTYPE = np.dtype(_OPERATION_FIELDS)
-# 64 bytes: the state of a shift, with the `kind` and `tag` of the request that it answers.
+# 64 bytes. A request is plain if the fields after `route_mask` are 0, and otherwise flexible.
+REQUEST_DTYPE = np.dtype(
+    [
+        *_ECHOED_FIELDS,
+        # The leader's hint: one bit for each route whose remote lines appear to have room.
+        ("route_mask", "u1"),
+        # The latest start, less `start_interval`.
+        ("max_delay_intervals", "<i2"),
+        ("min_power_kw", "<u4"),
+        ("alternative_count", "u1"),
+        ("alternative_destinations", "u1", (MAX_DESTINATION_COUNT - 1,)),
+        *_REPLACED_ID_FIELDS,
+    ]
+)
+# 64 bytes: the state of a shift. Its power, start and destination are those that were granted.
 ANSWER_DTYPE = np.dtype(_ANSWER_FIELDS)
-# 80 bytes: a stored shift. A stamp is 0 until the shift is decided, or ended after its acceptance.
-# `kernels/source_times.py` describes how a row keeps the times of its source region.
-SHIFT_DTYPE = np.dtype([*_ANSWER_FIELDS, ("decided_stamp", "<u8"), ("ended_stamp", "<u8")])
+# 80 bytes: a row of an export or of the event feed.
+SHIFT_DTYPE = np.dtype([*_ANSWER_FIELDS, *STAMP_FIELDS])
+# 36 bytes: what a flexible request asked for. All fields are 0 for a plain request.
+TERMS_DTYPE = np.dtype(TERMS_FIELDS)
 
 
-def view_operations(data: bytes | memoryview) -> Records:
-    """Return `data` as read-only OPERATION_DTYPE records, the one type that kernels compile for."""
-    return np.frombuffer(memoryview(data).toreadonly(), OPERATION_DTYPE)
+def view_records(data: bytes | memoryview, dtype: np.dtype[Any]) -> Records:
+    """Return `data` as records. They are always read-only, so a kernel compiles for one type."""
+    return np.frombuffer(memoryview(data).toreadonly(), dtype)
 
 
 def view_bytes(records: Records) -> memoryview:
@@ -68,7 +94,7 @@ def view_bytes(records: Records) -> memoryview:
     return records.view(np.uint8).data
 
 
-def join_records(parts: Sequence[Records], dtype: np.dtype[Any] = SHIFT_DTYPE) -> Records:
+def join_records(parts: Sequence[Records], dtype: np.dtype[Any]) -> Records:
     """Concatenate contiguous records as bytes, which is ten times faster than field by field."""
     return np.concatenate([np.empty(0, np.uint8), *(part.view(np.uint8) for part in parts)]).view(
         dtype
@@ -86,10 +112,10 @@ def view_prefixes(records: Records, dtype: np.dtype[np.void]) -> Records:
     return np.ndarray(len(records), dtype, records.data, strides=records.strides)
 
 
-def create_answers(operations: Records, region_index: int, status: int, reason: int) -> Records:
-    """Return answers to `operations` that do not come from the log."""
-    answers = np.zeros(len(operations), ANSWER_DTYPE)
-    view_prefixes(answers, OPERATION_DTYPE)[:] = operations
+def create_answers(requests: Records, region_index: int, status: int, reason: int) -> Records:
+    """Return answers to `requests` that do not come from the log."""
+    answers = np.zeros(len(requests), ANSWER_DTYPE)
+    view_prefixes(answers, _ECHOED_BYTES)[:] = view_prefixes(requests, _ECHOED_BYTES)
     answers["route"] = answers["limiting_direction"] = NO_DIRECTION
     answers["source"] = region_index
     answers["status"] = status

@@ -17,8 +17,8 @@ CONTROL_CALL_METHOD = 48
 class FrameKind(IntEnum):
     """Transport frame kinds."""
 
-    # Gateway to leader: OPERATION_DTYPE records. The replica sets `gateway_index`, `reason` and
-    # `route`. A replica that is not the leader drops the frame.
+    # Gateway to leader: REQUEST_DTYPE records. The replica sets `gateway_index` and
+    # `route_mask`. A replica that is not the leader drops the frame.
     REQUESTS = 48
     # Leader to gateway: ANSWER_DTYPE records, in any order and possibly stale, so the gateway
     # compares `tag` and the ID. PENDING and CANCELLING are interim: a later answer follows, unless

@@ -1,16 +1,28 @@
 """The payload of a log entry, and the frame that regions exchange. Both are MessagePack arrays."""
 
 import msgspec
+from msgspec.structs import replace
 
 from cerise.config.alliance import Alliance
 from cerise.config.routes import Route, compute_routes
+from cerise.config.sharing import SharingSettings
 from cerise.errors import CeriseError
 from cerise.protocol.control import LineChange
-from cerise.protocol.records import OPERATION_DTYPE
+from cerise.protocol.records import (
+    REQUEST_DTYPE,
+)
+from cerise.reservations import version_2
+from cerise.reservations.records import (
+    KEY_DTYPE,
+    MESSAGE_DTYPE,
+)
 
-FORMAT_VERSION = 2
-# Kind 32 carried the messages of version 1.
-STREAM_FRAME_KIND = 33
+FORMAT_VERSION = 3
+_OLDEST_FORMAT_VERSION = 2
+# Kinds 32 and 33 carried the messages of earlier versions.
+STREAM_FRAME_KIND = 34
+# One record can change a shift, the shift that it replaces, and a partner of each.
+_OPERATIONS_PER_RECORD = 4
 
 
 class Configuration(msgspec.Struct, frozen=True, array_like=True):
@@ -24,6 +36,7 @@ class Configuration(msgspec.Struct, frozen=True, array_like=True):
     admission_window_seconds: int = 0
     refusal_retention_seconds: int = 0
     retention_seconds: int = 0
+    sharing: SharingSettings = SharingSettings()
 
 
 def create_configuration(alliance: Alliance, region: int) -> Configuration:
@@ -37,6 +50,7 @@ def create_configuration(alliance: Alliance, region: int) -> Configuration:
         topology.reservations.admission_window_seconds,
         topology.reservations.refusal_retention_seconds,
         topology.reservations.retention_seconds,
+        topology.sharing,
     )
 
 
@@ -58,10 +72,10 @@ class Chunk(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     @property
     def end_sequence(self) -> int:
-        return self.first_sequence + len(self.messages) // OPERATION_DTYPE.itemsize
+        return self.first_sequence + len(self.messages) // MESSAGE_DTYPE.itemsize
 
     def get_messages_from(self, sequence: int) -> memoryview:
-        return self.messages[(sequence - self.first_sequence) * OPERATION_DTYPE.itemsize :]
+        return self.messages[(sequence - self.first_sequence) * MESSAGE_DTYPE.itemsize :]
 
 
 class StreamFrame(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -74,7 +88,7 @@ class StreamFrame(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class Directive(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """The leader's own operations of one Kind, as keys in OPERATION_DTYPE records."""
+    """The leader's own operations of one Kind, as keys in MESSAGE_DTYPE records."""
 
     kind: int
     # The shifts' source or, for a resend, the peer.
@@ -96,14 +110,17 @@ class Batch(msgspec.Struct, frozen=True, array_like=True, gc=False):
     directives: list[Directive]
     changes: list[LineChange]
     requests: memoryview
+    # `StreamFrame.free_kw` of other regions, for this and later batches' flexible requests.
+    hints: dict[int, bytes] = {}
 
     def count_operations(self) -> int:
-        byte_count = len(self.requests)
+        """Return a bound on the batch's new live rows, revocations and messages to one peer."""
+        record_count = len(self.requests) // REQUEST_DTYPE.itemsize
         for chunk in self.chunks:
-            byte_count += len(chunk.messages)
+            record_count += len(chunk.messages) // MESSAGE_DTYPE.itemsize
         for directive in self.directives:
-            byte_count += len(directive.keys)
-        return byte_count // OPERATION_DTYPE.itemsize
+            record_count += len(directive.keys) // KEY_DTYPE.itemsize
+        return _OPERATIONS_PER_RECORD * record_count
 
 
 class _VersionPrefix(msgspec.Struct, array_like=True):
@@ -118,14 +135,23 @@ _decode_batch = msgspec.msgpack.Decoder(Batch).decode
 def check_format_version(data: bytes, description: str) -> None:
     """Refuse an encoded array whose first element is not a version that this release reads."""
     version = msgspec.msgpack.decode(data, type=_VersionPrefix).format_version
-    if not 1 <= version <= FORMAT_VERSION:
+    if not _OLDEST_FORMAT_VERSION <= version <= FORMAT_VERSION:
         # Not a StorageError, which would have the data replaced as damaged.
         raise CeriseError(
             f"{description} has format_version={version}, and this release reads "
-            f"1 to {FORMAT_VERSION}; upgrade cerise"
+            f"{_OLDEST_FORMAT_VERSION} to {FORMAT_VERSION}; upgrade cerise"
         )
 
 
 def decode_batch(payload: bytes) -> Batch:
     check_format_version(payload, "a log entry")
-    return _decode_batch(payload)
+    batch = _decode_batch(payload)
+    if batch.format_version == FORMAT_VERSION:
+        return batch
+    # The batch keeps its version, which selects the rules under which it was first applied.
+    directives = [
+        replace(each, keys=version_2.convert_keys(each.keys)) for each in batch.directives
+    ]
+    return replace(
+        batch, requests=version_2.convert_requests(batch.requests), directives=directives
+    )

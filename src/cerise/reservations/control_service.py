@@ -9,12 +9,19 @@ import numpy as np
 from cerise.errors import CeriseError, InputError, UnavailableError
 from cerise.protocol import control
 from cerise.protocol.codes import HORIZON_INTERVAL_COUNT, Flag
-from cerise.protocol.records import view_bytes
+from cerise.protocol.records import (
+    SHIFT_DTYPE,
+    view_bytes,
+)
 from cerise.reservations.events import read_events
 from cerise.reservations.kernels.layout import CLOSED_BIT, NO_QUOTA_KW, PAST_INTERVAL_COUNT
 from cerise.reservations.kernels.scanning import ANY, MAX_INTEGER, REFUSED_MASK, Selection
 from cerise.reservations.kernels.source_times import move_times_to_stamps
 from cerise.reservations.lines import FUTURE_INTERVAL_COUNT
+from cerise.reservations.records import (
+    convert_to_public,
+    encode_terms,
+)
 from cerise.reservations.replica import Replica
 from cerise.reservations.state_machine import StateMachine
 from cerise.reservations.store.sealed_file import MIN_KEY, Key
@@ -147,7 +154,8 @@ def _read_shift_page(view: StoreView, start_key: Key) -> control.ShiftPage:
     rows, next_key = view.read_page(start_key)
     move_times_to_stamps(rows)
     cursor = b"" if next_key is None else _CURSOR.pack(*next_key)
-    return control.ShiftPage(bytes(view_bytes(rows)), cursor, has_more=next_key is not None)
+    shifts = bytes(view_bytes(convert_to_public(rows, SHIFT_DTYPE)))
+    return control.ShiftPage(shifts, cursor, next_key is not None, encode_terms(rows))
 
 
 def _report_lines(machine: StateMachine, call: control.ListLines) -> control.LineReport:

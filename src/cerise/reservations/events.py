@@ -4,8 +4,17 @@ import numpy as np
 
 from cerise.protocol.codes import NO_DIRECTION, STAMP_COUNTER_BITS, Reason, Status
 from cerise.protocol.control import MAX_PAGE_ROW_COUNT, EventPage
-from cerise.protocol.records import Records, join_records, view_bytes
+from cerise.protocol.records import (
+    SHIFT_DTYPE,
+    Records,
+    view_bytes,
+)
 from cerise.reservations.kernels.source_times import move_times_to_stamps
+from cerise.reservations.records import (
+    convert_to_public,
+    encode_terms,
+    join_rows,
+)
 from cerise.reservations.store.view import StoreView, select_rows
 
 # A page ends early once it has read this many rows, even if the filter has matched few.
@@ -37,7 +46,7 @@ def _expand_events(rows: Records, after_stamp: int, last_stamp: int) -> Records:
         decisions[field][has_ended] = value
     # The source's commit is irrevocable, so a shift that is being cancelled will be.
     endings["status"][endings["status"] == Status.CANCELLING] = Status.CANCELLED
-    return join_records([decisions, endings])
+    return join_rows([decisions, endings])
 
 
 def _extract_times(events: Records) -> bytes:
@@ -52,11 +61,11 @@ def _extract_times(events: Records) -> bytes:
 def read_events(view: StoreView, latest_stamp: int) -> EventPage:
     """Return the first events after `view.selection.after_stamp`."""
     after_stamp, last_stamp = view.selection.after_stamp, latest_stamp
-    events = join_records([])
+    events = join_rows([])
 
     def add_events(rows: Records) -> None:
         nonlocal events, last_stamp
-        events = join_records([events, _expand_events(rows, after_stamp, last_stamp)])
+        events = join_rows([events, _expand_events(rows, after_stamp, last_stamp)])
         # Several revisions of a shift repeat its decision.
         stamps, order = np.unique(_get_stamps(events), return_index=True)
         events = events.take(order[:MAX_PAGE_ROW_COUNT])
@@ -77,5 +86,9 @@ def read_events(view: StoreView, latest_stamp: int) -> EventPage:
     add_events(view.select_table_rows(view.selection))
     times_ms = _extract_times(events)
     return EventPage(
-        bytes(view_bytes(events)), max(last_stamp, after_stamp), last_stamp < latest_stamp, times_ms
+        bytes(view_bytes(convert_to_public(events, SHIFT_DTYPE))),
+        max(last_stamp, after_stamp),
+        last_stamp < latest_stamp,
+        times_ms,
+        encode_terms(events),
     )

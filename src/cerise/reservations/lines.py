@@ -26,7 +26,13 @@ from cerise.reservations.kernels.layout import (
     RING_LENGTH,
     RING_MASK,
     UNCONFIRMED_BIT,
-    Ledger,
+    CapacityLedger,
+)
+from cerise.reservations.kernels.site_usage import (
+    count_site_rows,
+    dump_site_rows,
+    free_empty_site_rows,
+    load_site_rows,
 )
 
 FUTURE_INTERVAL_COUNT = RING_LENGTH - PAST_INTERVAL_COUNT
@@ -66,15 +72,17 @@ class OwnedLines:
         self.records: dict[str, ChangeRecord] = {}
         self.ledger = self._create_ledger()
 
-    def _create_ledger(self) -> Ledger:
+    def _create_ledger(self) -> CapacityLedger:
         count = len(self.initial_limits_kw)
         owned_indexes = np.full(NO_DIRECTION + 1, -1, np.int64)
         owned_indexes[list(self.initial_limits_kw)] = range(count)
-        return Ledger(
+        return CapacityLedger(
             owned_indexes,
             np.zeros((count, RING_LENGTH), CELL_DTYPE),
             np.zeros((count, MAX_OPERATOR_COUNT, RING_LENGTH), np.int64),
             np.zeros((count, MAX_OPERATOR_COUNT), np.int64),
+            np.zeros(0, np.int64),
+            np.zeros((0, RING_LENGTH), np.int32),
         )
 
     def add_directions(self, configuration: Configuration) -> None:
@@ -82,10 +90,20 @@ class OwnedLines:
         for direction, (source, _, limit_kw) in enumerate(configuration.directions):
             if source == self._region:
                 self.initial_limits_kw.setdefault(direction, limit_kw)
-        previous, self.ledger = self.ledger, self._create_ledger()
+        previous = self.ledger
+        self.ledger = load_site_rows(self._create_ledger(), dump_site_rows(previous))
         self.ledger.cells[: len(previous.cells)] = previous.cells
         self.ledger.operator_kw[: len(previous.cells)] = previous.operator_kw
         self.replay_changes()
+
+    def reserve_site_rows(self, row_count: int) -> bool:
+        """Make room for `row_count` more rows of site usage. Return whether `ledger` is new."""
+        used_count = count_site_rows(self.ledger)
+        if used_count + row_count <= len(self.ledger.site_entries):
+            return False
+        dump = dump_site_rows(self.ledger)
+        self.ledger = load_site_rows(self.ledger, dump, used_count + 2 * row_count)
+        return True
 
     def advance_interval(self, current_interval: int, retention_floor_interval: int) -> None:
         """Recycle the ring positions of the oldest intervals."""
@@ -93,6 +111,8 @@ class OwnedLines:
         recycled = (self.current_interval - PAST_INTERVAL_COUNT + np.arange(step_count)) & RING_MASK
         self.ledger.cells[:, recycled] = 0
         self.ledger.operator_kw[:, :, recycled] = 0
+        self.ledger.site_kw[: count_site_rows(self.ledger), recycled] = 0
+        free_empty_site_rows(self.ledger)
         self.current_interval = current_interval
         oldest_interval = current_interval - PAST_INTERVAL_COUNT
         self._drop_ineffective_records(min(retention_floor_interval, oldest_interval))

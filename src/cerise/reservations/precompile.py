@@ -8,7 +8,10 @@ import gc
 import numpy as np
 
 from cerise.protocol.codes import Kind
-from cerise.protocol.records import OPERATION_DTYPE, view_operations
+from cerise.protocol.records import (
+    REQUEST_DTYPE,
+    view_records,
+)
 from cerise.reservations.kernels import planning, residency, scanning
 from cerise.reservations.kernels.clock import advance_log_time
 from cerise.reservations.kernels.directives import apply_directives
@@ -16,6 +19,10 @@ from cerise.reservations.kernels.messages import apply_messages
 from cerise.reservations.kernels.rebuilding import revoke_undecided_shifts
 from cerise.reservations.kernels.requests import apply_requests
 from cerise.reservations.kernels.source_times import move_times_to_stamps
+from cerise.reservations.records import (
+    KEY_DTYPE,
+    MESSAGE_DTYPE,
+)
 from cerise.reservations.state_machine import StateMachine
 from cerise.reservations.store.view import select_rows, sort_current_rows
 
@@ -25,11 +32,11 @@ def load_kernels() -> None:
     machine = StateMachine(region=0)
     machine.streams.add_regions(1)
     machine.refresh_arrays()
-    operations, keys = view_operations(b""), np.empty(0, OPERATION_DTYPE)
+    operations, keys = view_records(b"", REQUEST_DTYPE), np.empty(0, REQUEST_DTYPE)
     advance_log_time(machine.register_array, 0, 0, 0, 0)
     apply_requests(machine.arrays, operations)
-    apply_messages(machine.arrays, 0, operations, np.uint64(0))
-    apply_directives(machine.arrays, int(Kind.TIME_OUT), 0, operations)
+    apply_messages(machine.arrays, 0, view_records(b"", MESSAGE_DTYPE), np.uint64(0))
+    apply_directives(machine.arrays, int(Kind.TIME_OUT), 0, view_records(b"", KEY_DTYPE))
     rows = sort_current_rows(select_rows(machine.store.live_rows, scanning.Selection()))
     revoke_undecided_shifts(machine.arrays, rows)
     move_times_to_stamps(rows)
@@ -37,13 +44,15 @@ def load_kernels() -> None:
     scanning.write_checksums(rows, np.uint64(0), 0)
     scanning.verify_checksums(rows, np.uint64(0), 0)
     planning.add_route_hints(machine.routing.routes, np.empty((0, 0), np.int32), keys)
-    planning.retain_pending(machine.store.table, 0, keys)
+    planning.retain_pending(machine.store.table, 0, np.empty(0, KEY_DTYPE))
     planning.select_victims(rows, 0, np.empty(0, np.int64))
     segments, page_statuses = machine.store.table.segments, np.empty(0, residency.PAGE_STATUS_DTYPE)
     residency.mark_cold_keys(
         segments, rows, operations, (0, 0), page_statuses, 0, np.empty(0, bool)
     )
-    residency.is_settled_in_table(machine.store.table, view_operations(bytes(keys.itemsize)), 0)
+    residency.is_settled_in_table(
+        machine.store.table, view_records(bytes(keys.itemsize), REQUEST_DTYPE), 0
+    )
     residency.read_pages(segments, rows, keys, (0, 0))
 
 

@@ -10,10 +10,20 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cerise.protocol.codes import Kind
-from cerise.protocol.records import OPERATION_DTYPE, SHIFT_DTYPE, Records, view_operations
+from cerise.protocol.records import (
+    REQUEST_DTYPE,
+    Records,
+    view_prefixes,
+    view_records,
+)
 from cerise.reservations.batch import Batch
 from cerise.reservations.host import Host, JobQueue
 from cerise.reservations.kernels import residency
+from cerise.reservations.records import (
+    KEY_DTYPE,
+    MESSAGE_DTYPE,
+    ROW_DTYPE,
+)
 from cerise.reservations.state_machine import StateMachine
 
 # Further old keys count as cold, because checking them would delay the loop.
@@ -21,10 +31,10 @@ _MAX_CHECKED_KEY_COUNT = 512
 _PAGE_STATUS_COUNT = 2**15
 # For fewer keys, calling NumPy costs more than it saves.
 _MIN_VECTORIZED_KEY_COUNT = 64
-_OPERATION_WORD_COUNT = OPERATION_DTYPE.itemsize // 8
-_NO_ROWS = np.empty(0, SHIFT_DTYPE)
+_OPERATION_WORD_COUNT = REQUEST_DTYPE.itemsize // 8
+_NO_ROWS = np.empty(0, ROW_DTYPE)
 
-# OPERATION_DTYPE records, and their source region.
+# REQUEST_DTYPE records, and their source region.
 KeyGroup = tuple[Records, int]
 
 
@@ -66,26 +76,27 @@ class Prefetcher:
 
     def find_cold_keys(self, batch: Batch) -> list[KeyGroup]:
         """Return the keys that must be read before `batch` is applied."""
-        parts, sources = [batch.requests], [self.region]
+        parts = [(view_records(batch.requests, REQUEST_DTYPE), self.region)]
         for chunk in batch.chunks:
-            parts.append(chunk.messages)
-            sources.append(chunk.sender)
+            parts.append((view_records(chunk.messages, MESSAGE_DTYPE), chunk.sender))
         for directive in batch.directives:
-            parts.append(directive.keys)
-            is_own = directive.kind == Kind.RESEND_AS_SOURCE
-            sources.append(self.region if is_own else directive.region)
-        if not self.has_old_keys(b"".join(parts)):
-            return []
-        return [
-            (keys.compress(is_cold), source)
-            for keys, source in zip(map(view_operations, parts), sources, strict=True)
-            if len(keys) > 0 and np.count_nonzero(is_cold := self.mark_cold_keys(keys, source))
-        ]
+            source = self.region if directive.kind == Kind.RESEND_AS_SOURCE else directive.region
+            parts.append((view_records(directive.keys, KEY_DTYPE), source))
+        groups = []
+        for records, source in parts:
+            if len(records) > 0 and int(records["id_high"].min()) >> 16 < self._get_floor_ms():
+                keys = np.zeros(len(records), REQUEST_DTYPE)
+                view_prefixes(keys, records.dtype)[:] = records
+                if np.count_nonzero(is_cold := self.mark_cold_keys(keys, source)):
+                    groups.append((keys.compress(is_cold), source))
+        return groups
 
     def is_cancellation_finished(self, record: bytes) -> bool:
         """Return whether the request has been applied, and every participant has released."""
         table = self._machine.store.table
-        return residency.is_settled_in_table(table, view_operations(record), self.region)
+        return residency.is_settled_in_table(
+            table, view_records(record, REQUEST_DTYPE), self.region
+        )
 
     def read_keys(
         self, queue: JobQueue, groups: Sequence[KeyGroup], callback: Callable[[], None]

@@ -12,7 +12,9 @@ from collections.abc import Sequence
 import msgspec
 
 from cerise.config.alliance import Alliance, Role
-from cerise.protocol.records import OPERATION_DTYPE
+from cerise.protocol.records import (
+    REQUEST_DTYPE,
+)
 from cerise.protocol.replica_wire import MAX_REQUESTS_PER_FRAME, FrameKind, Leadership
 from cerise.raft.interface import Entry, RaftHandle, Snapshot
 from cerise.reservations.batch import Batch, decode_batch, decode_stream_frame, encode_message
@@ -47,11 +49,11 @@ class Replica:
         self._tick_count = 0
 
     def handle_requests(self, gateway_index: int, payload: bytes) -> None:
-        request_count, remainder = divmod(len(payload), OPERATION_DTYPE.itemsize)
+        request_count, remainder = divmod(len(payload), REQUEST_DTYPE.itemsize)
         if remainder != 0 or not 0 < request_count <= MAX_REQUESTS_PER_FRAME:
             raise ProtocolError(
                 f"a request frame of {len(payload)} bytes is not 1 to {MAX_REQUESTS_PER_FRAME} "
-                f"records of {OPERATION_DTYPE.itemsize} bytes"
+                f"records of {REQUEST_DTYPE.itemsize} bytes"
             )
         if self._cold_requests is not None:
             self._cold_requests.add_requests(gateway_index, payload)

@@ -13,9 +13,13 @@ import msgspec
 import numpy as np
 
 from cerise.protocol.control import ChangeRecord
-from cerise.protocol.records import SHIFT_DTYPE, Records, view_bytes
+from cerise.protocol.records import (
+    Records,
+    view_bytes,
+)
 from cerise.raft.host import is_disk_full_error
 from cerise.raft.interface import RaftHandle, Snapshot
+from cerise.reservations import version_2
 from cerise.reservations.batch import (
     FORMAT_VERSION,
     Configuration,
@@ -23,12 +27,15 @@ from cerise.reservations.batch import (
 )
 from cerise.reservations.host import FileStorage, Host
 from cerise.reservations.kernels.scanning import Selection
+from cerise.reservations.kernels.site_usage import dump_site_rows, load_site_rows
+from cerise.reservations.records import (
+    ROW_DTYPE,
+)
 from cerise.reservations.state_machine import StateMachine
 from cerise.reservations.store.sealed_file import FileInfo, SealedFile
 from cerise.reservations.store.sealing import compact_files, seal_rows
 from cerise.reservations.store.shift_store import ShiftStore
 from cerise.reservations.streams import StreamImage
-from cerise.reservations.version_1 import check_old_messages
 
 # A restore verifies the newest files, up to this many rows, so that restart time stays bounded.
 # Every other row is verified when it is read.
@@ -49,6 +56,8 @@ class Image(msgspec.Struct, frozen=True, array_like=True):
     streams: list[StreamImage]
     open_rows: bytes
     files: list[FileInfo]
+    remote_free_kw: bytes = b""
+    site_rows: tuple[bytes, bytes] = (b"", b"")
 
 
 def create_image(machine: StateMachine, open_rows: Records) -> Image:
@@ -65,6 +74,8 @@ def create_image(machine: StateMachine, open_rows: Records) -> Image:
         machine.streams.create_images(),
         bytes(view_bytes(open_rows)),
         [],
+        machine.routing.remote_free_kw.tobytes(),
+        dump_site_rows(lines.ledger),
     )
 
 
@@ -73,8 +84,6 @@ def restore_machine(region: int, snapshot: Snapshot, storage: FileStorage) -> St
     data = zlib.decompress(snapshot.data)
     check_format_version(data, "the snapshot")
     image = msgspec.msgpack.decode(data, type=Image)
-    if image.format_version == 1:
-        check_old_messages(stream.messages for stream in image.streams)
     machine = StateMachine(region)
     # Trailing registers that the image lacks stay 0.
     machine.register_array.view(np.int64)[: len(image.registers)] = image.registers
@@ -83,12 +92,19 @@ def restore_machine(region: int, snapshot: Snapshot, storage: FileStorage) -> St
     lines.initial_limits_kw = dict(image.initial_limits_kw)
     lines.records = {record.change.change_id: record for record in image.change_records}
     machine.apply_configuration(image.configuration)
-    lines.ledger.cells.reshape(-1).view(np.uint8).data[:] = image.cells
+    if image.format_version == FORMAT_VERSION:
+        open_rows = np.frombuffer(bytearray(image.open_rows), ROW_DTYPE)
+        view_bytes(lines.ledger.cells.reshape(-1))[:] = image.cells
+        view_bytes(machine.routing.remote_free_kw.reshape(-1))[:] = image.remote_free_kw
+    else:
+        open_rows = version_2.convert_rows(image.open_rows)
+        version_2.load_cells(lines.ledger, image.cells, open_rows, lines.current_interval)
+    lines.ledger = load_site_rows(lines.ledger, image.site_rows)
     lines.ledger.operator_kw.reshape(-1).view(np.uint8).data[:] = image.operator_kw
     machine.streams.load_images(image.streams)
     files = [SealedFile(storage, info) for info in image.files]
     _verify_newest_files(files)
-    machine.store = ShiftStore(np.frombuffer(bytearray(image.open_rows), SHIFT_DTYPE), files)
+    machine.store = ShiftStore(open_rows, files)
     machine.refresh_arrays()
     return machine
 

@@ -6,8 +6,10 @@ Applying reads nothing but the batch and its log time, so every replica reaches 
 import numpy as np
 
 from cerise.config.routes import MAX_ROUTE_LENGTH
+from cerise.config.sharing import UNLIMITED_PERCENT
 from cerise.protocol.codes import (
     INTERVAL_MS,
+    MAX_POWER_KW,
     NO_DIRECTION,
     STAMP_COUNTER_BITS,
     Status,
@@ -15,36 +17,47 @@ from cerise.protocol.codes import (
 from cerise.protocol.control import ChangeResult
 from cerise.protocol.records import (
     ANSWER_DTYPE,
-    OPERATION_DTYPE,
-    SHIFT_DTYPE,
+    REQUEST_DTYPE,
     Records,
-    view_operations,
+    view_records,
 )
 from cerise.reservations.batch import Batch, Chunk, Configuration
 from cerise.reservations.kernels.clock import advance_log_time
 from cerise.reservations.kernels.directives import apply_directives
-from cerise.reservations.kernels.layout import REGISTERS_DTYPE, Outputs, Routing, State
+from cerise.reservations.kernels.layout import (
+    OUTPUT_COUNTS_DTYPE,
+    REGISTERS_DTYPE,
+    RING_LENGTH,
+    SEARCH_QUEUE_DTYPE,
+    Outputs,
+    Routing,
+    State,
+)
 from cerise.reservations.kernels.messages import apply_messages
 from cerise.reservations.kernels.rebuilding import revoke_undecided_shifts
 from cerise.reservations.kernels.requests import apply_requests
 from cerise.reservations.kernels.scanning import Selection
 from cerise.reservations.lines import OwnedLines
 from cerise.reservations.losses import close_loss, open_loss
+from cerise.reservations.records import (
+    KEY_DTYPE,
+    MESSAGE_DTYPE,
+    ROW_DTYPE,
+)
 from cerise.reservations.store.shift_store import ShiftStore
 from cerise.reservations.store.view import select_rows, sort_current_rows
 from cerise.reservations.streams import Streams
-from cerise.reservations.version_1 import check_old_batch
 
 _REGISTER_INDEXES = {name: field[1] // 8 for name, field in (REGISTERS_DTYPE.fields or {}).items()}
 
 
 def _create_outputs(gateway_count: int, capacity: int) -> Outputs:
     return Outputs(
-        # A request can displace a waiter, so it can cause two answers.
-        np.empty((gateway_count, 2 * capacity), ANSWER_DTYPE),
+        np.empty((gateway_count, capacity), ANSWER_DTYPE),
         np.empty(capacity, ANSWER_DTYPE),
-        np.empty(capacity, OPERATION_DTYPE),
-        np.zeros(gateway_count + 2, np.int64),
+        np.empty(capacity, KEY_DTYPE),
+        np.zeros(gateway_count, np.int64),
+        np.zeros(1, OUTPUT_COUNTS_DTYPE),
     )
 
 
@@ -58,7 +71,8 @@ def _create_routing(configuration: Configuration) -> Routing:
     for destination, candidates in enumerate(configuration.routes):
         for route_index, route in enumerate(candidates):
             routes[destination, route_index, : len(route)] = route
-    return Routing(importers, routes)
+    remote_free_kw = np.full((len(configuration.directions), RING_LENGTH), MAX_POWER_KW, np.int32)
+    return Routing(importers, routes, remote_free_kw, np.empty(RING_LENGTH, SEARCH_QUEUE_DTYPE))
 
 
 class StateMachine:
@@ -74,7 +88,7 @@ class StateMachine:
         self.registers["region"] = region
         self.streams = Streams(region)
         self.lines = OwnedLines(region, self.streams.get_own_epoch)
-        self.store = ShiftStore(np.empty(0, SHIFT_DTYPE), ())
+        self.store = ShiftStore(np.empty(0, ROW_DTYPE), ())
         self.routing = _create_routing(self.configuration)
         self.outputs = _create_outputs(0, 0)
         self.refresh_arrays()
@@ -126,12 +140,12 @@ class StateMachine:
             self.routing = _create_routing(configuration)
             self.lines.add_directions(configuration)
             self.streams.add_regions(len(configuration.routes))
+            self._set_register("operator_share_percent", configuration.sharing.operator_percent)
+            self._set_register("site_share_percent", configuration.sharing.site_percent)
             self.refresh_arrays()
 
     def apply_batch(self, batch: Batch, time_ms: int) -> list[ChangeResult]:
         """Apply `batch`, for which the live table has room. Return the results of its changes."""
-        if batch.format_version == 1:
-            check_old_batch(batch, self.streams.get_own_epoch())
         self._set_register("entry_version", batch.format_version)
         if batch.configuration is not None:
             self.apply_configuration(batch.configuration)
@@ -148,6 +162,9 @@ class StateMachine:
         if has_new_epoch:
             self._start_rebuilding(batch.epoch, previous_interval)
         self._set_register("unreachable_mask", batch.unreachable_mask)
+        for direction, free_kw in batch.hints.items():
+            if direction < len(self.routing.remote_free_kw):
+                self.routing.remote_free_kw[direction] = np.frombuffer(free_kw, "<i4")
         try:
             for chunk in batch.chunks:
                 self._apply_chunk(chunk)
@@ -159,14 +176,14 @@ class StateMachine:
                         self.arrays,
                         directive.kind,
                         directive.region,
-                        view_operations(directive.keys),
+                        view_records(directive.keys, KEY_DTYPE),
                     )
             results = [
                 self.lines.apply_change(change, time_ms << STAMP_COUNTER_BITS)
                 for change in batch.changes
             ]
             if batch.requests:
-                apply_requests(self.arrays, view_operations(batch.requests))
+                apply_requests(self.arrays, view_records(batch.requests, REQUEST_DTYPE))
         except OSError:
             self.store.discard_damaged_file()
             raise
@@ -181,6 +198,8 @@ class StateMachine:
             settings.refusal_retention_seconds,
             settings.retention_seconds,
         )
+        shared_time_ms = time_ms + round(3_600_000 * settings.sharing.beyond_hours)
+        self._set_register("first_shared_interval", shared_time_ms // INTERVAL_MS + 1)
         if time_ms // INTERVAL_MS > self.lines.current_interval:
             self.lines.advance_interval(
                 time_ms // INTERVAL_MS, self.get_register("retention_floor_interval")
@@ -188,6 +207,9 @@ class StateMachine:
 
     def _reserve_capacity(self, operation_count: int) -> None:
         if self.streams.reserve_capacity(operation_count):
+            self.refresh_arrays()
+        has_site_share = self.configuration.sharing.site_percent < UNLIMITED_PERCENT
+        if has_site_share and self.lines.reserve_site_rows(operation_count):
             self.refresh_arrays()
         if operation_count > len(self.outputs.new_holds):
             self.outputs = _create_outputs(len(self.outputs.answers), 2 * operation_count)
@@ -232,6 +254,6 @@ class StateMachine:
         if chunk.received_sequence > acknowledged_sequence:
             streams.trim_outbox(peer, chunk.received_sequence)
         if chunk.first_sequence <= received_sequence < chunk.end_sequence:
-            messages = view_operations(chunk.get_messages_from(received_sequence))
+            messages = view_records(chunk.get_messages_from(received_sequence), MESSAGE_DTYPE)
             if not apply_messages(self.arrays, peer, messages, np.uint64(chunk.running_hash)):
                 streams.halted_regions.add(peer)

@@ -3,8 +3,15 @@
 import msgspec
 import numpy as np
 
-from cerise.protocol.records import OPERATION_DTYPE, Records, view_bytes
+from cerise.protocol.records import (
+    Records,
+    view_bytes,
+)
 from cerise.reservations.kernels.layout import STREAM_DTYPE, Outboxes
+from cerise.reservations.records import (
+    MESSAGE_DTYPE,
+    TERMS_MESSAGE_DTYPE,
+)
 
 MIN_OUTBOX_CAPACITY = 2**15
 
@@ -18,6 +25,7 @@ class StreamImage(msgspec.Struct, frozen=True, array_like=True):
     positions: tuple[int, int, int, int, int]
     messages: bytes
     hashes: bytes
+    received_terms: bytes = bytes(TERMS_MESSAGE_DTYPE.itemsize)
 
 
 def _split_ring(ring: Records, start: int, end: int) -> tuple[memoryview, memoryview]:
@@ -42,7 +50,12 @@ class Streams:
     def _allocate(region_count: int, capacity: int) -> Outboxes:
         shape = (region_count, capacity)
         streams = np.zeros(region_count, STREAM_DTYPE)
-        return Outboxes(streams, np.empty(shape, OPERATION_DTYPE), np.empty(shape, np.uint64))
+        return Outboxes(
+            streams,
+            np.empty(shape, MESSAGE_DTYPE),
+            np.empty(shape, np.uint64),
+            np.zeros(region_count, TERMS_MESSAGE_DTYPE),
+        )
 
     def get_own_epoch(self) -> int:
         """Return 0, or the epoch of the region's last forced recovery that this log has applied."""
@@ -75,7 +88,7 @@ class Streams:
         self.outboxes.streams["acknowledged_sequence"][peer] = acknowledged_sequence
 
     def reset_stream(self, peer: int) -> None:
-        self.outboxes.streams[peer] = 0
+        self.outboxes.streams[peer] = self.outboxes.received_terms[peer] = 0
         self.halted_regions.discard(peer)
 
     def read_messages(self, peer: int, start: int, end: int) -> tuple[memoryview, int]:
@@ -95,7 +108,10 @@ class Streams:
                 for ring in (self.outboxes.messages, self.outboxes.hashes)
             )
             is_halted = peer in self.halted_regions
-            images.append(StreamImage(self.epochs[peer], is_halted, positions, messages, hashes))
+            terms = self.outboxes.received_terms[peer].tobytes()
+            images.append(
+                StreamImage(self.epochs[peer], is_halted, positions, messages, hashes, terms)
+            )
         return images
 
     def load_images(self, images: list[StreamImage], spare_count: int = 0) -> None:
@@ -106,6 +122,7 @@ class Streams:
         self.halted_regions = {peer for peer, image in enumerate(images) if image.is_halted}
         for peer, image in enumerate(images):
             self.outboxes.streams[peer] = image.positions
+            view_bytes(self.outboxes.received_terms[peer : peer + 1])[:] = image.received_terms
             rings = (self.outboxes.messages, self.outboxes.hashes)
             for ring, content in zip(rings, (image.messages, image.hashes), strict=True):
                 head, tail = _split_ring(ring[peer], *image.positions[:2])

@@ -4,15 +4,17 @@ from cerise.config.topology import MAX_OPERATOR_COUNT
 from cerise.errors import InputError
 from cerise.protocol.codes import MAX_POWER_KW, NO_DIRECTION
 from cerise.protocol.control import ConfirmLimits, LineChange, SetLimit, SetQuota
-from cerise.protocol.records import OPERATION_DTYPE
 from cerise.reservations.batch import StreamFrame
 from cerise.reservations.kernels.layout import RING_LENGTH
 from cerise.reservations.lines import MAX_CHANGE_COUNT, OwnedLines
+from cerise.reservations.records import (
+    MESSAGE_DTYPE,
+)
 from cerise.reservations.state_machine import StateMachine
 from cerise.transport import ProtocolError
 
 MAX_TEXT_LENGTH = 500
-_MAX_CHUNK_BYTE_COUNT = 2**13 * OPERATION_DTYPE.itemsize
+_MAX_CHUNK_BYTE_COUNT = 2**13 * MESSAGE_DTYPE.itemsize
 _MAX_INTERVAL = 2**32 - 1
 
 
@@ -21,10 +23,7 @@ def check_stream_frame(frame: StreamFrame, peer: int, machine: StateMachine) -> 
     chunk = frame.chunk
     if chunk.sender != peer or peer == machine.region:
         raise ProtocolError(f"a replica of region {peer} sent a frame as region {chunk.sender}")
-    if (
-        len(chunk.messages) % OPERATION_DTYPE.itemsize
-        or len(chunk.messages) > _MAX_CHUNK_BYTE_COUNT
-    ):
+    if len(chunk.messages) % MESSAGE_DTYPE.itemsize or len(chunk.messages) > _MAX_CHUNK_BYTE_COUNT:
         raise ProtocolError(f"a stream chunk has an invalid length of {len(chunk.messages)} bytes")
     if chunk.running_hash < 0:
         raise ProtocolError(f"a stream chunk has running_hash={chunk.running_hash}")

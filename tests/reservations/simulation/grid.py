@@ -7,7 +7,9 @@ from operator import attrgetter
 import numpy as np
 
 from cerise.protocol.codes import INTERVAL_MS, Kind, Status
-from cerise.protocol.records import join_records
+from cerise.reservations.records import (
+    join_rows,
+)
 from tests.reservations.simulation.clients import ControlRoom, Gateway, History, SiteShift
 from tests.reservations.simulation.nodes import SimulatedReplica
 from tests.reservations.simulation.settlement import SettlementChecker
@@ -170,7 +172,7 @@ class SimulatedGrid:
 
 
 def _check_replica(machine, expected_ids, expected_kw):
-    rows = join_records(list(machine.store.create_view(machine.select_retained()).iterate_pages()))
+    rows = join_rows(list(machine.store.create_view(machine.select_retained()).iterate_pages()))
     actual_ids = set(rows["id_low"][rows["status"] == Status.ACCEPTED].tolist())
     assert actual_ids == expected_ids, (
         f"region {machine.region} stores other accepted shifts than its sites hold"

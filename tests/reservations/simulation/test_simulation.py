@@ -2,18 +2,23 @@
 
 from collections import Counter
 
-import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from cerise.protocol.codes import Kind, Reason, Status
 from cerise.protocol.control import ScanShifts
-from cerise.protocol.records import ANSWER_DTYPE, SHIFT_DTYPE, view_operations
+from cerise.protocol.records import (
+    ANSWER_DTYPE,
+    REQUEST_DTYPE,
+    SHIFT_DTYPE,
+    view_records,
+)
 from cerise.protocol.replica_wire import FrameKind
 from cerise.reservations import snapshots
 from cerise.reservations.control_service import handle_call
 from cerise.reservations.leader.leader import Leader
 from cerise.reservations.lines import OwnedLines
+from cerise.reservations.records import convert_to_public
 from cerise.reservations.state_machine import StateMachine
 from cerise.reservations.store.shift_store import ShiftStore
 from tests.reservations.simulation.grid import SimulatedGrid
@@ -231,13 +236,11 @@ def plant_acceptance_without_votes(monkeypatch):
     deliver_results = Leader.deliver_results
 
     def accept_holds(leader, batch, results):
-        outputs = leader._machine.outputs
-        for hold in outputs.new_holds[: outputs.counts[-1]]:
-            answer = np.frombuffer(
-                hold.tobytes().ljust(ANSWER_DTYPE.itemsize, b"\0"), ANSWER_DTYPE
-            ).copy()
-            answer["status"] = Status.ACCEPTED
-            leader._send_records(int(hold["gateway_index"]), FrameKind.ANSWERS, answer)
+        answers = convert_to_public(
+            leader._machine.select_open_shifts(Status.PENDING), ANSWER_DTYPE
+        )
+        answers["status"] = Status.ACCEPTED
+        leader._send_records(0, FrameKind.ANSWERS, answers)
         deliver_results(leader, batch, results)
 
     monkeypatch.setattr(Leader, "deliver_results", accept_holds)
@@ -249,7 +252,7 @@ def plant_double_release(monkeypatch):
     def release_twice(machine, batch, time_ms):
         booked_kw = machine.lines.ledger.cells["booked_kw"].copy()
         results = apply_batch(machine, batch, time_ms)
-        if Kind.CANCEL in view_operations(batch.requests)["kind"]:
+        if Kind.CANCEL in view_records(batch.requests, REQUEST_DTYPE)["kind"]:
             cells = machine.lines.ledger.cells
             cells["booked_kw"] -= (booked_kw - cells["booked_kw"]).clip(0)
         return results

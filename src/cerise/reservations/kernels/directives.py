@@ -6,15 +6,18 @@ The leader only nominates shifts. Whether a directive changes anything depends o
 from cerise.jit import compile_loop_kernel, compile_subroutine
 from cerise.protocol.codes import Kind, Reason, Status
 from cerise.protocol.records import Records
-from cerise.reservations.kernels.effects import send_message
+from cerise.reservations.kernels.capacity import Verdict, find_excess_interval
+from cerise.reservations.kernels.effects import (
+    finish_message,
+    send_reply,
+    start_message,
+)
 from cerise.reservations.kernels.layout import State
 from cerise.reservations.kernels.ledger import (
-    find_excess_interval,
     find_owned_direction,
     set_status,
 )
-from cerise.reservations.kernels.memory import Record
-from cerise.reservations.kernels.messages import send_line_message
+from cerise.reservations.kernels.memory import Record, clear_record
 from cerise.reservations.kernels.outcomes import complete_revocation, curtail_shift, refuse_shift
 from cerise.reservations.kernels.rebuilding import resend_as_participant, resend_as_source
 from cerise.reservations.kernels.shifts import (
@@ -24,7 +27,7 @@ from cerise.reservations.kernels.shifts import (
     is_in_doubt,
     is_unacknowledged,
 )
-from cerise.reservations.kernels.table import find_live_row, load_row
+from cerise.reservations.kernels.table import load_row
 
 
 @compile_loop_kernel
@@ -40,14 +43,17 @@ def apply_directives(state: State, kind: int, region: int, keys: Records) -> Non
         elif kind == Kind.RESEND_AS_PARTICIPANT:
             resend_as_participant(state, region, key)
         elif kind == Kind.FINISH_RESEND:
-            send_message(state, region, key, Kind.RESEND_FINISHED.value, Reason.NONE.value)
+            message = start_message(state, region)
+            clear_record(message)
+            message.kind = Kind.RESEND_FINISHED.value
+            finish_message(state, region, message)
             state.registers[0].resending_mask &= ~(1 << region)
 
 
 @compile_subroutine
 def _time_out(state: State, key: Record) -> None:
     registers = state.registers[0]
-    row_index = find_live_row(state.table, key, registers.region)
+    row_index = load_row(state, key, registers.region)
     if row_index < 0:
         return
     shift = state.table.rows[row_index]
@@ -74,6 +80,5 @@ def _curtail(state: State, source: int, key: Record) -> None:
         curtail_shift(state, shift, direction, interval)
     else:
         set_status(state, shift, shift.status, CURTAILING_FLAG)
-        send_line_message(
-            state, source, shift, Kind.REVOKE.value, (Reason.CURTAILED.value, interval, 0)
-        )
+        verdict = Verdict(Reason.CURTAILED.value, interval, 0, 0)
+        send_reply(state, source, shift, Kind.REVOKE.value, verdict)

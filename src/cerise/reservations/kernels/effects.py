@@ -3,15 +3,34 @@
 from typing import Any
 
 from cerise.jit import compile_subroutine
-from cerise.protocol.codes import NO_DIRECTION, Kind
-from cerise.protocol.records import OPERATION_DTYPE
+from cerise.protocol.codes import Kind
+from cerise.reservations.kernels.capacity import Verdict
 from cerise.reservations.kernels.layout import State
-from cerise.reservations.kernels.memory import Record, copy_prefix, load_word, mix_word
-from cerise.reservations.kernels.shifts import count_hops
-from cerise.reservations.kernels.source_times import attach_times, clear_offsets
-from cerise.reservations.kernels.table import clear_outcome
+from cerise.reservations.kernels.memory import (
+    Record,
+    clear_record,
+    copy_prefix,
+    create_record_cast,
+    load_word,
+    mix_word,
+)
+from cerise.reservations.kernels.shifts import count_hops, is_flexible
+from cerise.reservations.kernels.source_times import attach_times
+from cerise.reservations.kernels.table import initialize_shift
+from cerise.reservations.kernels.terms import copy_terms
+from cerise.reservations.records import (
+    MAX_PUBLIC_REVISION,
+    MESSAGE_DTYPE,
+    OUTCOME_MESSAGE_DTYPE,
+    REPLY_MESSAGE_DTYPE,
+    TERMS_MESSAGE_DTYPE,
+)
 
-_WORD_COUNT = OPERATION_DTYPE.itemsize // 8
+_WORD_COUNT = MESSAGE_DTYPE.itemsize // 8
+
+view_as_outcome = create_record_cast(OUTCOME_MESSAGE_DTYPE)
+view_as_reply = create_record_cast(REPLY_MESSAGE_DTYPE)
+_view_as_terms = create_record_cast(TERMS_MESSAGE_DTYPE)
 
 
 @compile_subroutine
@@ -22,19 +41,22 @@ def hash_message(running_hash: Any, message: Record) -> Any:
 
 
 @compile_subroutine
-def start_message(state: State, peer: int, shift: Record, kind: int, reason: int) -> Record:
-    """Return the next message to `peer`. The caller may edit it and must call `finish_message`."""
+def start_message(state: State, peer: int) -> Record:
+    """Return the next message to `peer`. The caller must fill it and call `finish_message`."""
     stream = state.outboxes.streams[peer]
     capacity = state.outboxes.messages.shape[1]
     if stream.next_sequence - stream.acknowledged_sequence == capacity:
         raise OverflowError("an outbox is full")
-    message = state.outboxes.messages[peer, stream.next_sequence & (capacity - 1)]
+    return state.outboxes.messages[peer, stream.next_sequence & (capacity - 1)]
+
+
+@compile_subroutine
+def _start_message_about(state: State, peer: int, shift: Record, kind: int, reason: int) -> Record:
+    message = start_message(state, peer)
     copy_prefix(message, shift)
     message.kind = kind
     message.reason = reason
-    # A sealed row's `tag` is its checksum, which differs between replicas.
-    message.tag = 0
-    message.gateway_index = 0
+    message.reserved[:] = 0
     return message
 
 
@@ -49,21 +71,34 @@ def finish_message(state: State, peer: int, message: Record) -> None:
 
 @compile_subroutine
 def send_message(state: State, peer: int, shift: Record, kind: int, reason: int) -> None:
-    finish_message(state, peer, start_message(state, peer, shift, kind, reason))
+    """Send `kind` with the key, booking and route of a row or a received message."""
+    finish_message(state, peer, _start_message_about(state, peer, shift, kind, reason))
 
 
 @compile_subroutine
-def sends_times(state: State) -> Any:
-    """Return False for an entry of version 1, which must send what it sent before an upgrade."""
-    return state.registers[0].entry_version != 1
+def send_reply(state: State, source: int, shift: Record, kind: int, verdict: Verdict) -> None:
+    """Send `source` a VOTE or REVOKE about this region's line."""
+    message = _start_message_about(state, source, shift, kind, verdict.reason)
+    reply = view_as_reply(message)
+    reply.limiting_interval = verdict.limiting_interval
+    reply.free_kw = verdict.free_kw
+    reply.granted_kw = verdict.granted_kw
+    finish_message(state, source, message)
 
 
 @compile_subroutine
 def send_shift(state: State, peer: int, shift: Record, kind: int) -> None:
-    """Send `kind` with the stored shift's reason and, if that kind carries them, its times."""
-    message = start_message(state, peer, shift, kind, shift.reason)
-    if kind != Kind.PREPARE and kind != Kind.ABORT and sends_times(state):
-        attach_times(message, shift)
+    """Send `kind` with the row's reason and, if that kind carries them, its terms and times."""
+    if is_flexible(shift) and kind != Kind.COMMIT and kind != Kind.ABORT:
+        message = start_message(state, peer)
+        clear_record(message)
+        message.kind = Kind.TERMS.value
+        message.site_key = shift.site_key
+        copy_terms(_view_as_terms(message), shift)
+        finish_message(state, peer, message)
+    message = _start_message_about(state, peer, shift, kind, shift.reason + 0)
+    if kind != Kind.PREPARE and kind != Kind.ABORT:
+        attach_times(view_as_outcome(message), shift)
     finish_message(state, peer, message)
 
 
@@ -71,16 +106,29 @@ def send_shift(state: State, peer: int, shift: Record, kind: int) -> None:
 def send_to_participants(state: State, shift: Record, kind: int) -> None:
     """Send `kind` to the destination and every transit region."""
     for hop in range(count_hops(shift.route)):
-        send_shift(state, state.routing.importers[shift.route[hop]], shift, kind)
+        send_shift(state, state.routing.importers[shift.route[hop]] + 0, shift, kind)
 
 
 @compile_subroutine
-def _append_answer(state: State, gateway_index: int, source: Record) -> Record:
+def set_requester(record: Record, request: Record) -> None:
+    """Address an answer, or a row's later answer, to `request`."""
+    record.kind = request.kind
+    record.tag = request.tag
+    record.gateway_index = request.gateway_index
+
+
+@compile_subroutine
+def _append_answer(state: State, gateway_index: int) -> Record:
     outputs = state.outputs
-    answer = outputs.answers[gateway_index, outputs.counts[gateway_index]]
-    outputs.counts[gateway_index] += 1
-    copy_prefix(answer, source)
-    return answer
+    outputs.answer_counts[gateway_index] += 1
+    return outputs.answers[gateway_index, outputs.answer_counts[gateway_index] - 1]
+
+
+@compile_subroutine
+def copy_to_answer(answer: Record, shift: Record) -> None:
+    copy_prefix(answer, shift)
+    answer.reserved = answer.defect = 0
+    answer.revision = min(shift.revision, MAX_PUBLIC_REVISION)
 
 
 @compile_subroutine
@@ -89,11 +137,9 @@ def answer_with_shift(
 ) -> None:
     """Answer `request` with the shift's state. A shift can stand for the request it awaits."""
     if request.gateway_index < len(state.outputs.answers):
-        answer = _append_answer(state, request.gateway_index, shift)
-        clear_offsets(answer)
-        answer.kind = request.kind
-        answer.tag = request.tag
-        answer.gateway_index = request.gateway_index
+        answer = _append_answer(state, request.gateway_index)
+        copy_to_answer(answer, shift)
+        set_requester(answer, request)
         answer.reason = reason
         answer.flags |= flags
 
@@ -110,9 +156,9 @@ def answer_without_shift(
 ) -> None:
     """Answer a request that found and changed nothing."""
     if request.gateway_index < len(state.outputs.answers):
-        answer = _append_answer(state, request.gateway_index, request)
-        clear_outcome(answer, state.registers[0].region)
-        answer.route[:] = NO_DIRECTION
+        answer = _append_answer(state, request.gateway_index)
+        initialize_shift(answer, request, state.registers[0].region)
+        set_requester(answer, request)
         answer.status = status
         answer.reason = reason
         answer.defect = defect
@@ -122,10 +168,8 @@ def answer_without_shift(
 def announce_revocation(state: State, shift: Record) -> None:
     outputs = state.outputs
     if len(outputs.answers) > 0:
-        revocation = outputs.revocations[outputs.counts[-2]]
-        copy_prefix(revocation, shift)
-        clear_offsets(revocation)
-        outputs.counts[-2] += 1
+        copy_to_answer(outputs.revocations[outputs.counts[0].revocation_count], shift)
+        outputs.counts[0].revocation_count += 1
 
 
 @compile_subroutine
@@ -133,5 +177,5 @@ def announce_hold(state: State, shift: Record) -> None:
     """Have the leader start the shift's timeout."""
     outputs = state.outputs
     if len(outputs.answers) > 0:
-        copy_prefix(outputs.new_holds[outputs.counts[-1]], shift)
-        outputs.counts[-1] += 1
+        copy_prefix(outputs.new_holds[outputs.counts[0].hold_count], shift)
+        outputs.counts[0].hold_count += 1

@@ -1,6 +1,6 @@
 """The arrays that the kernels work on. The classes one level up own and resize them."""
 
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -49,6 +49,10 @@ REGISTERS_DTYPE = np.dtype(
         ("losses", "<i8", (MAX_LOSS_COUNT, 3)),
         # The format version of the entry that is being applied.
         ("entry_version", "<i8"),
+        # From this interval on, an operator and a site may hold only these shares of a direction.
+        ("first_shared_interval", "<i8"),
+        ("operator_share_percent", "<i8"),
+        ("site_share_percent", "<i8"),
     ]
 )
 
@@ -60,6 +64,8 @@ CELL_DTYPE = np.dtype(
         # The part of `booked_kw + held_kw` that is being revoked.
         ("curtailing_kw", "<i8"),
         ("closed", "<i8"),
+        # The part of `booked_kw` that is revoked and not acknowledged.
+        ("revoked_kw", "<i8"),
     ]
 )
 
@@ -100,6 +106,17 @@ SEGMENT_DTYPE = np.dtype(
 # A hash slot. `row_number` is the row's index plus 1, or 0 in an empty slot.
 SLOT_DTYPE = np.dtype([("row_number", "<u4"), ("fingerprint", "<u4")])
 
+SEARCH_QUEUE_DTYPE = np.dtype([("interval", "<i8"), ("room_kw", "<i8")])
+OUTPUT_COUNTS_DTYPE = np.dtype([("revocation_count", "<i8"), ("hold_count", "<i8")])
+
+
+class Key(NamedTuple):
+    """The fields of KEY_DTYPE, for a shift that no record starts with."""
+
+    id_high: Any
+    id_low: Any
+    site_key: Any
+
 
 class Table(NamedTuple):
     """The live rows with their hash index, and the segments by descending `max_id_high`."""
@@ -110,7 +127,7 @@ class Table(NamedTuple):
     segments: Records
 
 
-class Ledger(NamedTuple):
+class CapacityLedger(NamedTuple):
     """Capacity and use of the line directions that the region owns."""
 
     # direction -> index into the three arrays below, or -1 if another region owns it.
@@ -118,6 +135,9 @@ class Ledger(NamedTuple):
     cells: Records  # [owned index, ring position]
     operator_kw: NDArray[np.int64]  # [owned index, operator, ring position]
     quota_kw: NDArray[np.int64]  # [owned index, operator]
+    # These two are empty unless sites have a share. `site_usage.py` describes them.
+    site_entries: NDArray[np.int64]
+    site_kw: NDArray[np.int32]  # [site row, ring position]
 
 
 class Routing(NamedTuple):
@@ -125,6 +145,10 @@ class Routing(NamedTuple):
 
     importers: NDArray[np.uint8]  # direction -> the region at its end
     routes: NDArray[np.uint8]  # [destination, route index, hop], padded with NO_DIRECTION
+    # The hints that the log has carried, less what flexible shifts have taken since.
+    remote_free_kw: NDArray[np.int32]  # [direction, ring position]
+    # Scratch space.
+    search_queue: Records
 
 
 class Outboxes(NamedTuple):
@@ -133,6 +157,8 @@ class Outboxes(NamedTuple):
     streams: Records
     messages: Records  # [peer, sequence modulo capacity]
     hashes: NDArray[np.uint64]
+    # By peer, the last received message if that is of Kind.TERMS, and otherwise zeros.
+    received_terms: Records
 
 
 class Outputs(NamedTuple):
@@ -141,8 +167,8 @@ class Outputs(NamedTuple):
     answers: Records  # [gateway index, position]
     revocations: Records
     new_holds: Records
-    # The answer count of each gateway, then the counts of `revocations` and `new_holds`.
-    counts: NDArray[np.int64]
+    answer_counts: NDArray[np.int64]  # [gateway index]
+    counts: Records
 
 
 class State(NamedTuple):
@@ -150,7 +176,7 @@ class State(NamedTuple):
 
     registers: Records
     table: Table
-    ledger: Ledger
+    ledger: CapacityLedger
     routing: Routing
     outboxes: Outboxes
     outputs: Outputs

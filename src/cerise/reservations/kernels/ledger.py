@@ -1,18 +1,22 @@
-"""Checks and books capacity. Only `set_status` changes the ledger, so nothing is released twice."""
+"""Books capacity. Only `set_booking` changes the ledger, so nothing is released twice.
 
-from typing import Any
+A shift and its replacement are partners while both hold capacity. Their site runs only one of them,
+so together they count for the larger of the two in each interval of a line that both use.
+"""
+
+from typing import Any, NamedTuple
 
 import numpy as np
 
-from cerise.config.topology import MAX_OPERATOR_COUNT
-from cerise.jit import compile_subroutine
-from cerise.protocol.codes import SITE_INDEX_BITS, Reason, Status
+from cerise.config.sharing import UNLIMITED_PERCENT
+from cerise.jit import compile_cold_subroutine, compile_subroutine
+from cerise.protocol.codes import Status
 from cerise.reservations.kernels.layout import (
-    CLOSED_BIT,
     PAST_INTERVAL_COUNT,
     RING_LENGTH,
     RING_MASK,
-    Ledger,
+    CapacityLedger,
+    Key,
     State,
 )
 from cerise.reservations.kernels.memory import Record
@@ -20,13 +24,28 @@ from cerise.reservations.kernels.shifts import (
     CURTAILING_FLAG,
     count_hops,
     get_end_interval,
+    get_operator_index,
+    has_partner,
     is_holding,
     is_open,
 )
+from cerise.reservations.kernels.site_usage import allocate_site_row, find_site_row
+from cerise.reservations.kernels.table import load_row
+
+
+class Usage(NamedTuple):
+    """For each way in which the ledger counts a shift, its power or 0."""
+
+    reserved_kw: Any
+    decided_kw: Any
+    accepted_kw: Any
+    # Not selected for revocation.
+    retained_kw: Any
+    site_kw: Any
 
 
 @compile_subroutine
-def find_owned_direction(ledger: Ledger, shift: Record) -> Any:
+def find_owned_direction(ledger: CapacityLedger, shift: Record) -> Any:
     """Return the direction on the shift's route that this region owns, or -1."""
     for hop in range(count_hops(shift.route)):
         if ledger.owned_indexes[shift.route[hop]] >= 0:
@@ -35,55 +54,13 @@ def find_owned_direction(ledger: Ledger, shift: Record) -> Any:
 
 
 @compile_subroutine
-def _get_operator(shift: Record) -> Any:
-    return (np.int64(shift.site_key) >> SITE_INDEX_BITS) & (MAX_OPERATOR_COUNT - 1)
-
-
-@compile_subroutine
-def clip_to_ring(state: State, shift: Record) -> tuple[Any, Any]:
-    """Return the start and end of the shift's intervals that the ring covers."""
+def clip_to_ring(state: State, start_interval: Any, end_interval: Any) -> tuple[Any, Any]:
+    """Return the part of a range of intervals that the ring covers."""
     first_interval = state.registers[0].current_interval - PAST_INTERVAL_COUNT
     return (
-        max(np.int64(shift.start_interval), first_interval),
-        min(get_end_interval(shift), first_interval + RING_LENGTH),
+        max(np.int64(start_interval), first_interval),
+        min(end_interval, first_interval + RING_LENGTH),
     )
-
-
-@compile_subroutine
-def check_capacity(state: State, direction: int, shift: Record) -> tuple[int, Any, Any]:
-    """Return (reason, interval, free_kw). The reason is NONE if the shift fits on `direction`."""
-    start, end = clip_to_ring(state, shift)
-    if end - start != shift.interval_count:
-        return Reason.EXPIRED.value, np.int64(shift.start_interval), 0
-    ledger = state.ledger
-    owned_index = ledger.owned_indexes[direction]
-    operator = _get_operator(shift)
-    power_kw = np.int64(shift.power_kw)
-    result = (Reason.NONE.value, 0, 0)
-    for interval in range(start, end):
-        cell = ledger.cells[owned_index, interval & RING_MASK]
-        if cell.closed:
-            if cell.closed & CLOSED_BIT:
-                return Reason.LINE_CLOSED.value, interval, 0
-            return Reason.LINE_UNCONFIRMED.value, interval, 0
-        free_kw = cell.limit_kw - cell.booked_kw - cell.held_kw
-        if power_kw > free_kw + cell.held_kw:
-            return Reason.CAPACITY.value, interval, max(free_kw, 0)
-        used_kw = ledger.operator_kw[owned_index, operator, interval & RING_MASK]
-        allowed_kw = ledger.quota_kw[owned_index, operator] - used_kw
-        if power_kw > allowed_kw:
-            return Reason.QUOTA.value, interval, max(allowed_kw, 0)
-        if power_kw > free_kw and result[0] == Reason.NONE:
-            result = (Reason.CONTENDED.value, interval, max(free_kw, 0))
-    return result
-
-
-@compile_subroutine
-def _measure_shares(shift: Record) -> tuple[Any, Any, Any]:
-    """Return what the shift adds to a cell's (booked_kw, held_kw, curtailing_kw)."""
-    power_kw = np.int64(shift.power_kw) if is_holding(shift) else 0
-    held_kw = power_kw if shift.status == Status.PENDING else 0
-    return power_kw - held_kw, held_kw, power_kw if shift.flags & CURTAILING_FLAG else 0
 
 
 @compile_subroutine
@@ -93,48 +70,112 @@ def take_stamp(state: State) -> Any:
 
 
 @compile_subroutine
-def set_status(state: State, shift: Record, status: int, flags: int) -> None:
-    """Change the shift's status and flags, and move its capacity and stamps accordingly."""
+def set_partner(state: State, shift: Record, id_high: Any, id_low: Any) -> None:
+    """Name the shift's partner, or none with 0. One of the two must hold no capacity."""
     registers = state.registers[0]
-    old_shares = _measure_shares(shift)
     registers.open_count -= is_open(shift)
-    has_changed = shift.status != status
-    shift.status = status
-    shift.flags = flags
+    shift.partner_id_high = id_high
+    shift.partner_id_low = id_low
     shift.revision += 1
     registers.open_count += is_open(shift)
 
-    if has_changed and status != Status.PENDING and shift.ended_stamp == 0:
+
+@compile_subroutine
+def set_status(state: State, shift: Record, status: int, flags: int) -> None:
+    set_booking(state, shift, np.int64(status), np.int64(flags), np.int64(shift.power_kw))
+
+
+@compile_subroutine
+def set_booking(state: State, shift: Record, status: Any, flags: Any, power_kw: Any) -> None:
+    """Change the shift's status, flags and power, and move its capacity and stamps accordingly."""
+    registers = state.registers[0]
+    old_usage = _measure_usage(shift)
+    registers.open_count -= is_open(shift)
+    old_status = shift.status
+    shift.status = status
+    shift.flags = flags
+    shift.power_kw = power_kw
+    shift.revision += 1
+    registers.open_count += is_open(shift)
+
+    if status != old_status and status != Status.PENDING and shift.ended_stamp == 0:
         if status == Status.ACCEPTED or status == Status.REFUSED:
             shift.decided_stamp = take_stamp(state)
         else:
             shift.ended_stamp = take_stamp(state)
 
-    new_shares = _measure_shares(shift)
     direction = find_owned_direction(state.ledger, shift)
-    if direction < 0 or new_shares == old_shares:
+    if direction < 0 or _measure_usage(shift) == old_usage:
         return
-    booked_kw = new_shares[0] - old_shares[0]
-    held_kw = new_shares[1] - old_shares[1]
-    curtailing_kw = new_shares[2] - old_shares[2]
-    ledger = state.ledger
-    owned_index = ledger.owned_indexes[direction]
-    operator = _get_operator(shift)
-    start, end = clip_to_ring(state, shift)
-    for interval in range(start, end):
-        cell = ledger.cells[owned_index, interval & RING_MASK]
-        cell.booked_kw += booked_kw
-        cell.held_kw += held_kw
-        cell.curtailing_kw += curtailing_kw
-        ledger.operator_kw[owned_index, operator, interval & RING_MASK] += booked_kw + held_kw
+    if old_status == 0 and registers.site_share_percent < UNLIMITED_PERCENT:
+        shift.counts_for_site = get_end_interval(shift) > registers.first_shared_interval
+    if has_partner(shift) or shift.counts_for_site:
+        _update_shared_usage(state, shift, direction, old_usage)
+    else:
+        start, end = clip_to_ring(state, shift.start_interval, get_end_interval(shift))
+        change = _subtract_usage(_measure_usage(shift), old_usage, Usage(0, 0, 0, 0, 0))
+        for interval in range(start, end):
+            _add_usage(state.ledger, shift, direction, interval, change)
 
 
 @compile_subroutine
-def find_excess_interval(state: State, direction: int, shift: Record) -> Any:
-    """Return an interval of the shift that stays over its limit after all revocations, or -1."""
-    start, end = clip_to_ring(state, shift)
-    for interval in range(max(start, state.registers[0].current_interval), end):
-        cell = state.ledger.cells[state.ledger.owned_indexes[direction], interval & RING_MASK]
-        if cell.booked_kw + cell.held_kw - cell.curtailing_kw > cell.limit_kw:
-            return interval
-    return -1
+def _measure_usage(shift: Record) -> Usage:
+    power_kw = np.int64(shift.power_kw) if is_holding(shift) else 0
+    return Usage(
+        power_kw,
+        0 if shift.status == Status.PENDING else power_kw,
+        power_kw if shift.status == Status.ACCEPTED else 0,
+        0 if shift.flags & CURTAILING_FLAG else power_kw,
+        power_kw if shift.counts_for_site else 0,
+    )
+
+
+@compile_subroutine
+def _subtract_usage(new: Usage, old: Usage, partner: Usage) -> Usage:
+    """Return how much the larger of a shift's usage and its partner's has changed."""
+    return Usage(
+        max(new[0], partner[0]) - max(old[0], partner[0]),
+        max(new[1], partner[1]) - max(old[1], partner[1]),
+        max(new[2], partner[2]) - max(old[2], partner[2]),
+        max(new[3], partner[3]) - max(old[3], partner[3]),
+        max(new[4], partner[4]) - max(old[4], partner[4]),
+    )
+
+
+@compile_subroutine
+def _add_usage(
+    ledger: CapacityLedger, shift: Record, direction: int, interval: int, change: Usage
+) -> None:
+    owned_index, position = ledger.owned_indexes[direction], interval & RING_MASK
+    cell = ledger.cells[owned_index, position]
+    cell.booked_kw += change.decided_kw
+    cell.held_kw += change.reserved_kw - change.decided_kw
+    cell.curtailing_kw += change.reserved_kw - change.retained_kw
+    cell.revoked_kw += change.decided_kw - change.accepted_kw
+    ledger.operator_kw[owned_index, get_operator_index(shift), position] += change.reserved_kw
+
+
+@compile_cold_subroutine
+def _update_shared_usage(state: State, shift: Record, direction: int, old_usage: Usage) -> None:
+    """Book the change of a shift that has a partner, or that counts toward its site's share."""
+    usage = _measure_usage(shift)
+    change = overlap_change = _subtract_usage(usage, old_usage, Usage(0, 0, 0, 0, 0))
+    overlap_start = overlap_end = 0
+    if has_partner(shift):
+        key = Key(shift.partner_id_high, shift.partner_id_low, shift.site_key)
+        partner = state.table.rows[load_row(state, key, np.int64(shift.source))]
+        if find_owned_direction(state.ledger, partner) == direction:
+            overlap_change = _subtract_usage(usage, old_usage, _measure_usage(partner))
+            overlap_start, overlap_end = partner.start_interval + 0, get_end_interval(partner)
+        if not is_holding(shift):
+            set_partner(state, shift, np.uint64(0), np.uint64(0))
+            set_partner(state, partner, np.uint64(0), np.uint64(0))
+    site_row = find_site_row(state.ledger, shift, direction)
+    if site_row < 0 and usage.site_kw > old_usage.site_kw:
+        site_row = allocate_site_row(state.ledger, shift, direction)
+    start, end = clip_to_ring(state, shift.start_interval, get_end_interval(shift))
+    for interval in range(start, end):
+        step = overlap_change if overlap_start <= interval < overlap_end else change
+        _add_usage(state.ledger, shift, direction, interval, step)
+        if site_row >= 0:
+            state.ledger.site_kw[site_row, interval & RING_MASK] += step.site_kw

@@ -4,7 +4,7 @@ from typing import Any
 
 import numpy as np
 from llvmlite import ir
-from numba import types
+from numba import from_dtype, types
 from numba.core import cgutils
 from numba.extending import intrinsic as untyped_intrinsic
 
@@ -55,6 +55,31 @@ def _type_prefetch(_typing_context: Any, record: Any) -> Any:
     return types.none(record), generate
 
 
+def _type_clear_record(_typing_context: Any, record: Any) -> Any:
+    size = ir.Constant(ir.IntType(64), record.size)
+
+    def generate(context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
+        cgutils.memset(builder, builder.bitcast(arguments[0], cgutils.voidptr_t), size, 0)
+        return context.get_dummy_value()
+
+    return types.none(record), generate
+
+
+def create_record_cast(dtype: np.dtype[Any]) -> Any:
+    """Return a function with which kernels view the leading bytes of any record as `dtype`."""
+    target = from_dtype(dtype)
+
+    def type_cast(_typing_context: Any, record: Any) -> Any:
+        def generate(context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
+            return builder.bitcast(arguments[0], context.get_value_type(target))
+
+        return target(record), generate
+
+    return intrinsic(type_cast)
+
+
+# clear_record(record): set every byte to 0.
+clear_record = intrinsic(_type_clear_record)
 # prefetch(record): start loading a record into the cache.
 prefetch = intrinsic(_type_prefetch)
 # copy_prefix(target, source): copy the leading fields that two record types have in common.

@@ -1,46 +1,79 @@
 """Merges another region's record of a shift into this region's.
 
-A record is a RESTORE, RELEASE, REPORT or REPORT_RELEASE message. The merged shift is accepted if
-either side is, has the earlier ending, and is released if either side is. The order of merges
-therefore does not matter.
+The merged shift is accepted, with its grant, if either side is. It has the earlier ending, and is
+released if either side is. The order of merges therefore does not matter.
 """
 
-from typing import Any
+from typing import Any, NamedTuple
 
-from cerise.jit import compile_subroutine
-from cerise.protocol.codes import Kind, Reason, Status
+from cerise.config.routes import MAX_ROUTE_LENGTH
+from cerise.jit import compile_cold_subroutine, compile_subroutine
+from cerise.protocol.codes import NO_DIRECTION, Kind, Reason, Status
+from cerise.reservations.kernels.effects import view_as_outcome
 from cerise.reservations.kernels.layout import State
-from cerise.reservations.kernels.ledger import set_status, take_stamp
+from cerise.reservations.kernels.ledger import set_booking, set_status, take_stamp
 from cerise.reservations.kernels.memory import Record
-from cerise.reservations.kernels.shifts import REVOKING_FLAGS, is_holding
-from cerise.reservations.kernels.source_times import (
-    detach_times,
-    get_ending_offset,
-    read_offsets,
-    set_acceptance_offset,
-    set_ending_offset,
-)
+from cerise.reservations.kernels.shifts import REVOKING_FLAGS, is_flexible, is_holding
+from cerise.reservations.kernels.source_times import get_ending_offset, unpack_window
 from cerise.reservations.kernels.table import find_live_row, insert_row
+from cerise.reservations.kernels.terms import copy_terms
+
+
+class Outcome(NamedTuple):
+    """What another record knows of a shift. An offset is 0 for a transition that it lacks."""
+
+    acceptance_offset_ms: Any
+    ending_offset_ms: Any
+    reason: Any
+    power_kw: Any
+    is_released: Any
 
 
 @compile_subroutine
-def insert_lost_shift(state: State, record: Record, source: int) -> Any:
+def read_outcome(message: Record) -> Outcome:
+    record = view_as_outcome(message)
+    return Outcome(
+        record.acceptance_offset_ms + 0,
+        record.ending_offset_ms + 0,
+        record.reason + 0,
+        record.power_kw + 0,
+        record.kind == Kind.RELEASE or record.kind == Kind.REPORT_RELEASE,
+    )
+
+
+@compile_subroutine
+def copy_route_and_terms(state: State, shift: Record, peer: int, message: Record) -> None:
+    """Complete a shift that was initialized from the message of `peer`."""
+    for hop in range(MAX_ROUTE_LENGTH):
+        shift.route[hop] = message.route[hop]
+    copy_terms(shift, state.outboxes.received_terms[peer])
+
+
+@compile_cold_subroutine
+def insert_lost_shift(state: State, peer: int, message: Record, source: int) -> Any:
     """Hold, without a check, a shift that `load_row` has not found. Return its row's index."""
     # A copy that lacks the acceptance may be forgotten, but still stored. The new row replaces it.
-    row_index = find_live_row(state.table, record, source)
+    row_index = find_live_row(state.table, message, source)
     revision = state.table.rows[row_index].revision + 0 if row_index >= 0 else 0
-    shift = insert_row(state.table, record, source)
+    shift = insert_row(state.table, message, source)
+    copy_route_and_terms(state, shift, peer, message)
     shift.revision = revision
-    detach_times(shift)
+    shift.start_interval, end_interval = unpack_window(view_as_outcome(message))
+    shift.interval_count = end_interval - shift.start_interval
     set_status(state, shift, Status.PENDING.value, 0)
-    return find_live_row(state.table, record, source)
+    return find_live_row(state.table, message, source)
 
 
 @compile_subroutine
-def merge_record(state: State, shift: Record, record: Record) -> bool:
-    """Return whether `record` has changed the shift."""
-    acceptance_offset, ending_offset = read_offsets(record)
-    is_release = record.kind == Kind.RELEASE or record.kind == Kind.REPORT_RELEASE
+def trim_power(shift: Record, granted_kw: int) -> Any:
+    """Return the shift's power after a grant, which can only reduce that of a flexible shift."""
+    return min(shift.power_kw + 0, granted_kw) if is_flexible(shift) else shift.power_kw + 0
+
+
+@compile_cold_subroutine
+def merge_outcome(state: State, shift: Record, outcome: Outcome) -> bool:
+    """Return whether `outcome` has changed the shift."""
+    acceptance_offset, ending_offset, reason, granted_kw, is_release = outcome
     known_ending_offset = get_ending_offset(shift)
     adds_acceptance = acceptance_offset != 0 and shift.decided_stamp == 0
     adds_release = is_release and is_holding(shift)
@@ -51,19 +84,21 @@ def merge_record(state: State, shift: Record, record: Record) -> bool:
     if shift.status == Status.REFUSED or not (adds_acceptance or adds_ending or adds_release):
         return False
 
-    status, flags = shift.status + 0, shift.flags + 0
+    status, flags, power_kw = shift.status + 0, shift.flags + 0, shift.power_kw + 0
     if adds_acceptance:
-        set_acceptance_offset(shift, acceptance_offset)
+        power_kw = trim_power(shift, granted_kw)
+        shift.acceptance_offset_ms = acceptance_offset
         shift.decided_stamp = take_stamp(state)
     if adds_ending:
-        shift.reason = record.reason
-        status = Status.CANCELLED.value if record.reason == Reason.NONE else Status.REVOKED.value
+        shift.reason = reason
+        status = Status.CANCELLED.value if reason == Reason.NONE else Status.REVOKED.value
         flags = REVOKING_FLAGS if is_holding(shift) else 0
     elif status == Status.PENDING:
         status = Status.ACCEPTED.value
     # In the event feed, the ending must follow an acceptance that this region learns of after it.
     if adds_ending or (adds_acceptance and known_ending_offset != 0):
-        set_ending_offset(shift, ending_offset if adds_ending else known_ending_offset)
+        shift.limiting_direction, shift.limiting_interval = NO_DIRECTION, 0
+        shift.ending_offset_ms = ending_offset if adds_ending else known_ending_offset
         shift.ended_stamp = take_stamp(state)
-    set_status(state, shift, status, 0 if is_release else flags)
+    set_booking(state, shift, status, 0 if is_release else flags, power_kw)
     return True

@@ -1,35 +1,42 @@
-"""Applies the messages of another region: two-phase commit, cancellation and revocation.
-
-A message about a line (a refusing VOTE, or REVOKE) carries the interval in `start_interval` and the
-free capacity in `power_kw`. The line is the one by which the route leaves the sender.
-"""
+"""Applies the messages of another region: two-phase commit, cancellation and revocation."""
 
 from typing import Any
 
 from cerise.config.routes import MAX_ROUTE_LENGTH
-from cerise.jit import compile_loop_kernel, compile_subroutine
+from cerise.jit import compile_cold_subroutine, compile_loop_kernel, compile_subroutine
 from cerise.protocol.codes import NO_DIRECTION, Kind, Reason, Status
 from cerise.protocol.records import Records
+from cerise.reservations.kernels.capacity import Verdict, check_capacity, find_unrestorable_interval
 from cerise.reservations.kernels.effects import (
     answer_waiter,
-    finish_message,
     hash_message,
     send_message,
-    start_message,
+    send_reply,
+    view_as_outcome,
+    view_as_reply,
 )
 from cerise.reservations.kernels.layout import State
-from cerise.reservations.kernels.ledger import check_capacity, find_owned_direction, set_status
-from cerise.reservations.kernels.memory import Record
-from cerise.reservations.kernels.merging import insert_lost_shift, merge_record
-from cerise.reservations.kernels.outcomes import (
-    accept_shift,
-    curtail_shift,
-    refuse_shift,
+from cerise.reservations.kernels.ledger import find_owned_direction, set_booking, set_status
+from cerise.reservations.kernels.memory import Record, clear_record, copy_prefix
+from cerise.reservations.kernels.merging import (
+    copy_route_and_terms,
+    insert_lost_shift,
+    merge_outcome,
+    read_outcome,
+    trim_power,
+)
+from cerise.reservations.kernels.outcomes import accept_shift, curtail_shift, refuse_for_line
+from cerise.reservations.kernels.rebuilding import apply_replaced, apply_report, checks_peers
+from cerise.reservations.kernels.replacement import is_replaceable, load_base, pair_shifts
+from cerise.reservations.kernels.shifts import (
+    CURTAILING_FLAG,
+    find_hop,
+    is_flexible,
+    is_holding,
+    is_replacement,
     set_limiting_line,
 )
-from cerise.reservations.kernels.rebuilding import apply_report
-from cerise.reservations.kernels.shifts import CURTAILING_FLAG, find_hop, is_holding
-from cerise.reservations.kernels.source_times import read_offsets, set_acceptance_offset
+from cerise.reservations.kernels.source_times import unpack_window
 from cerise.reservations.kernels.table import find_live_row, insert_row, load_row, prefetch_slot
 
 
@@ -44,8 +51,12 @@ def apply_messages(state: State, peer: int, messages: Records, expected_hash: An
         return False
     stream.received_hash = running_hash
     stream.received_sequence += len(messages)
+    terms = state.outboxes.received_terms[peer]
     for message_index, message in enumerate(messages):
         prefetch_slot(state.table, messages, message_index)
+        if message.kind == Kind.TERMS:
+            copy_prefix(terms, message)
+            continue
         if message.kind == Kind.PREPARE:
             _apply_prepare(state, peer, message)
         elif message.kind == Kind.COMMIT or message.kind == Kind.ABORT:
@@ -56,42 +67,68 @@ def apply_messages(state: State, peer: int, messages: Records, expected_hash: An
             _apply_source_record(state, peer, message)
         elif message.kind == Kind.REPORT or message.kind == Kind.REPORT_RELEASE:
             apply_report(state, peer, message)
+        elif message.kind == Kind.REPLACED:
+            apply_replaced(state, peer, message)
         elif message.kind == Kind.RESEND_FINISHED:
             state.registers[0].rebuilding_mask &= ~(1 << peer)
+        clear_record(terms)
     return True
-
-
-@compile_subroutine
-def send_line_message(
-    state: State, source: int, shift: Record, kind: int, verdict: tuple[int, int, int]
-) -> None:
-    """Send `source` a message with the (reason, interval, free_kw) of this region's line."""
-    message = start_message(state, source, shift, kind, verdict[0])
-    message.start_interval = verdict[1]
-    message.power_kw = verdict[2]
-    finish_message(state, source, message)
 
 
 @compile_subroutine
 def _apply_prepare(state: State, source: int, prepare: Record) -> None:
     """Record the shift, holding this region's line if it is in transit, and vote."""
-    registers = state.registers[0]
-    verdict = (Reason.NONE.value, 0, 0)
-    row_index = load_row(state, prepare, source)
+    registers, terms = state.registers[0], state.outboxes.received_terms[source]
+    verdict = Verdict(Reason.NONE.value, 0, 0, prepare.power_kw + 0)
+    row_index, base_index = load_row(state, prepare, source), -1
     direction = find_owned_direction(state.ledger, prepare)
     if row_index >= 0:
-        # A prepare is repeated only after a forced recovery.
-        if not is_holding(state.table.rows[row_index]):
-            verdict = (Reason.EXPIRED.value, 0, 0)
-    elif prepare.destination != registers.region:
+        verdict = _repeat_vote(state, state.table.rows[row_index], prepare, direction)
+    elif prepare.destination != registers.region or (direction >= 0 and checks_peers(state)):
         if direction < 0 or registers.rebuilding_mask != 0:
             # The line is missing from this region's topology, or its bookings are incomplete.
-            verdict = (Reason.LINE_CLOSED.value, prepare.start_interval + 0, 0)
+            verdict = Verdict(Reason.LINE_CLOSED.value, prepare.start_interval + 0, 0, 0)
         else:
-            verdict = check_capacity(state, direction, prepare)
-    if row_index < 0 and verdict[0] == Reason.NONE:
-        set_status(state, insert_row(state.table, prepare, source), Status.PENDING.value, 0)
-    send_line_message(state, source, prepare, Kind.VOTE.value, verdict)
+            if is_replacement(terms):
+                base_index = _find_lender(state, source, prepare, direction)
+            required_kw = terms.min_power_kw or prepare.power_kw
+            verdict = check_capacity(state, direction, prepare, required_kw, base_index)
+    if row_index < 0 and verdict.reason == Reason.NONE:
+        shift = insert_row(state.table, prepare, source)
+        copy_route_and_terms(state, shift, source, prepare)
+        if base_index >= 0:
+            pair_shifts(state, state.table.rows[base_index], shift)
+        set_booking(state, shift, Status.PENDING.value, 0, verdict.granted_kw)
+    if not is_flexible(terms):
+        verdict = Verdict(verdict.reason, verdict.limiting_interval, verdict.free_kw, 0)
+    send_reply(state, source, prepare, Kind.VOTE.value, verdict)
+
+
+@compile_subroutine
+def _repeat_vote(state: State, shift: Record, prepare: Record, direction: int) -> Verdict:
+    """Vote on a known shift. A prepare is repeated only after a forced recovery."""
+    # A source that has lost a flexible shift may have made another choice for it.
+    is_other_choice = is_flexible(shift) and (
+        shift.start_interval != prepare.start_interval
+        or find_owned_direction(state.ledger, shift) != direction
+    )
+    if is_other_choice or not is_holding(shift):
+        return Verdict(Reason.EXPIRED.value, 0, 0, 0)
+    return Verdict(Reason.NONE.value, 0, 0, shift.power_kw + 0)
+
+
+@compile_cold_subroutine
+def _find_lender(state: State, source: int, prepare: Record, direction: int) -> Any:
+    """Return the row index of the prepare's base if that can lend it `direction`, or else -1."""
+    base_index = load_base(state, state.outboxes.received_terms[source], source)
+    if base_index < 0:
+        return -1
+    base = state.table.rows[base_index]
+    # An `id_high` of 0, which no UUIDv7 has, would read as having no partner.
+    has_valid_ids = base.id_high != 0 and prepare.id_high != 0
+    is_on_line = find_owned_direction(state.ledger, base) == direction
+    can_lend = has_valid_ids and is_replaceable(base) and is_on_line
+    return base_index if can_lend else -1
 
 
 @compile_subroutine
@@ -104,31 +141,50 @@ def _apply_decision(state: State, source: int, decision: Record) -> None:
             shift.reason = decision.reason
             set_status(state, shift, Status.REFUSED.value, 0)
         elif shift.status == Status.PENDING:
-            set_acceptance_offset(shift, read_offsets(decision)[0])
-            set_status(state, shift, Status.ACCEPTED.value, shift.flags & CURTAILING_FLAG)
+            shift.acceptance_offset_ms = view_as_outcome(decision).acceptance_offset_ms
+            flags, power_kw = (
+                shift.flags & CURTAILING_FLAG,
+                trim_power(shift, decision.power_kw + 0),
+            )
+            set_booking(state, shift, Status.ACCEPTED.value, flags, power_kw)
 
 
 @compile_subroutine
-def _apply_source_record(state: State, source: int, record: Record) -> None:
-    """Apply a RELEASE or RESTORE. If a restored shift exceeds a limit, curtailment follows."""
-    row_index = load_row(state, record, source)
-    acceptance_offset, _ = read_offsets(record)
-    if row_index < 0 and acceptance_offset != 0:
-        row_index = insert_lost_shift(state, record, source)
+def _apply_source_record(state: State, source: int, message: Record) -> None:
+    """Apply a RELEASE or RESTORE."""
+    row_index, outcome = load_row(state, message, source), read_outcome(message)
+    if row_index < 0 and outcome.acceptance_offset_ms != 0:
+        if message.kind == Kind.RESTORE and not _admit_restored_shift(state, source, message):
+            return
+        row_index = insert_lost_shift(state, source, message, source)
     if row_index >= 0:
-        merge_record(state, state.table.rows[row_index], record)
-    if record.kind == Kind.RELEASE:
-        send_message(state, source, record, Kind.RELEASED.value, Reason.NONE.value)
+        merge_outcome(state, state.table.rows[row_index], outcome)
+    if message.kind == Kind.RELEASE:
+        send_message(state, source, message, Kind.RELEASED.value, Reason.NONE.value)
 
 
 @compile_subroutine
-def _apply_reply(state: State, participant: int, reply: Record) -> None:
+def _admit_restored_shift(state: State, source: int, message: Record) -> Any:
+    """Return whether an unknown shift may be booked. If not, ask its source to revoke it."""
+    direction = find_owned_direction(state.ledger, message)
+    if direction < 0 or not checks_peers(state):
+        return True
+    window = unpack_window(view_as_outcome(message))
+    interval = find_unrestorable_interval(state, direction, window, message.power_kw + 0)
+    if interval >= 0:
+        verdict = Verdict(Reason.CURTAILED.value, interval, 0, 0)
+        send_reply(state, source, message, Kind.REVOKE.value, verdict)
+    return interval < 0
+
+
+@compile_subroutine
+def _apply_reply(state: State, participant: int, message: Record) -> None:
     """Apply a participant's vote, release confirmation or revocation request."""
-    region = state.registers[0].region
-    if reply.kind == Kind.REVOKE:
-        row_index = load_row(state, reply, region)
+    region, reply = state.registers[0].region, view_as_reply(message)
+    if reply.kind == Kind.VOTE:
+        row_index = find_live_row(state.table, message, region)
     else:
-        row_index = find_live_row(state.table, reply, region)
+        row_index = load_row(state, message, region)
     if row_index < 0:
         return
     shift = state.table.rows[row_index]
@@ -137,13 +193,16 @@ def _apply_reply(state: State, participant: int, reply: Record) -> None:
         return
     direction = shift.route[hop + 1] if hop + 1 < MAX_ROUTE_LENGTH else NO_DIRECTION
     if reply.kind == Kind.REVOKE:
-        curtail_shift(state, shift, direction, reply.start_interval)
+        curtail_shift(state, shift, direction, reply.limiting_interval)
     elif reply.kind == Kind.VOTE and shift.status == Status.PENDING:
         shift.awaited_mask &= ~(1 << hop)
         if reply.reason != Reason.NONE:
-            set_limiting_line(shift, direction, reply.start_interval, reply.power_kw)
-            refuse_shift(state, shift, reply.reason)
-        elif shift.awaited_mask == 0:
+            set_limiting_line(shift, direction, reply.limiting_interval, reply.free_kw)
+            refuse_for_line(state, shift, reply.reason + 0)
+            return
+        if is_flexible(shift) and shift.min_power_kw <= reply.granted_kw < shift.power_kw:
+            set_booking(state, shift, shift.status + 0, shift.flags + 0, reply.granted_kw + 0)
+        if shift.awaited_mask == 0:
             accept_shift(state, shift)
     elif reply.kind == Kind.RELEASED and shift.status == Status.CANCELLING:
         shift.awaited_mask &= ~(1 << hop)

@@ -1,29 +1,31 @@
 """The source region's decisions. Each takes a shift that is in the status its docstring names."""
 
-from cerise.jit import compile_subroutine
+from cerise.jit import compile_cold_subroutine, compile_subroutine
 from cerise.protocol.codes import Kind, Reason, Status
+from cerise.reservations.kernels.choices import has_other_choice
 from cerise.reservations.kernels.effects import (
     announce_revocation,
     answer_waiter,
     send_to_participants,
-    sends_times,
 )
 from cerise.reservations.kernels.layout import State
-from cerise.reservations.kernels.ledger import set_status
+from cerise.reservations.kernels.ledger import set_booking, set_status
 from cerise.reservations.kernels.memory import Record
-from cerise.reservations.kernels.shifts import REVOKING_FLAGS, count_hops, is_in_doubt, was_accepted
+from cerise.reservations.kernels.replacement import load_base
+from cerise.reservations.kernels.shifts import (
+    REVOKING_FLAGS,
+    count_hops,
+    is_flexible,
+    is_in_doubt,
+    is_replacement,
+    set_limiting_line,
+    was_accepted,
+)
 
 
 @compile_subroutine
 def await_participants(shift: Record) -> None:
     shift.awaited_mask = (1 << count_hops(shift.route)) - 1
-
-
-@compile_subroutine
-def set_limiting_line(shift: Record, direction: int, interval: int, free_kw: int) -> None:
-    shift.limiting_direction = direction
-    shift.limiting_interval = interval
-    shift.free_kw = free_kw
 
 
 @compile_subroutine
@@ -33,6 +35,16 @@ def accept_shift(state: State, shift: Record) -> None:
     state.registers[0].accepted_count += 1
     send_to_participants(state, shift, Kind.COMMIT.value)
     answer_waiter(state, shift)
+    if is_replacement(shift):
+        _end_replaced_shift(state, shift)
+
+
+@compile_cold_subroutine
+def _end_replaced_shift(state: State, replacement: Record) -> None:
+    """Revoke the base, which its site runs until it has heard of the replacement."""
+    base_index = load_base(state, replacement, replacement.source + 0)
+    if base_index >= 0 and state.table.rows[base_index].status == Status.ACCEPTED:
+        revoke_shift(state, state.table.rows[base_index], Reason.REPLACED.value)
 
 
 @compile_subroutine
@@ -42,9 +54,22 @@ def refuse_shift(state: State, shift: Record, reason: int) -> None:
     shift.awaited_mask = 0
     if shift.status == Status.PENDING:
         send_to_participants(state, shift, Kind.ABORT.value)
-    set_status(state, shift, Status.REFUSED.value, 0)
+    requested_kw = shift.requested_power_kw or shift.power_kw
+    set_booking(state, shift, Status.REFUSED.value, 0, requested_kw + 0)
     state.registers[0].refused_count += 1
     answer_waiter(state, shift)
+
+
+@compile_subroutine
+def refuse_for_line(state: State, shift: Record, reason: int) -> None:
+    """Refuse a PENDING shift on its limiting line, which may not limit its other choices."""
+    if (
+        reason == Reason.CAPACITY
+        and is_flexible(shift)
+        and has_other_choice(state, shift, shift.limiting_direction + 0)
+    ):
+        reason = Reason.CONTENDED.value
+    refuse_shift(state, shift, reason)
 
 
 @compile_subroutine
@@ -64,7 +89,7 @@ def revoke_shift(state: State, shift: Record, reason: int) -> None:
     announce_revocation(state, shift)
     if not was_accepted(shift):
         answer_waiter(state, shift)
-    elif sends_times(state):
+    else:
         # Without this, a forced recovery would lose every unacknowledged revocation.
         send_to_participants(state, shift, Kind.RESTORE.value)
 
@@ -81,9 +106,8 @@ def complete_revocation(state: State, shift: Record) -> None:
 def curtail_shift(state: State, shift: Record, direction: int, interval: int) -> None:
     """End a shift, in any status, that an over-booked line's owner has selected."""
     if shift.status == Status.PENDING or shift.status == Status.ACCEPTED:
-        # `free_kw` is 0, or the time of a restored acceptance.
-        set_limiting_line(shift, direction, interval, shift.free_kw)
+        set_limiting_line(shift, direction, interval, 0)
         if shift.status == Status.PENDING and not is_in_doubt(shift):
-            refuse_shift(state, shift, Reason.CAPACITY.value)
+            refuse_for_line(state, shift, Reason.CAPACITY.value)
         else:
             revoke_shift(state, shift, Reason.CURTAILED.value)

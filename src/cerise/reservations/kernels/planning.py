@@ -12,6 +12,7 @@ from cerise.reservations.kernels.layout import RING_MASK, Table
 from cerise.reservations.kernels.memory import Record
 from cerise.reservations.kernels.shifts import count_hops, get_end_interval
 from cerise.reservations.kernels.table import find_live_row, prefetch_slot
+from cerise.reservations.kernels.terms import has_options
 
 
 @compile_subroutine
@@ -28,15 +29,18 @@ def _appears_to_fit(route: Any, remote_free_kw: NDArray[np.int32], request: Reco
 @compile_loop_kernel
 def add_route_hints(
     routes: NDArray[np.uint8], remote_free_kw: NDArray[np.int32], requests: Records
-) -> None:
-    """Set a bit in each request's `reason` for each route whose remote lines seem to have room."""
+) -> bool:
+    """Set each request's `route_mask`. Return whether one is flexible, and needs whole hints."""
+    needs_hints = False
     for request in requests:
-        request.reason = 0
+        needs_hints |= has_options(request)
+        request.route_mask = 0
         if request.kind == Kind.RESERVE and request.destination < len(routes):
             for route_index in range(routes.shape[1]):
                 route = routes[request.destination, route_index]
                 if route[0] != NO_DIRECTION and _appears_to_fit(route, remote_free_kw, request):
-                    request.reason |= 1 << route_index
+                    request.route_mask |= 1 << route_index
+    return needs_hints
 
 
 @compile_loop_kernel

@@ -5,29 +5,42 @@ region shows as decided is then revoked, and keeps its capacity until its site a
 the site may have been told that it was accepted.
 """
 
-from cerise.jit import compile_loop_kernel, compile_subroutine
+from typing import Any
+
+from cerise.jit import compile_cold_subroutine, compile_loop_kernel, compile_subroutine
 from cerise.protocol.codes import Kind, Reason, Status
 from cerise.protocol.records import Records
 from cerise.reservations.kernels.effects import (
     announce_revocation,
     answer_waiter,
+    finish_message,
     send_message,
     send_shift,
     send_to_participants,
+    start_message,
+    view_as_outcome,
 )
 from cerise.reservations.kernels.layout import State
 from cerise.reservations.kernels.ledger import set_status
-from cerise.reservations.kernels.memory import Record
-from cerise.reservations.kernels.merging import insert_lost_shift, merge_record
+from cerise.reservations.kernels.memory import Record, clear_record
+from cerise.reservations.kernels.merging import (
+    Outcome,
+    insert_lost_shift,
+    merge_outcome,
+    read_outcome,
+)
 from cerise.reservations.kernels.outcomes import revoke_shift, start_cancellation
+from cerise.reservations.kernels.replacement import load_base
 from cerise.reservations.kernels.shifts import (
     CURTAILING_FLAG,
     find_hop,
     has_waiter,
     is_holding,
     is_in_doubt,
+    is_replacement,
     was_accepted,
 )
+from cerise.reservations.kernels.source_times import get_replacement_offset
 from cerise.reservations.kernels.table import find_live_row, load_row
 
 
@@ -76,7 +89,7 @@ def resend_as_participant(state: State, source: int, key: Record) -> None:
             set_status(state, shift, shift.status, 0)
 
 
-@compile_subroutine
+@compile_cold_subroutine
 def apply_report(state: State, participant: int, report: Record) -> None:
     """Bring the source's record and a participant's into agreement."""
     region = state.registers[0].region
@@ -87,14 +100,30 @@ def apply_report(state: State, participant: int, report: Record) -> None:
             # This region lost nothing, so the shift is a refusal that it has since forgotten.
             send_message(state, participant, report, Kind.ABORT.value, Reason.EXPIRED.value)
             return
-        row_index = insert_lost_shift(state, report, region)
+        row_index = insert_lost_shift(state, participant, report, region)
     shift = state.table.rows[row_index]
-    was_revoked = shift.status == Status.REVOKED
-    if not merge_record(state, shift, report):
-        if report.kind == Kind.REPORT and not is_holding(shift):
-            _send_outcome(state, participant, shift)
+    if shift.status == Status.PENDING and not is_in_doubt(shift) and checks_peers(state):
+        # Only the votes decide a shift that no forced recovery has interrupted.
         return
+    has_changed = _merge_at_source(state, shift, read_outcome(report), had_waiter)
+    if not has_changed and report.kind == Kind.REPORT and not is_holding(shift):
+        _send_outcome(state, participant, shift)
+    if is_replacement(shift) and was_accepted(shift) and state.registers[0].rebuilding_mask != 0:
+        _restore_replacement(state, shift)
 
+
+@compile_subroutine
+def checks_peers(state: State) -> Any:
+    """Return False for an entry of format version 2, which must have its original effect."""
+    return state.registers[0].entry_version != 2
+
+
+@compile_cold_subroutine
+def _merge_at_source(state: State, shift: Record, outcome: Outcome, had_waiter: bool) -> bool:
+    """Merge `outcome` and pass the result on. Return whether the shift has changed."""
+    was_revoked = shift.status == Status.REVOKED
+    if not merge_outcome(state, shift, outcome):
+        return False
     if shift.status == Status.CANCELLED or shift.status == Status.CANCELLING:
         start_cancellation(state, shift)
     else:
@@ -104,3 +133,35 @@ def apply_report(state: State, participant: int, report: Record) -> None:
             answer_waiter(state, shift)
     if was_revoked or shift.status == Status.REVOKED:
         announce_revocation(state, shift)
+    return True
+
+
+@compile_subroutine
+def _restore_replacement(state: State, replacement: Record) -> None:
+    """End the base of an accepted replacement. The base's route may not have heard of it."""
+    region, ending_offset = state.registers[0].region, get_replacement_offset(replacement)
+    base_index = load_base(state, replacement, region)
+    if base_index >= 0:
+        base = state.table.rows[base_index]
+        outcome = Outcome(0, ending_offset, Reason.REPLACED.value, 0, False)
+        _merge_at_source(state, base, outcome, has_waiter(base))
+        return
+    for peer in range(len(state.outboxes.streams)):
+        if peer != region:
+            message = start_message(state, peer)
+            clear_record(message)
+            message.id_high = replacement.replaced_id_high
+            message.id_low = replacement.replaced_id_low
+            message.site_key = replacement.site_key
+            message.kind = Kind.REPLACED.value
+            message.reason = Reason.REPLACED.value
+            view_as_outcome(message).ending_offset_ms = ending_offset
+            finish_message(state, peer, message)
+
+
+@compile_cold_subroutine
+def apply_replaced(state: State, source: int, message: Record) -> None:
+    """End a replaced shift of which its source has lost the record, and report it again."""
+    row_index = load_row(state, message, source)
+    if row_index >= 0 and merge_outcome(state, state.table.rows[row_index], read_outcome(message)):
+        resend_as_participant(state, source, message)

@@ -1,51 +1,59 @@
 """Applies the requests of sites, in the source region."""
 
-from typing import Any
-
 import numpy as np
 
-from cerise.config.routes import MAX_ROUTE_LENGTH
-from cerise.jit import compile_loop_kernel, compile_subroutine
+from cerise.jit import compile_cold_subroutine, compile_loop_kernel, compile_subroutine
 from cerise.protocol.codes import (
     HORIZON_INTERVAL_COUNT,
     MAX_POWER_KW,
-    NO_DIRECTION,
     Defect,
     Kind,
     Reason,
     Status,
 )
 from cerise.protocol.records import Records
+from cerise.reservations.kernels.choices import choose_grant, choose_route
 from cerise.reservations.kernels.effects import (
     announce_hold,
     answer_with_shift,
     answer_without_shift,
     send_to_participants,
+    set_requester,
 )
 from cerise.reservations.kernels.layout import State
-from cerise.reservations.kernels.ledger import check_capacity, set_status
+from cerise.reservations.kernels.ledger import set_status
 from cerise.reservations.kernels.memory import Record
 from cerise.reservations.kernels.outcomes import (
     await_participants,
     complete_revocation,
     refuse_shift,
-    set_limiting_line,
     start_cancellation,
+)
+from cerise.reservations.kernels.replacement import (
+    find_base_defect,
+    is_replaceable,
+    load_base,
+    pair_shifts,
 )
 from cerise.reservations.kernels.shifts import (
     REPEAT_FLAG,
-    count_hops,
     get_end_interval,
     get_id_time_ms,
     has_waiter,
+    is_replacement,
     is_unacknowledged,
 )
 from cerise.reservations.kernels.table import insert_row, load_row, prefetch_slot
+from cerise.reservations.kernels.terms import (
+    find_choice_defect,
+    has_options,
+    is_retry,
+    record_terms,
+)
 
 
 @compile_loop_kernel
 def apply_requests(state: State, requests: Records) -> None:
-    """Apply each request, whose `reason` has one bit for each route that appeared to have room."""
     region = state.registers[0].region
     for request_index, request in enumerate(requests):
         prefetch_slot(state.table, requests, request_index)
@@ -78,24 +86,7 @@ def _find_format_defect(state: State, request: Record) -> int:
         return Defect.POWER.value
     if request.interval_count == 0:
         return Defect.EMPTY_WINDOW.value
-    if request.destination >= len(state.routing.routes):
-        return Defect.UNKNOWN_REGION.value
-    if request.destination == state.registers[0].region:
-        return Defect.SAME_REGION.value
-    if state.routing.routes[request.destination, 0, 0] == NO_DIRECTION:
-        return Defect.NO_ROUTE.value
-    return Defect.NONE.value
-
-
-@compile_subroutine
-def _has_conflict(request: Record, shift: Record) -> Any:
-    is_tombstone = shift.power_kw == 0
-    return not is_tombstone and (
-        request.power_kw != shift.power_kw
-        or request.start_interval != shift.start_interval
-        or request.interval_count != shift.interval_count
-        or request.destination != shift.destination
-    )
+    return find_choice_defect(state, request)
 
 
 @compile_subroutine
@@ -115,7 +106,8 @@ def _may_have_lost_revocation(state: State, shift: Record) -> bool:
 
 @compile_subroutine
 def _apply_to_known_shift(state: State, request: Record, shift: Record) -> None:
-    if request.kind == Kind.RESERVE and _has_conflict(request, shift):
+    is_tombstone = shift.power_kw == 0
+    if request.kind == Kind.RESERVE and not (is_tombstone or is_retry(request, shift)):
         _reject_invalid(state, request, Defect.ID_CONFLICT.value)
         return
     had_waiter = has_waiter(shift)
@@ -140,9 +132,7 @@ def _apply_to_known_shift(state: State, request: Record, shift: Record) -> None:
             shift.tag != request.tag or shift.gateway_index != request.gateway_index
         ):
             answer_with_shift(state, shift, shift, reason, REPEAT_FLAG)
-        shift.kind = request.kind
-        shift.tag = request.tag
-        shift.gateway_index = request.gateway_index
+        set_requester(shift, request)
     answer_with_shift(state, request, shift, reason, 0)
 
 
@@ -180,7 +170,6 @@ def _insert_tombstone(state: State, request: Record) -> None:
     shift.start_interval = 0
     shift.interval_count = 0
     shift.destination = shift.source
-    shift.route[:] = NO_DIRECTION
     set_status(state, shift, Status.CANCELLED.value, 0)
     answer_with_shift(state, request, shift, shift.reason, 0)
 
@@ -192,11 +181,22 @@ def _decide_new_shift(state: State, request: Record) -> None:
     if request.start_interval < registers.current_interval:
         _reject_invalid(state, request, Defect.PAST_WINDOW.value)
         return
-    if get_end_interval(request) > registers.current_interval + 1 + HORIZON_INTERVAL_COUNT:
+    latest_end = get_end_interval(request) + request.max_delay_intervals
+    if latest_end > registers.current_interval + 1 + HORIZON_INTERVAL_COUNT:
         _reject_invalid(state, request, Defect.DISTANT_WINDOW.value)
         return
+    base_index = load_base(state, request, registers.region)
+    defect = find_base_defect(state, base_index)
+    if is_replacement(request) and defect != Defect.NONE:
+        _reject_invalid(state, request, defect)
+        return
     shift = insert_row(state.table, request, registers.region)
-    reason = _choose_route(state, shift, request.reason)
+    set_requester(shift, request)
+    if has_options(request):
+        record_terms(shift, request)
+        reason = _plan_flexible_shift(state, shift, base_index)
+    else:
+        reason = choose_route(state, shift, request.route_mask)
     if reason != Reason.NONE:
         refuse_shift(state, shift, reason)
         return
@@ -206,38 +206,11 @@ def _decide_new_shift(state: State, request: Record) -> None:
     announce_hold(state, shift)
 
 
-@compile_subroutine
-def _is_reachable(state: State, route: Any) -> bool:
-    for hop in range(count_hops(route)):
-        if state.registers[0].unreachable_mask >> state.routing.importers[route[hop]] & 1:
-            return False
-    return True
-
-
-@compile_subroutine
-def _choose_route(state: State, shift: Record, hint_mask: int) -> int:
-    """Set the shift's route, and return why it must be refused or Reason.NONE.
-
-    The first reachable route whose first line has room, and whose other lines appeared to, wins.
-    Otherwise the first reachable route decides: a hint alone never refuses a shift.
-    """
-    routes = state.routing.routes[shift.destination]
-    chosen_index = -1
-    verdict = (Reason.REGION_UNREACHABLE.value, 0, 0)
-    for route_index in range(len(routes)):
-        route = routes[route_index]
-        is_hinted = hint_mask >> route_index & 1
-        if route[0] == NO_DIRECTION or not _is_reachable(state, route):
-            continue
-        if chosen_index < 0 or is_hinted:
-            route_verdict = check_capacity(state, route[0], shift)
-            fits = is_hinted and route_verdict[0] == Reason.NONE
-            if chosen_index < 0 or fits:
-                chosen_index, verdict = route_index, route_verdict
-            if fits:
-                break
-    for hop in range(MAX_ROUTE_LENGTH):
-        shift.route[hop] = routes[max(chosen_index, 0), hop]
-    if chosen_index >= 0 and verdict[0] != Reason.NONE:
-        set_limiting_line(shift, shift.route[0], verdict[1], verdict[2])
-    return verdict[0]
+@compile_cold_subroutine
+def _plan_flexible_shift(state: State, shift: Record, base_index: int) -> int:
+    if base_index >= 0 and not is_replaceable(state.table.rows[base_index]):
+        return Reason.REPLACEMENT_PENDING.value
+    reason = choose_grant(state, shift, base_index)
+    if base_index >= 0 and reason == Reason.NONE:
+        pair_shifts(state, state.table.rows[base_index], shift)
+    return reason

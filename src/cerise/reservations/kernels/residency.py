@@ -54,7 +54,7 @@ def _touch_row(row: Record, address: int, context: tuple[Records, int]) -> Any:
         and _is_resident(address + ROW_SIZE - 1, page_statuses, second)
     ):
         return -1
-    return int(row.ended_stamp != 0)
+    return int(row.partner_id_low != 0)
 
 
 _bisect_file = create_file_search(_touch_row)

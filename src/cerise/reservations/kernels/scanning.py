@@ -10,12 +10,12 @@ from cerise.protocol.codes import SITE_INDEX_BITS, Status
 from cerise.protocol.records import Records
 from cerise.reservations.kernels.memory import Record
 from cerise.reservations.kernels.shifts import (
-    count_hops,
     get_end_interval,
     get_id_time_ms,
     is_forgotten,
     is_holding,
     is_open,
+    uses_direction,
     was_accepted,
 )
 from cerise.reservations.kernels.table import compare_key, compute_checksum
@@ -48,14 +48,6 @@ class Selection(NamedTuple):
 
 
 @compile_subroutine
-def _uses_direction(row: Record, direction: int) -> bool:
-    for hop in range(count_hops(row.route)):  # noqa: SIM110
-        if row.route[hop] == direction:
-            return True
-    return False
-
-
-@compile_subroutine
 def _is_selected(row: Record, selection: Selection) -> Any:
     return (
         (selection.include_open if is_open(row) else selection.include_settled)
@@ -71,7 +63,7 @@ def _is_selected(row: Record, selection: Selection) -> Any:
         )
         and get_end_interval(row) > selection.start_interval
         and row.start_interval < selection.end_interval
-        and (selection.direction == ANY or _uses_direction(row, selection.direction))
+        and (selection.direction == ANY or uses_direction(row, selection.direction))
         and not is_forgotten(row, selection.refusal_floor_ms, selection.retention_floor_interval)
     )
 

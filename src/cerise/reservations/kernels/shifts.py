@@ -1,12 +1,13 @@
-"""Predicates on one shift record."""
+"""Predicates on, and accessors of, one shift record."""
 
 from typing import Any
 
 import numpy as np
 
 from cerise.config.routes import MAX_ROUTE_LENGTH
+from cerise.config.topology import MAX_OPERATOR_COUNT
 from cerise.jit import compile_subroutine
-from cerise.protocol.codes import NO_DIRECTION, Flag, Status
+from cerise.protocol.codes import NO_DIRECTION, SITE_INDEX_BITS, Flag, Status
 from cerise.reservations.kernels.memory import Record
 
 # Numba cannot combine IntFlag members with integers.
@@ -44,6 +45,46 @@ def find_hop(importers: Any, route: Any, region: int) -> int:
 
 
 @compile_subroutine
+def get_operator_index(shift: Record) -> Any:
+    return (np.int64(shift.site_key) >> SITE_INDEX_BITS) & (MAX_OPERATOR_COUNT - 1)
+
+
+@compile_subroutine
+def has_direction(route: Any, direction: int) -> bool:
+    for hop in range(count_hops(route)):  # noqa: SIM110
+        if route[hop] == direction:
+            return True
+    return False
+
+
+@compile_subroutine
+def uses_direction(shift: Record, direction: int) -> bool:
+    return has_direction(shift.route, direction)
+
+
+@compile_subroutine
+def set_limiting_line(shift: Record, direction: int, interval: int, free_kw: int) -> None:
+    shift.limiting_direction = direction
+    shift.limiting_interval = interval
+    shift.free_kw = free_kw
+
+
+@compile_subroutine
+def is_flexible(shift: Record) -> Any:
+    return shift.requested_power_kw != 0
+
+
+@compile_subroutine
+def is_replacement(shift: Record) -> Any:
+    return shift.replaced_id_high != 0 or shift.replaced_id_low != 0
+
+
+@compile_subroutine
+def has_partner(shift: Record) -> Any:
+    return shift.partner_id_high != 0
+
+
+@compile_subroutine
 def is_unacknowledged(shift: Record) -> Any:
     return shift.flags & UNACKNOWLEDGED_FLAG != 0
 
@@ -73,7 +114,7 @@ def has_waiter(shift: Record) -> Any:
 @compile_subroutine
 def is_open(shift: Record) -> Any:
     """Return whether the shift awaits a message or a timer. Open shifts are never sealed."""
-    return has_waiter(shift) or shift.flags != 0
+    return has_waiter(shift) or shift.flags != 0 or has_partner(shift)
 
 
 @compile_subroutine

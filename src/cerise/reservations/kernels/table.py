@@ -7,22 +7,26 @@ import numpy as np
 
 from cerise.jit import compile_loop_kernel, compile_subroutine
 from cerise.protocol.codes import NO_DIRECTION
-from cerise.protocol.records import SHIFT_DTYPE, Records
+from cerise.protocol.records import BOOKING_FIELDS, Records
 from cerise.reservations.kernels.layout import State, Table
 from cerise.reservations.kernels.memory import (
     Record,
+    clear_record,
     copy_prefix,
+    create_record_cast,
     get_record_at,
     load_word,
     mix_word,
     prefetch,
 )
 from cerise.reservations.kernels.shifts import is_forgotten, is_open
+from cerise.reservations.records import ROW_DTYPE
 
-ROW_SIZE = SHIFT_DTYPE.itemsize
+ROW_SIZE = ROW_DTYPE.itemsize
 _WORD_COUNT = ROW_SIZE // 8
 _TAG_WORD_INDEX = 4
 _PREFETCH_DISTANCE = 8
+_view_as_booking = create_record_cast(np.dtype(BOOKING_FIELDS))
 
 
 @compile_subroutine
@@ -172,7 +176,7 @@ def _search_segment(table: Table, segment_index: int, key: Record, source: int) 
 
 
 @compile_subroutine
-def load_row(state: State, key: Record, source: int) -> Any:
+def load_row(state: State, key: Record, source: Any) -> Any:
     """Return the index of the shift's live row, or -1 if it is unseen or forgotten.
 
     A shift that is found in a segment is copied into the live table, where it can change.
@@ -205,28 +209,20 @@ def load_row(state: State, key: Record, source: int) -> Any:
 
 
 @compile_subroutine
-def clear_outcome(shift: Record, source: int) -> None:
-    """Initialize the fields that an answer has beyond those of an operation."""
-    shift.status = 0
-    shift.reason = 0
+def initialize_shift(shift: Record, operation: Record, source: int) -> None:
+    """Give a row or an answer the key and booking of `operation`, with no status and no route."""
+    clear_record(shift)
+    copy_prefix(shift, _view_as_booking(operation))
     shift.source = source
-    shift.flags = 0
+    shift.route[:] = NO_DIRECTION
     shift.limiting_direction = NO_DIRECTION
-    shift.limiting_interval = 0
-    shift.free_kw = 0
-    shift.awaited_mask = 0
-    shift.defect = 0
-    shift.revision = 0
 
 
 @compile_subroutine
 def insert_row(table: Table, operation: Record, source: int) -> Record:
-    """Return a new row with the fields of `operation` and no status."""
+    """Return a new row, initialized from a request or message."""
     row = table.rows[_allocate_row(table, operation, source)]
-    copy_prefix(row, operation)
-    clear_outcome(row, source)
-    row.decided_stamp = 0
-    row.ended_stamp = 0
+    initialize_shift(row, operation, source)
     return row
 
 

@@ -12,10 +12,8 @@ from numpy.typing import NDArray
 
 from cerise.protocol.codes import HORIZON_INTERVAL_COUNT, INTERVAL_MS, Flag, Kind, Status
 from cerise.protocol.records import (
-    OPERATION_DTYPE,
     Records,
     copy_prefixes,
-    join_records,
     view_bytes,
 )
 from cerise.reservations.batch import Directive
@@ -23,6 +21,10 @@ from cerise.reservations.host import Host
 from cerise.reservations.kernels.planning import select_victims
 from cerise.reservations.kernels.scanning import MAX_INTEGER, REFUSED_MASK
 from cerise.reservations.kernels.source_times import move_times_to_stamps
+from cerise.reservations.records import (
+    KEY_DTYPE,
+    join_rows,
+)
 from cerise.reservations.state_machine import StateMachine
 from cerise.reservations.store.sealed_file import MIN_KEY, Key
 from cerise.reservations.store.view import StoreView
@@ -37,7 +39,7 @@ _FIRST_SCAN_SPAN_MS = 2000
 def create_directives(
     kind: Kind, region: int, rows: Records, epochs: tuple[int, int] | None = None
 ) -> list[Directive]:
-    keys = copy_prefixes(rows, OPERATION_DTYPE)
+    keys = copy_prefixes(rows, KEY_DTYPE)
     return [
         Directive(int(kind), region, view_bytes(keys[start : start + _KEYS_PER_DIRECTIVE]), epochs)
         for start in range(0, len(keys), _KEYS_PER_DIRECTIVE)
@@ -46,11 +48,11 @@ def create_directives(
 
 def _find_newest_candidates(view: StoreView) -> Records:
     """Return the holding shifts of `view` that are not being revoked: undecided, then newest."""
-    candidates = join_records([])
+    candidates = join_rows([])
     for rows in view.iterate_pages():
         move_times_to_stamps(rows)
         is_holding = np.isin(rows["status"], (Status.PENDING, Status.ACCEPTED))
-        candidates = join_records(
+        candidates = join_rows(
             [candidates, rows[is_holding & (rows["flags"] & Flag.CURTAILING.value == 0)]]
         )
         # Subtracting wraps the 0 of an undecided shift around to the highest value.
@@ -175,7 +177,7 @@ class BulkWork:
             )
             if next_key is None:
                 directives += create_directives(
-                    Kind.FINISH_RESEND, peer, np.zeros(1, OPERATION_DTYPE), epochs
+                    Kind.FINISH_RESEND, peer, np.zeros(1, KEY_DTYPE), epochs
                 )
             return directives
 

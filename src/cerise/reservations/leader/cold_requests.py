@@ -9,19 +9,19 @@ import numpy as np
 
 from cerise.protocol.codes import Kind, Reason, Status
 from cerise.protocol.records import (
-    OPERATION_DTYPE,
+    REQUEST_DTYPE,
     Records,
     create_answers,
     view_bytes,
-    view_operations,
+    view_records,
 )
 from cerise.protocol.replica_wire import FrameKind
 from cerise.reservations.host import Host
 from cerise.reservations.leader.leader import TICK_SECONDS
 from cerise.reservations.prefetcher import Prefetcher
 
-_RECORD_SIZE = OPERATION_DTYPE.itemsize
-_KIND_OFFSET = OPERATION_DTYPE.fields["kind"][1]  # type: ignore[index]
+_RECORD_SIZE = REQUEST_DTYPE.itemsize
+_KIND_OFFSET = REQUEST_DTYPE.fields["kind"][1]  # type: ignore[index]
 # At most MAX_REQUESTS_PER_FRAME, so that the rejections of all waiting requests fit in one frame.
 _MAX_WAITING_COUNT = 2048
 _MAX_WAITING_COUNT_PER_SITE = 512
@@ -79,7 +79,7 @@ class ColdRequests:
         if not self._prefetcher.has_old_keys(payload):
             self._submit_requests(gateway_index, payload)
             return
-        requests = view_operations(payload)
+        requests = view_records(payload, REQUEST_DTYPE)
         must_wait = self._prefetcher.mark_cold_keys(requests, self._prefetcher.region)
         indexes = self._prefetcher.mark_old_keys(requests).nonzero()[0]
         cancellation_indexes = indexes[requests["kind"][indexes] == Kind.CANCEL.value]
@@ -122,7 +122,7 @@ class ColdRequests:
                 del self._queues[site_key]
         self._waiting_count -= len(expired)
         for gateway_index, payload in _join_by_gateway(expired):
-            self._reject_requests(gateway_index, view_operations(payload))
+            self._reject_requests(gateway_index, view_records(payload, REQUEST_DTYPE))
         self._cancellations = [
             (timeout_seconds, record)
             for timeout_seconds, record in self._cancellations
@@ -143,7 +143,7 @@ class ColdRequests:
                 self._queues[site_key] = queue
         self._waiting_count -= len(self._group)
         records = bytearray().join(request.record for request in self._group)
-        keys = np.frombuffer(records, OPERATION_DTYPE)
+        keys = np.frombuffer(records, REQUEST_DTYPE)
         self._prefetcher.read_keys(
             "requests", [(keys, self._prefetcher.region)], lambda: self._finish_read(now)
         )

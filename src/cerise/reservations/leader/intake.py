@@ -2,11 +2,13 @@
 
 from collections import deque
 
-from cerise.protocol.records import OPERATION_DTYPE
+from cerise.protocol.records import (
+    REQUEST_DTYPE,
+)
 from cerise.reservations.host import Host
 
-_RECORD_SIZE = OPERATION_DTYPE.itemsize
-_GATEWAY_INDEX_OFFSET = OPERATION_DTYPE.fields["gateway_index"][1]  # type: ignore[index]
+_RECORD_SIZE = REQUEST_DTYPE.itemsize
+_GATEWAY_INDEX_OFFSET = REQUEST_DTYPE.fields["gateway_index"][1]  # type: ignore[index]
 # Frames are not split, so a batch of one frame can be larger.
 _MAX_BATCH_BYTE_COUNT = 2**13 * _RECORD_SIZE
 _MAX_UNAPPLIED_BYTE_COUNT = 2**17 * _RECORD_SIZE

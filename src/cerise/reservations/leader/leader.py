@@ -10,12 +10,11 @@ from cerise.protocol.codes import MAX_POWER_KW, NO_DIRECTION, Kind, Reason, Stat
 from cerise.protocol.control import ChangeResult, LineChange
 from cerise.protocol.records import (
     ANSWER_DTYPE,
-    OPERATION_DTYPE,
+    REQUEST_DTYPE,
     Records,
-    copy_prefixes,
     create_answers,
     view_bytes,
-    view_operations,
+    view_records,
 )
 from cerise.protocol.replica_wire import MAX_REQUESTS_PER_FRAME, FrameKind
 from cerise.raft.interface import RaftHandle
@@ -35,6 +34,9 @@ from cerise.reservations.leader.bulk_work import BulkWork, create_directives
 from cerise.reservations.leader.intake import Intake
 from cerise.reservations.leader.peer_channel import PeerChannel
 from cerise.reservations.leader.timeouts import Timeouts
+from cerise.reservations.records import (
+    convert_to_public,
+)
 from cerise.reservations.state_machine import StateMachine
 
 TICK_SECONDS = 0.01
@@ -73,6 +75,7 @@ class Leader:
         self._changes: list[LineChange] = []
         self._change_callbacks: deque[ChangeCallback] = deque()
         self._remote_free_kw = np.full((NO_DIRECTION, RING_LENGTH), MAX_POWER_KW, np.int32)
+        self._unlogged_hints: dict[int, bytes] = {}
         self.channels: dict[int, PeerChannel] = {}
         self._next_sequences: list[int] = []
         self._unreachable_mask = 0
@@ -98,7 +101,10 @@ class Leader:
         now = self._host.get_monotonic_seconds()
         if self._intake.is_overloaded(now) or not self._has_storage():
             rejections = create_answers(
-                view_operations(payload), self._machine.region, Status.REJECTED, Reason.OVERLOADED
+                view_records(payload, REQUEST_DTYPE),
+                self._machine.region,
+                Status.REJECTED,
+                Reason.OVERLOADED,
             )
             self._send_records(gateway_index, FrameKind.ANSWERS, rejections)
         else:
@@ -119,6 +125,7 @@ class Leader:
             self._update_reachability(now)
         for direction, free_kw in (frame.free_kw or {}).items():
             self._remote_free_kw[direction] = np.frombuffer(free_kw, "<i4")
+            self._unlogged_hints[direction] = free_kw
         if frame.chunk.messages:
             self._raft.request_proposal()
 
@@ -132,12 +139,11 @@ class Leader:
         if not (requests or chunks or self._directives or self._changes or include_empty):
             return None
         machine = self._machine
-        if requests:
-            add_route_hints(
-                machine.routing.routes,
-                self._remote_free_kw,
-                np.frombuffer(requests, OPERATION_DTYPE),
-            )
+        hints: dict[int, bytes] = {}
+        if requests and add_route_hints(
+            machine.routing.routes, self._remote_free_kw, np.frombuffer(requests, REQUEST_DTYPE)
+        ):
+            hints, self._unlogged_hints = self._unlogged_hints, {}
         is_outdated = machine.configuration.revision < self._configuration.revision
         batch = Batch(
             FORMAT_VERSION,
@@ -148,6 +154,7 @@ class Leader:
             self._directives,
             self._changes,
             memoryview(requests),
+            hints,
         )
         self._directives, self._changes = [], []
         if self._intake.has_requests() or any(
@@ -159,7 +166,9 @@ class Leader:
     def deliver_results(self, batch: Batch, change_results: list[ChangeResult]) -> None:
         """Answer the gateways and start the timeouts of a batch that has just been applied."""
         outputs = self._machine.outputs
-        *answer_counts, revocation_count, hold_count = outputs.counts.tolist()
+        answer_counts = outputs.answer_counts.tolist()
+        revocation_count, hold_count = outputs.counts.item(0)
+        outputs.answer_counts.fill(0)
         outputs.counts.fill(0)
         for gateway_index, count in enumerate(answer_counts):
             if count > 0:
@@ -192,7 +201,7 @@ class Leader:
     def send_revocations(self, gateway_index: int) -> None:
         """Replace the gateway's set of unacknowledged revocations."""
         self._host.send_to_gateway(gateway_index, FrameKind.RESET_REVOCATIONS, b"")
-        revoked = copy_prefixes(self._machine.select_open_shifts(Status.REVOKED), ANSWER_DTYPE)
+        revoked = convert_to_public(self._machine.select_open_shifts(Status.REVOKED), ANSWER_DTYPE)
         self._send_records(gateway_index, FrameKind.REVOCATIONS, revoked)
 
     def handle_tick(self) -> None:

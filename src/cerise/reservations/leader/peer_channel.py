@@ -4,10 +4,12 @@ from collections import defaultdict
 
 from msgspec.structs import replace
 
-from cerise.protocol.records import OPERATION_DTYPE
 from cerise.reservations.batch import Chunk, StreamFrame, encode_message
 from cerise.reservations.host import Host
 from cerise.reservations.inbox import Inbox
+from cerise.reservations.records import (
+    MESSAGE_DTYPE,
+)
 from cerise.reservations.state_machine import StateMachine
 
 _HEARTBEAT_SECONDS = 0.02
@@ -155,7 +157,7 @@ class PeerChannel:
             messages, running_hash = self._streams.read_messages(self._peer, start, limit)
             if not self._send_chunk(slot, start, messages, running_hash):
                 return
-            start += len(messages) // OPERATION_DTYPE.itemsize
+            start += len(messages) // MESSAGE_DTYPE.itemsize
             self._sent_sequences[slot] = start
             if slot == self._inbox.leader_slot:
                 self._send_seconds = now

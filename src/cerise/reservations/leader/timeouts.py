@@ -5,8 +5,15 @@ from collections import deque
 import numpy as np
 
 from cerise.protocol.codes import Status
-from cerise.protocol.records import OPERATION_DTYPE, Records, copy_prefixes, view_bytes
+from cerise.protocol.records import (
+    Records,
+    copy_prefixes,
+    view_bytes,
+)
 from cerise.reservations.kernels.planning import retain_pending
+from cerise.reservations.records import (
+    KEY_DTYPE,
+)
 from cerise.reservations.state_machine import StateMachine
 
 
@@ -20,7 +27,7 @@ class Timeouts:
         self._checked_interval = -1
         # Inherited prepares are sent again, so their time starts again.
         inherited = machine.select_open_shifts(Status.PENDING)
-        self.add_holds(copy_prefixes(inherited, OPERATION_DTYPE), now)
+        self.add_holds(copy_prefixes(inherited, KEY_DTYPE), now)
 
     def add_holds(self, keys: Records, arrival_seconds: float) -> None:
         self._holds.append((arrival_seconds + self._timeout_seconds, bytes(view_bytes(keys))))
@@ -32,9 +39,9 @@ class Timeouts:
         while self._holds and self._holds[0][0] <= now:
             expired += self._holds.popleft()[1]
         if expired:
-            keys = np.frombuffer(expired, OPERATION_DTYPE)
+            keys = np.frombuffer(expired, KEY_DTYPE)
             return keys[: retain_pending(machine.store.table, machine.region, keys)]
-        return np.empty(0, OPERATION_DTYPE)
+        return np.empty(0, KEY_DTYPE)
 
     def find_waiting_keys(self, region_mask: int) -> Records:
         """Return the keys of the shifts that await the vote of a region in `region_mask`."""
@@ -43,14 +50,14 @@ class Timeouts:
         regions = self._machine.routing.importers[pending["route"]].astype(np.int64)
         is_awaited = (pending["awaited_mask"][:, None] >> np.arange(regions.shape[1])) & 1
         is_selected = (region_mask >> regions) & 1
-        return copy_prefixes(pending[(is_awaited & is_selected).any(axis=1)], OPERATION_DTYPE)
+        return copy_prefixes(pending[(is_awaited & is_selected).any(axis=1)], KEY_DTYPE)
 
     def take_ended_revocations(self) -> Records:
         """Return, once in each interval, the unacknowledged revoked shifts that have ended."""
         current_interval = self._machine.lines.current_interval
         if current_interval == self._checked_interval:
-            return np.empty(0, OPERATION_DTYPE)
+            return np.empty(0, KEY_DTYPE)
         self._checked_interval = current_interval
         revoked = self._machine.select_open_shifts(Status.REVOKED)
         has_ended = revoked["start_interval"] + revoked["interval_count"] <= current_interval
-        return copy_prefixes(revoked[has_ended], OPERATION_DTYPE)
+        return copy_prefixes(revoked[has_ended], KEY_DTYPE)

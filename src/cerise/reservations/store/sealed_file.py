@@ -1,4 +1,4 @@
-"""An immutable file of settled shifts in key order: a header, then SHIFT_DTYPE rows.
+"""An immutable file of settled shifts in key order: a header, then ROW_DTYPE rows.
 
 Each row's `tag` holds its checksum, so a lookup verifies only the rows that it depends on.
 """
@@ -13,12 +13,19 @@ import msgspec
 import numpy as np
 
 from cerise.errors import CeriseError, StorageError
-from cerise.protocol.records import SHIFT_DTYPE, Records, view_bytes
+from cerise.protocol.records import (
+    SHIFT_DTYPE,
+    Records,
+    view_bytes,
+)
+from cerise.reservations import version_2
 from cerise.reservations.host import FileStorage, Payload
 from cerise.reservations.kernels import scanning
+from cerise.reservations.records import (
+    ROW_DTYPE,
+)
 
-# The rows of version 1 have no source times, which is valid in version 2.
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 _MAGIC = b"CRSSHIFT"
 # Magic, version and the CRC-32 of both, which tells a newer version from a damaged one.
 _HEADER = struct.Struct("<8sII")
@@ -69,6 +76,16 @@ class FileInfo(msgspec.Struct, array_like=True):
         self.max_accepted_end = max(self.max_accepted_end, max_accepted_end)
 
 
+class _ConvertedFile:
+    """A file of version 2, converted in memory."""
+
+    def __init__(self, content: bytes) -> None:
+        self.mapping = memoryview(content)
+
+    def read_into(self, rows: Records, offset: int) -> None:
+        view_bytes(rows)[:] = self.mapping[offset : offset + rows.nbytes]
+
+
 class SealedFile:
     """An open sealed file. Any thread may read it."""
 
@@ -87,9 +104,21 @@ class SealedFile:
                 f"sealed file {info.name} has format_version={version}, and this release reads "
                 f"1 to {FORMAT_VERSION}; upgrade cerise"
             )
-        if len(mapping) != _HEADER.size + info.row_count * SHIFT_DTYPE.itemsize:
+        if version < FORMAT_VERSION:
+            self._file = self._convert_file(mapping[_HEADER.size :])
+            mapping = self._file.mapping
+        if len(mapping) != _HEADER.size + info.row_count * ROW_DTYPE.itemsize:
             self.discard_damaged()
         self.rows_address: int = np.frombuffer(mapping, np.uint8).ctypes.data + _HEADER.size
+
+    def _convert_file(self, data: memoryview) -> "_ConvertedFile":
+        seed = np.uint64(self.info.checksum_seed)
+        has_size = len(data) == self.info.row_count * SHIFT_DTYPE.itemsize
+        if not (has_size and version_2.verify_rows(data, seed)):
+            self.discard_damaged()
+        rows = version_2.convert_rows(data)
+        scanning.write_checksums(rows, seed, 0)
+        return _ConvertedFile(_encode_header(FORMAT_VERSION) + view_bytes(rows))
 
     def discard_damaged(self) -> NoReturn:
         """Delete the file and raise, so that the next start takes a snapshot from a peer."""
@@ -100,8 +129,8 @@ class SealedFile:
 
     def read_rows(self, start: int, end: int) -> Records:
         """Return a verified copy of the rows from index `start` to `end`."""
-        rows = np.empty(end - start, SHIFT_DTYPE)
-        self._file.read_into(rows, _HEADER.size + start * SHIFT_DTYPE.itemsize)
+        rows = np.empty(end - start, ROW_DTYPE)
+        self._file.read_into(rows, _HEADER.size + start * ROW_DTYPE.itemsize)
         if not scanning.verify_checksums(rows, np.uint64(self.info.checksum_seed), start):
             self.discard_damaged()
         return rows

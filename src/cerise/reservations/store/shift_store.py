@@ -6,10 +6,15 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cerise.protocol.records import SHIFT_DTYPE, Records
+from cerise.protocol.records import (
+    Records,
+)
 from cerise.reservations.kernels.layout import SEGMENT_DTYPE, SLOT_DTYPE, TABLE_HEADER_DTYPE, Table
 from cerise.reservations.kernels.scanning import REFUSED_MASK, Selection
 from cerise.reservations.kernels.table import carry_open_rows
+from cerise.reservations.records import (
+    ROW_DTYPE,
+)
 from cerise.reservations.store.sealed_file import SealedFile
 from cerise.reservations.store.view import StoreView, select_rows
 
@@ -31,7 +36,7 @@ def _create_table(row_count: int) -> Table:
     # A secret seed keeps a client from choosing IDs that collide.
     header = np.array([(0, int.from_bytes(os.urandom(8)), -1)], TABLE_HEADER_DTYPE)
     slots = np.zeros(2 * capacity, SLOT_DTYPE)
-    return Table(header, np.empty(capacity, SHIFT_DTYPE), slots, np.empty(0, SEGMENT_DTYPE))
+    return Table(header, np.empty(capacity, ROW_DTYPE), slots, np.empty(0, SEGMENT_DTYPE))
 
 
 def _describe_file(file: SealedFile) -> tuple[int, ...]:

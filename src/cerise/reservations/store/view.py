@@ -6,9 +6,15 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from cerise.protocol.records import SHIFT_DTYPE, Records, join_records
+from cerise.protocol.records import (
+    Records,
+)
 from cerise.reservations.kernels import scanning
 from cerise.reservations.kernels.scanning import Selection
+from cerise.reservations.records import (
+    ROW_DTYPE,
+    join_rows,
+)
 from cerise.reservations.store.sealed_file import MIN_KEY, Key, SealedFile, get_key
 
 _PAGE_ROW_COUNT = 50_000
@@ -16,7 +22,7 @@ _PAGE_ROW_COUNT = 50_000
 
 def select_rows(rows: Records, selection: Selection) -> Records:
     """Return a copy of the selected rows."""
-    output = np.empty(len(rows), SHIFT_DTYPE)
+    output = np.empty(len(rows), ROW_DTYPE)
     return output[: scanning.copy_selected_rows(rows, selection, output)]
 
 
@@ -32,7 +38,7 @@ def sort_current_rows(rows: Records) -> Records:
     tied = order[is_tied]
     names = ("source", "site_key", "id_low", "id_high")
     order[is_tied] = tied[np.lexsort([rows[name][tied] for name in names])]
-    output = np.empty(len(rows), SHIFT_DTYPE)
+    output = np.empty(len(rows), ROW_DTYPE)
     return output[: scanning.gather_current_rows(rows, order, output)]
 
 
@@ -42,7 +48,7 @@ class StoreView:
 
     selection: Selection
     files: Sequence[SealedFile]
-    live_rows: Records = field(default_factory=lambda: np.empty(0, SHIFT_DTYPE))
+    live_rows: Records = field(default_factory=lambda: np.empty(0, ROW_DTYPE))
     frozen_tables: Sequence[Records] = ()
 
     def select_table_rows(self, selection: Selection) -> Records:
@@ -50,7 +56,7 @@ class StoreView:
         # A frozen table's open rows were carried into its successor, and may be outdated.
         settled = selection._replace(include_open=False)
         frozen_rows = (select_rows(rows, settled) for rows in self.frozen_tables)
-        return join_records([select_rows(self.live_rows, selection), *frozen_rows])
+        return join_rows([select_rows(self.live_rows, selection), *frozen_rows])
 
     def read_page(self, start_key: Key) -> tuple[Records, Key | None]:
         """Return the next shifts from `start_key`, possibly none, and the next page's start."""
@@ -68,7 +74,7 @@ class StoreView:
                 select_rows(file.read_rows(file.find_row_index(start_key), end), selection)
             )
 
-        rows = sort_current_rows(join_records(parts))
+        rows = sort_current_rows(join_rows(parts))
         start = bisect.bisect_left(rows, start_key, key=get_key)
         end = len(rows) if end_key is None else bisect.bisect_left(rows, end_key, key=get_key)
         if end - start > 2 * _PAGE_ROW_COUNT:

@@ -1,0 +1,180 @@
+"""Computes what a shift may take of a line direction that this region owns."""
+
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from cerise.config.sharing import UNLIMITED_PERCENT
+from cerise.jit import compile_subroutine
+from cerise.protocol.codes import Reason
+from cerise.reservations.kernels.layout import (
+    CLOSED_BIT,
+    NO_QUOTA_KW,
+    RING_MASK,
+    UNCONFIRMED_BIT,
+    State,
+)
+from cerise.reservations.kernels.ledger import clip_to_ring
+from cerise.reservations.kernels.memory import Record
+from cerise.reservations.kernels.shifts import (
+    CURTAILING_FLAG,
+    get_end_interval,
+    get_operator_index,
+    uses_direction,
+)
+from cerise.reservations.kernels.site_usage import find_site_row
+
+
+class Credit(NamedTuple):
+    """The capacity of one direction that a replacement takes over from the shift it replaces."""
+
+    start_interval: Any
+    end_interval: Any
+    power_kw: Any
+
+
+class Account(NamedTuple):
+    """Where the ledger has the usage of one site on one direction."""
+
+    owned_index: Any
+    operator_index: Any
+    site_row: Any
+    credit: Credit
+
+
+class Verdict(NamedTuple):
+    """Why a shift does not fit or, with Reason.NONE, how much of it does."""
+
+    reason: int
+    limiting_interval: Any
+    free_kw: Any
+    granted_kw: Any
+
+
+@compile_subroutine
+def find_credit(state: State, base_index: int, direction: int) -> Credit:
+    """Return the credit from the replaced shift in row `base_index`, which is -1 for none."""
+    if base_index >= 0:
+        base = state.table.rows[base_index]
+        if uses_direction(base, direction) and not base.flags & CURTAILING_FLAG:
+            return Credit(base.start_interval + 0, get_end_interval(base), base.power_kw + 0)
+    return Credit(0, 0, 0)
+
+
+@compile_subroutine
+def get_credit_kw(credit: Credit, interval: int) -> Any:
+    return credit.power_kw if credit.start_interval <= interval < credit.end_interval else 0
+
+
+@compile_subroutine
+def find_account(state: State, direction: int, shift: Record, base_index: int) -> Account:
+    return Account(
+        state.ledger.owned_indexes[direction],
+        get_operator_index(shift),
+        find_site_row(state.ledger, shift, direction),
+        find_credit(state, base_index, direction),
+    )
+
+
+@compile_subroutine
+def _has_excess(cell: Record) -> Any:
+    """Return whether the cell stays over its limit after all revocations."""
+    return cell.booked_kw + cell.held_kw - cell.curtailing_kw > cell.limit_kw
+
+
+@compile_subroutine
+def _measure_allowance(state: State, account: Account, interval: int, limit_kw: int) -> Any:
+    """Return what is left of the operator's quota or, without one, of the default shares."""
+    ledger, registers, position = state.ledger, state.registers[0], interval & RING_MASK
+    operator_kw = ledger.operator_kw[account.owned_index, account.operator_index, position]
+    quota_kw = ledger.quota_kw[account.owned_index, account.operator_index]
+    if quota_kw != NO_QUOTA_KW or interval < registers.first_shared_interval:
+        return quota_kw - operator_kw
+    allowed_kw = NO_QUOTA_KW
+    if registers.operator_share_percent < UNLIMITED_PERCENT:
+        allowed_kw = limit_kw * registers.operator_share_percent // 100 - operator_kw
+    if registers.site_share_percent < UNLIMITED_PERCENT:
+        site_kw = ledger.site_kw[account.site_row, position] if account.site_row >= 0 else 0
+        allowed_kw = min(allowed_kw, limit_kw * registers.site_share_percent // 100 - site_kw)
+    return allowed_kw
+
+
+@compile_subroutine
+def measure_room(state: State, account: Account, interval: int) -> tuple[Any, Any, Any]:
+    """Return the kW that are (free, free but for holds, permitted by closures and quotas)."""
+    cell = state.ledger.cells[account.owned_index, interval & RING_MASK]
+    credit_kw = get_credit_kw(account.credit, interval)
+    if credit_kw > 0 and _has_excess(cell):
+        # Otherwise a site could escape curtailment by replacing its shift again and again.
+        credit_kw = 0
+    unbooked_kw = cell.limit_kw - cell.booked_kw
+    allowed_kw = 0 if cell.closed else _measure_allowance(state, account, interval, cell.limit_kw)
+    return (
+        credit_kw + max(unbooked_kw - cell.held_kw, 0),
+        credit_kw + max(unbooked_kw, 0),
+        credit_kw + max(allowed_kw, 0),
+    )
+
+
+@compile_subroutine
+def check_capacity(
+    state: State, direction: int, shift: Record, required_kw: int, base_index: int
+) -> Verdict:
+    """Check the shift's window on `direction`, for its power or at least `required_kw`."""
+    start, end = clip_to_ring(state, shift.start_interval, get_end_interval(shift))
+    if end - start != shift.interval_count:
+        return Verdict(Reason.EXPIRED.value, shift.start_interval + 0, 0, 0)
+    account = find_account(state, direction, shift, base_index)
+    granted_kw = np.int64(shift.power_kw)
+    contended_interval = contended_kw = -1
+    for interval in range(start, end):
+        free_kw, unbooked_kw, allowed_kw = measure_room(state, account, interval)
+        granted_kw = min(granted_kw, free_kw, allowed_kw)
+        if granted_kw >= required_kw:
+            continue
+        closed_bits = state.ledger.cells[account.owned_index, interval & RING_MASK].closed
+        if closed_bits & CLOSED_BIT and required_kw > allowed_kw:
+            return Verdict(Reason.LINE_CLOSED.value, interval, 0, 0)
+        if closed_bits and required_kw > allowed_kw:
+            return Verdict(Reason.LINE_UNCONFIRMED.value, interval, 0, 0)
+        if required_kw > unbooked_kw:
+            return Verdict(Reason.CAPACITY.value, interval, free_kw, 0)
+        if required_kw > allowed_kw:
+            return Verdict(Reason.QUOTA.value, interval, allowed_kw, 0)
+        if contended_interval < 0:
+            contended_interval, contended_kw = interval, free_kw
+    if contended_interval >= 0:
+        return Verdict(Reason.CONTENDED.value, contended_interval, contended_kw, 0)
+    return Verdict(Reason.NONE.value, 0, 0, granted_kw)
+
+
+@compile_subroutine
+def find_excess_interval(state: State, direction: int, shift: Record) -> Any:
+    """Return an interval of the shift that stays over its limit after all revocations, or -1."""
+    start, end = clip_to_ring(state, shift.start_interval, get_end_interval(shift))
+    owned_index = state.ledger.owned_indexes[direction]
+    for interval in range(max(start, state.registers[0].current_interval), end):
+        if _has_excess(state.ledger.cells[owned_index, interval & RING_MASK]):
+            return interval
+    return -1
+
+
+@compile_subroutine
+def find_unrestorable_interval(
+    state: State, direction: int, window: tuple[Any, Any], power_kw: int
+) -> Any:
+    """Return an interval in which a peer's unknown shift must not be booked, or -1.
+
+    Limits do not apply from this region's own forced recovery until `direction` is confirmed.
+    """
+    registers = state.registers[0]
+    start, end = clip_to_ring(state, window[0], window[1])
+    if end < window[1]:
+        # Once the ring covers these intervals, a release would free what was never booked.
+        return end
+    for interval in range(max(start, registers.current_interval), end):
+        cell = state.ledger.cells[state.ledger.owned_indexes[direction], interval & RING_MASK]
+        is_recovering = registers.rebuilding_mask != 0 or cell.closed & UNCONFIRMED_BIT != 0
+        if not is_recovering and cell.booked_kw + cell.held_kw + power_kw > cell.limit_kw:
+            return interval
+    return -1

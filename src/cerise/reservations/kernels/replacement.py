@@ -1,0 +1,47 @@
+"""Finds the shift that a replacement names, called its base, and makes the two partners."""
+
+from typing import Any
+
+import numpy as np
+
+from cerise.jit import compile_subroutine
+from cerise.protocol.codes import Defect, Status
+from cerise.reservations.kernels.layout import Key, State
+from cerise.reservations.kernels.ledger import set_partner
+from cerise.reservations.kernels.memory import Record
+from cerise.reservations.kernels.shifts import get_end_interval, has_partner, is_replacement
+from cerise.reservations.kernels.table import load_row
+
+
+@compile_subroutine
+def load_base(state: State, replacement: Record, source: int) -> Any:
+    """Return the row index of the shift that `replacement` names, or -1."""
+    if not is_replacement(replacement):
+        return -1
+    key = Key(replacement.replaced_id_high, replacement.replaced_id_low, replacement.site_key)
+    return load_row(state, key, np.int64(source))
+
+
+@compile_subroutine
+def find_base_defect(state: State, base_index: int) -> int:
+    if base_index < 0:
+        return Defect.REPLACED_UNKNOWN.value
+    base = state.table.rows[base_index]
+    if base.status != Status.ACCEPTED and base.status != Status.PENDING:
+        return Defect.REPLACED_NOT_ACCEPTED.value
+    if get_end_interval(base) <= state.registers[0].current_interval:
+        return Defect.REPLACED_FINISHED.value
+    return Defect.NONE.value
+
+
+@compile_subroutine
+def is_replaceable(base: Record) -> Any:
+    """Return whether `base` can lend its capacity, which it does to one partner at a time."""
+    return base.status == Status.ACCEPTED and not has_partner(base)
+
+
+@compile_subroutine
+def pair_shifts(state: State, base: Record, replacement: Record) -> None:
+    """Make `base` the partner of a replacement that holds no capacity yet."""
+    set_partner(state, base, replacement.id_high, replacement.id_low)
+    set_partner(state, replacement, base.id_high, base.id_low)

@@ -1,0 +1,119 @@
+"""The fixed-width records that only replicas use: keys, stored rows and stream messages."""
+
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+
+from cerise.config.routes import MAX_ROUTE_LENGTH
+from cerise.protocol.codes import MAX_DESTINATION_COUNT
+from cerise.protocol.records import (
+    BOOKING_FIELDS,
+    KEY_FIELDS,
+    STAMP_FIELDS,
+    STATUS_FIELDS,
+    TERMS_DTYPE,
+    TERMS_FIELDS,
+    Fields,
+    Records,
+    copy_prefixes,
+    join_records,
+)
+
+MAX_PUBLIC_REVISION = 255
+
+# 20 bytes, with which every other record starts. With a source region, they identify a shift.
+KEY_DTYPE = np.dtype(KEY_FIELDS)
+
+# 144 bytes: a stored shift. `kind`, `tag` and `gateway_index` are those of the request that waits.
+ROW_DTYPE = np.dtype(
+    [
+        *STATUS_FIELDS,
+        # Counts the row's changes. Of two stored copies, the higher revision is current.
+        ("revision", "<u4"),
+        *STAMP_FIELDS,
+        *TERMS_FIELDS,
+        # Bit `i` is set while the source awaits the region at the end of `route[i]`.
+        ("awaited_mask", "<u2"),
+        # 1 if the shift counts toward its site's share of the line.
+        ("counts_for_site", "<u2"),
+        # The source's times, where the stamps do not have them (`kernels/source_times.py`).
+        ("acceptance_offset_ms", "<u4"),
+        ("ending_offset_ms", "<u4"),
+        # A shift and its replacement name each other while both hold capacity. Otherwise 0.
+        ("partner_id_high", "<u8"),
+        ("partner_id_low", "<u8"),
+    ]
+)
+
+# Every message between regions has 48 bytes, with `kind` at the same offset.
+_MESSAGE_TAIL: Fields = [("reason", "u1"), ("route", "u1", (MAX_ROUTE_LENGTH,))]
+# PREPARE, ABORT and RESEND_FINISHED. It is also the element type of arrays of mixed messages.
+MESSAGE_DTYPE = np.dtype([*BOOKING_FIELDS, ("reserved", "u1", (5,)), *_MESSAGE_TAIL])
+# VOTE and REVOKE. They are about the line by which the route leaves the sender.
+REPLY_MESSAGE_DTYPE = np.dtype(
+    [
+        *KEY_FIELDS,
+        ("free_kw", "<u4"),
+        ("limiting_interval", "<u4"),
+        ("interval_count", "<u2"),
+        ("kind", "u1"),
+        ("destination", "u1"),
+        # The power that a yes vote holds for a flexible shift. Otherwise 0.
+        ("granted_kw", "<u4"),
+        ("reserved", "u1"),
+        *_MESSAGE_TAIL,
+    ]
+)
+# COMMIT, RELEASE, RELEASED, RESTORE, REPLACED, REPORT and REPORT_RELEASE.
+OUTCOME_MESSAGE_DTYPE = np.dtype(
+    [
+        *KEY_FIELDS,
+        ("power_kw", "<u4"),
+        ("ending_offset_ms", "<u4"),
+        ("packed_window_low", "<u2"),
+        ("kind", "u1"),
+        ("destination", "u1"),
+        ("acceptance_offset_ms", "<u4"),
+        ("packed_window_high", "u1"),
+        *_MESSAGE_TAIL,
+    ]
+)
+# TERMS. It starts with the key of the replaced shift, which the next message may look up.
+TERMS_MESSAGE_DTYPE = np.dtype(
+    [
+        ("replaced_id_high", "<u8"),
+        ("replaced_id_low", "<u8"),
+        ("site_key", "<u4"),
+        ("requested_power_kw", "<u4"),
+        ("min_power_kw", "<u4"),
+        ("reserved", "<u2"),
+        ("kind", "u1"),
+        ("padding", "u1", (5,)),
+        ("earliest_start_interval", "<u4"),
+        ("latest_start_interval", "<u4"),
+        ("destinations", "u1", (MAX_DESTINATION_COUNT,)),
+    ]
+)
+
+_TERMS_OFFSET = ROW_DTYPE.fields["replaced_id_high"][1]  # type: ignore[index]
+
+
+def join_rows(parts: Sequence[Records]) -> Records:
+    return join_records(parts, ROW_DTYPE)
+
+
+def convert_to_public(rows: Records, dtype: np.dtype[Any]) -> Records:
+    """Return contiguous `rows` as ANSWER_DTYPE or SHIFT_DTYPE records."""
+    records = copy_prefixes(rows, dtype)
+    records["reserved"] = records["defect"] = 0
+    records["revision"] = np.minimum(rows["revision"], MAX_PUBLIC_REVISION)
+    return records
+
+
+def encode_terms(rows: Records) -> bytes:
+    """Return a TERMS_DTYPE record for each of contiguous `rows`, or nothing if all are plain."""
+    if not rows["requested_power_kw"].any():
+        return b""
+    table = rows.view(np.uint8).reshape(-1, rows.itemsize)
+    return table[:, _TERMS_OFFSET : _TERMS_OFFSET + TERMS_DTYPE.itemsize].tobytes()
