@@ -2,10 +2,11 @@
 
 from enum import StrEnum
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Any
 
 import msgspec
 
+from cerise.config.added_settings import merge_added_settings, separate_added_settings
 from cerise.config.topology import Topology, find_name_index
 from cerise.errors import InputError, StorageError
 from cerise.versioning import decode_versioned_json
@@ -116,11 +117,21 @@ def decode_manifest_file(content: bytes, source: object) -> ManifestFile:
     return decode_versioned_json(content, source, ManifestFile, FORMAT_VERSION)
 
 
+def encode_alliance(alliance: Alliance) -> bytes:
+    """Return the part of a manifest that the authority signs."""
+    document = msgspec.to_builtins(msgspec.structs.replace(alliance, revoked_tokens=()))
+    separate_added_settings(document["topology"])
+    return msgspec.json.format(msgspec.json.encode(document))
+
+
 def decode_alliance(manifest_file: ManifestFile, source: object) -> Alliance:
     """Decode the contents of `manifest_file` without verifying its signature."""
     try:
-        return msgspec.json.decode(manifest_file.alliance, type=Alliance)
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        document = msgspec.json.decode(manifest_file.alliance, type=dict[str, Any])
+        document["topology"] = msgspec.convert(document.get("topology"), dict[str, Any])
+        merge_added_settings(document["topology"])
+        return msgspec.convert(document, Alliance)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise StorageError(f"{source}: {error}; replace it with an intact copy") from None
 
 

@@ -29,6 +29,10 @@ def check_topology_change(old: Topology, new: Topology) -> list[str]:
         *_check_tables("line", old.lines, new.lines),
         *_check_tables("operator", old.operators, new.operators),
     ]
+    changes += [
+        f"change [sharing] {field} to {getattr(new.sharing, field)}"
+        for field in _list_changed_fields(old.sharing, new.sharing)
+    ]
     if old.raft != new.raft:
         changes.append("change [raft], from each replica's next start")
     # Replicas adopt a revision at different log positions, so apply must not depend on it.

@@ -19,6 +19,7 @@ from cerise.config.alliance import (
     ManifestFile,
     decode_alliance,
     decode_manifest_file,
+    encode_alliance,
 )
 from cerise.errors import AuthorizationError
 from cerise.identity.keys import compute_key_fingerprint, generate_tls_key
@@ -77,8 +78,7 @@ class Authority:
 
     def sign_manifest(self, alliance: Alliance) -> bytes:
         """Return the contents of a manifest file for `alliance`."""
-        signed_part = msgspec.structs.replace(alliance, revoked_tokens=())
-        content = msgspec.json.format(msgspec.json.encode(signed_part))
+        content = encode_alliance(alliance)
         signature = self.key.sign(_MANIFEST_DOMAIN + content, ec.ECDSA(hashes.SHA256()))
         return msgspec.json.encode(ManifestFile(FORMAT_VERSION, signature, msgspec.Raw(content)))
 

@@ -18,7 +18,7 @@ from cerise.reservations.records import (
 )
 
 FORMAT_VERSION = 3
-_OLDEST_FORMAT_VERSION = 2
+_MIN_READABLE_FORMAT = 2
 # Kinds 32 and 33 carried the messages of earlier versions.
 STREAM_FRAME_KIND = 34
 # One record can change a shift, the shift that it replaces, and a partner of each.
@@ -135,11 +135,11 @@ _decode_batch = msgspec.msgpack.Decoder(Batch).decode
 def check_format_version(data: bytes, description: str) -> None:
     """Refuse an encoded array whose first element is not a version that this release reads."""
     version = msgspec.msgpack.decode(data, type=_VersionPrefix).format_version
-    if not _OLDEST_FORMAT_VERSION <= version <= FORMAT_VERSION:
+    if not _MIN_READABLE_FORMAT <= version <= FORMAT_VERSION:
         # Not a StorageError, which would have the data replaced as damaged.
         raise CeriseError(
             f"{description} has format_version={version}, and this release reads "
-            f"{_OLDEST_FORMAT_VERSION} to {FORMAT_VERSION}; upgrade cerise"
+            f"{_MIN_READABLE_FORMAT} to {FORMAT_VERSION}; upgrade cerise"
         )
 
 
