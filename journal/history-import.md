@@ -94,3 +94,25 @@ We assumed that 96 equal bits could not be chance. The first version matched 43 
 The threshold was chosen on these profiles, so their zero is no independent test. A false match costs a refusal that names both series.
 
 Importing a year of 1,000 sites from Parquet took 11.6, 10.2 and 10.2 s before, and 12.2, 14.5 and 13.9 s after, in alternating runs on the busy machine.
+
+## Which readings are a load
+
+Release 0.1.0 stored every numeric column with an energy unit as a site. Files in utilities' layouts gave,
+with exit code 0, a 41 MW load from a cumulative register, and sites named `Export`, `EAN` and `Cost`.
+
+| Option | Result |
+| --- | --- |
+| Store only headers on a list of consumption words (considered) | Breaks the documented table with one column for each site, whose headers are arbitrary |
+| Leave out headers on a list of other words (considered) | Any word that the list lacks, such as Finnish `Tuotanto`, is a site again |
+| Both, and refuse where they disagree (built) | A header made only of known words describes a quantity of one meter. Unknown headers beside it, or beside identifiers and costs, need `--series` |
+
+Not solved: a table whose headers are all unknown words, read with `--unit`, is taken as one site for each
+column. Nothing in such a file tells it from a table of sites.
+
+Registers: "never decreases over 24 steps" missed one correction of 0.01, an idle charger and a single day.
+Counting falls instead would refuse a sawtooth load. The rule now weighs the falls against the rises, and
+needs fewer rises the smaller they are beside the level. None of the 693 sample load series is refused. A
+register that resets every day is not recognized.
+
+Time zones: Arrow reads the host's zone files and ignores the rule at the end of a slim file. Offsets now
+come from `zoneinfo` on the `tzdata` package, once for each distinct quarter hour.

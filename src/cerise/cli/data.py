@@ -36,6 +36,11 @@ _READ_OPTIONS = (
         type=click.IntRange(1, 60),
         help="The interval, if the spacing of the rows does not show it.",
     ),
+    click.option(
+        "--repeated-hour",
+        type=click.Choice(["first", "second"]),
+        help="Which of the two autumn hours is meant, if the file lists that hour once.",
+    ),
     click.option("--name-column", help="The column that names each row's site or zone."),
     click.option("--series", "series_names", multiple=True, help="Read only this series."),
 )
@@ -146,6 +151,9 @@ def inspect_file(file: Path, options: ReadOptions) -> None:
     "--allow-duplicates",
     is_flag=True,
     help="Accept readings that repeat another meter's. Each meter has its own privacy budget.",
+)
+@click.option(
+    "--allow-rising", is_flag=True, help="Accept energy that looks like a cumulative register."
 )
 @click.option(
     "--public-prices",

@@ -12,12 +12,10 @@ from cerise.errors import InputError
 from cerise.learning.history.formats.buffer import validate_name
 from cerise.learning.history.options import ReadOptions
 from cerise.learning.history.readers import stream_file
+from cerise.learning.history.registers import is_cumulative
 from cerise.learning.history.series import Series, SeriesKind
 from cerise.learning.history.store import AppendResult, HistoryStore
 from cerise.learning.history.units import convert_to_rate, is_energy_unit
-
-# Consumption does not rise in most of this many intervals and fall in none.
-MIN_REGISTER_LENGTH = 24
 
 
 @dataclass(frozen=True)
@@ -37,6 +35,7 @@ def import_files(
     region: str | None = None,
     replace_values: bool = False,
     allow_duplicates: bool = False,
+    allow_rising: bool = False,
     public_prices: bool = False,
 ) -> ImportReport:
     """Append the loads and prices in `paths` to `store`, or raise and import nothing.
@@ -44,41 +43,52 @@ def import_files(
     `name` renames the one series in each file. `region` applies to series that name none.
     `public_prices` declares every price a published market price, whatever the file's format.
     """
-    skipped_names: dict[str, None] = {}
+    skipped_names: list[str] = []
+    price_names: dict[str, set[str]] = {}
+    for summary in store.list_series(SeriesKind.PRICE):
+        price_names.setdefault(summary.region, set()).add(summary.name)
     for text in (name, region):
         validate_name(text or "")
 
     def read_paths() -> Iterator[Series]:
         for path in paths:
-            rates = _convert_series(stream_file(path, options), skipped_names)
+            rates = _convert_series(
+                stream_file(path, options, skipped_names), skipped_names, allow_rising
+            )
             for series in _assign_names(path, _sum_channels(rates), name, region):
+                if series.kind is SeriesKind.PRICE and series.region:
+                    _check_one_price(series, price_names.setdefault(series.region, {series.name}))
                 is_declared_public = public_prices and series.kind is SeriesKind.PRICE
                 yield replace(series, is_public=True) if is_declared_public else series
 
     results = store.append_series(
         read_paths(), replace_values=replace_values, allow_duplicates=allow_duplicates
     )
-    return ImportReport(results, list(skipped_names))
+    return ImportReport(results, list(dict.fromkeys(skipped_names)))
+
+
+def _check_one_price(series: Series, region_price_names: set[str]) -> None:
+    if series.name not in region_price_names:
+        other = min(region_price_names)
+        raise InputError(
+            f"region {series.region!r} can have one price, and has {other!r}; pass --name "
+            f"{other!r} to add {series.name!r} to it, or first run `cerise data remove`"
+        )
 
 
 def _convert_series(
-    series_list: Iterable[Series], skipped_names: dict[str, None]
+    series_list: Iterable[Series], skipped_names: list[str], allow_rising: bool
 ) -> Iterator[Series]:
     for series in series_list:
         if series.kind is SeriesKind.OTHER:
-            skipped_names[series.name] = None
+            skipped_names.append(series.name)
             continue
-        if is_energy_unit(series.unit) and _is_cumulative(series):
+        if is_energy_unit(series.unit) and not allow_rising and is_cumulative(series.values):
             raise InputError(
-                f"series {series.name!r} never decreases, so it looks like a cumulative meter "
-                "register; export the energy per interval"
+                f"series {series.name!r} hardly ever falls, so it looks like a cumulative meter "
+                "register; export the energy per interval, or pass --allow-rising if it is that"
             )
         yield convert_to_rate(series)
-
-
-def _is_cumulative(series: Series) -> bool:
-    steps = np.diff(series.values[~np.isnan(series.values)])
-    return bool(len(steps) >= MIN_REGISTER_LENGTH and steps.min() >= 0 and np.median(steps) > 0)
 
 
 def _sum_channels(series_list: Iterable[Series]) -> Iterator[Series]:

@@ -33,3 +33,4 @@ class ReadOptions:
     interval_minutes: int | None = None
     name_column: str | None = None
     series_names: tuple[str, ...] = ()
+    repeated_hour: Literal["first", "second"] | None = None

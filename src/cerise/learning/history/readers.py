@@ -14,7 +14,7 @@ from cerise.learning.history.formats import csv_table, parquet_table
 from cerise.learning.history.formats.entsoe import read_entsoe
 from cerise.learning.history.formats.green_button import read_green_button
 from cerise.learning.history.formats.grid import limit_gaps
-from cerise.learning.history.formats.source import Source, list_sources
+from cerise.learning.history.formats.source import Source, UnusableDocumentError, list_sources
 from cerise.learning.history.formats.xml_elements import read_elements
 from cerise.learning.history.options import ReadOptions
 from cerise.learning.history.series import Series
@@ -30,21 +30,34 @@ def read_file(path: Path, options: ReadOptions | None = None) -> list[Series]:
     return list(stream_file(path, options))
 
 
-def stream_file(path: Path, options: ReadOptions | None = None) -> Iterator[Series]:
+def stream_file(
+    path: Path, options: ReadOptions | None = None, skipped_names: list[str] | None = None
+) -> Iterator[Series]:
     """Yield the series in `path` that have values, in the file's units, one at a time.
 
     A name repeats if its resolution changes or several archive members contain it. Raises
     InputError, possibly after some series, if the file is invalid, ambiguous or too coarse.
+    Archive members without interval readings are left out, and appended to `skipped_names`.
     """
     options = _normalize_options(options or ReadOptions())
     found_names = set()
     location = str(path)
+    empty_message = f"{path}: the file has no values at a resolution of one hour or finer"
     try:
         for source in list_sources(path):
             location = f"{path}: {source.member_name!r}" if source.member_name else str(path)
-            for series in limit_gaps(_read_source(source, options)):
-                found_names.add(series.name)
-                yield series
+            has_series = False
+            try:
+                for series in limit_gaps(_read_source(source, options)):
+                    has_series = True
+                    found_names.add(series.name)
+                    yield series
+            except UnusableDocumentError as error:
+                if has_series or not source.member_name:
+                    raise
+                empty_message = f"{location}: {error}"
+                if skipped_names is not None:
+                    skipped_names.append(repr(source.member_name))
     except UnicodeDecodeError:
         raise InputError(f"{location}: the file is not UTF-8 text; save it as CSV UTF-8") from None
     except (InputError, OSError, csv.Error, NotImplementedError) as error:
@@ -58,7 +71,7 @@ def stream_file(path: Path, options: ReadOptions | None = None) -> Iterator[Seri
                 "`cerise data inspect` without --series lists the names"
             )
     if not found_names:
-        raise InputError(f"{path}: the file has no values at a resolution of one hour or finer")
+        raise InputError(empty_message)
 
 
 def _normalize_options(options: ReadOptions) -> ReadOptions:
@@ -74,6 +87,8 @@ def _normalize_options(options: ReadOptions) -> ReadOptions:
 
 
 def _read_source(source: Source, options: ReadOptions) -> Iterator[Series]:
+    if source.is_attachment:
+        raise UnusableDocumentError("the file is not a table or a meter data format")
     with source.open_stream() as stream:
         signature = stream.read(256)
     if signature.startswith(b"PAR1"):
@@ -104,6 +119,6 @@ def _read_xml(source: Source, options: ReadOptions) -> Iterator[Series]:
         return read_green_button(elements, options)
     if root_tag.endswith("_MarketDocument"):
         return read_entsoe(elements, options)
-    raise InputError(
+    raise UnusableDocumentError(
         f"XML root {root_tag[:60]!r} is neither a Green Button feed nor an ENTSO-E market document"
     )

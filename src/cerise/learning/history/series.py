@@ -17,7 +17,7 @@ class SeriesKind(enum.StrEnum):
     LOAD = "load"
     PRICE = "price"
     OTHER = "other"  # For example export, reactive energy or regional demand.
-    UNKNOWN = "unknown"  # The file states no unit.
+    UNKNOWN = "unknown"  # The file states no unit, or not whether this is a site's load.
 
 
 @dataclass(frozen=True, eq=False)

@@ -23,14 +23,17 @@ FILE_NAME = "history.sqlite3"
 CHUNK_SECONDS = 28 * 86_400
 LOCK_TIMEOUT_SECONDS = 60.0
 
-_VERSION_1_SCHEMA = (
+_SCHEMA = (
     """CREATE TABLE series (
         name TEXT PRIMARY KEY, kind TEXT NOT NULL, unit TEXT NOT NULL, region TEXT NOT NULL,
-        interval_seconds INTEGER NOT NULL, first_start INTEGER NOT NULL, "end" INTEGER NOT NULL)""",
+        interval_seconds INTEGER NOT NULL, first_start INTEGER NOT NULL, "end" INTEGER NOT NULL,
+        is_public INTEGER NOT NULL)""",
     """CREATE TABLE chunks (
         name TEXT NOT NULL, start INTEGER NOT NULL, "values" BLOB NOT NULL,
         PRIMARY KEY (name, start))""",
     duplicates.SCHEMA,
+    shapes.SCHEMA,
+    f"PRAGMA user_version = {FORMAT_VERSION}",
 )
 
 
@@ -180,32 +183,17 @@ class HistoryStore:
         if version == 0:
             connection.execute("PRAGMA page_size = 16384")
             connection.execute("PRAGMA journal_mode = WAL")
-        if version in (0, 1):
             connection.execute("BEGIN IMMEDIATE")
-            _upgrade_schema(connection)
+            # Another process may have created the tables before this transaction began.
+            if connection.execute("PRAGMA user_version").fetchone() == (0,):
+                for statement in _SCHEMA:
+                    connection.execute(statement)
             connection.execute("COMMIT")
         elif version != FORMAT_VERSION:
             raise StorageError(
                 f"{self.path}: format version {version} is not supported "
                 f"(this release reads up to version {FORMAT_VERSION}); upgrade cerise"
             )
-
-
-def _upgrade_schema(connection: sqlite3.Connection) -> None:
-    # Another process may have upgraded the file before this transaction began.
-    (version,) = connection.execute("PRAGMA user_version").fetchone()
-    if version == 0:
-        for statement in _VERSION_1_SCHEMA:
-            connection.execute(statement)
-    if version < 2:
-        connection.execute("ALTER TABLE series ADD COLUMN is_public INTEGER NOT NULL DEFAULT 0")
-        connection.execute(shapes.SCHEMA)
-        index = shapes.ShapeIndex(connection)
-        query = 'SELECT name, start, "values" FROM chunks JOIN series USING (name) WHERE kind = ?'
-        for name, start, data in connection.execute(query, (SeriesKind.LOAD.value,)):
-            template = Series(name, SeriesKind.LOAD, "", 0, 0, np.empty(0))
-            index.record_chunk(_decode_chunk(template, start, data))
-        connection.execute("PRAGMA user_version = 2")
 
 
 def _decode_summary(row: tuple[str, str, str, str, int, int, int, int]) -> SeriesSummary:

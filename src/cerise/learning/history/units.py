@@ -72,7 +72,7 @@ def is_energy_unit(unit: str) -> bool:
 
 def convert_to_rate(series: Series) -> Series:
     """Return a load as mean power in kW, and a price per MWh."""
-    if series.unit == PER_UNIT:
+    if series.unit == PER_UNIT and series.kind is SeriesKind.LOAD:
         return series
     if series.kind is SeriesKind.LOAD:
         unit, factor = "kW", _KILO_FACTORS[series.unit.removesuffix("h")]
@@ -82,6 +82,11 @@ def convert_to_rate(series: Series) -> Series:
         spelling, energy_unit = series.unit.split("/")
         currency, factor = _CURRENCIES[spelling.lower()]
         unit, factor = f"{currency}/MWh", factor * (1000 if energy_unit == "kWh" else 1)
+    elif series.unit:
+        raise InputError(
+            f"the file does not show whether series {series.name!r} is a site's load; name each "
+            "series to import with --series (`cerise data inspect` lists them)"
+        )
     else:
         raise InputError(
             f"series {series.name!r} has no unit; pass --unit (for example kW, kWh or EUR/MWh), "

@@ -2,6 +2,7 @@
 
 import csv
 import itertools
+import re
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
 
@@ -13,7 +14,7 @@ from cerise.errors import InputError
 from cerise.learning.history.formats.layout import infer_layout, is_timestamp
 from cerise.learning.history.formats.numbers import NUMBER_PATTERN
 from cerise.learning.history.formats.publishers import apply_publisher_conventions
-from cerise.learning.history.formats.source import Source
+from cerise.learning.history.formats.source import Source, UnusableDocumentError
 from cerise.learning.history.formats.table import (
     BATCH_CELL_COUNT,
     Batch,
@@ -42,11 +43,12 @@ class _Header:
 def read_csv(source: Source, first_lines: Sequence[str], options: ReadOptions) -> Iterator[Series]:
     """Yield the series of the CSV table in `source`, which begins with `first_lines`."""
     if sum(bool(line.strip()) for line in first_lines) < 2:
-        raise InputError("the file is empty, or has only a header")
+        raise UnusableDocumentError("the file is empty, or has only a header")
     candidates = filter(None, (_find_header(first_lines, separator) for separator in SEPARATORS))
     header = max(candidates, key=lambda candidate: len(candidate.cells), default=None)
     if header is None:
-        raise InputError(
+        has_readings = sum(bool(re.match(r'"?\d.*[,;\t|]', line)) for line in first_lines) > 2
+        raise (InputError if has_readings else UnusableDocumentError)(
             f"found no header followed by rows with a date in the first {MAX_HEADER_LINE_NUMBER} "
             "lines; a table needs a header row and a column of times written like "
             "2025-01-31 14:00, not as step numbers or spreadsheet serial numbers"
@@ -84,13 +86,26 @@ def _find_header(lines: Sequence[str], separator: str) -> _Header | None:
         cells = _join_unit_row(rows[position - 1][1] if position else [], cells)
         for index, name in enumerate(cells):
             if all(index < len(row) and is_timestamp(name, row[index]) for row in sample_rows[:2]):
+                if _is_metadata(name, index, sample_rows):
+                    break
                 return _Header(separator, line_number, cells, sample_rows)
     return None
+
+
+def _is_metadata(name: str, index: int, rows: list[list[str]]) -> bool:
+    """Return whether the dates in column `index` end before any of their rows has a number."""
+    for row in rows:
+        if index >= len(row) or not is_timestamp(name, row[index]):
+            return True
+        if any(map(NUMBER_PATTERN.fullmatch, row[:index] + row[index + 1 :])):
+            return False
+    return False
 
 
 def _join_unit_row(previous_cells: list[str], cells: list[str]) -> list[str]:
     """Return the headers, given that `cells` may be a row of units below a row of names."""
     is_unit_row = not cells[0] or any(parse_unit(cell.strip("[]()")) for cell in cells)
+    is_unit_row = is_unit_row and not any(is_timestamp("", cell) for cell in previous_cells)
     if not (is_unit_row and len(previous_cells) == len(cells) and all(previous_cells)):
         return cells
     return [

@@ -8,6 +8,7 @@ from cerise.config.units import format_time
 from cerise.errors import InputError
 from cerise.learning.history import options
 from cerise.learning.history.formats.buffer import ReadingBuffer, SeriesKey
+from cerise.learning.history.formats.source import UnusableDocumentError
 from cerise.learning.history.series import Series, SeriesKind, Timestamps, Values
 
 # This many equal steps in a row are a resolution, not a pattern of gaps.
@@ -31,7 +32,7 @@ def build_series(key: SeriesKey, starts: Timestamps, values: Values) -> Iterator
     if len(starts) == 0 or (is_too_coarse and key.kind is SeriesKind.OTHER):
         return
     if is_too_coarse:
-        raise InputError(
+        raise UnusableDocumentError(
             f"series {key.name!r} is too coarse: it has one value per {step_seconds / 3600:g} "
             "hours; export it at a resolution of one hour or finer"
         )
@@ -92,6 +93,15 @@ def infer_series(
             starts[is_selected],
             present_values[is_selected],
         )
+
+
+def sum_readings(
+    name: str, parts: Iterable[tuple[Timestamps, Values]]
+) -> tuple[Timestamps, Values]:
+    """Add up the registers of one meter. A register has no reading while another is active."""
+    timestamps, values = zip(*(_sort_readings(name, *part) for part in parts), strict=True)
+    distinct, indices = np.unique(np.concatenate(timestamps), return_inverse=True)
+    return distinct, np.bincount(indices, np.concatenate(values)).astype(np.float64)
 
 
 def limit_gaps(series_list: Iterable[Series]) -> Iterator[Series]:

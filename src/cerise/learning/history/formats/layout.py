@@ -5,16 +5,25 @@ from collections.abc import Sequence
 from dataclasses import dataclass, replace
 
 from cerise.errors import InputError
-from cerise.learning.history.formats.numbers import MISSING_MARKERS, NUMBER_PATTERN
+from cerise.learning.history.formats.numbers import CURRENCY_SIGNS, MISSING_MARKERS, NUMBER_PATTERN
+from cerise.learning.history.formats.quantities import (
+    classify_columns,
+    parse_label,
+    parse_register,
+    split_words,
+)
+from cerise.learning.history.formats.source import UnusableDocumentError
 from cerise.learning.history.formats.timestamps import (
     TIME_OF_DAY_PATTERN,
     TIMESTAMP_PATTERN,
     UNIX_TIME_PATTERN,
 )
 from cerise.learning.history.options import ReadOptions
-from cerise.learning.history.units import parse_unit, split_header
+from cerise.learning.history.series import SeriesKind
+from cerise.learning.history.units import classify_unit, parse_unit, split_header
 
 _END_WORDS = {"end", "ending", "to", "until", "bis", "ende", "settlementdate"}
+_START_WORDS = {"from", "von"}
 _TIME_WORDS = {
     "time",
     "timestamp",
@@ -31,6 +40,10 @@ _SITE_HEADER = re.compile(
     r"(site|meter|series|nmi|mpan|customer|zähler|standort)( ?(id|name|number|nummer))?"
 )
 _ZONE_HEADER = re.compile(r"region ?(id)?|(bidding )?zone|area|name")
+_REGISTER_HEADER = re.compile(r".*(register|channel|suffix|obis|zählwerk).*")
+# Money, a percentage, or an identifier.
+_ATTRIBUTE_CELL = re.compile(rf"[{CURRENCY_SIGNS}%]|^\d{{12,}}$")
+_HOURS_PER_DAY = 24
 _COUNTER_HEADER = re.compile(r"|index|row|step|id|unnamed 0|index level 0")
 
 
@@ -44,6 +57,10 @@ class ValueColumn:
     is_excluded: bool = False
     # Whether the header is a publisher's, as opposed to one that a user added to its file.
     is_public: bool = False
+    # What the table shows the column to be, unless its unit or `--series` says otherwise.
+    inferred_kind: SeriesKind = SeriesKind.LOAD
+    # Set if the column is one of several tariff registers that add up to the series `label`.
+    register: str = ""
 
 
 @dataclass(frozen=True)
@@ -60,7 +77,10 @@ class Layout:
     name_indices: tuple[int, ...] = ()
     region_index: int | None = None
     unit_index: int | None = None
+    register_index: int | None = None
     is_label_in_name: bool = True
+    # Cells of the name columns, in lower case, that are left out of a name.
+    omitted_names: tuple[str, ...] = ()
     is_interval_end: bool = False
     timezone: str | None = None
     date_order: str | None = None
@@ -68,13 +88,8 @@ class Layout:
 
     def get_key_indices(self) -> list[int]:
         """Return the columns that tell one series' rows from another's."""
-        indices = (*self.name_indices, self.region_index, self.unit_index)
+        indices = (*self.name_indices, self.region_index, self.unit_index, self.register_index)
         return [index for index in indices if index is not None]
-
-
-def split_words(header: str) -> list[str]:
-    """Return the lower-case words of `header`, which may be in snake case or camel case."""
-    return re.findall(r"[^\W_]+", re.sub(r"(?<=[a-z])(?=[A-Z])", " ", header).lower())
 
 
 def is_number_or_missing(cell: str) -> bool:
@@ -97,16 +112,24 @@ def infer_layout(
 ) -> Layout:
     """Return the layout of a tidy table from its headers and first rows."""
     names = [" ".join(split_words(header)) for header in headers]
+    if sum(bool(re.search(r"\b\d\d?:[0-5]\d\b", header)) for header in headers) >= _HOURS_PER_DAY:
+        raise InputError(
+            "the table has one row per day and one column per time of day; export it, or unpivot "
+            "it, with one row per interval"
+        )
+    register_index = _find_register_column(names, sample_rows)
     site_indices = _find_columns(names, _SITE_HEADER)
     if options.name_column is not None:
         pattern = re.compile(re.escape(" ".join(split_words(options.name_column))))
-        site_indices = _find_columns(names, pattern)
-        if not site_indices:
+        named_indices = _find_columns(names, pattern)
+        if not named_indices:
             raise InputError(f"name_column={options.name_column!r} is not a column of the file")
+        if named_indices != [register_index]:
+            site_indices = named_indices
     time_samples: dict[int, str] = {}
     value_indices, text_indices = [], []
     for index, header in enumerate(headers):
-        cells = [row[index] for row in sample_rows if index < len(row) and row[index]]
+        cells = _list_cells(sample_rows, index)
         if cells and (is_timestamp(header, cells[0]) or TIME_OF_DAY_PATTERN.fullmatch(cells[0])):
             time_samples[index] = cells[0]
         elif 2 * sum(map(is_number_or_missing, cells)) < len(cells):
@@ -121,17 +144,21 @@ def infer_layout(
         if not _COUNTER_HEADER.fullmatch(names[index])
     )
     if not value_columns:
-        raise InputError("no column holds numbers; expected a time column and a column of readings")
+        raise UnusableDocumentError(
+            "no column holds numbers; expected a time column and a column of readings"
+        )
     time_indices = _choose_time_columns(headers, time_samples)
     time_words = [word for index in time_indices for word in split_words(headers[index])]
     name_indices = tuple((site_indices or zone_indices)[:1])
     layout = Layout(
         headers,
         time_indices,
-        value_columns,
+        _infer_kinds(value_columns, sample_rows, bool(site_indices)),
         name_indices,
+        register_index=register_index,
         is_label_in_name=not name_indices or len(value_columns) > 1,
-        is_interval_end=not _END_WORDS.isdisjoint(time_words),
+        is_interval_end=not _END_WORDS.isdisjoint(time_words)
+        and _START_WORDS.isdisjoint(time_words[-3:]),
         timezone=_find_header_timezone(" ".join(headers[index] for index in time_indices)),
     )
     for index in text_indices:
@@ -140,6 +167,46 @@ def infer_layout(
         elif names[index] in ("unit", "units", "uom", "einheit"):
             layout = replace(layout, unit_index=index)
     return layout
+
+
+def _list_cells(sample_rows: Sequence[Sequence[str]], index: int) -> list[str]:
+    return [row[index] for row in sample_rows if index < len(row) and row[index]]
+
+
+def _find_register_column(names: Sequence[str], sample_rows: Sequence[Sequence[str]]) -> int | None:
+    """Return the column that says what each row measures, such as `Import Night` or `Export`."""
+    candidates = []
+    for index, name in enumerate(names):
+        cells = _list_cells(sample_rows, index)
+        parse_cell = parse_register if _REGISTER_HEADER.fullmatch(name) else parse_label
+        is_name = _SITE_HEADER.fullmatch(name) or _ZONE_HEADER.fullmatch(name)
+        if is_name or not all(parse_cell(cell).is_generic for cell in cells):
+            continue
+        if labels := [label for label in map(parse_cell, cells) if label.is_register]:
+            is_only_tariff = labels[0].classes.isdisjoint({"consumption", "other_quantity"})
+            candidates.append((is_only_tariff, -len(set(cells)), index))
+    return min(candidates)[2] if candidates else None
+
+
+def _infer_kinds(
+    columns: tuple[ValueColumn, ...], sample_rows: Sequence[Sequence[str]], has_site_column: bool
+) -> tuple[ValueColumn, ...]:
+    result = {column.index: column for column in columns}
+    candidates = []
+    for column in columns:
+        cells = _list_cells(sample_rows, column.index)
+        if cells and all(map(_ATTRIBUTE_CELL.search, cells)):
+            result[column.index] = replace(column, inferred_kind=SeriesKind.OTHER)
+        elif classify_unit(column.unit) in (SeriesKind.LOAD, SeriesKind.UNKNOWN):
+            candidates.append(column)
+    kinds, register_positions = classify_columns(
+        [(column.label, column.unit) for column in candidates], has_site_column
+    )
+    for column, kind in zip(candidates, kinds, strict=True):
+        result[column.index] = replace(column, inferred_kind=kind)
+    for column in (candidates[position] for position in register_positions):
+        result[column.index] = replace(column, label="consumption", register=column.label)
+    return tuple(result.values())
 
 
 def _find_columns(names: Sequence[str], pattern: re.Pattern[str]) -> list[int]:

@@ -38,12 +38,13 @@ def _read_days(
 ) -> Iterator[tuple[SeriesKey, Timestamps, Values]]:
     key = None
     day: tuple[SeriesKey, Timestamps, Values] | None = None
-    record_type = ""
+    record_type, has_header = "", False
     reader = csv.reader(lines, delimiter=separator, skipinitialspace=True)
     for row in reader:
         if not any(row):
             continue
         record_type = row[0].strip()
+        has_header |= record_type == "100"
         # A day is complete only after the 400 records that qualify it.
         if day is not None and record_type != "400":
             yield day
@@ -70,8 +71,11 @@ def _read_days(
             raise InputError(
                 f"line {reader.line_num} is not a valid NEM12 record, or is out of order"
             ) from None
-    if record_type != "900":
+    # Retailers' portals omit both the 100 and the 900 record.
+    if has_header and record_type != "900":
         raise InputError("the file does not end with a 900 record, so it may be truncated")
+    if day is not None:
+        yield day
 
 
 def _parse_channel(row: list[str]) -> SeriesKey:

@@ -12,6 +12,7 @@ from cerise.learning.history.series import Timestamps, Values
 
 MISSING_MARKERS = ("", "-", "\u2013", "n/a", "n/e", "na", "#n/a", "nan", "null", "none")
 NUMBER_PATTERN = re.compile(r"[-+\u2212]?[.,]?\d[\d.,'\u2019 ]*(?:[eE][-+]?\d+)?")
+CURRENCY_SIGNS = "€$£"
 _MARKS = {"point": (".", ","), "comma": (",", ".")}  # Decimal mark and group separator.
 
 
@@ -96,7 +97,7 @@ def _convert_plain_numbers(texts: pa.Array, decimal: str) -> pa.Array:
 
 def _clean_texts(column: pa.Array) -> pa.Array:
     """Return `column` trimmed, in lower case and in ASCII, with null for a missing value."""
-    texts = pc.utf8_lower(pc.utf8_trim_whitespace(column))
+    texts = pc.utf8_lower(pc.utf8_trim_whitespace(pc.utf8_trim(column, CURRENCY_SIGNS + " ")))
     if not pc.all(pc.string_is_ascii(texts)).as_py():
         for pattern, replacement in (("\u2212", "-"), ("\u2019", "'"), (r"\pZ", " ")):
             texts = pc.replace_substring_regex(texts, pattern, replacement)

@@ -4,6 +4,7 @@ from collections.abc import Iterator
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.parquet
 
 from cerise.errors import InputError
@@ -44,7 +45,7 @@ def _read_series(file: pa.parquet.ParquetFile, options: ReadOptions) -> Iterator
     sample = next(file.iter_batches(SAMPLE_ROW_COUNT), None)
     if sample is None:
         return
-    cells = [column.cast(pa.string()).to_pylist() for column in sample.columns]
+    cells = [_decode_column(column).cast(pa.string()).to_pylist() for column in sample.columns]
     sample_rows = [[clean_text(cell) for cell in row] for row in zip(*cells, strict=True)]
     headers = [clean_text(name) for name in sample.schema.names]
     layout = apply_publisher_conventions(infer_layout(headers, sample_rows, options))
@@ -62,5 +63,9 @@ def _read_batches(file: pa.parquet.ParquetFile, indices: list[int]) -> Iterator[
 def _decode_column(column: pa.Array) -> pa.Array:
     if pa.types.is_dictionary(column.type):
         column = column.dictionary_decode()
+    if pa.types.is_timestamp(column.type) and column.type.tz:
+        # The values are UTC. Formatting them in their zone would read the host's zone files.
+        texts = column.cast(pa.timestamp(column.type.unit)).cast(pa.string())
+        return pc.binary_join_element_wise(texts, "Z", "")
     is_text = pa.types.is_large_string(column.type) or pa.types.is_string_view(column.type)
     return column.cast(pa.string()) if is_text else column

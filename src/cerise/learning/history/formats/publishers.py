@@ -3,7 +3,8 @@
 import re
 from dataclasses import replace
 
-from cerise.learning.history.formats.layout import Layout, ValueColumn, split_words
+from cerise.learning.history.formats.layout import Layout, ValueColumn
+from cerise.learning.history.formats.quantities import split_words
 
 # The National Electricity Market keeps UTC+10 all year.
 NEM_OFFSET_HOURS = 10
@@ -21,6 +22,7 @@ _SMARD_FIRST_HEADERS = {
     "date": "point",
     "start date": "point",
 }
+_ENTSOE_AREA = re.compile(r"\b(BZN|CTY|CTA|MBA|SCA)\|", re.IGNORECASE)
 _ENTSOE_TIMEZONES = {"utc": "UTC", "cet": "CET", "eet": "EET", "wet": "WET"}
 
 
@@ -32,8 +34,12 @@ def apply_publisher_conventions(layout: Layout) -> Layout:
         return _apply_aemo(layout, names)
     if time_name in _SMARD_FIRST_HEADERS and any(map(_SMARD_HEADER.fullmatch, layout.headers)):
         return _apply_smard(layout, _SMARD_FIRST_HEADERS[time_name])
-    if (match := re.match(r"mtu (\w+)", time_name)) and match[1] in _ENTSOE_TIMEZONES:
-        return _apply_entsoe(layout, names, _ENTSOE_TIMEZONES[match[1]])
+    first_word, zone_word, *_ = (*time_name.split(), "", "")
+    if (first_word == "mtu" and zone_word in _ENTSOE_TIMEZONES) or any(
+        _ENTSOE_AREA.search(header) or header.lower().startswith("actual total load [mw] - ")
+        for header in layout.headers
+    ):
+        return _apply_entsoe(layout, names, _ENTSOE_TIMEZONES.get(zone_word, layout.timezone))
     return layout
 
 
@@ -68,7 +74,7 @@ def _apply_smard(layout: Layout, default_decimal: str) -> Layout:
     )
 
 
-def _apply_entsoe(layout: Layout, names: list[str], timezone: str) -> Layout:
+def _apply_entsoe(layout: Layout, names: list[str], timezone: str | None) -> Layout:
     # The older export names the bidding zone in a header, and the newer one in every row.
     zone_headers = [header for header in layout.headers if header.upper().startswith("BZN|")]
     columns = tuple(
@@ -88,4 +94,6 @@ def _apply_entsoe(layout: Layout, names: list[str], timezone: str) -> Layout:
         is_label_in_name="area" not in names or len(columns) > 1,
         timezone=timezone,
         date_order="dmy",
+        # These mark the main auction, which the older export does not label.
+        omitted_names=("without sequence", "sequence 1", "sequence sequence 1"),
     )

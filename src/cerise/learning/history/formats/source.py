@@ -3,6 +3,7 @@
 import functools
 import gzip
 import io
+import re
 import zipfile
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
@@ -15,6 +16,12 @@ from cerise.learning.history.options import (
     MAX_FILE_BYTES,
     MAX_LINE_BYTES,
 )
+
+_DOCUMENT_SUFFIX = re.compile(r"\.(x?html?|pdf|docx?|rtf|md|xslt?|xsd|css|js|png|jpe?g|gif|svg|db)")
+
+
+class UnusableDocumentError(InputError):
+    """A document holds no interval readings. In an archive, it is left out."""
 
 
 class _LimitedStream(io.RawIOBase):
@@ -43,6 +50,11 @@ class Source:
     path: Path
     member_name: str
     open_raw: Callable[[], IO[bytes] | gzip.GzipFile]
+
+    @property
+    def is_attachment(self) -> bool:
+        """Whether this is an archive member for people to view, such as a web page or an image."""
+        return bool(_DOCUMENT_SUFFIX.fullmatch(Path(self.member_name).suffix.lower()))
 
     def open_stream(self, max_bytes: int = MAX_FILE_BYTES) -> io.BufferedReader:
         """Return the decompressed bytes. Reading past `max_bytes` raises InputError."""

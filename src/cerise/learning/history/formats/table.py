@@ -12,12 +12,13 @@ import pyarrow.compute as pc
 
 from cerise.errors import InputError
 from cerise.learning.history.formats.buffer import ReadingBuffer, SeriesKey
-from cerise.learning.history.formats.grid import infer_series
+from cerise.learning.history.formats.grid import infer_series, sum_readings
 from cerise.learning.history.formats.layout import Layout, ValueColumn
 from cerise.learning.history.formats.numbers import NumberParser
+from cerise.learning.history.formats.quantities import parse_label, parse_register
 from cerise.learning.history.formats.timestamps import parse_timestamps
 from cerise.learning.history.options import MAX_SERIES_COUNT, MAX_TIMESTAMP_COUNT, ReadOptions
-from cerise.learning.history.series import Series, SeriesKind, Timestamps
+from cerise.learning.history.series import Series, SeriesKind, Timestamps, Values
 from cerise.learning.history.units import classify_unit, parse_unit
 
 # Cells that are converted and grouped at once. It bounds memory and the number of extents.
@@ -46,8 +47,10 @@ def clean_text(text: str | None) -> str:
 
 def read_table(layout: Layout, batches: Iterable[Batch], options: ReadOptions) -> Iterator[Series]:
     """Yield the series of a table. Each distinct timestamp is parsed once, after the last row."""
-    labels = Counter((column.label, column.unit) for column in layout.value_columns)
-    for (label, _), count in labels.items():
+    labels = Counter(
+        (column.label, column.unit, column.register) for column in _list_needed(layout, options)
+    )
+    for (label, *_), count in labels.items():
         if count > 1:
             raise InputError(f"{count} columns are named {label!r}; give each its own name")
     timestamp_table = _TimestampTable(layout)
@@ -64,10 +67,52 @@ def read_table(layout: Layout, batches: Iterable[Batch], options: ReadOptions) -
         is_interval_end = (
             options.timestamps == "end" if options.timestamps else layout.is_interval_end
         )
+        keys_by_series: dict[SeriesKey, list[SeriesKey]] = {}
         for key in buffer.get_keys():
-            indices, values = buffer.read_readings(key)
-            timestamps = parsed.resolve_rows(key.name, indices, values)
-            yield from infer_series(key, timestamps, values, is_interval_end=is_interval_end)
+            keys_by_series.setdefault(key._replace(channel=""), []).append(key)
+        for key, register_keys in keys_by_series.items():
+            try:
+                registers = {}
+                for register_key in register_keys:
+                    indices, values = buffer.read_readings(register_key)
+                    times = parsed.resolve_rows(key.name, indices, values, options.repeated_hour)
+                    registers[register_key.channel] = times, values
+                readings = _join_registers(key.name, registers)
+                yield from infer_series(key, *readings, is_interval_end=is_interval_end)
+            except InputError:
+                if key.kind is not SeriesKind.OTHER:
+                    raise
+
+
+def _list_needed(layout: Layout, options: ReadOptions) -> list[ValueColumn]:
+    """Return the columns that may be stored. An error in another one does not fail the file."""
+    return [
+        column
+        for column in layout.value_columns
+        if (kind := classify_unit(column.unit or options.unit or "")) is not SeriesKind.OTHER
+        and (
+            kind is SeriesKind.PRICE
+            or column.inferred_kind is not SeriesKind.OTHER
+            or any(name.endswith(column.label) for name in options.series_names)
+        )
+    ] or list(layout.value_columns)
+
+
+def _join_registers(
+    name: str, registers: dict[str, tuple[Timestamps, Values]]
+) -> tuple[Timestamps, Values]:
+    """Return a meter's consumption from its registers. Only tariff registers may share a time."""
+    if len(registers) == 1:
+        return next(iter(registers.values()))
+    parts = {
+        register: readings
+        for register, readings in registers.items()
+        if "total" not in parse_register(register).classes
+    } or registers
+    if all("tariff" in parse_register(register).classes for register in parts):
+        return sum_readings(name, parts.values())
+    timestamps, values = zip(*parts.values(), strict=True)
+    return np.concatenate(timestamps), np.concatenate(values)
 
 
 class _TimestampTable:
@@ -130,15 +175,16 @@ def _add_batch(
     key_cache: dict[tuple[str, ...], list[SeriesKey]],
     options: ReadOptions,
 ) -> None:
+    needed_indices = dict.fromkeys(column.index for column in _list_needed(layout, options))
     timestamp_indices = timestamp_table.index_rows(batch)
     if (timestamp_indices < 0).any():
-        _require_empty_rows(layout, batch, timestamp_indices == _NO_TIMESTAMP)
+        _require_empty_rows(needed_indices, batch, timestamp_indices == _NO_TIMESTAMP)
         rows = np.flatnonzero(timestamp_indices >= 0)
         if len(rows) == 0:
             return
         columns = {index: column.take(rows) for index, column in batch.columns.items()}
         batch, timestamp_indices = Batch(columns, batch.line_numbers[rows]), timestamp_indices[rows]
-    number_parser.infer_decimal(batch.columns[column.index] for column in layout.value_columns)
+    number_parser.infer_decimal(batch.columns[index] for index in needed_indices)
     codes, first_rows, cells = _encode_rows(batch, layout.get_key_indices())
     # NumPy sorts 16-bit keys by radix, several times faster than wider ones.
     order = np.argsort(codes.astype(np.min_scalar_type(len(first_rows))), kind="stable")
@@ -154,17 +200,22 @@ def _add_batch(
                 raise InputError(f"the file has more than {MAX_SERIES_COUNT} series; split it")
         groups.append((key_cache[row_cells], timestamp_indices[start:end], slice(start, end)))
     for position, column in enumerate(layout.value_columns):
-        values = number_parser.parse_column(
-            layout.headers[column.index], batch.columns[column.index], batch.line_numbers
-        )[order]
+        try:
+            values = number_parser.parse_column(
+                layout.headers[column.index], batch.columns[column.index], batch.line_numbers
+            )[order]
+        except InputError:
+            if column.index in needed_indices:
+                raise
+            continue
         for keys, timestamps, rows_slice in groups:
             buffer.add_readings(keys[position], timestamps, values[rows_slice])
 
 
-def _require_empty_rows(layout: Layout, batch: Batch, is_selected: pa.Array) -> None:
+def _require_empty_rows(column_indices: Iterable[int], batch: Batch, is_selected: pa.Array) -> None:
     rows = np.flatnonzero(is_selected)
-    for column in layout.value_columns:
-        texts = pc.utf8_trim_whitespace(batch.columns[column.index].take(rows).cast(pa.string()))
+    for column_index in column_indices:
+        texts = pc.utf8_trim_whitespace(batch.columns[column_index].take(rows).cast(pa.string()))
         index = pc.index(pc.not_equal(texts, ""), True).as_py()
         if index >= 0:
             raise InputError(
@@ -188,18 +239,36 @@ def _build_keys(
 def _build_key(
     layout: Layout, column: ValueColumn, cells: dict[int, str], options: ReadOptions
 ) -> SeriesKey:
-    parts = [cells[index] for index in layout.name_indices]
+    parts = [cells[i] for i in layout.name_indices if cells[i].lower() not in layout.omitted_names]
+    inferred_kind = column.inferred_kind
+    if any(
+        each.is_generic and "other_quantity" in each.classes for each in map(parse_label, parts)
+    ):
+        inferred_kind = SeriesKind.OTHER
     if layout.is_label_in_name:
         parts.append(column.label)
+    register = "" if layout.register_index is None else cells[layout.register_index]
+    label = parse_register(register)
+    if "other_quantity" in label.classes or not label.is_generic:
+        parts.append(register)
+        if inferred_kind is SeriesKind.LOAD:
+            is_other = "other_quantity" in label.classes
+            inferred_kind = SeriesKind.OTHER if is_other else SeriesKind.UNKNOWN
     unit = column.unit
     if not unit and layout.unit_index is not None:
         unit = parse_unit(cells[layout.unit_index]) or cells[layout.unit_index]
     unit = unit or options.unit or ""
+    name = " ".join(filter(None, parts))
+    kind = SeriesKind.OTHER if column.is_excluded else classify_unit(unit)
+    is_inferred = name not in options.series_names and inferred_kind is not SeriesKind.LOAD
+    if is_inferred and kind in (SeriesKind.LOAD, SeriesKind.UNKNOWN):
+        kind = inferred_kind
     return SeriesKey(
-        " ".join(filter(None, parts)),
-        SeriesKind.OTHER if column.is_excluded else classify_unit(unit),
+        name,
+        kind,
         unit,
         60 * (options.interval_minutes or 0),
         "" if layout.region_index is None else cells[layout.region_index],
+        channel=column.register or register,
         is_public=column.is_public,
     )

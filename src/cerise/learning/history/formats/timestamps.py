@@ -7,10 +7,10 @@ from dataclasses import dataclass
 from datetime import date
 
 import numpy as np
-import pyarrow as pa
-import pyarrow.compute as pc
 
 from cerise.errors import InputError
+from cerise.learning.history.formats.source import UnusableDocumentError
+from cerise.learning.history.formats.timezones import convert_to_utc
 from cerise.learning.history.series import Timestamps, Values
 
 _MONTH_NUMBERS = {
@@ -40,11 +40,12 @@ _DATE = (
 )
 _TIME = r"\d\d?:\d\d(?::\d\d(?:[.,]0+)?)?(?: ?[AP]M)?|(?<=T)\d{4}(?:\d\d)?"
 _ZONE = rf"(?:UTC|GMT)?[-+]\d\d?(?::?\d\d)?|{'|'.join(_ZONE_OFFSETS)}"
-# ENTSO-E writes an interval as "start - end".
-_SUFFIX = rf" ?\(?({_ZONE})?\)?(?: - .*)?"
+# An interval may be written as "start - end" or "start to end".
+_SUFFIX = rf" ?\(?({_ZONE})?\)?(?:(?: (?:-|to|bis|until) | ?[\u2013~] ?|/(?=\d{{4}}-)).*)?"
 TIMESTAMP_PATTERN = re.compile(rf"({_DATE})(?:(?:T|,? )({_TIME}))?{_SUFFIX}", re.IGNORECASE)
 TIME_OF_DAY_PATTERN = re.compile(rf"(?:{_TIME}){_SUFFIX}", re.IGNORECASE)
 UNIX_TIME_PATTERN = re.compile(r"\d{9,10}|\d{10}000")
+_CLOCK_RANGE = re.compile(r"(.*[ T](\d\d?):(\d\d)) ?-(\d\d?):(\d\d)")
 _UNIX_EPOCH_ORDINAL = date(1970, 1, 1).toordinal()
 
 
@@ -61,7 +62,9 @@ class ParsedTimestamps:
     latest: Timestamps
     timezone: str | None
 
-    def resolve_rows(self, name: str, indices: Timestamps, values: Values) -> Timestamps:
+    def resolve_rows(
+        self, name: str, indices: Timestamps, values: Values, repeated_hour: str | None
+    ) -> Timestamps:
         """Return the Unix times of one series' rows, given their `indices` in file order."""
         result = self.earliest[indices]
         rows_by_time: dict[int, list[int]] = {}
@@ -78,11 +81,14 @@ class ParsedTimestamps:
                     "clocks went forward; if the file ignores daylight saving time, pass a fixed "
                     "offset such as --timezone +01:00"
                 )
+            if len(rows) == 1 and repeated_hour is not None:
+                result[rows] = earliest if repeated_hour == "first" else self.latest[index]
+                continue
             if len(rows) != 2:
                 raise InputError(
                     f"time {self.texts[index]!r} is ambiguous: it occurs twice in {self.timezone}, "
                     f"but series {name!r} has {len(rows)} row(s) for it; add the UTC offset to "
-                    "those rows, or remove them"
+                    "those rows, or pass --repeated-hour first if the file lists that hour once"
                 )
             result[rows[0 if is_descending else 1]] = self.latest[index]
         return result
@@ -93,7 +99,7 @@ def parse_timestamps(
 ) -> ParsedTimestamps:
     """Parse the keys of `line_numbers`. `timezone` applies to those without a UTC offset."""
     texts = list(line_numbers)
-    parts = [_split_timestamp(text, line_numbers[text]) for text in texts]
+    parts = list(map(_split_timestamp, _remove_range_ends(texts), line_numbers.values()))
     dates = {date_text for date_text, _, _ in parts}
     date_order = date_order or _infer_date_order(dates)
     midnights = {date_text: _parse_date(date_text, date_order) for date_text in dates}
@@ -112,34 +118,32 @@ def parse_timestamps(
                 f"time {texts[local_indices[0]]!r} has no UTC offset, so its time zone is "
                 "ambiguous; pass --timezone (for example Europe/Berlin, UTC or +10:00)"
             )
-        local_seconds = seconds[local_indices]
-        earliest[local_indices] = _convert_to_utc(local_seconds, timezone, "earliest", "latest")
-        latest[local_indices] = _convert_to_utc(local_seconds, timezone, "latest", "earliest")
+        earliest[local_indices], latest[local_indices] = convert_to_utc(
+            seconds[local_indices], timezone
+        )
     return ParsedTimestamps(texts, earliest, latest, timezone)
 
 
 def _require_time_of_day(seconds: Timestamps) -> None:
     if len(seconds) > 1 and not (seconds % 86_400).any():
-        raise InputError(
+        raise UnusableDocumentError(
             "the file is too coarse: it has at most one row per day; export it at a resolution "
             "of one hour or finer"
         )
 
 
-def _convert_to_utc(seconds: Timestamps, timezone: str, repeated: str, skipped: str) -> Timestamps:
-    try:
-        converted = pc.assume_timezone(
-            pa.array(seconds, pa.timestamp("s")),
-            timezone,
-            ambiguous=repeated,
-            nonexistent=skipped,
-        )
-    except pa.ArrowInvalid:
-        raise InputError(
-            f"timezone={timezone!r} is unknown; use a name such as Europe/Berlin, or an offset "
-            "such as +10:00"
-        ) from None
-    return np.asarray(converted.cast(pa.int64()), np.int64)
+def _remove_range_ends(texts: list[str]) -> list[str]:
+    """Return the starts if every text is a range such as `10:00-10:15`, which is no UTC offset."""
+    starts = []
+    for text in texts:
+        match = _CLOCK_RANGE.fullmatch(text)
+        if match is None:
+            return texts
+        hour, minute, end_hour, end_minute = map(int, match.groups()[1:])
+        if not 0 < (60 * (end_hour - hour) + end_minute - minute) % 1440 <= 60:
+            return texts
+        starts.append(match[1])
+    return starts if len({text[-5:] for text in texts}) > 1 else texts
 
 
 def _describe_invalid(text: str, line_number: int) -> InputError:
