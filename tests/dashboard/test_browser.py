@@ -2,40 +2,85 @@
 
 import json
 import os
+import re
 import shutil
+import signal
 import subprocess
 import sys
 import urllib.error
 import urllib.request
+from datetime import UTC, datetime, timedelta
 
 import pytest
 from selenium import webdriver
+from selenium.webdriver.common.actions.action_builder import ActionBuilder
+from selenium.webdriver.common.actions.pointer_input import PointerInput
 from selenium.webdriver.common.by import By
+from selenium.webdriver.common.keys import Keys
 
+from cerise.client import Client, ShiftRequest
 from cerise.identity.tokens import TokenRole
-from tests.support.clusters import issue_test_token, run_cerise, wait_until
+from tests.support.clusters import (
+    format_topology,
+    issue_test_token,
+    run_cerise,
+    run_cluster,
+    wait_until,
+)
 from tests.support.recovery import recover_north_from_backup
+
+SETTINGS = """
+[[line]]
+name = "spare"
+regions = ["central", "south"]
+limit_mw = 1000
+[training]
+enabled = false
+"""
 
 
 @pytest.fixture(scope="module")
-def url(cluster):
+def cluster(tmp_path_factory):
+    with run_cluster(
+        tmp_path_factory.mktemp("cluster"), format_topology(settings=SETTINGS)
+    ) as each:
+        yield each
+
+
+@pytest.fixture(scope="module")
+def server(cluster):
     arguments = ["dashboard", "--cluster", str(cluster.path), "--port", "0", "--format", "json"]
     with subprocess.Popen(
         [sys.executable, "-m", "cerise", *arguments], stdout=subprocess.PIPE
     ) as process:
         try:
-            yield json.loads(process.stdout.readline())["url"]
+            yield process
         finally:
-            process.terminate()
+            process.kill()
 
 
-@pytest.fixture
-def browser():
+@pytest.fixture(scope="module")
+def url(server):
+    return json.loads(server.stdout.readline())["url"]
+
+
+def start_firefox():
+    browser_path = shutil.which("firefox-esr") or shutil.which("firefox")
+    driver_path = shutil.which("geckodriver")
+    if browser_path is None or driver_path is None:
+        pytest.skip("firefox and geckodriver are not on PATH")
+    options = webdriver.FirefoxOptions()
+    options.binary_location, options.enable_bidi = browser_path, True
+    options.add_argument("-headless")
+    return webdriver.Firefox(options, webdriver.FirefoxService(driver_path))
+
+
+def start_chromium():
     browser_path, driver_path = shutil.which("chromium"), shutil.which("chromedriver")
     if browser_path is None or driver_path is None:
         pytest.skip("chromium and chromedriver are not on PATH")
     options = webdriver.ChromeOptions()
-    options.binary_location = browser_path
+    options.binary_location, options.enable_bidi = browser_path, True
     for name in (
         "headless",
         "disable-gpu",
@@ -46,8 +91,41 @@ def browser():
         options.add_argument(f"--{name}")
     if os.geteuid() == 0:
         options.add_argument("--no-sandbox")
-    with webdriver.Chrome(options, webdriver.ChromeService(driver_path)) as driver:
+    return webdriver.Chrome(options, webdriver.ChromeService(driver_path))
+
+
+@pytest.fixture
+def browser(request):
+    with getattr(request, "param", start_chromium)() as driver:
         yield driver
+
+
+@pytest.fixture(scope="module")
+def hour(cluster):
+    """Book and limit the directions towards the north. Return the hour that times count from."""
+    hour = datetime.now(UTC).replace(minute=0, second=0, microsecond=0)
+
+    def change_line(action, line, source, start_hours, end_hours, *options):
+        start, end = ((hour + timedelta(hours=n)).isoformat() for n in (start_hours, end_hours))
+        window = ["--from", source, "--start", start, "--end", end, "--reason", "test"]
+        run_cerise("line", action, line, "--cluster", cluster.path, *window, *options)
+
+    def book_shift(source, destination, power_mw, start_hours):
+        start = hour + timedelta(hours=start_hours)
+        fields = {"power_kw": 1000 * power_mw, "start": start, "end": start + timedelta(hours=1)}
+        with Client(cluster.path, issue_test_token(cluster)) as client:
+            shift = client.request_shift(
+                ShiftRequest(source=source, destination=destination, **fields)
+            )
+        assert shift.status == "accepted"
+
+    change_line("set-limit", "north-central", "central", 4, 5, "--limit", "100MW")
+    change_line("set-limit", "central-south", "south", 0, 3, "--limit", "0MW")
+    change_line("close", "spare", "south", 5, 6)
+    book_shift("central", "north", 300, 2)
+    book_shift("central", "north", 95, 4)
+    book_shift("south", "central", 580, 30.25)
+    return hour
 
 
 def wait_for_text(browser, element_id, text):
@@ -56,7 +134,7 @@ def wait_for_text(browser, element_id, text):
 
 def log_in(browser, token):
     wait_until(browser.find_element(By.ID, "token").is_displayed)
-    browser.find_element(By.ID, "token").send_keys(token + "\n")
+    browser.find_element(By.ID, "token").send_keys(token + Keys.ENTER)
 
 
 @pytest.mark.parametrize("headers", [{}, {"authorization": "Bearer a.b.c"}])
@@ -78,6 +156,74 @@ def test_login_refuses_a_site_token_and_logout_hides_the_figures(cluster, url, b
 
     wait_until(browser.find_element(By.ID, "token").is_displayed)
     assert not browser.find_element(By.TAG_NAME, "main").is_displayed()
+
+
+@pytest.mark.parametrize("browser", [start_chromium, start_firefox], indirect=True)
+def test_figures_are_exact_and_usable_by_touch_on_a_phone(cluster, url, browser, hour):
+    browser.browsing_context.set_viewport(
+        context=browser.current_window_handle, viewport={"width": 390, "height": 800}
+    )
+    browser.get(url)
+    log_in(
+        browser,
+        run_cerise("token", "issue", "--cluster", cluster.path, "--role", "viewer").stdout.strip(),
+    )
+    wait_for_text(browser, "lines", "95 of 100 MW, 95%")
+
+    def find_figure(title):
+        return browser.find_element(By.XPATH, f"//figure[contains(., '{title}')]")
+
+    def format_period(start_hours, end_hours):
+        times = (hour + timedelta(hours=n) for n in (start_hours, end_hours))
+        return " to ".join(rf"(\w+ )?{time:%H:%M}" for time in times)
+
+    spare = find_figure("south → central (spare)")
+    wait_until(
+        lambda: re.search("580 of 1,000 MW, 58%, " + format_period(30.25, 31.25), spare.text)
+    )
+    wait_until(lambda: re.search("closed " + format_period(5, 6), spare.text))
+    wait_until(lambda: "nothing fits" in find_figure("south → central (central-south)").text)
+    wait_for_text(browser, "map", "spare")
+
+    chart = spare.find_element(By.CLASS_NAME, "chart")
+    browser.execute_script("arguments[0].scrollIntoView({block: 'center'})", chart)
+    share = (hour + timedelta(hours=30.75) - datetime.now(UTC)) / timedelta(hours=48)
+    actions = ActionBuilder(browser, mouse=PointerInput("touch", "finger"))
+    actions.pointer_action.move_to(chart, round((share - 0.5) * chart.rect["width"]), 0).click()
+    actions.perform()
+    wait_until(lambda: "420 MW free" in spare.text)
+
+    caption = spare.find_element(By.TAG_NAME, "span")
+    browser.execute_script("getSelection().selectAllChildren(arguments[0])", caption)
+    status = browser.find_element(By.ID, "status").text
+    wait_until(lambda: browser.find_element(By.ID, "status").text != status)
+    assert browser.execute_script("return String(getSelection())") == "south → central (spare)"
+    assert not browser.execute_script(
+        "return [...document.querySelectorAll('html, section')]"
+        ".filter(each => each.scrollWidth > each.clientWidth)"
+    )
+    assert (
+        browser.execute_script(
+            "return Math.min(...[...document.querySelectorAll('text')]"
+            ".map(each => each.getBoundingClientRect().height))"
+        )
+        >= 11
+    )
+
+
+def test_page_is_marked_stale_and_tells_gateways_from_replicas(cluster, server, url, browser):
+    browser.get(f"{url}#token={issue_test_token(cluster, TokenRole.VIEWER)}")
+    wait_for_text(browser, "health", "Healthy")
+
+    server.send_signal(signal.SIGSTOP)
+    cluster.kill_node("south-gateway-0")
+    wait_for_text(browser, "health", "Out of date")
+    server.send_signal(signal.SIGCONT)
+
+    wait_for_text(browser, "health", "south-gateway-0 is down")
+    wait_for_text(browser, "regions", "south up up up down")
+    cluster.start_node("south-gateway-0")
+    wait_for_text(browser, "health", "Healthy")
 
 
 def test_page_follows_a_booking_and_a_failure_and_loads_nothing_from_outside(cluster, url, browser):

@@ -17,7 +17,7 @@ from cerise.dashboard.server import Dashboard
 def command(cluster_directory: Path, port: int) -> None:
     """Serve the web dashboard on this machine until interrupted.
 
-    Log in with a token from `cerise token issue --role viewer`.
+    Log in with a token from `cerise token issue --cluster DIRECTORY --role viewer`.
     """
 
     async def serve() -> None:

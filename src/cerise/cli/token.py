@@ -31,7 +31,9 @@ from cerise.identity.tokens import (
     TokenVerifier,
     issue_token,
 )
+from cerise.protocol.codes import SITE_INDEX_BITS
 
+_MAX_TOKEN_COUNT = 100_000
 _operator_option = click.option(
     "--operator",
     "operator_name",
@@ -40,15 +42,15 @@ _operator_option = click.option(
 
 
 def _load_operator_key(
-    path: Path, alliance: Alliance, operator_name: str | None
+    path: Path, alliance: Alliance, operator_name: str | None, may_be_any: bool = False
 ) -> tuple[int, Ed25519PrivateKey]:
     operators = alliance.topology.operators
     if operator_name is not None:
         index = alliance.topology.get_operator_index(operator_name)
     elif NodeDirectory(path).signing_key_path.exists():
         index = alliance.get_node(NodeDirectory(path).load_settings().name).index
-    elif len(operators) == 1:
-        index = 0
+    elif len(operators) == 1 or may_be_any:
+        index = next(index for index, operator in enumerate(operators) if operator.active)
     else:
         names = ", ".join(operator.name for operator in operators if operator.active)
         raise InputError(f"--operator is missing; pass one of {names}")
@@ -91,6 +93,7 @@ def command() -> None:
     "--role", type=click.Choice(list(map(str, TokenRole))), default="site", show_default=True
 )
 @click.option("--site", "site_index", type=int, help="The site's number within the operator.")
+@click.option("--sites", "site_ranges", help="Many site numbers instead, such as 0-642 or 1,5-9.")
 @click.option("--region", help="The site's home region. Default: the operator's.")
 @click.option("--subject", help="Who holds the token, for audit trails.")
 @click.option("--lifetime", default="90d", show_default=True, help="At most 730d.")
@@ -100,45 +103,89 @@ def command() -> None:
     type=click.Path(dir_okay=False, path_type=Path),
     help="Write the token to this file with mode 0600, instead of printing it.",
 )
+@click.option(
+    "--output-directory",
+    type=click.Path(file_okay=False, path_type=Path),
+    help="With --sites: write each token to site-NUMBER.token in this directory.",
+)
 @format_option
 def issue_access_token(
     cluster_directory: Path,
     operator_name: str | None,
     role: str,
     site_index: int | None,
+    site_ranges: str | None,
     region: str | None,
     subject: str | None,
     lifetime: str,
     output_path: Path | None,
+    output_directory: Path | None,
 ) -> None:
     """Sign a new token. It works at once, and no node needs to be told."""
-    if role == TokenRole.SITE and site_index is None:
+    if site_ranges is not None or output_directory is not None:
+        if None in (site_ranges, output_directory) or (site_index, output_path) != (None, None):
+            raise InputError("pass --sites with --output-directory, and without --site or --output")
+    elif role == TokenRole.SITE and site_index is None:
         raise InputError("--site is missing; pass the site's number, or another --role")
-    if role != TokenRole.SITE and site_index is not None:
+    if role != TokenRole.SITE and (site_index, site_ranges) != (None, None):
         raise InputError(f"--site has no meaning with --role {role}; remove one of them")
     alliance = load_alliance(cluster_directory)
-    operator_index, key = _load_operator_key(cluster_directory, alliance, operator_name)
-    token = issue_token(
-        alliance,
-        key,
-        operator_index=operator_index,
-        role=TokenRole(role),
-        site_index=site_index or 0,
-        region_index=None if region is None else alliance.topology.get_region_index(region),
-        subject=subject,
-        lifetime_seconds=_parse_lifetime_seconds(lifetime),
+    operator_index, key = _load_operator_key(
+        cluster_directory, alliance, operator_name, may_be_any=role == TokenRole.VIEWER
     )
-    claims = _describe_principal(alliance, read_unverified_principal(token))
-    if output_path is None:
-        print_result({"token": token, **claims}, lambda: token)
+
+    def create_token(index: int, path: Path | None) -> dict[str, object]:
+        """Return the claims of a new token, which is written to `path` or else returned too."""
+        token = issue_token(
+            alliance,
+            key,
+            operator_index=operator_index,
+            role=TokenRole(role),
+            site_index=index,
+            region_index=None if region is None else alliance.topology.get_region_index(region),
+            subject=subject,
+            lifetime_seconds=_parse_lifetime_seconds(lifetime),
+        )
+        claims = _describe_principal(alliance, read_unverified_principal(token))
+        if path is None:
+            return {"token": token, **claims}
+        try:
+            if output_directory is not None:
+                output_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+            write_file_atomically(path, f"{token}\n".encode())
+        except OSError as error:
+            raise InputError(f"cannot write {path} ({error.strerror}); change --output") from None
+        return claims
+
+    if site_ranges is not None and output_directory is not None:
+        tokens = [
+            create_token(index, output_directory / f"site-{index}.token")
+            for index in _parse_site_ranges(site_ranges)
+        ]
+        print_result(
+            {"tokens": tokens}, lambda: f"Wrote {len(tokens)} tokens to {output_directory}."
+        )
         return
-    try:
-        write_file_atomically(output_path, f"{token}\n".encode())
-    except OSError as error:
-        raise InputError(
-            f"cannot write {output_path} ({error.strerror}); change --output"
-        ) from None
-    print_result(claims, lambda: f"Wrote token {claims['id']}, valid until {claims['expiry']}.")
+    claims = create_token(site_index or 0, output_path)
+    summary = f"Wrote token {claims['id']}, valid until {claims['expiry']}."
+    print_result(claims, lambda: str(claims.get("token", summary)))
+
+
+def _parse_site_ranges(text: str) -> list[int]:
+    indexes: set[int] = set()
+    for part in text.split(","):
+        match = re.fullmatch(r"\s*(\d{1,8})\s*(?:-\s*(\d{1,8})\s*)?", part)
+        numbers = range(int(match[1]), int(match[2] or match[1]) + 1) if match else range(0)
+        if (
+            not 0 < len(numbers) <= _MAX_TOKEN_COUNT - len(indexes)
+            or numbers[-1] >> SITE_INDEX_BITS
+        ):
+            raise InputError(
+                f"--sites has the invalid part {part!r}; use ranges such as 0-642, with at most "
+                f"{_MAX_TOKEN_COUNT} numbers below {1 << SITE_INDEX_BITS}"
+            )
+        indexes.update(numbers)
+    return sorted(indexes)
 
 
 def _parse_lifetime_seconds(text: str) -> float:

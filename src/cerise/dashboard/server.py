@@ -11,6 +11,7 @@ from pathlib import Path
 import msgspec
 
 from cerise.config.alliance import LOOPBACK_HOST, load_alliance
+from cerise.dashboard.nodes import NodeProber
 from cerise.dashboard.state import StateReader
 from cerise.errors import AuthorizationError, UnavailableError
 from cerise.identity.principal import TokenRole
@@ -31,7 +32,7 @@ _FILES = {
     "/style.css": ("style.css", "text/css"),
     **{
         f"/{name}.js": (f"{name}.js", "text/javascript")
-        for name in ("main", "elements", "lines", "service", "training")
+        for name in ("main", "elements", "loads", "lines", "map", "health", "service", "training")
     },
 }
 
@@ -50,6 +51,7 @@ class Dashboard:
         self._port = port
         self._alliance = load_alliance(directory)
         self._verifier = TokenVerifier(self._alliance)
+        self._prober = NodeProber(self._alliance)
         self._readers: dict[str, StateReader] = {}
         self._reader_revision = self._alliance.revision
 
@@ -93,7 +95,7 @@ class Dashboard:
             self._reader_revision = alliance.revision
             await self._close_readers(0)
         token = request.principal
-        reader = self._readers.pop(token, None) or StateReader(self._directory, token)
+        reader = self._readers.pop(token, None) or StateReader(self._directory, token, self._prober)
         self._readers[token] = reader
         await self._close_readers(_MAX_READER_COUNT)
         return Response(msgspec.json.encode(await reader.read_state()), headers=_HEADERS)

@@ -1,6 +1,8 @@
 """Reads what the dashboard shows, with the token of the person who looks at it."""
 
 import asyncio
+import contextlib
+import itertools
 import time
 from collections.abc import Awaitable
 from pathlib import Path
@@ -10,16 +12,19 @@ import msgspec
 
 from cerise.client import AsyncClient
 from cerise.config.alliance import Node, Role
+from cerise.dashboard.nodes import NodeProber, NodeState
 from cerise.errors import UnavailableError
 from cerise.identity.tls import create_site_context, get_server_name
+from cerise.protocol.codes import HORIZON_INTERVAL_COUNT, INTERVAL_MS
 from cerise.protocol.health import LATENCY_BOUNDS_SECONDS, RegionHealth
-from cerise.protocol.lines import LineListing
+from cerise.protocol.lines import LineStatus
 from cerise.rounds.distribution.protocol import SITES_PATH
 from cerise.rounds.records import RoundReport
 from cerise.transport.http.client import HttpsConnection
 
-SHOWN_INTERVAL_COUNT = 72
+_SHOWN_INTERVAL_COUNT = HORIZON_INTERVAL_COUNT + 1
 _TIMEOUT_SECONDS = 1.0
+_ROUNDS_TARGET = "/v1/rounds?limit=8"
 _MAX_DOCUMENT_BYTES = 1 << 20
 
 Result = TypeVar("Result")
@@ -34,6 +39,34 @@ class SiteCounts(msgspec.Struct, frozen=True):
     silent_site_count: int
 
 
+class Period(msgspec.Struct, frozen=True):
+    """Consecutive intervals of a line direction with equal values."""
+
+    start_ms: int
+    end_ms: int
+    limit_kw: int
+    reserved_kw: int
+    free_kw: int
+    closed: bool
+
+
+class DirectionView(msgspec.Struct, frozen=True):
+    """A line direction from now to the end of the booking horizon."""
+
+    line: str
+    source: str
+    unconfirmed: bool
+    periods: list[Period]
+
+
+class NodeView(msgspec.Struct, frozen=True):
+    name: str
+    role: Role
+    region_index: int
+    index: int
+    state: NodeState
+
+
 class DashboardState(msgspec.Struct, frozen=True):
     """One refresh. A part that did not answer in time is None."""
 
@@ -43,7 +76,8 @@ class DashboardState(msgspec.Struct, frozen=True):
     # [line name, first region, second region], also for lines whose regions do not answer.
     line_ends: list[tuple[str, str, str]]
     latency_bounds_seconds: tuple[float, ...]
-    lines: LineListing | None
+    directions: list[DirectionView]
+    nodes: list[NodeView]
     health: list[RegionHealth | None]
     is_training_enabled: bool
     rounds: RoundReport | None
@@ -57,10 +91,23 @@ async def _await_if_available(result: Awaitable[Result]) -> Result | None:
         return None
 
 
+def _describe_direction(status: LineStatus) -> DirectionView:
+    periods = []
+    for values, group in itertools.groupby(
+        status.intervals,
+        lambda each: (each.limit_kw, each.booked_kw + each.held_kw, each.free_kw, each.closed),
+    ):
+        intervals = list(group)
+        start_ms = 1000 * int(intervals[0].start.timestamp())
+        periods.append(Period(start_ms, start_ms + len(intervals) * INTERVAL_MS, *values))
+    return DirectionView(status.line, status.source, status.unconfirmed, periods)
+
+
 class StateReader:
     """Keeps one token's connections. The cluster authorizes every read."""
 
-    def __init__(self, directory: Path, token: str) -> None:
+    def __init__(self, directory: Path, token: str, prober: NodeProber) -> None:
+        self._prober = prober
         self._headers = {"authorization": f"Bearer {token}"}
         self._client = AsyncClient(directory, token, timeout_seconds=_TIMEOUT_SECONDS)
         self._alliance = self._client.alliance
@@ -76,7 +123,7 @@ class StateReader:
         operators = self._alliance.list_nodes(Role.OPERATOR)
         async with self._lock:
             lines, health, rounds, sites = await asyncio.gather(
-                _await_if_available(self._client.list_lines(interval_count=SHOWN_INTERVAL_COUNT)),
+                _await_if_available(self._client.list_lines(interval_count=_SHOWN_INTERVAL_COUNT)),
                 asyncio.gather(
                     *(_await_if_available(self._client.get_health(name)) for name in names)
                 ),
@@ -85,8 +132,12 @@ class StateReader:
                     *(self._fetch_document(node, SITES_PATH, SiteCounts) for node in operators)
                 ),
             )
+        time_ms = time.time_ns() // 1_000_000
+        nodes = await asyncio.gather(
+            *(self._describe_node(node, health) for node in self._alliance.nodes)
+        )
         return DashboardState(
-            time_ms=time.time_ns() // 1_000_000,
+            time_ms=time_ms,
             region_names=names,
             operator_names=[operator.name for operator in topology.operators],
             line_ends=[
@@ -94,7 +145,8 @@ class StateReader:
                 for line in topology.lines
             ],
             latency_bounds_seconds=LATENCY_BOUNDS_SECONDS,
-            lines=lines,
+            directions=list(map(_describe_direction, lines.lines if lines else ())),
+            nodes=nodes,
             health=health,
             is_training_enabled=bool(topology.aggregators),
             rounds=rounds,
@@ -106,14 +158,29 @@ class StateReader:
         for connection in self._connections.values():
             connection.close()
 
+    async def _describe_node(self, node: Node, health: list[RegionHealth | None]) -> NodeView:
+        state: NodeState
+        region = health[node.region_index]
+        if node.role is Role.REPLICA and region is not None:
+            state = "down" if region.replicas[node.index] is None else "up"
+        else:
+            state = await self._prober.get_state(node)
+        return NodeView(node.name, node.role, node.region_index, node.index, state)
+
     async def _read_rounds(self) -> RoundReport | None:
         if not self._alliance.topology.aggregators:
             return None
         gateways = self._alliance.list_nodes(Role.GATEWAY)
-        gateway = gateways[self._gateway_index % len(gateways)]
-        report = await self._fetch_document(gateway, "/v1/rounds?limit=8", RoundReport)
-        self._gateway_index += report is None
-        return report
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(2 * _TIMEOUT_SECONDS):
+                for _ in gateways:
+                    # Advanced first, so that the next refresh passes over a gateway that hangs.
+                    self._gateway_index += 1
+                    gateway = gateways[self._gateway_index % len(gateways)]
+                    if report := await self._fetch_document(gateway, _ROUNDS_TARGET, RoundReport):
+                        self._gateway_index -= 1
+                        return report
+        return None
 
     async def _fetch_document(
         self, node: Node, target: str, document_type: type[Result]

@@ -1,123 +1,96 @@
-// The map, and each line direction's coming hours.
+// Each line direction's coming hours, and its free capacity at a selected time.
 
-import { createChart, createLabel, createSvg, formatNumber, replaceContent } from "./elements.js";
-import { getLeader } from "./service.js";
+import { createChart, createHtml, createLabel, createSvg, formatNumber, formatTime, replaceContent } from "./elements.js";
+import { HOUR_MS, describeLoad, listDirections } from "./loads.js";
 
-const INTERVALS_PER_HOUR = 12;
-const NODE_RADIUS = 32;
-const PLOT_HEIGHT = 40;
+const INTERVAL_MS = 300_000;
+const PLOT_HEIGHT = 44;
+const [horizonInput, timeInput] = ["horizon", "time"].map((id) => document.getElementById(id));
+// Null follows the current interval.
+let selectedMs = null;
+let shownState = null;
 
-function getReservedKw(interval) {
-  return interval.booked_kw + interval.held_kw;
+function getRange() {
+  const startMs = shownState.directions[0]?.periods[0].start_ms ?? shownState.time_ms - (shownState.time_ms % INTERVAL_MS);
+  const lastMs = startMs + horizonInput.value * HOUR_MS;
+  return { startMs, endMs: lastMs + INTERVAL_MS, timeMs: Math.min(Math.max(selectedMs, startMs), lastMs) };
 }
 
-function describeLoad(line, intervals) {
-  if (!line) return { ratio: 0, className: "muted", text: "unknown" };
-  const ratio = Math.max(...intervals.map((each) => getReservedKw(each) / (each.limit_kw || 1)));
-  if (line.unconfirmed) return { ratio: Math.min(ratio, 1), className: "bad", text: "unconfirmed" };
-  if (intervals.some((each) => each.pending)) return { ratio: 1, className: "bad", text: "curtailing" };
-  if (intervals.some((each) => each.closed)) return { ratio, className: "bad", text: "closed" };
-  return { ratio, className: ratio >= 0.9 ? "warning" : "load", text: `${Math.floor(100 * ratio)}%` };
+function formatPower(powerKw) {
+  return formatNumber(powerKw / 1000, 3);
 }
 
-function listDirections(state) {
-  return state.line_ends.flatMap(([name, first, second]) =>
-    [[first, second], [second, first]].map(([source, destination]) => {
-      const line = state.lines?.lines.find((each) => each.line === name && each.source === source);
-      return { name, source, destination, line };
-    }),
-  );
+function formatPeriod(period, line) {
+  const start = formatTime(period.start_ms, shownState.time_ms);
+  const isOpenEnded = period.end_ms === line.periods.at(-1).end_ms;
+  return isOpenEnded ? `from ${start}` : `${start} to ${formatTime(period.end_ms, period.start_ms)}`;
 }
 
-// A region that has lines to most others goes in the middle, and the rest on an ellipse.
-function placeRegions(state) {
-  const names = state.region_names;
-  const listNeighbors = (name) =>
-    state.line_ends.flatMap(([, first, second]) => (first === name ? [second] : second === name ? [first] : []));
-  const hub = names.length > 4 && names.find((name) => listNeighbors(name).length > 0.6 * names.length);
-  const ring = [];
-  const remaining = new Set(names.filter((name) => name !== hub));
-  while (remaining.size) {
-    // Taking the least connected neighbor first avoids most crossings.
-    const neighbors = listNeighbors(ring.at(-1)).filter((name) => remaining.has(name));
-    neighbors.sort((first, second) => listNeighbors(first).length - listNeighbors(second).length);
-    const next = neighbors[0] ?? [...remaining][0];
-    ring.push(next);
-    remaining.delete(next);
+function mergePeriods(periods) {
+  const merged = [];
+  for (const { start_ms, end_ms } of periods) {
+    if (merged.at(-1)?.end_ms === start_ms) merged.at(-1).end_ms = end_ms;
+    else merged.push({ start_ms, end_ms });
   }
-  const positions = new Map(hub ? [[hub, [320, 165]]] : []);
-  ring.forEach((name, index) => {
-    const angle = (2 * Math.PI * index) / ring.length - (ring.length > 2 ? Math.PI / 2 : Math.PI);
-    positions.set(name, [320 + 280 * Math.cos(angle), 165 + 130 * Math.sin(angle)]);
-  });
-  return positions;
+  return merged;
 }
 
-// Each direction is drawn as the half of the line that leaves its source.
-function drawDirection({ name, source, destination, line }, positions) {
-  const [[x1, y1], [endX, endY]] = [positions.get(source), positions.get(destination)];
-  const length = Math.hypot(endX - x1, endY - y1);
-  const getPoint = (distance) => [x1 + ((endX - x1) * distance) / length, y1 + ((endY - y1) * distance) / length];
-  const load = describeLoad(line, line?.intervals.slice(0, INTERVALS_PER_HOUR));
-  const [x2, y2] = getPoint(length / 2 - 2);
-  const [x, y] = getPoint((length / 2 + NODE_RADIUS) / 2);
-  return createSvg(
-    "g",
-    { class: load.className },
-    createSvg("title", {}, `${name}: ${source} to ${destination}`),
-    createSvg("line", { x1, y1, x2, y2, "stroke-width": 1.5 + 5 * load.ratio }),
-    createSvg("text", { class: "load-label", x, y }, load.text),
+function drawHours({ name, source, destination, line }, { startMs, endMs, timeMs }) {
+  const title = `${source} → ${destination} (${name})`;
+  const load = describeLoad(line, endMs);
+  if (!load.peak) return createChart(title, createLabel("bad", "region does not answer"), PLOT_HEIGHT);
+  const periods = line.periods.filter((period) => period.start_ms < endMs);
+  const topKw = Math.max(1, ...periods.flatMap((each) => [each.limit_kw, each.reserved_kw]));
+  const getX = (ms) => (100 * (Math.min(ms, endMs) - startMs)) / (endMs - startMs);
+  const traceSteps = (field) =>
+    periods.map((each) => `V${PLOT_HEIGHT - ((PLOT_HEIGHT - 2) * each[field]) / topKw}H${getX(each.end_ms)}`).join("");
+  const blocked = [["closed", (each) => each.closed], ["limit 0 MW", (each) => each.limit_kw === 0]].flatMap(
+    ([text, isBlocked]) => mergePeriods(line.periods.filter(isBlocked)).map((period) => ({ ...period, text })),
   );
-}
-
-function drawRegion(name, health, [x, y]) {
-  const isComplete = health?.replicas.every((replica) => replica && !replica.is_recovering);
-  return createSvg(
-    "g",
-    { class: !getLeader(health) ? "bad" : isComplete ? "good" : "warning" },
-    createSvg("circle", { cx: x, cy: y, r: NODE_RADIUS }),
-    createSvg("text", { x, y }, name),
-  );
-}
-
-function drawHours({ name, source, destination, line }) {
-  const title = `${source} → ${destination}`;
-  if (!line) return createChart(title, createLabel("bad", "region does not answer"), PLOT_HEIGHT + 12);
-  const intervals = line.intervals;
-  const topKw = Math.max(1, ...intervals.flatMap((each) => [each.limit_kw, getReservedKw(each)]));
-  const width = 288 / intervals.length;
-  const traceSteps = (getKw) =>
-    intervals.map((each, index) => `V${PLOT_HEIGHT - ((PLOT_HEIGHT - 2) * getKw(each)) / topKw}H${(index + 1) * width}`).join("");
-  const start = `M0 ${PLOT_HEIGHT}`;
-  const hourLabels = intervals.flatMap((each, index) =>
-    each.start.slice(14, 16) === "00" && index < intervals.length - 6
-      ? [createSvg("text", { x: index * width, y: PLOT_HEIGHT + 10 }, each.start.slice(11, 16))]
-      : [],
-  );
-  const load = describeLoad(line, intervals);
-  const peak = intervals.reduce((best, each) => (getReservedKw(each) > getReservedKw(best) ? each : best));
-  const note = `${formatNumber(getReservedKw(peak) / 1000, 1)} of ${formatNumber(peak.limit_kw / 1000, 1)} MW, ${load.text}`;
-  return createChart(
+  const origin = `M0 ${PLOT_HEIGHT}`;
+  const note = `${formatPower(load.peak.reserved_kw)} of ${formatPower(load.peak.limit_kw)} MW, ${load.text}`;
+  const figure = createChart(
     title,
-    createLabel(load.className, note),
-    PLOT_HEIGHT + 12,
-    createSvg("title", {}, `${name}, owned by ${line.owner}. Times are UTC.`),
-    createSvg("path", { class: "axis", d: `${start}H288` }),
-    createSvg("path", { class: `area ${load.className}`, d: `${start}${traceSteps(getReservedKw)}V${PLOT_HEIGHT}Z` }),
-    createSvg("path", { class: "limit", d: traceSteps((each) => each.limit_kw).replace("V", "M0 ") }),
-    ...hourLabels,
+    createLabel(load.className, load.peak.reserved_kw ? `${note}, ${formatPeriod(load.peak, line)}` : note),
+    PLOT_HEIGHT,
+    ...blocked.map((each) => createSvg("path", { class: "blocked", d: `M${getX(each.start_ms)} 0V${PLOT_HEIGHT}H${getX(each.end_ms)}V0Z` })),
+    createSvg("path", { class: `area ${load.className}`, d: `${origin}${traceSteps("reserved_kw")}V${PLOT_HEIGHT}Z` }),
+    createSvg("path", { class: "limit", d: traceSteps("limit_kw").replace("V", "M0 ") }),
+    createSvg("path", { class: "cursor", d: `M${getX(timeMs + INTERVAL_MS / 2)} 0V${PLOT_HEIGHT}` }),
   );
+  const ticks = [];
+  const stepMs = Math.ceil(horizonInput.value / 4) * HOUR_MS;
+  for (let ms = Math.ceil(startMs / stepMs) * stepMs; ms < endMs; ms += stepMs) {
+    const x = `${getX(ms)}%`;
+    ticks.push(createSvg("line", { x1: x, x2: x, y1: 0, y2: 4 }));
+    if (Math.abs(getX(ms) - 50) < 43) ticks.push(createSvg("text", { x, y: 15 }, formatTime(ms, ms)));
+  }
+  const selected = line.periods.find((period) => timeMs < period.end_ms) ?? line.periods.at(-1);
+  figure.append(
+    createSvg("svg", { class: "ticks", height: 17 }, ...ticks),
+    createHtml("p", {}, `${formatPower(selected.free_kw)} MW free at ${formatTime(timeMs, shownState.time_ms)}`),
+    ...blocked.map((each) => createHtml("p", { class: "bad" }, `${each.text} ${formatPeriod(each, line)}`)),
+  );
+  return figure;
 }
 
-export function renderLines(state) {
-  const directions = listDirections(state);
-  const positions = placeRegions(state);
-  const map = createSvg(
-    "svg",
-    { viewBox: "0 0 640 330", role: "img", "aria-label": "Regions and lines" },
-    ...directions.map((direction) => drawDirection(direction, positions)),
-    ...state.region_names.map((name, index) => drawRegion(name, state.health[index], positions.get(name))),
-  );
-  replaceContent("map", map);
-  replaceContent("lines", ...directions.map(drawHours));
+export function renderLines(state = shownState) {
+  shownState = state;
+  const range = getRange();
+  timeInput.max = (range.endMs - range.startMs) / INTERVAL_MS - 1;
+  timeInput.value = (range.timeMs - range.startMs) / INTERVAL_MS;
+  replaceContent("selected-time", formatTime(range.timeMs, state.time_ms));
+  replaceContent("lines", ...listDirections(state).map((direction) => drawHours(direction, range)));
 }
+
+function selectInterval(index) {
+  selectedMs = index > 0 ? getRange().startMs + index * INTERVAL_MS : null;
+  renderLines();
+}
+
+horizonInput.addEventListener("change", () => renderLines());
+timeInput.addEventListener("input", () => selectInterval(Number(timeInput.value)));
+document.getElementById("lines").addEventListener("click", (event) => {
+  const box = event.target.closest(".chart")?.getBoundingClientRect();
+  if (box) selectInterval(Math.floor(((event.clientX - box.left) / box.width) * (Number(timeInput.max) + 1)));
+});

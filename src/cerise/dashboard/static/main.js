@@ -1,14 +1,20 @@
 // Login and the refresh loop.
 
 import { addValues, createHtml, createLabel, formatNumber, replaceContent } from "./elements.js";
+import { describeHealth, getLeader } from "./health.js";
 import { renderLines } from "./lines.js";
+import { renderMap } from "./map.js";
 import { renderService } from "./service.js";
 import { renderTraining } from "./training.js";
 
 const REFRESH_MS = 1000;
+// Above the time of a refresh in which nodes time out.
+const STALE_MS = 5000;
+const REQUEST_TIMEOUT_MS = 15_000;
 const TOKEN_KEY = "cerise-token";
 let previousState = null;
 let refreshTimer = null;
+let staleTimer = null;
 
 function showLogin(isShown, message = "") {
   document.getElementById("login").hidden = !isShown;
@@ -16,27 +22,33 @@ function showLogin(isShown, message = "") {
   replaceContent("login-error", message);
 }
 
-function showStatus(text, className = "") {
-  replaceContent("status", text);
-  document.getElementById("status").className = className;
+function showHealth(className, text) {
+  replaceContent("health", text);
+  document.getElementById("health").className = className;
+}
+
+function markStale(cause) {
+  showHealth("bad", `Out of date: ${cause}. The state of the alliance is unknown.`);
+  document.querySelector("main").classList.add("stale");
 }
 
 function logOut(message) {
   sessionStorage.removeItem(TOKEN_KEY);
   previousState = null;
-  showStatus("");
+  clearTimeout(staleTimer);
+  replaceContent("status");
+  showHealth("", "");
   showLogin(true, message);
 }
 
 function renderSummary(state, totals) {
-  const replicas = state.health.flatMap((health) => health?.replicas ?? []);
-  const regionCount = state.health.filter((health) => health?.replicas.some((each) => each?.is_leader)).length;
+  const regionCount = state.health.filter(getLeader).length;
   const figures = [
     ["Accepted a second", formatNumber(totals.acceptedRate)],
     ["Refused a second", formatNumber(totals.refusedRate)],
     ["Answer time, p99", totals.p99Ms == null ? "–" : `≤ ${formatNumber(totals.p99Ms, 1)} ms`],
     ["Regions deciding", `${regionCount} of ${state.region_names.length}`],
-    ["Replicas up", String(replicas.filter(Boolean).length)],
+    ["Nodes up", `${state.nodes.filter((node) => node.state === "up").length} of ${state.nodes.length}`],
   ];
   if (state.is_training_enabled) {
     const fallbackCount = addValues(state.sites.map((counts) => counts?.fallback_site_count ?? 0));
@@ -50,8 +62,13 @@ function renderSummary(state, totals) {
 
 function renderState(state) {
   showLogin(false);
-  showStatus(`Updated ${new Date(state.time_ms).toISOString().slice(11, 19)} UTC`);
+  clearTimeout(staleTimer);
+  staleTimer = setTimeout(markStale, STALE_MS, "the dashboard's server does not answer");
+  document.querySelector("main").classList.remove("stale");
+  showHealth(...describeHealth(state));
+  replaceContent("status", `Updated ${new Date(state.time_ms).toISOString().slice(11, 19)} UTC`);
   renderSummary(state, renderService(state, previousState));
+  renderMap(state);
   renderLines(state);
   renderTraining(state);
   previousState = state;
@@ -62,14 +79,14 @@ async function refreshState() {
   if (!token) return showLogin(true);
   if (!/^[\w.-]+$/.test(token)) return logOut("This is not a token. Paste the whole output of the command.");
   try {
-    const response = await fetch("state", { headers: { authorization: `Bearer ${token}` } });
+    const response = await fetch("state", { headers: { authorization: `Bearer ${token}` }, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
     const body = await response.json();
     if (token !== sessionStorage.getItem(TOKEN_KEY)) return;
     if ([401, 403].includes(response.status)) return logOut(body.detail);
     if (!response.ok) throw new Error(body.detail);
     renderState(body);
   } catch (error) {
-    showStatus(`The figures are out of date: ${error.message}`, "bad");
+    markStale(error.message);
   }
   clearTimeout(refreshTimer);
   refreshTimer = setTimeout(refreshState, REFRESH_MS);

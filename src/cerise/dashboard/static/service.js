@@ -1,13 +1,10 @@
 // Decision rate, latency and replica health. Rates are differences between two refreshes.
 
 import { addValues, createChart, createLabel, createSvg, createTable, formatNumber, replaceContent } from "./elements.js";
+import { describeNodes, getLeader } from "./health.js";
 
 const HISTORY_LENGTH = 60;
 const samples = [];
-
-export function getLeader(health) {
-  return health?.replicas.find((replica) => replica?.is_leader);
-}
 
 // Returns the upper bound of the bucket that holds the 99th percentile, or null without answers.
 function computeP99Ms(counts, boundsSeconds) {
@@ -31,12 +28,6 @@ function measureRegion(health, previous, elapsedSeconds) {
   };
 }
 
-function describeReplica(replica) {
-  if (!replica) return createLabel("bad", "down");
-  if (replica.is_recovering) return createLabel("warning", "recovering");
-  return replica.is_leader ? createLabel("good", "leader") : createLabel("muted", "follower");
-}
-
 function describeStreams(health, names) {
   const problems = (getLeader(health)?.streams ?? [])
     .filter((stream) => !stream.reachable)
@@ -48,13 +39,12 @@ function drawHistory(title, values, unit) {
   const top = Math.max(1, ...values.filter(Number.isFinite));
   const offset = HISTORY_LENGTH - values.length;
   const points = values.flatMap((value, index) =>
-    value == null ? [] : [`${(288 * (offset + index)) / (HISTORY_LENGTH - 1)},${62 - 60 * Math.min(value / top, 1)}`],
+    value == null ? [] : [`${(100 * (offset + index)) / (HISTORY_LENGTH - 1)},${62 - 60 * Math.min(value / top, 1)}`],
   );
   return createChart(
     title,
     createLabel("muted", `0 to ${formatNumber(top)}${unit}`),
     64,
-    createSvg("path", { class: "axis", d: "M0 62H288" }),
     createSvg("polyline", { class: "curve load", points: points.join(" ") }),
   );
 }
@@ -81,13 +71,14 @@ export function renderService(state, previous) {
     const [health, region] = [state.health[index], regions[index]];
     return [
       name,
-      health ? health.replicas.map(describeReplica) : createLabel("bad", "no gateway answers"),
+      describeNodes(state, "replica", index),
+      describeNodes(state, "gateway", index),
       describeStreams(health, state.region_names),
       formatNumber(region.acceptedRate),
       formatNumber(region.refusedRate),
       formatNumber(computeP99Ms(region.latencyCounts, bounds), 1),
     ];
   });
-  replaceContent("regions", createTable(["Region", "Replicas", "Peers", "Accepted/s", "Refused/s", "p99 ms"], rows));
+  replaceContent("regions", createTable(["Region", "Replicas", "Gateways", "Peers", "Accepted/s", "Refused/s", "p99 ms"], rows));
   return totals;
 }

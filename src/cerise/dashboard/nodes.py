@@ -1,0 +1,48 @@
+"""Finds out whether a node runs, by a TLS handshake that only its certificate completes."""
+
+import asyncio
+import time
+from typing import Literal
+
+from cerise.config.alliance import Alliance, Node, Role
+from cerise.identity.tls import create_site_context, get_server_name
+from cerise.transport.addresses import connect_socket
+
+# `unreachable` is also what a firewall between the dashboard and a running node looks like.
+NodeState = Literal["up", "down", "unreachable"]
+
+_TIMEOUT_SECONDS = 1.0
+_REFRESH_SECONDS = 3.0
+
+
+class NodeProber:
+    """Probes each node at most every few seconds, however many people look."""
+
+    def __init__(self, alliance: Alliance) -> None:
+        self._tls_context = create_site_context(alliance)
+        self._results: dict[Node, tuple[float, NodeState]] = {}
+
+    async def get_state(self, node: Node) -> NodeState:
+        if node not in self._results or time.monotonic() > self._results[node][0]:
+            state = await self._probe_node(node)
+            self._results[node] = time.monotonic() + _REFRESH_SECONDS, state
+        return self._results[node][1]
+
+    async def _probe_node(self, node: Node) -> NodeState:
+        port = node.http_port if node.role in (Role.GATEWAY, Role.OPERATOR) else node.port
+        try:
+            async with asyncio.timeout(_TIMEOUT_SECONDS):
+                tcp_socket = await connect_socket(node.host, port)
+        except OSError as error:
+            return "down" if isinstance(error, ConnectionRefusedError) else "unreachable"
+        try:
+            _, writer = await asyncio.open_connection(
+                sock=tcp_socket,
+                ssl=self._tls_context,
+                server_hostname=get_server_name(node),
+                ssl_handshake_timeout=_TIMEOUT_SECONDS,
+            )
+        except OSError:
+            return "down"
+        writer.transport.abort()
+        return "up"
