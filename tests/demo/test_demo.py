@@ -1,5 +1,9 @@
 """The demonstration from start to end, and that its checks can fail."""
 
+import os
+import signal
+import subprocess
+import sys
 from pathlib import Path
 
 import numpy as np
@@ -10,7 +14,7 @@ from cerise.crypto.chunks import HEADER, ChunkKind
 from cerise.demo.monitors import is_chunk_confidential
 from cerise.demo.provisioning import Scale
 from cerise.demo.scenario import run_demo
-from tests.support.clusters import format_topology
+from tests.support.clusters import format_topology, wait_until
 
 SETTINGS = """[raft]
 heartbeat_ms = 100
@@ -21,6 +25,8 @@ grace_seconds = 1
 parameter_set = "insecure-test"
 hidden_width = 8
 """
+TOPOLOGY = parse_topology(format_topology(("north", "south"), operator_count=12, settings=SETTINGS))
+SCALE = Scale(TOPOLOGY, 5, 12, 60)
 
 
 def list_command_lines() -> list[bytes]:
@@ -35,10 +41,7 @@ def list_command_lines() -> list[bytes]:
 
 def test_demo_keeps_the_promises_and_leaves_nothing() -> None:
     narration: list[str] = []
-    topology = parse_topology(
-        format_topology(("north", "south"), operator_count=12, settings=SETTINGS)
-    )
-    report = run_demo(8, Scale(topology, 5, 12, 60), narration.append)
+    report = run_demo(8, SCALE, narration.append)
     assert any("refused, line north-south has 100 MW free" in line for line in narration)
     assert [check.status for check in report.promises] == ["held"] * 5
     assert "replica" in report.killed_leader
@@ -63,3 +66,26 @@ def test_chunk_check_detects_plaintext_and_small_sums(
     header = HEADER.pack(b"CRSC", 1, kind, 1, 2**holder_count - 1, 1, 1, bytes(32))
     body = np.random.default_rng(0).integers(-magnitude, magnitude, 16_000, np.int32)
     assert is_chunk_confidential(header + body.tobytes()) == expected
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
+def test_background_demo_ends_with_all_its_processes(tmp_path: Path, signal_number: int) -> None:
+    program = (
+        "import signal; signal.signal(signal.SIGINT, signal.SIG_IGN)\n"
+        "from cerise.cli import demo; from tests.demo.test_demo import SCALE\n"
+        "demo.choose_scale = lambda: SCALE; demo.command(['--duration', '600'])"
+    )
+
+    def count_processes(word: bytes = b"") -> int:
+        return sum(bytes(tmp_path) in line and word in line for line in list_command_lines())
+
+    environment = os.environ | {"TMPDIR": str(tmp_path)}
+    with subprocess.Popen([sys.executable, "-c", program], env=environment) as process:
+        try:
+            wait_until(lambda: count_processes(b"\0bench\0"), 300)
+            process.send_signal(signal_number)
+            process.wait(60)
+        finally:
+            process.kill()
+
+    wait_until(lambda: count_processes() == 0)

@@ -65,6 +65,8 @@ def command(duration_seconds: float) -> None:
     configure_logging("demo")
     structlog.configure(wrapper_class=structlog.make_filtering_bound_logger(logging.ERROR))
     raise_file_limit()
+    # A shell's background job starts with SIGINT ignored. asyncio cancels its tasks only on SIGINT.
+    signal.signal(signal.SIGINT, signal.default_int_handler)
     signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))
     report = run_demo(duration_seconds, choose_scale(), narrate)
     print_result(report, lambda: _format_report(report))

@@ -2,6 +2,9 @@
 
 import asyncio
 import contextlib
+import ctypes
+import functools
+import signal
 import sys
 import tempfile
 import time
@@ -51,6 +54,7 @@ _TOTAL_SITE_POWER_KW = 14_000_000
 _MAX_STEP_SECONDS = 2.0
 # 40 hours ahead, which nothing else in the demonstration books.
 _COMPETITION_INTERVAL = 480
+_PR_SET_PDEATHSIG = 1
 
 Narrate = Callable[[str], None]
 
@@ -178,6 +182,10 @@ class _Scenario:
             *(f"--{name}={value}" for name, value in options.items()),
             stdout=asyncio.subprocess.PIPE,
             stderr=asyncio.subprocess.PIPE,
+            # The kernel then ends the generator even if this process is killed.
+            preexec_fn=functools.partial(
+                ctypes.CDLL(None).prctl, _PR_SET_PDEATHSIG, signal.SIGKILL
+            ),
         )
         try:
             output, error_output = await process.communicate()
