@@ -3,7 +3,7 @@ BIN := .venv/bin
 INSTALLED := .venv/installed
 # Tests start clusters of a dozen processes, so each test process gets four cores. With fewer than
 # eight cores, all clusters run in one of two test processes (tests/conftest.py).
-TEST_PROCESS_COUNT ?= $(shell $(BIN)/python -c \
+TEST_PROCESS_COUNT ?= $(shell $(PYTHON) -c \
 	'import os; print(max(2, min(8, len(os.sched_getaffinity(0)) // 4)))')
 PIP_INSTALL := $(BIN)/pip install --quiet --disable-pip-version-check --no-deps --no-compile
 # Unlike pip, this uses every core and omits the packages' own tests.
@@ -12,7 +12,7 @@ COMPILE_BYTECODE := $(BIN)/python -W ignore -m compileall -q -j 0 -x /tests/
 LOCK := uv pip compile pyproject.toml --quiet --universal --python-version 3.11 --no-annotate \
 	--no-emit-package pip --no-emit-package dm-tree --custom-compile-command 'make lock'
 
-.PHONY: demo test lint install lock bytecode reservations-kernels crypto-kernels
+.PHONY: demo test test-lowest lint install lock bytecode reservations-kernels crypto-kernels
 
 demo: $(INSTALLED)
 	$(BIN)/cerise demo
@@ -20,6 +20,14 @@ demo: $(INSTALLED)
 test: $(INSTALLED)-dev
 	$(MAKE) --no-print-directory --jobs reservations-kernels crypto-kernels lint
 	$(BIN)/pytest --numprocesses $(TEST_PROCESS_COUNT) --dist loadfile --durations 15
+
+# The tests with the lowest version of each dependency that pyproject.toml admits. It needs uv.
+test-lowest:
+	uv venv --quiet --clear --python $(PYTHON) build/lowest
+	uv pip compile pyproject.toml --quiet --python build/lowest --resolution lowest-direct \
+		--output-file build/lowest/requirements.txt
+	uv pip install --quiet --python build/lowest -r build/lowest/requirements.txt -e '.[dev]'
+	build/lowest/bin/pytest --numprocesses $(TEST_PROCESS_COUNT) --dist loadfile
 
 lint: $(INSTALLED)-dev
 	$(BIN)/ruff check

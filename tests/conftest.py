@@ -23,6 +23,7 @@ signal.signal(signal.SIGINT, signal.default_int_handler)
 _CLUSTER_TEST_PREFIXES = (
     "tests/bench/test_bench_",
     "tests/cluster/",
+    "tests/compatibility/test_upgrade",
     "tests/dashboard/",
     "tests/demo/",
     "tests/docs/test_examples",

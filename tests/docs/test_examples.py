@@ -41,8 +41,8 @@ MEASUREMENT_PAGE_PATTERN = re.compile(r"docs/(performance/|benchmarks|faults|dem
 def example_directory(tmp_path: Path) -> Iterator[Path]:
     precompile_kernels([Role.REPLICA])
     yield tmp_path
-    for topology_path in tmp_path.glob("*/topology.toml"):
-        LocalCluster(topology_path.parent).stop()
+    for manifest_path in tmp_path.glob("*/alliance.json"):
+        LocalCluster(manifest_path.parent).stop()
 
 
 @pytest.mark.skipif(shutil.which("curl") is None, reason="the examples use curl")

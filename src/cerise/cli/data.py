@@ -91,14 +91,15 @@ def _find_owner_directory(directory: Path, operator: str | None) -> NodeDirector
         name = own_directory.load_settings().name
         if name not in (node.name for key, node in nodes.items() if operator in (None, key)):
             raise InputError(f"{directory} belongs to {name}; pass the operator's node directory")
-    if not ClusterDirectory(directory).get_node_directory("").path.is_dir():
+    get_directory = ClusterDirectory(directory).get_node_directory
+    if not any(get_directory(node.name).path.is_dir() for node in alliance.nodes):
         return own_directory
     if not nodes:
         raise InputError(f"{directory} has no operator node, because training is not enabled")
     if operator is None:
         raise InputError(f"pass --operator with one of {', '.join(nodes)}")
     find_name_index("operator", operator, list(nodes))
-    owner_directory = ClusterDirectory(directory).get_node_directory(nodes[operator].name)
+    owner_directory = get_directory(nodes[operator].name)
     owner_directory.load_settings()
     return owner_directory
 

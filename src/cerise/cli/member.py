@@ -7,7 +7,13 @@ import click
 import msgspec
 
 from cerise.cli.common import cluster_option, format_option, format_table, print_result
-from cerise.cluster.joining import create_request, decode_request, install_approval
+from cerise.cluster.joining import compute_fingerprint, create_request, decode_requests
+from cerise.cluster.machine import (
+    create_machine_requests,
+    install_approvals,
+    list_node_directories,
+    start_machine,
+)
 from cerise.cluster.membership import (
     apply_topology,
     approve_requests,
@@ -65,27 +71,49 @@ def command() -> None:
     required=True,
     help="The alliance.json from the authority.",
 )
-@click.option("--node", "node_name", required=True, help="The node, such as north-replica-0.")
+@click.option(
+    "--host",
+    "hosts",
+    multiple=True,
+    help="This machine in the topology: all of its nodes join. Can be repeated.",
+)
+@click.option("--node", "node_name", help="Only this node, such as north-replica-0.")
 @click.option("--cluster-id", help="Refuse the manifest unless it belongs to this cluster.")
 @format_option
 def request_membership(
-    directory: Path, manifest_path: Path, node_name: str, cluster_id: str | None
+    directory: Path,
+    manifest_path: Path,
+    hosts: tuple[str, ...],
+    node_name: str | None,
+    cluster_id: str | None,
 ) -> None:
-    """Generate a node's keys in DIRECTORY, and the request to send to the authority."""
-    node_directory = NodeDirectory(directory)
-    request = create_request(node_directory, _read_input_file(manifest_path), node_name, cluster_id)
-    path = directory / f"{request.node_name}.request.json"
-    write_file_atomically(path, msgspec.json.encode(request), b"\n", mode=0o644)
+    """Generate keys in DIRECTORY, and the request to send to the authority.
+
+    With --host, each node of this machine gets the directory DIRECTORY/NAME.
+    """
+    if bool(hosts) == (node_name is not None):
+        raise InputError("pass either --host or --node")
+    manifest = _read_input_file(manifest_path)
+    if node_name is None:
+        requests = create_machine_requests(directory, manifest, hosts, cluster_id)
+    else:
+        requests = [create_request(NodeDirectory(directory), manifest, node_name, cluster_id)]
+    names = [request.node_name for request in requests]
+    path = directory / f"{(hosts or names)[0]}.request.json"
+    content = msgspec.json.encode(requests if hosts else requests[0])
+    write_file_atomically(path, content, b"\n", mode=0o644)
+    cluster_id, fingerprint = requests[0].cluster_id, compute_fingerprint(requests)
     print_result(
         {
             "request": str(path),
-            "node": request.node_name,
-            "cluster_id": request.cluster_id,
-            "fingerprint": request.fingerprint,
+            "node": names[0],
+            "nodes": names,
+            "cluster_id": cluster_id,
+            "fingerprint": fingerprint,
         },
         lambda: (
-            f"Send {path} to the authority of cluster {request.cluster_id}. It holds no secret.\n"
-            f"Fingerprint: {request.fingerprint}"
+            f"Send {path} to the authority of cluster {cluster_id}. It holds no secret.\n"
+            f"Nodes: {', '.join(names)}\nFingerprint: {fingerprint}"
         ),
     )
 
@@ -108,11 +136,14 @@ def approve_membership(
     replace: bool,
 ) -> None:
     """Certify the keys in each REQUEST. Run it in the authority's directory."""
-    requests = [decode_request(_read_input_file(path), path) for path in request_paths]
-    for path, request in zip(request_paths, requests, strict=True):
-        if fingerprints and request.fingerprint not in fingerprints:
+    requests = []
+    for path in request_paths:
+        file_requests = decode_requests(_read_input_file(path), path)
+        requests += file_requests
+        fingerprint = compute_fingerprint(file_requests)
+        if fingerprints and fingerprint not in fingerprints:
             raise InputError(
-                f"{path} has fingerprint {request.fingerprint}, which no --fingerprint names; "
+                f"{path} has fingerprint {fingerprint}, which no --fingerprint names; "
                 "get the request from the member again"
             )
     directory = ClusterDirectory(cluster_directory)
@@ -130,18 +161,23 @@ def approve_membership(
     required=True,
     help="The alliance.json after the approval.",
 )
+@click.option(
+    "--start",
+    type=click.Choice(["systemd", "background"]),
+    help="Then run the preflight checks, and start the nodes in this way.",
+)
 @format_option
-def install_membership(directory: Path, manifest_path: Path) -> None:
-    """Install the certificate of the node in DIRECTORY. A running node picks it up."""
-    node_directory = NodeDirectory(directory)
-    alliance = install_approval(node_directory, _read_input_file(manifest_path), manifest_path)
-    name = node_directory.load_settings().name
+def install_membership(directory: Path, manifest_path: Path, start: str | None) -> None:
+    """Install the certificates of the node or machine in DIRECTORY. Running nodes pick them up."""
+    alliance = install_approvals(directory, _read_input_file(manifest_path), manifest_path)
+    directories = list_node_directories(directory)
+    names = [each.load_settings().name for each in directories]
+    warnings = start_machine(directory, start == "systemd") if start else []
+    next_step = f"Check the machine with: cerise node preflight {directories[0].path}"
+    lines = [f"Installed revision {alliance.revision} for {', '.join(names)}.", *warnings]
     print_result(
-        {"node": name, "revision": alliance.revision},
-        lambda: (
-            f"Installed revision {alliance.revision} for {name}. "
-            f"Check the machine with: cerise node preflight {directory}"
-        ),
+        {"node": names[0], "nodes": names, "revision": alliance.revision, "warnings": warnings},
+        lambda: "\n".join([*lines, "Started." if start else next_step]),
     )
 
 

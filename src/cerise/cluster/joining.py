@@ -1,6 +1,7 @@
 """The member's side of joining. Private keys are generated here and never leave the directory."""
 
 import hashlib
+from collections.abc import Sequence
 
 import msgspec
 from cryptography.exceptions import InvalidSignature
@@ -74,6 +75,21 @@ def decode_request(content: bytes, source: object) -> JoinRequest:
             "create it again with `cerise member request`"
         ) from None
     return request
+
+
+def decode_requests(content: bytes, source: object) -> list[JoinRequest]:
+    """Return the request of one node, or those in a machine's JSON array."""
+    try:
+        parts = list(map(bytes, msgspec.json.decode(content, type=list[msgspec.Raw])))
+    except (msgspec.DecodeError, RecursionError):
+        parts = []
+    return [decode_request(part, source) for part in parts or [content]]
+
+
+def compute_fingerprint(requests: Sequence[JoinRequest]) -> str:
+    """Return one fingerprint that covers all `requests` of a file."""
+    joined = "".join(request.fingerprint for request in requests)
+    return joined if len(requests) == 1 else hashlib.sha256(joined.encode()).hexdigest()[:32]
 
 
 def create_request(

@@ -129,7 +129,8 @@ class LocalCluster:
             for role, region_index in {
                 get_group_key(node) for node in nodes if node.role in RAFT_ROLES
             }:
-                self.wait_for_leader(region_index, role, timeout_seconds)
+                if set(self.alliance.list_nodes(role, region_index)) <= set(nodes):
+                    self.wait_for_leader(region_index, role, timeout_seconds)
             self._wait_for_streams([node for node in nodes if node.role is Role.REPLICA])
         except ActionRequiredError:
             raise
@@ -148,7 +149,8 @@ class LocalCluster:
 
     def stop(self) -> None:
         """Stop every node and return once all have exited."""
-        names = {path.parent.name for path in self.path.glob("nodes/*/node.lock")}
+        patterns = ("nodes/*/node.lock", "*/node.lock")
+        names = {path.parent.name for pattern in patterns for path in self.path.glob(pattern)}
         self._signal_and_wait(names | self._children.keys(), signal.SIGTERM)
         while self._launchers:
             self._launchers.pop().communicate()

@@ -115,7 +115,13 @@ class ClusterDirectory:
         return self.path / "topology.toml"
 
     def get_node_directory(self, node_name: str) -> NodeDirectory:
-        return NodeDirectory(self.path / "nodes" / node_name)
+        """Return `nodes/NAME`, or `NAME` in the directory of a machine that joined."""
+        joined = NodeDirectory(self.path / node_name)
+        return (
+            joined
+            if joined.settings_path.exists()
+            else NodeDirectory(self.path / "nodes" / node_name)
+        )
 
     def get_signing_key_path(self, operator_name: str) -> Path:
         return self.path / "operators" / operator_name / "signing.key"

@@ -1,16 +1,11 @@
-"""Reads NEM12, the interval meter data format of Australia's National Electricity Market.
-
-nemreader parses the records. Only the values of a 300 record bypass it, because it builds an
-object for each (see journal/history-import.md).
-"""
+"""Reads NEM12, the interval meter data format of Australia's National Electricity Market."""
 
 import csv
 import functools
 from collections.abc import Iterable, Iterator
-from datetime import timedelta, timezone
+from datetime import datetime, timedelta, timezone
 
 import numpy as np
-from nemreader import nem_reader
 
 from cerise.errors import InputError
 from cerise.learning.history.formats.buffer import ReadingBuffer, SeriesKey
@@ -55,9 +50,11 @@ def _read_days(
             elif record_type == "300" and key is not None:
                 day = (key, *_parse_day(row, key.interval_seconds))
             elif record_type == "400" and day is not None:
-                event = nem_reader.parse_400_row([*row, "", ""], day[0].interval_seconds // 60)
-                if event.quality_method.upper().startswith(_NULL_QUALITY):
-                    day[2][event.start_interval - 1 : event.end_interval] = np.nan
+                first_number, last_number = int(row[1]), int(row[2])
+                if not 1 <= first_number <= last_number <= len(day[2]):
+                    raise ValueError
+                if row[3].upper().startswith(_NULL_QUALITY):
+                    day[2][first_number - 1 : last_number] = np.nan
             elif record_type in ("250", "550"):
                 raise InputError(
                     "the file is too coarse: it is NEM13, which holds accumulated readings; "
@@ -79,13 +76,13 @@ def _read_days(
 
 
 def _parse_channel(row: list[str]) -> SeriesKey:
-    details = nem_reader.parse_200_row([cell.strip() for cell in row])
-    if details.interval_length <= 0 or 1440 % details.interval_length:
-        raise InputError(f"interval length {details.interval_length} does not divide a day")
-    channel, unit = details.nmi_suffix.upper(), parse_unit(details.uom) or details.uom
+    _, meter_point, _, _, suffix, _, _, unit_text, length_text = map(str.strip, row[:9])
+    interval_minutes = int(length_text)
+    if interval_minutes <= 0 or 1440 % interval_minutes:
+        raise InputError(f"interval length {interval_minutes} does not divide a day")
+    channel, unit = suffix.upper(), parse_unit(unit_text) or unit_text
     kind = classify_unit(unit) if channel.startswith("E") else SeriesKind.OTHER
-    name = f"{details.nmi} {channel}"
-    return SeriesKey(name, kind, unit, 60 * details.interval_length, channel=channel)
+    return SeriesKey(f"{meter_point} {channel}", kind, unit, 60 * interval_minutes, channel=channel)
 
 
 def _parse_day(row: list[str], interval_seconds: int) -> tuple[Timestamps, Values]:
@@ -98,13 +95,13 @@ def _parse_day(row: list[str], interval_seconds: int) -> tuple[Timestamps, Value
     values = np.array([cell or "nan" for cell in row[2 : value_count + 2]], np.float64)
     if quality.startswith(_NULL_QUALITY):
         values[:] = np.nan
-    return _list_interval_starts(row[1], interval_seconds), values
+    return _list_interval_starts(row[1].strip(), interval_seconds), values
 
 
 @functools.lru_cache(maxsize=4096)
 def _list_interval_starts(date_text: str, interval_seconds: int) -> Timestamps:
-    midnight = nem_reader.parse_datetime(date_text)
-    if midnight is None:
+    if len(date_text) != 8:
         raise InputError(f"date {date_text[:20]!r} is not in the form YYYYMMDD")
+    midnight = datetime.strptime(date_text, "%Y%m%d")
     first_start = int(midnight.replace(tzinfo=_MARKET_TIMEZONE).timestamp())
     return np.arange(first_start, first_start + 86_400, interval_seconds)

@@ -1,0 +1,107 @@
+"""The procedure of docs/upgrading.md, with the last release's own code from the Git history."""
+
+import json
+import os
+import shutil
+import subprocess
+import sys
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+
+import pytest
+
+from cerise.cluster.local import LocalCluster
+from cerise.cluster.roles import RESERVATION_ROLES
+from tests.compatibility.generate_fixture import SETTINGS
+from tests.support.clusters import format_topology, run_cerise, run_cerise_json, wait_until
+from tests.support.documentation import REPOSITORY
+
+RELEASE_COMMIT = "a90dcbf"
+
+
+@pytest.fixture(scope="module")
+def run_release(pytestconfig):
+    """Runs the released command line. Its source, with its compiled kernels, is cached."""
+    directory = pytestconfig.cache.mkdir(RELEASE_COMMIT)
+    if not (directory / "src").exists():
+        command = ["env", "git", "archive", RELEASE_COMMIT, "src"]
+        archive = subprocess.run(command, cwd=REPOSITORY, capture_output=True)
+        if archive.returncode != 0:
+            pytest.skip("the Git history is absent")
+        subprocess.run(["tar", "-x"], cwd=directory, input=archive.stdout, check=True)
+
+    def run_command(*arguments, exit_code=0):
+        result = subprocess.run(
+            [sys.executable, "-m", "cerise", *map(str, arguments), "--format", "json"],
+            env=os.environ | {"PYTHONPATH": str(directory / "src")},
+            capture_output=True,
+        )
+        assert result.returncode == exit_code, result.stderr.decode()
+        return json.loads(result.stdout)
+
+    return run_command
+
+
+def select_known(actual, expected):
+    """Return `actual` without the keys that `expected` lacks."""
+    if isinstance(expected, dict):
+        return {key: select_known(actual[key], value) for key, value in expected.items()}
+    if isinstance(expected, list):
+        return [select_known(*pair) for pair in zip(actual, expected, strict=True)]
+    return actual
+
+
+def test_alliance_is_upgraded_with_its_data_and_can_go_back(run_release, tmp_path: Path) -> None:
+    path, topology_path = tmp_path / "grid", tmp_path / "topology.toml"
+    topology_path.write_text(
+        format_topology(("north", "south"), operator_count=10, settings=SETTINGS)
+    )
+    start = datetime.now(UTC).replace(minute=0, second=0, microsecond=0) + timedelta(hours=3)
+    window = ("--start", start.isoformat(), "--end", (start + timedelta(hours=1)).isoformat())
+    cluster_option = ("--cluster", path)
+    operator = (*cluster_option, "--operator", "op0")
+    request = ("shift", "request", *operator, "--from", "north", "--to", "south", *window)
+    rows = (f"{start - timedelta(hours=4 + hour)},{hour * hour % 97}" for hour in range(1000))
+    (tmp_path / "meter.csv").write_text("\n".join(["start,depot_kw", *rows]))
+
+    def get_model_round(run):
+        return run("round", "list", *cluster_option)["latest_model_round"]
+
+    def read_state(run):
+        return [
+            *(run("shift", "get", *operator, "--from", "north", id) for id in shift_ids),
+            run("line", "show", *operator, "north-south", "--from", "north", *window),
+            run("shift", "export", *operator, "--summary", *window),
+            run("data", "list", *operator),
+        ]
+
+    run_release("init", path, "--topology", topology_path)
+    with LocalCluster(path) as cluster:
+        run_release("data", "import", tmp_path / "meter.csv", *operator)
+        run_release("cluster", "start", path)
+        run_release("line", "set-limit", *cluster_option, "north-south", "--limit", "350MW")
+        shift_ids = [run_release(*request, "--power", power)["id"] for power in ("300MW", "20MW")]
+        run_release("shift", "cancel", *operator, "--from", "north", shift_ids[1])
+        wait_until(lambda: get_model_round(run_release), 300)
+        run_release("model", "export", *cluster_option, tmp_path / "old.safetensors")
+        expected = read_state(run_release)
+        cluster.stop()
+        shutil.copytree(path, tmp_path / "grid.old")
+
+        cluster.start()
+
+        old_round = get_model_round(run_cerise_json)
+        assert read_state(run_release) == expected
+        assert select_known(read_state(run_cerise_json), expected) == expected
+        run_cerise("model", "verify", *cluster_option, tmp_path / "old.safetensors")
+        run_cerise("member", "renew", *cluster_option)
+        assert run_release(*request, "--power", "51MW", exit_code=3)["reason"] == "capacity"
+        assert run_release(*request, "--power", "50MW")["status"] == "accepted"
+        wait_until(lambda: get_model_round(run_cerise_json) > old_round, 300)
+
+        cluster.stop()
+        shutil.rmtree(path)
+        (tmp_path / "grid.old").rename(path)
+        run_release("cluster", "start", path, *(f"--role={role}" for role in RESERVATION_ROLES))
+
+        assert read_state(run_release) == expected
