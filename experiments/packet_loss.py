@@ -4,6 +4,7 @@ Usage: python experiments/packet_loss.py serve PORT
        python experiments/packet_loss.py send HOST PORT GAP_MS FRAME_BYTES CONNECTIONS SECONDS
 """
 
+import contextlib
 import selectors
 import socket
 import struct
@@ -65,12 +66,19 @@ def time_frames(
             selector.register(connection, selectors.EVENT_READ, (connection, name, bytearray()))
     frame_count = len(connections) * seconds * 1000 // gap_ms
     sent_count = received_count = 0
+    unsent_by_connection: dict[socket.socket, bytearray] = {}
     start_time = time.monotonic()
     while received_count < frame_count:
         while sent_count < frame_count * min(1, (time.monotonic() - start_time) / seconds):
             frame = struct.pack("d", time.monotonic()).ljust(frame_bytes)
-            connections[sent_count % len(connections)].sendall(frame)
+            connection = connections[sent_count % len(connections)]
+            unsent_by_connection.setdefault(connection, bytearray()).extend(frame)
             sent_count += 1
+        for connection, unsent in list(unsent_by_connection.items()):
+            with contextlib.suppress(BlockingIOError):
+                del unsent[: connection.send(unsent, socket.MSG_DONTWAIT)]
+            if not unsent:
+                del unsent_by_connection[connection]
         for key, _ in selector.select(0.001):
             connection, name, buffer = key.data
             buffer += connection.recv(1 << 16)

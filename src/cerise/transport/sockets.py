@@ -3,6 +3,12 @@
 import contextlib
 import socket
 
+# From linux/tcp.h. The last two need Linux 6.15.
+_TCP_THIN_LINEAR_TIMEOUTS = 16
+_TCP_RTO_MIN_US = 45
+_TCP_DELACK_MAX_US = 46
+_TIMER_MICROSECONDS = 20_000
+
 
 def configure_tcp_socket(tcp_socket: socket.socket) -> None:
     """Make each write leave at once. Accepted sockets inherit the options of their listener."""
@@ -12,3 +18,9 @@ def configure_tcp_socket(tcp_socket: socket.socket) -> None:
     for algorithm in (b"reno", b"cubic"):
         with contextlib.suppress(OSError):
             tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, algorithm)
+    # By default, a lost packet that no other follows is sent again after 200 ms, the whole deadline
+    # (journal/packet-loss.md).
+    with contextlib.suppress(OSError):
+        tcp_socket.setsockopt(socket.IPPROTO_TCP, _TCP_THIN_LINEAR_TIMEOUTS, 1)
+        tcp_socket.setsockopt(socket.IPPROTO_TCP, _TCP_RTO_MIN_US, _TIMER_MICROSECONDS)
+        tcp_socket.setsockopt(socket.IPPROTO_TCP, _TCP_DELACK_MAX_US, _TIMER_MICROSECONDS)
