@@ -40,7 +40,7 @@ def _time_calls(owner, method_name, name, min_seconds=0.0):
 def probe_replica(is_alternating: bool) -> None:
     from cerise.raft.member import RaftMember
     from cerise.reservations.server import ReplicaServer
-    from cerise.reservations.snapshots import Snapshotter
+    from cerise.reservations.snapshotter import Snapshotter
 
     finish_write = RaftMember._finish_write
     next_sample_seconds = 0.0

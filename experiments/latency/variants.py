@@ -14,7 +14,7 @@ from cerise.raft.member import RaftMember
 from cerise.reservations import state_machine
 from cerise.reservations.leader import peer_channel
 from cerise.reservations.precompile import load_kernels
-from cerise.reservations.snapshots import Snapshotter
+from cerise.reservations.snapshotter import Snapshotter
 from cerise.reservations.store import shift_store
 
 _LAZY_FOLLOWER_SECONDS = 0.008

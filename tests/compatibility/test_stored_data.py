@@ -77,10 +77,12 @@ def test_source_replica_has_every_shift_and_line_change(stored: Fixture) -> None
     expected = list(map(select_fields, expected_shifts))
     inspect_storage(stored.get_node_directory(stored.expected["replicas"][0]).raft_directory)
 
-    snapshot, replica = stored.open_replica(has_tail=False), stored.open_replica()
+    snapshot_shifts = list_shifts(stored.open_replica(has_tail=False))
+    replica = stored.open_replica()
 
-    assert {file.info.category for file in snapshot.machine.store.files} >= {"accepted", "refused"}
-    assert list_shifts(snapshot) == sorted(expected[:3])
+    categories = {file.info.category for file in replica.machine.store.file_set.files}
+    assert categories >= {"accepted", "refused", "totals"}
+    assert snapshot_shifts == sorted(expected[:3])
     assert list_shifts(replica) == sorted(expected)
     lines = replica.machine.lines
     assert [record.change.limit_kw for record in lines.records.values()] == [350_000, 300_000]

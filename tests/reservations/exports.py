@@ -4,7 +4,9 @@ from typing import NamedTuple
 
 from cerise.client.export import ExportQuery
 from cerise.protocol.codes import STAMP_COUNTER_BITS, Reason, Status
-from cerise.reservations import control_service
+from cerise.protocol.records import SHIFT_DTYPE
+from cerise.reservations.kernels.source_times import move_times_to_stamps
+from cerise.reservations.records import convert_to_public
 
 
 class ExportRow(NamedTuple):
@@ -18,12 +20,11 @@ class ExportRow(NamedTuple):
 
 def read_export(machine):
     """Return the export's rows by `id_low`, for the region's own shifts and those of its peers."""
-    view = machine.store.create_view(machine.select_retained())
-    export, cursor, has_more = {}, b"", True
-    while has_more:
-        page = control_service._read_shift_page(view, control_service._decode_cursor(cursor))
-        cursor, has_more = page.next_cursor, page.has_more
-        for row, energy_mwh in zip(*ExportQuery().select_rows(page.rows), strict=True):
+    export = {}
+    for rows in machine.store.create_view(machine.select_retained()).iterate_pages():
+        move_times_to_stamps(rows)
+        page = convert_to_public(rows, SHIFT_DTYPE).tobytes()
+        for row, energy_mwh in zip(*ExportQuery().select_rows(page), strict=True):
             export[int(row["id_low"])] = ExportRow(
                 int(row["source"]),
                 Status(row["status"]),

@@ -10,7 +10,8 @@ from cerise.protocol.records import (
 )
 from cerise.reservations.batch import FORMAT_VERSION, Batch, Chunk, create_configuration
 from cerise.reservations.leader.bulk_work import BulkWork, create_directives
-from cerise.reservations.snapshots import Snapshotter, restore_machine
+from cerise.reservations.snapshots import restore_machine
+from cerise.reservations.snapshotter import Snapshotter
 from cerise.reservations.state_machine import StateMachine
 from tests.reservations.support import MemoryStorage, change_fields, create_alliance, create_request
 
@@ -126,7 +127,7 @@ class ScriptedRegion:
         start, end, received_sequence = streams.get_positions(receiver.index)
         first_sequence = max(start, receiver.machine.streams.get_positions(self.index)[2])
         messages, running_hash = b"", 0
-        if first_sequence < end:
+        if first_sequence < end and streams.load_messages(receiver.index, first_sequence, self):
             messages, running_hash = streams.read_messages(receiver.index, first_sequence, end)
         epochs = streams.get_epochs(receiver.index)[::-1]
         return Chunk(

@@ -2,18 +2,25 @@
 
 import itertools
 import random
+import shutil
+import tempfile
+import weakref
+from contextlib import contextmanager
+from pathlib import Path
+from unittest.mock import patch
 
 import numpy as np
 
 from cerise.config.alliance import Alliance, Node, Role
 from cerise.config.reservations import ReservationSettings
 from cerise.config.topology import Line, Operator, Region, Topology
-from cerise.errors import StorageError
 from cerise.protocol.codes import SITE_INDEX_BITS, Kind
 from cerise.protocol.records import (
     REQUEST_DTYPE,
-    view_bytes,
 )
+from cerise.reservations import streams
+from cerise.reservations.store import compaction, retention, row_files, shift_store, totals, view
+from cerise.reservations.store.directory import DirectoryStorage
 
 NORTH, CENTRAL, SOUTH = range(3)
 CHAIN = ((NORTH, CENTRAL), (CENTRAL, SOUTH))
@@ -71,31 +78,52 @@ def change_fields(request, **values):
     return changed
 
 
-class MemoryFile:
-    def __init__(self, content):
-        self.mapping = memoryview(content)
+@contextmanager
+def shrink_store(max_carried_row_count=0):
+    """Make a few shifts fill groups and pages, seal open rows and outboxes, and merge files."""
+    with (
+        patch.dict(compaction.MERGE_LIMITS, dict.fromkeys(compaction.MERGE_LIMITS, (2, 2**20))),
+        patch.dict(row_files.GROUP_ROW_COUNTS, dict.fromkeys(row_files.GROUP_ROW_COUNTS, 16)),
+        patch.object(compaction, "OPEN_REWRITE_MS", 500),
+        patch.object(retention, "RECENT_FILE_MS", 300),
+        patch.object(shift_store, "MAX_CARRIED_ROW_COUNT", max_carried_row_count),
+        patch.object(streams, "MAX_RING_BACKLOG_COUNT", max_carried_row_count),
+        patch.object(totals, "_RANGE_TOTAL_COUNT", 5),
+        patch.object(view, "_PAGE_ROW_COUNT", 7),
+    ):
+        yield
 
-    def read_into(self, rows, offset):
-        view_bytes(rows)[:] = self.mapping[offset : offset + rows.nbytes]
 
-
-class MemoryStorage:
-    """FileStorage on a dictionary from name to content."""
+class MemoryStorage(DirectoryStorage):
+    """FileStorage on a dictionary from name to content. Kernels read copies in a directory."""
 
     def __init__(self, contents=None, generator=None):
+        directory = Path(tempfile.mkdtemp())
+        weakref.finalize(self, shutil.rmtree, directory)
+        super().__init__(directory)
         self.contents = {} if contents is None else contents
         self._generator = generator or random.Random(0)
 
     def generate_file_id(self):
-        return self._generator.getrandbits(64)
+        return self._generator.getrandbits(63)
 
     def write_file(self, name, parts):
         self.contents[name] = b"".join([bytes(part) for part in parts])
 
-    def open_file(self, name):
-        if name not in self.contents:
-            raise StorageError(f"sealed file {name} is missing")
-        return MemoryFile(self.contents[name])
+    def get_path(self, name):
+        path = super().get_path(name)
+        if name in self.contents and not path.exists():
+            path.write_bytes(self.contents[name])
+        return path
 
     def delete_file(self, name):
         self.contents.pop(name, None)
+        super().delete_file(name)
+
+    set_file_aside = delete_file
+
+    def flip_bit(self, name, offset):
+        content = bytearray(self.contents[name])
+        content[offset] ^= 1
+        self.contents[name] = bytes(content)
+        self.get_path(name).write_bytes(content)

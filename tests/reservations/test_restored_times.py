@@ -8,7 +8,7 @@ from cerise.protocol.codes import INTERVAL_MS, Flag, Kind, Reason, Status
 from cerise.protocol.control import SetLimit
 from cerise.protocol.events import merge_pages
 from cerise.protocol.shifts import ShiftCodec
-from cerise.reservations.events import read_events
+from cerise.reservations.queries.events import read_events
 from tests.reservations.exports import read_export
 from tests.reservations.recovery import force_recovery, resend_records
 from tests.reservations.scripted import START_INTERVAL, ScriptedGrid
@@ -65,7 +65,7 @@ def read_exports(grid):
 def list_events(grid, region, cursor):
     machine = region.machine
     view = machine.store.create_view(machine.select_retained()._replace(after_stamp=cursor))
-    pages = {0: read_events(view, machine.get_register("stamp"))}
+    pages = {0: read_events(view, machine.get_register("stamp"), 1000)}
     batch = merge_pages(ShiftCodec(grid.alliance.topology), [cursor], pages, 100)
     return [(event.shift.status, round(1000 * event.time.timestamp())) for event in batch.events]
 

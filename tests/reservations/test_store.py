@@ -1,7 +1,9 @@
 """Identity, retention, sealed files and the reads that use them."""
 
+import contextlib
 import errno
 import random
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -10,15 +12,15 @@ from msgspec.structs import replace
 from cerise.errors import CeriseError, StorageError
 from cerise.protocol.codes import INTERVAL_MS, Kind, Reason, Status
 from cerise.protocol.records import SHIFT_DTYPE, join_records
-from cerise.reservations import events
 from cerise.reservations.batch import create_configuration, decode_batch, encode_message
+from cerise.reservations.queries import events
 from cerise.reservations.records import (
     join_rows,
 )
-from cerise.reservations.store import sealing, view
 from cerise.reservations.store.directory import DirectoryStorage
+from cerise.reservations.store.kernels.pages import PAGE_SIZE
 from tests.reservations.scripted import ScriptedGrid
-from tests.reservations.support import CENTRAL, NORTH, NORTH_TO_CENTRAL, change_fields
+from tests.reservations.support import CENTRAL, NORTH, NORTH_TO_CENTRAL, change_fields, shrink_store
 
 
 @pytest.fixture
@@ -31,12 +33,18 @@ def scan_shifts(region, **conditions):
     return join_rows(list(region.machine.store.create_view(selection).iterate_pages()))
 
 
+def list_categories(region):
+    return {name.partition("-")[0] for name in region.take_snapshot().file_names}
+
+
 def read_all_events(region, cursor=0):
     pages, has_more = [], True
     while has_more:
         selection = region.machine.select_retained()._replace(after_stamp=cursor)
         page = events.read_events(
-            region.machine.store.create_view(selection), region.machine.get_register("stamp")
+            region.machine.store.create_view(selection),
+            region.machine.get_register("stamp"),
+            limit=11,
         )
         pages.append(np.frombuffer(page.rows, SHIFT_DTYPE))
         cursor, has_more = page.next_cursor, page.has_more
@@ -66,11 +74,11 @@ def test_refusals_are_forgotten_before_acceptances_and_their_files_are_dropped(g
     accepted = grid.book_shift(north, central, 400_000)
     refused = grid.create_request(CENTRAL, 1)
     north.submit(refused)
-    assert len(north.take_snapshot().file_names) == 2
+    assert list_categories(north) == {"accepted", "refused", "totals"}
 
     grid.time_ms += 700_000
     north.commit()
-    assert len(north.take_snapshot().file_names) == 1
+    assert list_categories(north) == {"accepted", "totals"}
     assert (north.get_status(refused), north.get_status(accepted)) == (
         Status.FORGOTTEN,
         Status.ACCEPTED,
@@ -78,7 +86,8 @@ def test_refusals_are_forgotten_before_acceptances_and_their_files_are_dropped(g
 
     grid.time_ms += 14 * INTERVAL_MS
     assert north.get_status(accepted) == Status.FORGOTTEN
-    assert north.take_snapshot().file_names == ()
+    north.take_snapshot()
+    assert list_categories(north) == {"totals"}
 
 
 def test_longer_windows_do_not_revive_a_forgotten_id(grid):
@@ -98,11 +107,9 @@ def test_longer_windows_do_not_revive_a_forgotten_id(grid):
 
 
 @pytest.mark.parametrize("seed", range(4))
+@shrink_store()
 def test_store_agrees_with_a_dictionary_through_seals_merges_and_restarts(seed, monkeypatch):
-    monkeypatch.setattr(sealing, "MERGE_FILE_COUNT", 3)
-    monkeypatch.setattr(view, "_PAGE_ROW_COUNT", 7)
-    monkeypatch.setattr(events, "MAX_PAGE_ROW_COUNT", 11)
-    monkeypatch.setattr(events, "_MAX_SCANNED_ROW_COUNT", 5)
+    monkeypatch.setattr(events, "MAX_READ_PAGE_COUNT", 5)
     generator = random.Random(seed)
     grid = ScriptedGrid(limit_kw=100_000, admission_window_seconds=2)
     north = grid.regions[NORTH]
@@ -127,6 +134,8 @@ def test_store_agrees_with_a_dictionary_through_seals_merges_and_restarts(seed, 
             expected_statuses[index] = Status.CANCELLED
             expected_events.append((requests[index]["id_low"][0], Status.CANCELLED))
         if generator.random() < 0.2:
+            north.take_snapshot()
+        elif generator.random() < 0.05:
             north.restore_snapshot(north.take_snapshot())
         grid.exchange_messages(excluded=grid.regions[2:])
 
@@ -138,7 +147,7 @@ def test_store_agrees_with_a_dictionary_through_seals_merges_and_restarts(seed, 
     assert read_all_events(north)[["id_low", "status"]].tolist() == expected_events
     assert [north.submit(request)["status"] for request in requests] == expected_statuses
     assert north.get_reserved_kw(NORTH_TO_CENTRAL) == expected_statuses.count(Status.ACCEPTED)
-    assert len(north.machine.store.files) < 20
+    assert len(north.machine.store.file_set.files) < 30
 
 
 def test_table_and_outbox_grow_under_one_large_batch(grid):
@@ -158,40 +167,50 @@ def test_table_and_outbox_grow_under_one_large_batch(grid):
     )
 
 
-@pytest.mark.parametrize("seed", range(20))
-def test_damaged_file_never_gives_a_wrong_answer(grid, tmp_path, seed):
+@pytest.mark.parametrize("page_index", range(6))
+def test_damaged_page_is_found_and_never_gives_a_wrong_answer(grid, page_index):
+    north, central, _ = grid.regions
+    request = grid.book_shift(north, central, 1)
+    snapshot = north.take_snapshot()
+    name = snapshot.file_names[0]
+    assert len(north.files.contents[name]) == 6 * PAGE_SIZE
+
+    north.files.flip_bit(name, page_index * PAGE_SIZE + 9)
+    north.restore_snapshot(snapshot)
+    north.take_snapshot()
+
+    assert north.files.damaged_names == {name}
+    with contextlib.suppress(StorageError):
+        assert north.submit(request)[["status", "power_kw"]].item() == (Status.ACCEPTED, 1)
+
+
+def test_entry_that_needs_an_unreadable_row_sets_the_file_aside(grid, tmp_path):
     north, central, _ = grid.regions
     north.files = DirectoryStorage(tmp_path)
-    requests = [grid.book_shift(north, central, 1) for _ in range(9)]
-    snapshot = north.take_snapshot()
-    path = tmp_path / snapshot.file_names[0]
-    generator = random.Random(seed)
-    with path.open("r+b") as file:
-        file.seek(generator.randrange(16, path.stat().st_size))
-        damaged = bytes([file.read(1)[0] ^ 1 << generator.randrange(8)])
-        file.seek(-1, 1)
-        file.write(damaged)
+    request = grid.book_shift(north, central, 1)
+    north.restore_snapshot(north.take_snapshot())
+    (path,) = tmp_path.glob("accepted-*")
+    path.write_bytes(b"")
 
     with pytest.raises(StorageError, match="damaged"):
-        for request in requests:
-            assert north.submit(request)[["status", "power_kw"]].item() == (Status.ACCEPTED, 1)
-    with pytest.raises(StorageError, match="missing"):
-        north.restore_snapshot(snapshot)
+        north.submit(request)
+
+    assert not path.exists()
 
 
-@pytest.mark.parametrize(
-    "damage",
-    [lambda data: data[:-1], lambda data: data[:-1] + b"\xff", lambda data: b"x" + data[1:]],
-)
-def test_restore_finds_a_damaged_file(grid, damage):
+def test_sealed_files_hold_no_descriptors(grid):
     north, central, _ = grid.regions
-    grid.book_shift(north, central, 1)
-    snapshot = north.take_snapshot()
-    (name,) = snapshot.file_names
-    north.files.contents[name] = damage(north.files.contents[name])
+    descriptor_count = len(list(Path("/proc/self/fd").iterdir()))
+    requests = []
+    for _ in range(40):
+        requests.append(grid.book_shift(north, central, 1))
+        north.take_snapshot()
 
-    with pytest.raises(StorageError, match="damaged"):
-        north.restore_snapshot(snapshot)
+    north.restore_snapshot(north.take_snapshot())
+
+    assert {north.get_status(request) for request in requests} == {Status.ACCEPTED}
+    assert len(north.machine.store.file_set.rows.files) == len(scan_shifts(north)) == 40
+    assert len(list(Path("/proc/self/fd").iterdir())) <= descriptor_count
 
 
 def test_full_disk_delays_sealing_and_loses_nothing(grid, monkeypatch):
@@ -211,7 +230,7 @@ def test_full_disk_delays_sealing_and_loses_nothing(grid, monkeypatch):
     assert north.files.contents == {}
     north.restore_snapshot(north.take_snapshot())
 
-    assert len(north.files.contents) == 2
+    assert len(north.files.contents) == 3
     assert north.get_status(accepted) == Status.ACCEPTED
 
 

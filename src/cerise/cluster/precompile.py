@@ -10,17 +10,17 @@ from pathlib import Path
 from cerise.config.alliance import Role
 from cerise.errors import CeriseError
 
-_PACKAGE_BY_ROLE = {
-    Role.REPLICA: "reservations",
-    Role.AGGREGATOR: "crypto",
-    Role.OPERATOR: "crypto",
+_PACKAGES_BY_ROLE = {
+    Role.REPLICA: ["reservations", "reservations.store"],
+    Role.AGGREGATOR: ["crypto"],
+    Role.OPERATOR: ["crypto"],
 }
 _compiled_packages: set[str] = set()
 
 
 def precompile_kernels(roles: Iterable[Role]) -> None:
     """Compile the kernels of `roles` in child processes. A warm cache takes about a second."""
-    packages = {_PACKAGE_BY_ROLE[role] for role in roles if role in _PACKAGE_BY_ROLE}
+    packages = {package for role in roles for package in _PACKAGES_BY_ROLE.get(role, ())}
     with ThreadPoolExecutor() as executor:
         list(executor.map(_precompile_package, packages - _compiled_packages))
 
@@ -28,7 +28,9 @@ def precompile_kernels(roles: Iterable[Role]) -> None:
 def _precompile_package(package: str) -> None:
     module = f"cerise.{package}.precompile"
     # Clusters that start together wait for one compilation instead of repeating it.
-    with (Path(__file__).parents[1] / package / "precompile.py").open("rb") as file:
+    with (
+        Path(__file__).parents[1].joinpath(*package.split("."), "precompile.py").open("rb") as file
+    ):
         fcntl.flock(file, fcntl.LOCK_EX)
         result = subprocess.run(
             [sys.executable, "-P", "-m", module], capture_output=True, text=True

@@ -32,6 +32,7 @@ class Kind(IntEnum):
     RESEND_AS_SOURCE = 18
     RESEND_AS_PARTICIPANT = 19
     FINISH_RESEND = 20
+    RESEND_TOTALS = 21
     # From a shift's source region to a participant.
     PREPARE = 32
     COMMIT = 33
@@ -52,6 +53,8 @@ class Kind(IntEnum):
     RESEND_FINISHED = 64
     # In either direction: what was requested for the flexible shift of the next message.
     TERMS = 65
+    # In either direction, after a forced recovery: a settlement total of a shared route.
+    TOTAL = 66
 
 
 class Status(IntEnum):

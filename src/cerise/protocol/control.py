@@ -9,6 +9,7 @@ from typing import Literal
 import msgspec
 
 MAX_PAGE_ROW_COUNT = 50_000
+KW_MS_PER_MWH = 1000 * 3_600_000
 
 
 class Call(msgspec.Struct, frozen=True, tag=True, kw_only=True):
@@ -127,6 +128,8 @@ class ShiftFilter(msgspec.Struct, frozen=True):
     start_interval: int | None = None
     end_interval: int | None = None
     include_refused: bool = False
+    # The shifts that were decided or ended after this stamp. Only for ScanShifts.
+    after_stamp: int | None = None
 
 
 class ScanShifts(Call, frozen=True, kw_only=True):
@@ -148,7 +151,8 @@ class ReadEvents(Call, frozen=True, kw_only=True):
     """Read transitions with a stamp above `cursor`, in stamp order. Returns EventPage.
 
     Each row is one event: the shift as it was decided (`ended_stamp` is 0), or as it was cancelled
-    or revoked. The event's stamp is the larger of the row's two. `cursor=None` starts from now.
+    or revoked. The event's stamp is the larger of the row's two. `cursor=None` starts from now,
+    and 0 after the last deleted event. Any other cursor that deleted events follow is refused.
     """
 
     filter: ShiftFilter = ShiftFilter()
@@ -238,4 +242,4 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
     unconfirmed_lines: list[str] = []
 
 
-ControlCall = LineChange | ListLines | ScanShifts | ListShifts | ReadEvents | GetStatus
+ControlCall = LineChange | ListLines | ScanShifts | ListShifts | ReadEvents | ReadTotals | GetStatus

@@ -55,7 +55,7 @@ class RaftMember:
         self._options = options
         self._host = host
         self._log_store = log_store
-        self._snapshot_store = SnapshotStore(file_store)
+        self.snapshot_store = SnapshotStore(file_store)
         self._random_source = random_source
         # The application sees these three change only together with its notification.
         self.is_leader = False
@@ -72,7 +72,7 @@ class RaftMember:
         self._write_count = 0
         self._write_seconds = 0.0
         self._reads = ReadQueue()
-        self._adopt_state(load_state(log_store, self._snapshot_store, options.max_cached_bytes))
+        self._adopt_state(load_state(log_store, self.snapshot_store, options.max_cached_bytes))
 
     def start(self, application: Application) -> None:
         """Restore the stored snapshot into `application` and begin to take part in the group."""
@@ -80,11 +80,11 @@ class RaftMember:
         manifest = self._snapshots.manifest
         if manifest is not None:
             try:
-                self._restore_snapshot(self._snapshot_store.read_snapshot(manifest))
+                self._restore_snapshot(self.snapshot_store.read_snapshot(manifest))
             except StorageError as error:
                 hard_state = self.state.hard_state
                 self._adopt_state(
-                    discard_state(self._log_store, self._snapshot_store, hard_state, error)
+                    discard_state(self._log_store, self.snapshot_store, hard_state, error)
                 )
         self._read_clocks()
         self.core.step_down()
@@ -256,7 +256,7 @@ class RaftMember:
             self.core,
             self._host,
             self._log_store,
-            self._snapshot_store,
+            self.snapshot_store,
             stored.manifest,
             self._wake,
             self._restore_snapshot,

@@ -15,6 +15,7 @@ from cerise.reservations import version_2
 from cerise.reservations.records import (
     KEY_DTYPE,
     MESSAGE_DTYPE,
+    ROW_DTYPE,
 )
 
 FORMAT_VERSION = 3
@@ -88,7 +89,7 @@ class StreamFrame(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class Directive(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """The leader's own operations of one Kind, as keys in MESSAGE_DTYPE records."""
+    """The leader's own operations of one Kind, as keys or, for RESEND_TOTALS, messages."""
 
     kind: int
     # The shifts' source or, for a resend, the peer.
@@ -112,6 +113,8 @@ class Batch(msgspec.Struct, frozen=True, array_like=True, gc=False):
     requests: memoryview
     # `StreamFrame.free_kw` of other regions, for this and later batches' flexible requests.
     hints: dict[int, bytes] = {}
+    # Empty, or a stamp in 8 bytes and the sealed rows that the leader has read as of that stamp.
+    stored_rows: bytes = b""
 
     def count_operations(self) -> int:
         """Return a bound on the batch's new live rows, revocations and messages to one peer."""
@@ -120,7 +123,7 @@ class Batch(msgspec.Struct, frozen=True, array_like=True, gc=False):
             record_count += len(chunk.messages) // MESSAGE_DTYPE.itemsize
         for directive in self.directives:
             record_count += len(directive.keys) // KEY_DTYPE.itemsize
-        return _OPERATIONS_PER_RECORD * record_count
+        return _OPERATIONS_PER_RECORD * record_count + len(self.stored_rows) // ROW_DTYPE.itemsize
 
 
 class _VersionPrefix(msgspec.Struct, array_like=True):

@@ -1,43 +1,37 @@
 """What a replica needs from its process. The server and the simulator each implement it."""
 
 from collections.abc import Callable, Iterable
+from pathlib import Path
 from typing import Literal, Protocol, TypeVar
-
-from cerise.protocol.records import Records
 
 Result = TypeVar("Result")
 Payload = bytes | memoryview
-# Jobs of one queue run in order. A long query must not delay sealing, so each has its own.
-JobQueue = Literal["sealing", "leader", "queries", "requests", "entries"]
+# A long job must not delay those of another kind, so each kind has its own threads.
+JobQueue = Literal["sealing", "maintenance", "repair", "leader", "open_shifts", "queries", "rows"]
+THREAD_COUNTS: dict[JobQueue, int] = {"open_shifts": 2, "queries": 3, "rows": 8}
 # What a request waits for on the leader: its batch to close, that batch to commit, and a peer to
 # commit a message and acknowledge it.
 Stage = Literal["batch", "commit", "peer"]
 
 
-class OpenFile(Protocol):
-    """An immutable file, which stays readable after its deletion."""
-
-    @property
-    def mapping(self) -> memoryview:
-        """The whole file, for point lookups."""
-
-    def read_into(self, rows: Records, offset: int) -> None:
-        """Fill `rows` from the byte `offset`, without making `mapping` resident."""
-
-
 class FileStorage(Protocol):
     """The directory of the files that snapshots name. Any thread may call it."""
 
+    # The files that could not be read, and await their repair.
+    damaged_names: set[str]
+
     def generate_file_id(self) -> int:
-        """Return 64 random bits."""
+        """Return 63 random bits."""
 
     def write_file(self, name: str, parts: Iterable[Payload]) -> None:
         """Create the file, and return when it is durable."""
 
-    def open_file(self, name: str) -> OpenFile:
-        """Open the file, or raise StorageError."""
+    def get_path(self, name: str) -> Path: ...
 
     def delete_file(self, name: str) -> None: ...
+
+    def set_file_aside(self, name: str) -> None:
+        """Rename the file, so that the next start finds it missing."""
 
 
 class Host(Protocol):
@@ -61,6 +55,14 @@ class Host(Protocol):
 
     def send_to_peer(self, region: int, slot: int, payload: bytes) -> bool:
         """Send a stream frame. Return False if the connection is down or congested."""
+
+    def call_member(
+        self, attempt: int, request: bytes, handle_result: Callable[[bytes | None], None]
+    ) -> None:
+        """Pass `request` to `repair.serve_fetch` on the other replica that `attempt` selects.
+
+        The result is None if that replica does not answer.
+        """
 
     def run_job(
         self, queue: JobQueue, job: Callable[[], Result], handle_result: Callable[[Result], None]

@@ -48,7 +48,15 @@ class ReplicaCollector(Collector):
         gauges = {
             "open_shifts": ("Shifts that await a vote, a release or a site", status.open_count),
             "log_time_seconds": ("Log time of the last applied batch", status.log_time_ms / 1000),
-            "sealed_files": ("Sealed shift files", len(machine.store.files)),
+            "sealed_files": ("Sealed shift files", len(machine.store.file_set.files)),
+            "damaged_files": (
+                "Sealed files that await their repair from another replica",
+                len(self._replica.host.files.damaged_names),
+            ),
+            "blocking_reads": (
+                "Rows that the event loop has read from files, because no entry carried them",
+                machine.store.blocking_read_count,
+            ),
             "region_rebuilding": (
                 "1 while bookings are rebuilt after a forced recovery",
                 machine.get_register("rebuilding_mask") != 0,

@@ -12,11 +12,11 @@ from cerise.protocol.records import (
     REQUEST_DTYPE,
     view_records,
 )
-from cerise.reservations.kernels import planning, residency, scanning
+from cerise.reservations.kernels import planning, scanning
 from cerise.reservations.kernels.clock import advance_log_time
 from cerise.reservations.kernels.directives import apply_directives
 from cerise.reservations.kernels.messages import apply_messages
-from cerise.reservations.kernels.rebuilding import revoke_undecided_shifts
+from cerise.reservations.kernels.rebuilding import resend_totals, revoke_undecided_shifts
 from cerise.reservations.kernels.requests import apply_requests
 from cerise.reservations.kernels.source_times import move_times_to_stamps
 from cerise.reservations.records import (
@@ -40,20 +40,10 @@ def load_kernels() -> None:
     rows = sort_current_rows(select_rows(machine.store.live_rows, scanning.Selection()))
     revoke_undecided_shifts(machine.arrays, rows)
     move_times_to_stamps(rows)
-    scanning.summarize_rows(rows)
-    scanning.write_checksums(rows, np.uint64(0), 0)
-    scanning.verify_checksums(rows, np.uint64(0), 0)
     planning.add_route_hints(machine.routing.routes, np.empty((0, 0), np.int32), keys)
     planning.retain_pending(machine.store.table, 0, np.empty(0, KEY_DTYPE))
     planning.select_victims(rows, 0, np.empty(0, np.int64))
-    segments, page_statuses = machine.store.table.segments, np.empty(0, residency.PAGE_STATUS_DTYPE)
-    residency.mark_cold_keys(
-        segments, rows, operations, (0, 0), page_statuses, 0, np.empty(0, bool)
-    )
-    residency.is_settled_in_table(
-        machine.store.table, view_records(bytes(keys.itemsize), REQUEST_DTYPE), 0
-    )
-    residency.read_pages(segments, rows, keys, (0, 0))
+    resend_totals(machine.arrays, 0, view_records(b"", MESSAGE_DTYPE))
 
 
 if __name__ == "__main__":

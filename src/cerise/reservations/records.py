@@ -29,14 +29,16 @@ KEY_DTYPE = np.dtype(KEY_FIELDS)
 ROW_DTYPE = np.dtype(
     [
         *STATUS_FIELDS,
-        # Counts the row's changes. Of two stored copies, the higher revision is current.
+        # Counts the row's changes. It orders the copies that have the same stamps.
         ("revision", "<u4"),
         *STAMP_FIELDS,
         *TERMS_FIELDS,
         # Bit `i` is set while the source awaits the region at the end of `route[i]`.
         ("awaited_mask", "<u2"),
         # 1 if the shift counts toward its site's share of the line.
-        ("counts_for_site", "<u2"),
+        ("counts_for_site", "u1"),
+        # 1 if another region sent the shift after this one had forgotten it, and so counted it.
+        ("is_excluded_from_totals", "u1"),
         # The source's times, where the stamps do not have them (`kernels/source_times.py`).
         ("acceptance_offset_ms", "<u4"),
         ("ending_offset_ms", "<u4"),
@@ -93,6 +95,24 @@ TERMS_MESSAGE_DTYPE = np.dtype(
         ("earliest_start_interval", "<u4"),
         ("latest_start_interval", "<u4"),
         ("destinations", "u1", (MAX_DESTINATION_COUNT,)),
+    ]
+)
+# TOTAL: one settlement total (`store/kernels/totals.py`).
+TOTAL_MESSAGE_DTYPE = np.dtype(
+    [
+        ("energy_kw_ms", "<i8"),
+        ("cancelled_kw_ms", "<i8"),
+        ("interval", "<u4"),
+        ("shift_count", "<u4"),
+        ("start_count", "<u4"),
+        ("operator_index", "u1"),
+        ("source", "u1"),
+        ("kind", "u1"),
+        ("destination", "u1"),
+        ("event_count", "<u4"),
+        # 0 if the sender may have forgotten some of the shifts.
+        ("has_rows", "u1"),
+        *_MESSAGE_TAIL,
     ]
 )
 

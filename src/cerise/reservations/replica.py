@@ -2,8 +2,8 @@
 
 A request's path: `handle_requests` adds it to the leader's open batch, Raft takes the batch with
 `take_proposal` and commits it, and `apply_entries` decides it, answers and sends the prepares. The
-votes come back through `handle_stream_frame` and take the same path. Requests and entries that
-name old shifts may first wait for the `Prefetcher`.
+votes come back through `handle_stream_frame` and take the same path. Requests and messages that
+name sealed shifts first wait on the leader, until it has read their rows.
 """
 
 from collections import defaultdict
@@ -17,13 +17,12 @@ from cerise.protocol.records import (
 )
 from cerise.protocol.replica_wire import MAX_REQUESTS_PER_FRAME, FrameKind, Leadership
 from cerise.raft.interface import Entry, RaftHandle, Snapshot
-from cerise.reservations.batch import Batch, decode_batch, decode_stream_frame, encode_message
+from cerise.reservations.batch import decode_batch, decode_stream_frame, encode_message
 from cerise.reservations.host import Host
 from cerise.reservations.inbox import Inbox
-from cerise.reservations.leader.cold_requests import ColdRequests
 from cerise.reservations.leader.leader import Leader
-from cerise.reservations.prefetcher import Prefetcher
-from cerise.reservations.snapshots import Snapshotter, restore_machine
+from cerise.reservations.snapshots import restore_machine
+from cerise.reservations.snapshotter import Snapshotter
 from cerise.reservations.state_machine import StateMachine
 from cerise.reservations.validation import check_stream_frame
 from cerise.transport import ProtocolError
@@ -42,9 +41,6 @@ class Replica:
         self.leader: Leader | None = None
         self.applied_index = 0
         self._snapshotter = Snapshotter(self.machine, raft, host)
-        self._prefetcher = Prefetcher(self.machine, host)
-        self._prefetched_index = 0
-        self._cold_requests: ColdRequests | None = None
         self._inboxes: dict[int, Inbox] = defaultdict(Inbox)
         self._tick_count = 0
 
@@ -55,8 +51,8 @@ class Replica:
                 f"a request frame of {len(payload)} bytes is not 1 to {MAX_REQUESTS_PER_FRAME} "
                 f"records of {REQUEST_DTYPE.itemsize} bytes"
             )
-        if self._cold_requests is not None:
-            self._cold_requests.add_requests(gateway_index, payload)
+        if self.leader is not None:
+            self.leader.cold_requests.add_requests(gateway_index, payload)
 
     def handle_stream_frame(self, peer: int, slot: int, payload: bytes) -> None:
         """Take a frame whose sender's certificate names the replica `slot` of the region `peer`."""
@@ -84,8 +80,6 @@ class Replica:
         for entry in entries:
             if entry.payload:
                 batch = decode_batch(entry.payload)
-                if self._defer_if_cold(batch, entry.log_index):
-                    break
                 operation_count = batch.count_operations()
                 if operation_count > self.machine.store.free_row_count:
                     self._snapshotter.start_snapshot(self.applied_index, operation_count)
@@ -95,6 +89,8 @@ class Replica:
             self.applied_index = entry.log_index
         if self.leader is not None:
             self.leader.send_stream_messages()
+        if self.host.files.damaged_names:
+            self._snapshotter.repair_files()
         interval_seconds = self.alliance.topology.reservations.snapshot_interval_seconds
         if (
             self.host.get_monotonic_seconds() - self._snapshotter.last_start_seconds
@@ -108,7 +104,6 @@ class Replica:
         self.applied_index = snapshot.log_index
         self._snapshotter.close()
         self._snapshotter = Snapshotter(self.machine, self.raft, self.host)
-        self._prefetcher = Prefetcher(self.machine, self.host)
 
     def handle_leadership_change(self) -> None:
         if self.leader is not None and self.raft.is_leader and self.leader.term == self.raft.term:
@@ -116,17 +111,11 @@ class Replica:
         self._end_leadership()
         if self.raft.is_leader:
             self.leader = Leader(self.machine, self.raft, self.host, self.alliance, self._inboxes)
-            max_wait_seconds = self.alliance.topology.reservations.max_wait_seconds
-            self._cold_requests = ColdRequests(
-                self._prefetcher, self.host, self.leader.submit_requests, max_wait_seconds
-            )
         for gateway_index in self._list_gateway_indexes():
             self.synchronize_gateway(gateway_index)
         self.handle_tick()
 
     def handle_tick(self) -> None:
-        if self._cold_requests is not None:
-            self._cold_requests.handle_tick()
         if self.leader is not None:
             self.host.schedule_tick()
             self.leader.handle_tick()
@@ -151,17 +140,6 @@ class Replica:
         if self.leader is not None:
             self.leader.update_alliance(alliance)
 
-    def _defer_if_cold(self, batch: Batch, log_index: int) -> bool:
-        """Return whether the entry must wait for the disk. It waits at most once."""
-        if log_index == self._prefetched_index:
-            return False
-        groups = self._prefetcher.find_cold_keys(batch)
-        if groups:
-            self._prefetched_index = log_index
-            self.raft.defer_entries(log_index)
-            self._prefetcher.read_keys("entries", groups, self.raft.resume_entries)
-        return bool(groups)
-
     def _list_gateway_indexes(self) -> list[int]:
         return [node.index for node in self.alliance.list_nodes(Role.GATEWAY, self.machine.region)]
 
@@ -170,9 +148,6 @@ class Replica:
         self.host.send_to_gateway(gateway_index, FrameKind.LEADERSHIP, encode_message(leadership))
 
     def _end_leadership(self) -> None:
-        if self._cold_requests is not None:
-            self._cold_requests.close()
-            self._cold_requests = None
         leader, self.leader = self.leader, None
         if leader is not None:
             leader.close()

@@ -5,6 +5,7 @@ import gc
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from typing import get_args
 
 import msgspec
@@ -18,24 +19,29 @@ from cerise.raft.node import create_driver
 from cerise.reservations.allocator import retain_freed_memory
 from cerise.reservations.batch import STREAM_FRAME_KIND, encode_message
 from cerise.reservations.control_service import handle_call
-from cerise.reservations.host import JobQueue, Payload, Result, Stage
+from cerise.reservations.host import THREAD_COUNTS, JobQueue, Payload, Result, Stage
 from cerise.reservations.leader.leader import TICK_SECONDS
 from cerise.reservations.metrics import ReplicaCollector, create_stage_histograms, describe_replica
 from cerise.reservations.precompile import load_kernels
 from cerise.reservations.replica import Replica
 from cerise.reservations.store.directory import DirectoryStorage
+from cerise.reservations.store.precompile import load_store_kernels
+from cerise.reservations.store.repair import serve_fetch
 from cerise.runtime.context import NodeContext
 from cerise.transport import Connection, Link, Listener, Router
 
 _MAX_PEER_BUFFER_BYTE_COUNT = 4 << 20
 _MAX_CALL_BYTE_COUNT = 64 << 10
-_MAX_CONCURRENT_CALL_COUNT = 64
+_MAX_CONCURRENT_CALL_COUNT = 1024
+_FETCH_METHOD = 49
+_FETCH_TIMEOUT_SECONDS = 10.0
 
 
 async def run_replica(context: NodeContext) -> None:
     """Serve one slot of a region's reservation log until the node is stopped."""
     retain_freed_memory()
     load_kernels()
+    load_store_kernels()
     # A full collection of Numba's object graph would pause the loop for tens of milliseconds.
     gc.freeze()
     await ReplicaServer(context).serve()
@@ -50,9 +56,13 @@ class ReplicaServer:
         self._loop = asyncio.get_running_loop()
         self._router = Router()
         self._driver = create_driver(context, self._router)
-        self._executors = {name: ThreadPoolExecutor(1, name) for name in get_args(JobQueue)}
+        self._executors = {
+            name: ThreadPoolExecutor(THREAD_COUNTS.get(name, 1), name)
+            for name in get_args(JobQueue)
+        }
         self._gateways: dict[int, Connection] = {}
         self._peer_links: dict[tuple[int, int], Link] = {}
+        self._member_links: dict[int, Link] = {}
         self._stage_histograms = create_stage_histograms(context.registry)
         self._call_count = 0
         self._tick_timer: asyncio.TimerHandle | None = None
@@ -66,6 +76,8 @@ class ReplicaServer:
         router.add_frame_handler(FrameKind.REQUESTS, self._handle_requests)
         router.add_frame_handler(STREAM_FRAME_KIND, self._handle_stream_frame)
         router.add_call_handler(CONTROL_CALL_METHOD, self._handle_call)
+        router.add_call_handler(_FETCH_METHOD, self._handle_fetch)
+        self._driver.member.snapshot_store.request_repair = self.files.damaged_names.add
         self._driver.start(self._replica)
         listener = Listener(
             context.listen_host, context.node.port, lambda: context.tls.peer_server, router
@@ -80,7 +92,7 @@ class ReplicaServer:
             await self._driver.run_until(context.stop_event)
         finally:
             listener.close()
-            for link in self._peer_links.values():
+            for link in (*self._peer_links.values(), *self._member_links.values()):
                 link.close()
             for executor in self._executors.values():
                 executor.shutdown(wait=False, cancel_futures=True)
@@ -115,15 +127,44 @@ class ReplicaServer:
             STREAM_FRAME_KIND, payload
         )
 
+    def call_member(
+        self, attempt: int, request: bytes, handle_result: Callable[[bytes | None], None]
+    ) -> None:
+        async def fetch_result() -> bytes | None:
+            context = self._context
+            replicas = context.alliance.list_nodes(Role.REPLICA, self._region)
+            others = [node for node in replicas if node.index != context.node.index]
+            if not others:
+                return None
+            node = others[attempt % len(others)]
+            host, port = context.get_address(node)
+            if (link := self._member_links.get(node.index)) is None:
+                identity = get_node_identity(context.alliance, node)
+                link = Link(host, port, identity, lambda: context.tls.peer_client, Router())
+                self._member_links[node.index] = link
+            link.host, link.port = host, port
+            try:
+                return await link.call(
+                    _FETCH_METHOD, request, timeout_seconds=_FETCH_TIMEOUT_SECONDS
+                )
+            except CeriseError:
+                return None
+
+        self._member_call = self._loop.create_task(fetch_result())
+        self._member_call.add_done_callback(partial(self._finish_job, handle_result))
+
     def run_job(
         self, queue: JobQueue, job: Callable[[], Result], handle_result: Callable[[Result], None]
     ) -> None:
-        def finish_job(future: asyncio.Future[Result]) -> None:
-            if not future.cancelled():
-                self._run_or_stop(lambda: handle_result(future.result()))
-
         if not self._context.stop_event.is_set():
-            self._loop.run_in_executor(self._executors[queue], job).add_done_callback(finish_job)
+            future = self._loop.run_in_executor(self._executors[queue], job)
+            future.add_done_callback(partial(self._finish_job, handle_result))
+
+    def _finish_job(
+        self, handle_result: Callable[[Result], None], future: asyncio.Future[Result]
+    ) -> None:
+        if not future.cancelled():
+            self._run_or_stop(lambda: handle_result(future.result()))
 
     def _run_or_stop(self, callback: Callable[[], None]) -> None:
         try:
@@ -181,6 +222,15 @@ class ReplicaServer:
         if peer.role is not Role.REPLICA:
             raise AuthorizationError(f"{peer} sent a stream frame but is not a replica")
         self._replica.handle_stream_frame(peer.region_index, peer.index, payload)
+
+    async def _handle_fetch(self, connection: Connection, request: bytes) -> bytes:
+        if connection.peer.role is not Role.REPLICA or connection.peer.region_index != self._region:
+            raise AuthorizationError(f"{connection.peer} is not a replica of this region")
+        future: asyncio.Future[bytes | None] = self._loop.create_future()
+        serve_fetch(self._replica.machine, self, request, future.set_result)
+        if (result := await asyncio.shield(future)) is None:
+            raise UnavailableError("this replica cannot supply the records now")
+        return result
 
     async def _handle_call(self, connection: Connection, request: bytes) -> bytes:
         self._check_gateway(connection)

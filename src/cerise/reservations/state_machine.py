@@ -12,6 +12,7 @@ from cerise.protocol.codes import (
     MAX_POWER_KW,
     NO_DIRECTION,
     STAMP_COUNTER_BITS,
+    Kind,
     Status,
 )
 from cerise.protocol.control import ChangeResult
@@ -19,9 +20,11 @@ from cerise.protocol.records import (
     ANSWER_DTYPE,
     REQUEST_DTYPE,
     Records,
+    join_records,
+    view_bytes,
     view_records,
 )
-from cerise.reservations.batch import Batch, Chunk, Configuration
+from cerise.reservations.batch import Batch, Chunk, Configuration, Directive
 from cerise.reservations.kernels.clock import advance_log_time
 from cerise.reservations.kernels.directives import apply_directives
 from cerise.reservations.kernels.layout import (
@@ -34,8 +37,9 @@ from cerise.reservations.kernels.layout import (
     State,
 )
 from cerise.reservations.kernels.messages import apply_messages
-from cerise.reservations.kernels.rebuilding import revoke_undecided_shifts
+from cerise.reservations.kernels.rebuilding import resend_totals, revoke_undecided_shifts
 from cerise.reservations.kernels.requests import apply_requests
+from cerise.reservations.kernels.residency import load_stored_rows
 from cerise.reservations.kernels.scanning import Selection
 from cerise.reservations.lines import OwnedLines
 from cerise.reservations.losses import close_loss, open_loss
@@ -44,7 +48,9 @@ from cerise.reservations.records import (
     MESSAGE_DTYPE,
     ROW_DTYPE,
 )
-from cerise.reservations.store.shift_store import ShiftStore
+from cerise.reservations.store.file_set import FileSet
+from cerise.reservations.store.retention import StoreTimes
+from cerise.reservations.store.shift_store import FrozenTable, ShiftStore, create_table
 from cerise.reservations.store.view import select_rows, sort_current_rows
 from cerise.reservations.streams import Streams
 
@@ -88,7 +94,7 @@ class StateMachine:
         self.registers["region"] = region
         self.streams = Streams(region)
         self.lines = OwnedLines(region, self.streams.get_own_epoch)
-        self.store = ShiftStore(np.empty(0, ROW_DTYPE), ())
+        self.store = ShiftStore(np.empty(0, ROW_DTYPE), FileSet())
         self.routing = _create_routing(self.configuration)
         self.outputs = _create_outputs(0, 0)
         self.refresh_arrays()
@@ -121,18 +127,33 @@ class StateMachine:
             retention_floor_interval=self.get_register("retention_floor_interval"),
         )
 
-    def select_open_shifts(self, status: Status) -> Records:
-        """Return a copy of the region's own open shifts that have `status`."""
-        selection = self.select_retained()._replace(
-            source=self.region, status_mask=1 << status, include_settled=False
-        )
+    def get_store_times(self) -> StoreTimes:
+        return StoreTimes(*map(self.get_register, StoreTimes._fields))
+
+    def select_pending_shifts(self) -> Records:
+        """Return a copy of the region's own undecided shifts."""
+        selection = Selection(source=self.region, status_mask=1 << Status.PENDING)
         return select_rows(self.store.live_rows, selection)
 
-    def freeze_table(self, operation_count: int) -> Records:
-        """Freeze the live table, leaving room for `operation_count` new rows. Return its rows."""
-        rows = self.store.freeze_table(self.get_register("open_count") + operation_count)
+    def freeze_table(self, operation_count: int) -> FrozenTable:
+        """Freeze the live table, leaving room for `operation_count` new rows."""
+        table = self.store.freeze_table(
+            operation_count, self.get_register("stamp"), self.get_register("open_count")
+        )
         self.refresh_arrays()
-        return rows
+        return table
+
+    def answer_reads(self, requests: Records, rows: Records) -> Records:
+        """Return the answers to `requests`, which change nothing, from their current `rows`."""
+        table = create_table(len(rows))
+        load_stored_rows(table, view_records(view_bytes(rows), ROW_DTYPE), 0)
+        outputs = _create_outputs(len(self.outputs.answers), len(requests))
+        arrays = self.arrays._replace(table=table, outputs=outputs)
+        apply_requests(arrays, view_records(view_bytes(requests), REQUEST_DTYPE))
+        counts = enumerate(outputs.answer_counts.tolist())
+        return join_records(
+            [outputs.answers[index, :count] for index, count in counts], ANSWER_DTYPE
+        )
 
     def apply_configuration(self, configuration: Configuration) -> None:
         if configuration.revision > self.configuration.revision:
@@ -155,8 +176,10 @@ class StateMachine:
         has_new_epoch = batch.epoch > self.streams.epochs[self.region]
         is_rebuilding = has_new_epoch or self.get_register("rebuilding_mask") != 0
         if is_rebuilding:
-            # The end of the rebuild revokes open shifts, those of this batch's reports included.
-            operation_count += operation_count + self.get_register("open_count")
+            # The end of the rebuild revokes undecided shifts, those of this batch included.
+            operation_count += operation_count + min(
+                self.get_register("open_count"), len(self.store.live_rows)
+            )
         if operation_count > 0:
             self._reserve_capacity(operation_count)
         if has_new_epoch:
@@ -165,6 +188,11 @@ class StateMachine:
         for direction, free_kw in batch.hints.items():
             if direction < len(self.routing.remote_free_kw):
                 self.routing.remote_free_kw[direction] = np.frombuffer(free_kw, "<i4")
+        if batch.stored_rows:
+            rows = np.frombuffer(batch.stored_rows, ROW_DTYPE, offset=8)
+            load_stored_rows(
+                self.store.table, rows, int.from_bytes(batch.stored_rows[:8], "little")
+            )
         try:
             for chunk in batch.chunks:
                 self._apply_chunk(chunk)
@@ -172,12 +200,7 @@ class StateMachine:
                 self._finish_rebuilding()
             for directive in batch.directives:
                 if directive.epochs in (None, self.streams.get_epochs(directive.region)):
-                    apply_directives(
-                        self.arrays,
-                        directive.kind,
-                        directive.region,
-                        view_records(directive.keys, KEY_DTYPE),
-                    )
+                    self._apply_directive(directive)
             results = [
                 self.lines.apply_change(change, time_ms << STAMP_COUNTER_BITS)
                 for change in batch.changes
@@ -232,12 +255,21 @@ class StateMachine:
     def _finish_rebuilding(self) -> None:
         close_loss(self.registers)
         # The order of the live rows differs between replicas, and would show in the stamps.
-        undecided = sort_current_rows(self.select_open_shifts(Status.PENDING))
+        undecided = sort_current_rows(self.select_pending_shifts())
         revoke_undecided_shifts(self.arrays, undecided)
 
     def _restart_stream(self, peer: int) -> None:
         self.streams.reset_stream(peer)
         self.registers["resending_mask"] |= 1 << peer
+
+    def _apply_directive(self, directive: Directive) -> None:
+        if directive.kind == Kind.RESEND_TOTALS:
+            resend_totals(
+                self.arrays, directive.region, view_records(directive.keys, MESSAGE_DTYPE)
+            )
+        else:
+            keys = view_records(directive.keys, KEY_DTYPE)
+            apply_directives(self.arrays, directive.kind, directive.region, keys)
 
     def _apply_chunk(self, chunk: Chunk) -> None:
         streams, peer = self.streams, chunk.sender

@@ -1,38 +1,16 @@
 """The real Replica on a simulated node."""
 
 import random
-from contextlib import contextmanager
-from unittest.mock import patch
 
 from cerise.reservations.control_service import handle_call
-from cerise.reservations.kernels import residency
 from cerise.reservations.leader.leader import TICK_SECONDS
-from cerise.reservations.prefetcher import Prefetcher
 from cerise.reservations.replica import Replica
+from cerise.reservations.store.repair import serve_fetch
 from tests.reservations.support import MemoryStorage
 
 
 def get_gateway_name(region, gateway_index):
     return f"gateway{region}-{gateway_index}"
-
-
-@contextmanager
-def simulate_eviction(seed, probability):
-    """Make IDs old after 200 ms, and each check find an old key cold with `probability`."""
-    generator = random.Random(seed)
-
-    def get_floor_ms(prefetcher):
-        return prefetcher._machine.get_register("log_time_ms") - 200
-
-    def mark_cold_keys(*arguments):
-        is_cold = arguments[-1]
-        is_cold &= [generator.random() < probability for _ in is_cold]
-
-    with (
-        patch.object(Prefetcher, "_get_floor_ms", get_floor_ms),
-        patch.object(residency, "mark_cold_keys", mark_cold_keys),
-    ):
-        yield
 
 
 class SimulatedHost:
@@ -46,6 +24,7 @@ class SimulatedHost:
         self._tick_number = 0
         self.files = MemoryStorage(node.files, self._generator)
         self.replica = None
+        self.member_calls = {}
 
     def get_monotonic_seconds(self):
         return self._node.get_monotonic_seconds()
@@ -69,6 +48,16 @@ class SimulatedHost:
         self._node.send(self._grid.groups[region].nodes[slot].name, message)
         return True
 
+    def call_member(self, attempt, request, handle_result):
+        others = [node for node in self._grid.groups[self._region].nodes if node is not self._node]
+        self.member_calls[call_id := self._generator.getrandbits(64)] = handle_result
+        self._node.send(others[attempt % len(others)].name, ("fetch", call_id, request))
+        self._node.call_later(0.5, self.finish_member_call, call_id, None)
+
+    def finish_member_call(self, call_id, result):
+        if handle_result := self.member_calls.pop(call_id, None):
+            handle_result(result)
+
     def run_job(self, queue, job, handle_result):
         def report_result(get_result):
             self._node.call_later(
@@ -76,9 +65,6 @@ class SimulatedHost:
             )
 
         delay_seconds = self._generator.choice([0.001, 0.01, 0.1])
-        if queue == "entries" and self._generator.random() < 0.02:
-            # Outlasts a partition and the snapshot transfer that follows it.
-            delay_seconds = 2.0
         self._node.call_later(delay_seconds, self._node.run_in_background, job, report_result)
 
 
@@ -100,6 +86,16 @@ class SimulatedReplica(Replica):
             self.handle_requests(*arguments)
         elif kind == "connect":
             self.synchronize_gateway(*arguments)
+        elif kind == "fetch":
+            call_id, request = arguments
+            serve_fetch(
+                self.machine,
+                self.host,
+                request,
+                lambda result: self._node.send(source_name, ("page", call_id, result)),
+            )
+        elif kind == "page":
+            self.host.finish_member_call(*arguments)
         else:
             (call,) = arguments
             handle_call(self, call, lambda result: self._node.send(source_name, (call, result)))
@@ -107,6 +103,4 @@ class SimulatedReplica(Replica):
     def apply_entries(self, entries):
         for entry in entries:
             super().apply_entries([entry])
-            if self.raft.is_deferring:
-                return
             self._grid.check_agreement(self)

@@ -5,10 +5,9 @@ from unittest.mock import patch
 
 from cerise.protocol.codes import Kind
 from cerise.reservations import streams
-from cerise.reservations.store import sealing, shift_store, view
+from cerise.reservations.store import shift_store
 from tests.reservations.simulation.grid import SimulatedGrid
-from tests.reservations.simulation.nodes import simulate_eviction
-from tests.reservations.support import CHAIN, TRIANGLE
+from tests.reservations.support import CHAIN, TRIANGLE, shrink_store
 from tests.simulation.faults import RandomFaults
 
 _LIMIT_KW = 1000
@@ -93,9 +92,7 @@ def run_random_scenario(seed):
     with (
         patch.object(shift_store, "MIN_TABLE_CAPACITY", 8),
         patch.object(streams, "MIN_OUTBOX_CAPACITY", 4),
-        patch.object(sealing, "MERGE_FILE_COUNT", 3),
-        patch.object(view, "_PAGE_ROW_COUNT", 7),
-        simulate_eviction(seed, probability=(0.0, 0.1, 0.5)[seed // 3 % 3]),
+        shrink_store(max_carried_row_count=(100, 2, 0)[seed // 3 % 3]),
     ):
         grid = SimulatedGrid(
             seed,

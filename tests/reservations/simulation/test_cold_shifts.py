@@ -1,27 +1,28 @@
-"""Requests for old shifts whose pages are not resident, in simulated time."""
+"""Requests for sealed shifts, in simulated time."""
 
 from collections import Counter
 from functools import partial
 
+import numpy as np
 import pytest
 
-from cerise.protocol.codes import Kind, Status
+from cerise.protocol.codes import Kind, Reason, Status
+from cerise.protocol.records import ANSWER_DTYPE
+from cerise.protocol.replica_wire import FrameKind
 from tests.reservations.simulation.grid import SimulatedGrid
-from tests.reservations.simulation.nodes import SimulatedReplica, simulate_eviction
-from tests.reservations.simulation.scenario import run_random_scenario
-from tests.reservations.support import NORTH, SOUTH
+from tests.reservations.support import NORTH, SOUTH, change_fields, shrink_store
 
 
 @pytest.fixture
 def grid():
-    with simulate_eviction(0, probability=1.0):
-        yield SimulatedGrid(0)
+    with shrink_store():
+        yield SimulatedGrid(0, snapshot_interval_seconds=0.4, admission_window_seconds=1)
 
 
 @pytest.fixture
 def old_shift(grid):
     shift = grid.request_shift(NORTH, SOUTH, 1)
-    grid.simulation.run_for(1)
+    grid.simulation.run_for(2.5)
     return shift
 
 
@@ -45,41 +46,74 @@ def test_new_shift_does_not_wait_for_the_read_of_an_old_one(grid, old_shift):
     grid.simulation.run_until(lambda: Status.CANCELLING in old_shift.statuses)
 
 
-def test_participant_defers_a_release_and_keeps_its_leader(grid, old_shift):
+def test_participant_decides_its_own_shifts_while_it_reads_for_a_release(grid, old_shift):
     stall_reads(grid.groups[SOUTH].nodes, 1.0)
-    members = [node.raft for node in grid.groups[SOUTH].nodes]
-    term = members[0].term
-
     grid.submit(old_shift, Kind.CANCEL)
-    grid.simulation.run_for(0.9)
+    grid.simulation.run_for(0.3)
+
+    new_shift = grid.request_shift(SOUTH, SOUTH - 1, 1)
+    grid.simulation.run_for(0.05)
 
     assert old_shift.statuses == {Status.ACCEPTED, Status.CANCELLING}
-    assert {(member.is_deferring, member.term) for member in members} == {(True, term)}
+    assert new_shift.last_status == Status.ACCEPTED
     grid.check_final_state()
     assert old_shift.last_status == Status.CANCELLED
 
 
-def test_follower_installs_a_snapshot_while_it_defers_a_cancellation(grid, old_shift):
-    group, simulation = grid.groups[NORTH], grid.simulation
-    follower = next(node for node in group.nodes if not node.raft.is_leader)
-    stall_reads([follower], 8.0)
+def test_no_replica_reads_a_file_while_it_applies_a_cancellation(grid, old_shift):
     grid.submit(old_shift, Kind.CANCEL)
-    simulation.run_until(lambda: follower.raft.is_deferring)
-    simulation.network.partition([follower.name], set(group.node_names) - {follower.name})
-    for _ in range(300):
-        grid.request_shift(NORTH, SOUTH, 1)
-    simulation.run_for(6)
-
-    simulation.network.heal()
-    simulation.run_until(lambda: group.checker.counts["restores_in_deferral"] > 0)
-
     grid.check_final_state()
+
+    stores = [node.application.machine.store for group in grid.groups for node in group.nodes]
     assert old_shift.last_status == Status.CANCELLED
+    assert {store.blocking_read_count for store in stores} == {0}
 
 
-def test_promises_hold_when_a_deferral_splits_a_list_of_entries(monkeypatch):
-    monkeypatch.delattr(SimulatedReplica, "apply_entries")
+@pytest.mark.parametrize("kind", [Kind.LOOKUP, Kind.RESERVE])
+def test_lookup_and_retry_of_a_sealed_shift_stay_out_of_the_log(grid, old_shift, kind):
+    old_shift.statuses.clear()
 
-    counts = sum(map(run_random_scenario, (6, 7, 8)), Counter())
+    grid.submit(old_shift, kind)
+    grid.simulation.run_until(lambda: old_shift.statuses)
 
-    assert counts["leadership_changes_in_deferral"] > 0
+    assert old_shift.statuses == {Status.ACCEPTED}
+    assert len(grid.get_machine(NORTH).store.live_rows) == 0
+
+
+def test_deposed_leader_answers_no_lookup(grid, old_shift):
+    group = grid.groups[NORTH]
+    deposed = group.get_leader()
+    answers = record_answers(deposed.application)
+    grid.simulation.network.partition([deposed.name], set(group.node_names) - {deposed.name})
+
+    lookup = change_fields(old_shift.request, kind=Kind.LOOKUP)
+    deposed.application.handle_requests(0, lookup.tobytes())
+    grid.simulation.run_for(1)
+
+    assert Status.ACCEPTED not in {answer["status"] for answer in answers}
+
+
+def record_answers(replica):
+    answers = []
+
+    def send_to_gateway(_gateway_index, kind, payload):
+        if kind == FrameKind.ANSWERS:
+            answers.extend(np.frombuffer(bytes(payload), ANSWER_DTYPE))
+
+    replica.host.send_to_gateway = send_to_gateway
+    return answers
+
+
+def test_flood_of_lookups_is_shed_and_another_site_is_served(grid, old_shift):
+    replica = grid.groups[NORTH].get_leader().application
+    answers = record_answers(replica)
+    lookup = change_fields(old_shift.request, kind=Kind.LOOKUP, tag=0)
+    flood = change_fields(lookup.repeat(4000), site_key=7, tag=np.arange(1, 4001))
+
+    replica.handle_requests(0, flood.tobytes())
+    replica.handle_requests(1, lookup.tobytes())
+    grid.simulation.run_for(0.5)
+
+    assert Counter(int(answer["tag"]) for answer in answers) == Counter(range(4001))
+    assert [answer["status"] for answer in answers if answer["tag"] == 0] == [Status.ACCEPTED]
+    assert {answer["reason"] for answer in answers if answer["tag"] > 2048} == {Reason.OVERLOADED}

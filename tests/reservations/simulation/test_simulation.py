@@ -14,12 +14,13 @@ from cerise.protocol.records import (
     view_records,
 )
 from cerise.protocol.replica_wire import FrameKind
-from cerise.reservations import snapshots
+from cerise.reservations import snapshotter
 from cerise.reservations.control_service import handle_call
 from cerise.reservations.leader.leader import Leader
 from cerise.reservations.lines import OwnedLines
 from cerise.reservations.records import convert_to_public
 from cerise.reservations.state_machine import StateMachine
+from cerise.reservations.store.file_set import FileSet
 from cerise.reservations.store.shift_store import ShiftStore
 from tests.reservations.simulation.grid import SimulatedGrid
 from tests.reservations.simulation.scenario import run_random_scenario
@@ -236,9 +237,7 @@ def plant_acceptance_without_votes(monkeypatch):
     deliver_results = Leader.deliver_results
 
     def accept_holds(leader, batch, results):
-        answers = convert_to_public(
-            leader._machine.select_open_shifts(Status.PENDING), ANSWER_DTYPE
-        )
+        answers = convert_to_public(leader._machine.select_pending_shifts(), ANSWER_DTYPE)
         answers["status"] = Status.ACCEPTED
         leader._send_records(0, FrameKind.ANSWERS, answers)
         deliver_results(leader, batch, results)
@@ -274,17 +273,18 @@ def plant_routing_on_local_state(monkeypatch):
 
 
 def plant_snapshot_without_open_shifts(monkeypatch):
-    create_image = snapshots.create_image
+    create_image = snapshotter.create_image
     monkeypatch.setattr(
-        snapshots, "create_image", lambda machine, rows: create_image(machine, rows[:0])
+        snapshotter, "create_image", lambda machine: replace(create_image(machine), open_rows=b"")
     )
 
 
 def plant_forgetting_of_sealed_ids(monkeypatch):
     replace_table = ShiftStore.replace_oldest_frozen_table
 
-    def skip_refusals(store, files):
-        replace_table(store, [file for file in files if file.info.category != "refused"])
+    def skip_refusals(store, file_set):
+        files = [file for file in file_set.files if file.info.category != "refused"]
+        replace_table(store, FileSet(files, file_set.sealed_stamp))
 
     monkeypatch.setattr(ShiftStore, "replace_oldest_frozen_table", skip_refusals)
 
@@ -300,7 +300,7 @@ def plant_limit_in_force_before_acknowledgement(monkeypatch):
         (plant_double_release, "overloaded|ledger"),
         (plant_routing_on_local_state, "diverge"),
         (plant_snapshot_without_open_shifts, "diverge"),
-        (plant_forgetting_of_sealed_ids, "diverge|two decisions"),
+        (plant_forgetting_of_sealed_ids, "diverge|two decisions|an ended shift is booked"),
         (plant_limit_in_force_before_acknowledgement, "overloaded"),
     ],
 )

@@ -45,7 +45,8 @@ def start_message(state: State, peer: int) -> Record:
     """Return the next message to `peer`. The caller must fill it and call `finish_message`."""
     stream = state.outboxes.streams[peer]
     capacity = state.outboxes.messages.shape[1]
-    if stream.next_sequence - stream.acknowledged_sequence == capacity:
+    first_sequence = max(stream.acknowledged_sequence, state.outboxes.spilled_sequences[peer])
+    if stream.next_sequence - first_sequence == capacity:
         raise OverflowError("an outbox is full")
     return state.outboxes.messages[peer, stream.next_sequence & (capacity - 1)]
 

@@ -83,23 +83,28 @@ STREAM_DTYPE = np.dtype(
 TABLE_HEADER_DTYPE = np.dtype(
     [
         ("row_count", "<i8"),
-        ("hash_seed", "<u8"),
-        # The segment in which a lookup met a wrong checksum, or -1.
-        ("damaged_segment", "<i8"),
+        ("hash_seed", "<i8"),
+        ("min_id_time_ms", "<i8"),
+        ("max_id_time_ms", "<i8"),
+        # The latest ID and `sealed_stamp` of the files that have no key filter, or -1.
+        ("max_unfiltered_id_time_ms", "<i8"),
+        ("max_unfiltered_stamp", "<i8"),
+        # A C function that takes a `table.StoreCall` and its argument.
+        ("callback_address", "<i8"),
     ]
 )
 
-# An immutable group of rows: a sealed file if `slots_address` is 0, and otherwise a frozen table.
+# A frozen table or, if `rows_address` is 0, the key filter of a recent file.
 SEGMENT_DTYPE = np.dtype(
     [
-        ("min_id_high", "<u8"),
-        ("max_id_high", "<u8"),
+        ("min_id_time_ms", "<i8"),
+        ("max_id_time_ms", "<i8"),
+        ("hash_seed", "<i8"),
         ("rows_address", "<i8"),
-        ("row_count", "<i8"),
         ("slots_address", "<i8"),
         ("slot_count", "<i8"),
-        # The hash seed of a table, or the checksum seed of a file.
-        ("seed", "<u8"),
+        # That of the file. For a table, 1 once its rows are also in files, and 0 before.
+        ("sealed_stamp", "<i8"),
     ]
 )
 
@@ -119,7 +124,7 @@ class Key(NamedTuple):
 
 
 class Table(NamedTuple):
-    """The live rows with their hash index, and the segments by descending `max_id_high`."""
+    """The live rows with their hash index, and the segments by descending `max_id_time_ms`."""
 
     header: Records
     rows: Records
@@ -159,6 +164,8 @@ class Outboxes(NamedTuple):
     hashes: NDArray[np.uint64]
     # By peer, the last received message if that is of Kind.TERMS, and otherwise zeros.
     received_terms: Records
+    # By peer, the sequence up to which this replica has moved messages out of the ring.
+    spilled_sequences: NDArray[np.int64]
 
 
 class Outputs(NamedTuple):

@@ -65,6 +65,28 @@ def _type_clear_record(_typing_context: Any, record: Any) -> Any:
     return types.none(record), generate
 
 
+def _type_get_address(_typing_context: Any, record: Any) -> Any:
+    def generate(_context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
+        return builder.ptrtoint(arguments[0], ir.IntType(64))
+
+    return types.int64(record), generate
+
+
+def _type_load_uint32(_typing_context: Any, address: Any) -> Any:
+    def generate(_context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
+        return builder.load(builder.inttoptr(arguments[0], ir.IntType(32).as_pointer()))
+
+    return types.uint32(types.int64), generate
+
+
+def _type_call_address(_typing_context: Any, address: Any, first: Any, second: Any) -> Any:
+    def generate(_context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
+        signature = ir.FunctionType(ir.IntType(64), [ir.IntType(64)] * 2)
+        return builder.call(builder.inttoptr(arguments[0], signature.as_pointer()), arguments[1:])
+
+    return types.int64(types.int64, types.int64, types.int64), generate
+
+
 def create_record_cast(dtype: np.dtype[Any]) -> Any:
     """Return a function with which kernels view the leading bytes of any record as `dtype`."""
     target = from_dtype(dtype)
@@ -78,6 +100,12 @@ def create_record_cast(dtype: np.dtype[Any]) -> Any:
     return intrinsic(type_cast)
 
 
+# get_address(record): return the address of a record.
+get_address = intrinsic(_type_get_address)
+# load_uint32(address): read 4 bytes.
+load_uint32 = intrinsic(_type_load_uint32)
+# call_address(address, first, second): call a C function of two 64-bit integers.
+call_address = intrinsic(_type_call_address)
 # clear_record(record): set every byte to 0.
 clear_record = intrinsic(_type_clear_record)
 # prefetch(record): start loading a record into the cache.

@@ -12,10 +12,15 @@ from cerise.protocol.codes import NO_DIRECTION, Kind, Reason, Status
 from cerise.reservations.kernels.effects import view_as_outcome
 from cerise.reservations.kernels.layout import State
 from cerise.reservations.kernels.ledger import set_booking, set_status, take_stamp
-from cerise.reservations.kernels.memory import Record
-from cerise.reservations.kernels.shifts import REVOKING_FLAGS, is_flexible, is_holding
+from cerise.reservations.kernels.memory import Record, get_address
+from cerise.reservations.kernels.shifts import (
+    REVOKING_FLAGS,
+    get_id_time_ms,
+    is_flexible,
+    is_holding,
+)
 from cerise.reservations.kernels.source_times import get_ending_offset, unpack_window
-from cerise.reservations.kernels.table import find_live_row, insert_row
+from cerise.reservations.kernels.table import StoreCall, call_store, find_live_row, insert_row
 from cerise.reservations.kernels.terms import copy_terms
 
 
@@ -52,14 +57,15 @@ def copy_route_and_terms(state: State, shift: Record, peer: int, message: Record
 @compile_cold_subroutine
 def insert_lost_shift(state: State, peer: int, message: Record, source: int) -> Any:
     """Hold, without a check, a shift that `load_row` has not found. Return its row's index."""
-    # A copy that lacks the acceptance may be forgotten, but still stored. The new row replaces it.
-    row_index = find_live_row(state.table, message, source)
-    revision = state.table.rows[row_index].revision + 0 if row_index >= 0 else 0
     shift = insert_row(state.table, message, source)
     copy_route_and_terms(state, shift, peer, message)
-    shift.revision = revision
     shift.start_interval, end_interval = unpack_window(view_as_outcome(message))
     shift.interval_count = end_interval - shift.start_interval
+    registers = state.registers[0]
+    shift.is_excluded_from_totals = (
+        end_interval < registers.retention_floor_interval
+        and get_id_time_ms(shift) < registers.refusal_floor_ms
+    )
     set_status(state, shift, Status.PENDING.value, 0)
     return find_live_row(state.table, message, source)
 
@@ -84,6 +90,8 @@ def merge_outcome(state: State, shift: Record, outcome: Outcome) -> bool:
     if shift.status == Status.REFUSED or not (adds_acceptance or adds_ending or adds_release):
         return False
 
+    if adds_ending and known_ending_offset != 0:
+        call_store(state.table, StoreCall.RECORD_SUPERSEDED_ROW.value, get_address(shift))
     status, flags, power_kw = shift.status + 0, shift.flags + 0, shift.power_kw + 0
     if adds_acceptance:
         power_kw = trim_power(shift, granted_kw)

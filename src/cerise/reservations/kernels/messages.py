@@ -26,7 +26,12 @@ from cerise.reservations.kernels.merging import (
     trim_power,
 )
 from cerise.reservations.kernels.outcomes import accept_shift, curtail_shift, refuse_for_line
-from cerise.reservations.kernels.rebuilding import apply_replaced, apply_report, checks_peers
+from cerise.reservations.kernels.rebuilding import (
+    apply_replaced,
+    apply_report,
+    checks_peers,
+    import_total,
+)
 from cerise.reservations.kernels.replacement import is_replaceable, load_base, pair_shifts
 from cerise.reservations.kernels.shifts import (
     CURTAILING_FLAG,
@@ -69,6 +74,8 @@ def apply_messages(state: State, peer: int, messages: Records, expected_hash: An
             apply_report(state, peer, message)
         elif message.kind == Kind.REPLACED:
             apply_replaced(state, peer, message)
+        elif message.kind == Kind.TOTAL:
+            import_total(state, peer, message)
         elif message.kind == Kind.RESEND_FINISHED:
             state.registers[0].rebuilding_mask &= ~(1 << peer)
         clear_record(terms)
@@ -209,3 +216,5 @@ def _apply_reply(state: State, participant: int, message: Record) -> None:
         if shift.awaited_mask == 0:
             set_status(state, shift, Status.CANCELLED.value, 0)
             answer_waiter(state, shift)
+        else:
+            shift.revision += 1

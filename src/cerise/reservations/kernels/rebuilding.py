@@ -22,7 +22,7 @@ from cerise.reservations.kernels.effects import (
 )
 from cerise.reservations.kernels.layout import State
 from cerise.reservations.kernels.ledger import set_status
-from cerise.reservations.kernels.memory import Record, clear_record
+from cerise.reservations.kernels.memory import Record, clear_record, copy_prefix, get_address
 from cerise.reservations.kernels.merging import (
     Outcome,
     insert_lost_shift,
@@ -41,7 +41,7 @@ from cerise.reservations.kernels.shifts import (
     was_accepted,
 )
 from cerise.reservations.kernels.source_times import get_replacement_offset
-from cerise.reservations.kernels.table import find_live_row, load_row
+from cerise.reservations.kernels.table import StoreCall, call_store, find_live_row, load_row
 
 
 @compile_loop_kernel
@@ -165,3 +165,21 @@ def apply_replaced(state: State, source: int, message: Record) -> None:
     row_index = load_row(state, message, source)
     if row_index >= 0 and merge_outcome(state, state.table.rows[row_index], read_outcome(message)):
         resend_as_participant(state, source, message)
+
+
+@compile_loop_kernel
+def resend_totals(state: State, peer: int, messages: Records) -> None:
+    for total in messages:
+        message = start_message(state, peer)
+        copy_prefix(message, total)
+        finish_message(state, peer, message)
+
+
+@compile_cold_subroutine
+def import_total(state: State, peer: int, message: Record) -> None:
+    """Keep the total of a route that `peer` is on, if this region may have lost its own."""
+    importers = state.routing.importers
+    is_source = importers[message.route[0] ^ 1] == peer
+    is_on_route = is_source or find_hop(importers, message.route, peer) >= 0
+    if is_on_route and state.registers[0].rebuilding_mask >> peer & 1:
+        call_store(state.table, StoreCall.IMPORT_TOTAL.value, get_address(message))

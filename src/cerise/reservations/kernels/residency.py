@@ -1,116 +1,140 @@
-"""Finds, and reads, the pages of sealed files that `load_row` would wait for.
+"""Finds the rows that operations need from sealed files, and hands them to the live table.
 
-Nothing here changes replicated state, so a wrong result costs only time.
+A key is cold if only a file may have its row. The leader reads such rows in the background, as of
+some stamp, and puts them into an entry. Loading them changes no replicated state: it only spares
+`load_row` the disk. A row without a status stands for a key that no file has.
 """
 
-import mmap
 from typing import Any
 
 import numpy as np
-from numba import types
 from numpy.typing import NDArray
 
-from cerise.jit import compile_kernel, compile_loop_kernel, compile_subroutine
-from cerise.protocol.codes import Kind
+from cerise.jit import compile_loop_kernel, compile_subroutine
+from cerise.protocol.codes import Kind, Status
 from cerise.protocol.records import Records
-from cerise.reservations.kernels.layout import Table
-from cerise.reservations.kernels.memory import Record
-from cerise.reservations.kernels.shifts import is_open
-from cerise.reservations.kernels.table import ROW_SIZE, create_file_search, find_live_row
-
-_PAGE_SIZE = mmap.PAGESIZE
-
-# What mincore last reported for a page, and in which second of log time.
-PAGE_STATUS_DTYPE = np.dtype([("flags", "u1"), ("second", "<i8"), ("page", "<i8")], align=True)
-
-_mincore = types.ExternalFunction("mincore", types.intc(types.intp, types.intp, types.intp))
-
-
-@compile_loop_kernel
-def is_settled_in_table(table: Table, keys: Records, source: int) -> bool:
-    """Return whether the shift of `keys[0]` is in the live table and awaits nothing."""
-    row_index = find_live_row(table, keys[0], source)
-    return row_index >= 0 and not is_open(table.rows[row_index])
+from cerise.reservations.kernels.layout import Key, Table
+from cerise.reservations.kernels.memory import Record, get_record_at
+from cerise.reservations.kernels.shifts import count_hops, get_id_time_ms, has_waiter, is_open
+from cerise.reservations.kernels.table import (
+    allocate_row,
+    clear_row,
+    find_frozen_row,
+    find_live_row,
+    may_be_in_file,
+)
 
 
 @compile_subroutine
-def _is_resident(address: int, page_statuses: Records, second: int) -> Any:
-    page = address // _PAGE_SIZE
-    index = page % len(page_statuses)
-    status = page_statuses[index]
-    if not (status.flags & 1 and status.page == page and status.second == second):
-        status.flags, status.page, status.second = 0, page, second
-        flags_address = np.int64(page_statuses.ctypes.data) + index * page_statuses.itemsize
-        _mincore(page * _PAGE_SIZE, 1, flags_address)
-    return status.flags & 1
-
-
-@compile_subroutine
-def _touch_row(row: Record, address: int, context: tuple[Records, int]) -> Any:
-    """Read the row's last field, or return -1 if a checked page of the row is not resident."""
-    page_statuses, second = context
-    if len(page_statuses) > 0 and not (
-        _is_resident(address, page_statuses, second)
-        and _is_resident(address + ROW_SIZE - 1, page_statuses, second)
+def _add_if_cold(table: Table, key: Record, source: int, rows: Records, count: Any) -> Any:
+    if (
+        may_be_in_file(table, key, 0)
+        and find_live_row(table, key, source) < 0
+        and find_frozen_row(table, key, source, False) == 0
     ):
-        return -1
-    return int(row.partner_id_low != 0)
-
-
-_bisect_file = create_file_search(_touch_row)
-
-
-@compile_subroutine
-def _search_files(
-    segments: Records,
-    like: Records,
-    key: Record,
-    sources: tuple[int, int],
-    page_statuses: Records,
-    second: int,
-) -> Any:
-    """Read the sealed rows that `load_row` would. With `page_statuses`, stop before a page fault.
-
-    The result is then negative. Any other only keeps the compiler from removing the reads.
-    """
-    source = sources[1] if key.kind >= Kind.VOTE else sources[0]
-    parity = 0
-    for segment in segments:
-        if key.id_high > segment.max_id_high:
-            break
-        if key.id_high < segment.min_id_high or segment.slots_address != 0:
-            continue
-        parity ^= _bisect_file(like, segment, key, source, (page_statuses, second))[1]
-        if parity < 0:
-            break
-    return parity
+        clear_row(rows[count], key, source)
+        return count + 1
+    return count
 
 
 @compile_loop_kernel
-def mark_cold_keys(
-    segments: Records,
-    like: Records,
-    keys: Records,
-    sources: tuple[int, int],
-    page_statuses: Records,
-    second: int,
-    is_cold: NDArray[np.bool_],
-) -> None:
-    """Clear `is_cold` for each key whose pages are all resident.
-
-    `like` is any array of rows. `sources` holds the source region of the keys, and that of a
-    participant's replies among them.
-    """
-    for index, key in enumerate(keys):
-        if is_cold[index]:
-            is_cold[index] = _search_files(segments, like, key, sources, page_statuses, second) < 0
-
-
-@compile_kernel
-def read_pages(segments: Records, like: Records, keys: Records, sources: tuple[int, int]) -> int:
-    """Make the pages of `keys` resident. The result has no meaning."""
-    no_statuses = np.empty(0, PAGE_STATUS_DTYPE)
-    parity = 0
+def find_cold_keys(table: Table, keys: Records, source: int, rows: Records) -> int:
+    """Put a row without a status into `rows` for each cold key, and return their count."""
+    count = 0
     for key in keys:
-        parity ^= _search_files(segments, like, key, sources, no_statuses, 0)
-    return parity
+        count = _add_if_cold(table, key, source, rows, count)
+    return count
+
+
+@compile_loop_kernel
+def find_cold_messages(
+    table: Table, messages: Records, peer: int, region: int, rows: Records
+) -> int:
+    """Like `find_cold_keys`, for the messages of `peer` to `region`."""
+    count = 0
+    for message in messages:
+        if message.kind < Kind.VOTE or (message.kind == Kind.TERMS and message.id_high != 0):
+            count = _add_if_cold(table, message, peer, rows, count)
+        elif Kind.VOTE < message.kind < Kind.RESEND_FINISHED:
+            count = _add_if_cold(table, message, region, rows, count)
+    return count
+
+
+@compile_loop_kernel
+def find_cold_requests(
+    table: Table, requests: Records, region: int, rows: Records, request_indexes: NDArray[np.int64]
+) -> int:
+    """Like `find_cold_keys`, also for replaced shifts. Record the request of each row."""
+    count = 0
+    for request_index, request in enumerate(requests):
+        request_indexes[count] = request_indexes[count + 1] = request_index
+        count = _add_if_cold(table, request, region, rows, count)
+        if request.replaced_id_high != 0:
+            key = Key(request.replaced_id_high, request.replaced_id_low, request.site_key)
+            count = _add_if_cold(table, key, region, rows, count)
+    return count
+
+
+@compile_loop_kernel
+def mark_reads(
+    requests: Records,
+    rows: Records,
+    request_indexes: NDArray[np.int64],
+    admission_floor_ms: int,
+    is_read: NDArray[np.bool_],
+) -> None:
+    """Set `is_read` for each request that its own row shows to change nothing."""
+    for index, row in enumerate(rows):
+        request = requests[request_indexes[index]]
+        if request.id_high != row.id_high or request.id_low != row.id_low:
+            continue
+        if row.status == 0:
+            is_read[request_indexes[index]] = get_id_time_ms(row) < admission_floor_ms
+        elif request.kind == Kind.LOOKUP or request.kind == Kind.RESERVE:
+            is_read[request_indexes[index]] = not has_waiter(row)
+        else:
+            is_read[request_indexes[index]] = not is_open(row) and row.status != Status.ACCEPTED
+
+
+@compile_loop_kernel
+def load_stored_rows(table: Table, rows: Records, read_stamp: int) -> None:
+    """Copy those of `rows` that cannot have changed since `read_stamp` into the live table."""
+    for row in rows:
+        source = np.int64(row.source)
+        if (
+            find_live_row(table, row, source) < 0
+            and find_frozen_row(table, row, source, True) == 0
+            and not may_be_in_file(table, row, read_stamp)
+        ):
+            table.rows[allocate_row(table, row, source)] = row
+
+
+@compile_loop_kernel
+def refresh_rows(table: Table, rows: Records, read_stamp: int) -> bool:
+    """Update `rows`, which were read at `read_stamp`. Return False if that needs a file."""
+    for index, row in enumerate(rows):
+        source = np.int64(row.source)
+        row_index = find_live_row(table, row, source)
+        address = 0 if row_index >= 0 else find_frozen_row(table, row, source, True)
+        if row_index >= 0:
+            rows[index] = table.rows[row_index]
+        elif address != 0:
+            rows[index] = get_record_at(table.rows, address, 0)
+        elif may_be_in_file(table, row, read_stamp):
+            return False
+    return True
+
+
+@compile_loop_kernel
+def retain_unreleased(table: Table, rows: Records, importers: Any, unreachable_mask: int) -> int:
+    """Keep the rows whose cancellation reachable regions still work on. Return their count."""
+    count = 0
+    for index, row in enumerate(rows):
+        row_index = find_live_row(table, row, np.int64(row.source))
+        is_awaited = row_index < 0 or table.rows[row_index].status == Status.CANCELLING
+        for hop in range(count_hops(row.route)):
+            is_awaited &= unreachable_mask >> importers[row.route[hop]] & 1 == 0
+        if is_awaited:
+            rows[count] = rows[index]
+            count += 1
+    return count

@@ -16,9 +16,8 @@ from cerise.reservations.kernels.shifts import (
     is_holding,
     is_open,
     uses_direction,
-    was_accepted,
 )
-from cerise.reservations.kernels.table import compare_key, compute_checksum
+from cerise.reservations.kernels.table import compare_key, is_newer
 
 ANY = -1
 MAX_INTEGER = 2**63 - 1
@@ -30,8 +29,9 @@ class Selection(NamedTuple):
 
     min_id_time_ms: int = 0
     max_id_time_ms: int = MAX_INTEGER
-    # At least one of the row's stamps is above this.
+    # At least one of the row's stamps is above the first of these. The second only skips pages.
     after_stamp: int = ANY
+    last_stamp: int = MAX_INTEGER
     source: int = ANY
     direction: int = ANY
     operator_index: int = ANY
@@ -48,13 +48,14 @@ class Selection(NamedTuple):
 
 
 @compile_subroutine
-def _is_selected(row: Record, selection: Selection) -> Any:
+def is_selected(row: Record, selection: Selection) -> Any:
     return (
-        (selection.include_open if is_open(row) else selection.include_settled)
+        row.status != 0
+        and selection.status_mask >> np.int64(row.status) & 1 == 1
+        and (selection.include_open if is_open(row) else selection.include_settled)
         and (selection.include_released or is_holding(row))
         and np.int64(max(row.decided_stamp, row.ended_stamp)) > selection.after_stamp
         and selection.min_id_time_ms <= get_id_time_ms(row) < selection.max_id_time_ms
-        and selection.status_mask >> np.int64(row.status) & 1 == 1
         and (selection.source == ANY or row.source == selection.source)
         and (selection.site_key == ANY or row.site_key == selection.site_key)
         and (
@@ -73,7 +74,7 @@ def copy_selected_rows(rows: Records, selection: Selection, output: Records) -> 
     """Copy the selected rows to the front of `output`, which may be `rows`. Return their count."""
     count = 0
     for row in rows:
-        if _is_selected(row, selection):
+        if is_selected(row, selection):
             output[count] = row
             count += 1
     return count
@@ -88,33 +89,6 @@ def gather_current_rows(rows: Records, order: NDArray[np.int64], output: Records
         if count == 0 or compare_key(output[count - 1], row, row.source) != 0:
             output[count] = row
             count += 1
-        elif row.revision > output[count - 1].revision:
+        elif is_newer(row, output[count - 1]):
             output[count - 1] = row
     return count
-
-
-@compile_kernel
-def summarize_rows(rows: Records) -> tuple[int, int, int]:
-    """Return the lowest and highest stamp of settled `rows`, and the last accepted end interval."""
-    min_stamp, max_stamp, max_accepted_end = MAX_INTEGER, 0, -1
-    for row in rows:
-        decided_stamp, ended_stamp = np.int64(row.decided_stamp), np.int64(row.ended_stamp)
-        min_stamp = min(min_stamp, decided_stamp or ended_stamp)  # type: ignore[assignment]
-        max_stamp = max(max_stamp, ended_stamp or decided_stamp)  # type: ignore[assignment]
-        if was_accepted(row):
-            max_accepted_end = max(max_accepted_end, get_end_interval(row))
-    return min_stamp, max_stamp, max_accepted_end
-
-
-@compile_kernel
-def write_checksums(rows: Records, seed: Any, first_row_index: int) -> None:
-    for index in range(len(rows)):
-        rows[index].tag = compute_checksum(rows[index], seed, first_row_index + index)
-
-
-@compile_kernel
-def verify_checksums(rows: Records, seed: Any, first_row_index: int) -> bool:
-    for index in range(len(rows)):
-        if rows[index].tag != compute_checksum(rows[index], seed, first_row_index + index):
-            return False
-    return True

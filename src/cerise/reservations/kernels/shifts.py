@@ -113,7 +113,7 @@ def has_waiter(shift: Record) -> Any:
 
 @compile_subroutine
 def is_open(shift: Record) -> Any:
-    """Return whether the shift awaits a message or a timer. Open shifts are never sealed."""
+    """Return whether the shift awaits a message or a timer."""
     return has_waiter(shift) or shift.flags != 0 or has_partner(shift)
 
 

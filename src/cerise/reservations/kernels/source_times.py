@@ -53,6 +53,16 @@ def get_ending_offset(shift: Record) -> Any:
 
 
 @compile_subroutine
+def get_acceptance_ms(shift: Record) -> Any:
+    return get_id_time_ms(shift) + get_acceptance_offset(shift) - _OFFSET_BIAS_MS
+
+
+@compile_subroutine
+def get_ending_ms(shift: Record) -> Any:
+    return get_id_time_ms(shift) + get_ending_offset(shift) - _OFFSET_BIAS_MS
+
+
+@compile_subroutine
 def get_replacement_offset(replacement: Record) -> Any:
     """Return the time at which `replacement` was accepted, as an offset of the replaced shift."""
     stamp = _replace_stamp_time(replacement, 0, get_acceptance_offset(replacement))

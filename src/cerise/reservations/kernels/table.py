@@ -1,42 +1,63 @@
 """Finds and inserts shift rows. A row's key is its ID, its site and its source region."""
 
-from collections.abc import Callable
+from enum import IntEnum
 from typing import Any
 
 import numpy as np
 
-from cerise.jit import compile_loop_kernel, compile_subroutine
-from cerise.protocol.codes import NO_DIRECTION
+from cerise.jit import (
+    compile_cold_subroutine,
+    compile_kernel,
+    compile_loop_kernel,
+    compile_subroutine,
+)
+from cerise.protocol.codes import NO_DIRECTION, Status
 from cerise.protocol.records import BOOKING_FIELDS, Records
-from cerise.reservations.kernels.layout import State, Table
+from cerise.reservations.kernels.layout import Key, State, Table
 from cerise.reservations.kernels.memory import (
     Record,
+    call_address,
     clear_record,
     copy_prefix,
     create_record_cast,
+    get_address,
     get_record_at,
-    load_word,
+    load_uint32,
     mix_word,
     prefetch,
 )
-from cerise.reservations.kernels.shifts import is_forgotten, is_open
-from cerise.reservations.records import ROW_DTYPE
+from cerise.reservations.kernels.shifts import get_id_time_ms, is_forgotten, is_open
 
-ROW_SIZE = ROW_DTYPE.itemsize
-_WORD_COUNT = ROW_SIZE // 8
-_TAG_WORD_INDEX = 4
-_PREFETCH_DISTANCE = 8
 _view_as_booking = create_record_cast(np.dtype(BOOKING_FIELDS))
+_PREFETCH_DISTANCE = 8
+
+
+class StoreCall(IntEnum):
+    """The rare steps that a kernel leaves to the ShiftStore."""
+
+    # Fill the live row at this index from the files.
+    READ_ROW = 0
+    # Keep the record at this address for the settlement totals.
+    RECORD_SUPERSEDED_ROW = 1
+    IMPORT_TOTAL = 2
 
 
 @compile_subroutine
-def compute_checksum(row: Record, seed: Any, row_index: int) -> Any:
-    """Return the checksum that a sealed row stores in `tag`. It covers the row's position too."""
-    digest = mix_word(seed, row_index)
-    for word_index in range(_WORD_COUNT):
-        word = load_word(row, word_index)
-        digest = mix_word(digest, word >> np.uint64(32) if word_index == _TAG_WORD_INDEX else word)
-    return np.uint32(digest & np.uint64(0xFFFFFFFF))
+def call_store(table: Table, call: int, argument: Any) -> None:
+    if call_address(table.header[0].callback_address, call, argument) != 1:
+        raise OSError("a sealed file cannot be read")
+
+
+@compile_subroutine
+def get_last_stamp(row: Record) -> Any:
+    return np.int64(max(row.decided_stamp, row.ended_stamp))
+
+
+@compile_subroutine
+def is_newer(row: Record, other: Record) -> Any:
+    """Compare two copies of a shift. Only the live table has a current undecided one."""
+    version = (row.status == Status.PENDING, get_last_stamp(row), row.revision)
+    return version > (other.status == Status.PENDING, get_last_stamp(other), other.revision)
 
 
 @compile_subroutine
@@ -100,13 +121,13 @@ def _probe_live(table: Table, key: Record, source: int) -> Record:
 
 
 @compile_subroutine
-def find_live_row(table: Table, key: Record, source: int) -> Any:
-    """Return the index of the live row with this key, or -1. Every open shift has a live row."""
+def find_live_row(table: Table, key: Record, source: Any) -> Any:
+    """Return the index of the live row with this key, or -1. Every PENDING shift has one."""
     return np.int64(_probe_live(table, key, source).row_number) - 1
 
 
 @compile_subroutine
-def _allocate_row(table: Table, key: Record, source: int) -> Any:
+def allocate_row(table: Table, key: Record, source: Any) -> Any:
     """Return the index of the live row for `key`, appending an uninitialized one if necessary."""
     slot = _probe_live(table, key, source)
     if slot.row_number == 0:
@@ -114,96 +135,127 @@ def _allocate_row(table: Table, key: Record, source: int) -> Any:
         if header.row_count == len(table.rows):
             raise OverflowError("the shift table is full")
         header.row_count += 1
+        header.min_id_time_ms = min(header.min_id_time_ms, get_id_time_ms(key))
+        header.max_id_time_ms = max(header.max_id_time_ms, get_id_time_ms(key))
         slot.row_number = header.row_count
     return np.int64(slot.row_number) - 1
 
 
-def create_file_search(visit_row: Callable[[Record, int, Any], Any]) -> Callable[..., Any]:
-    """Return the binary search of a sealed file, with `visit_row(row, address, context)` inlined.
+@compile_subroutine
+def _probe_filter(address: Any, slot_count: Any, seed: Any, key: Record) -> tuple[Any, Any]:
+    """Return the index of the key's slot, which may be empty, and the key's fingerprint."""
+    digest = mix_word(_hash_key(seed, key), 0)
+    fingerprint = np.uint32(digest >> np.uint64(32)) | np.uint32(1)
+    slot_index = (np.int64(digest) & 0xFFFFFFFF) * slot_count >> 32
+    while True:
+        found = load_uint32(address + 4 * slot_index)
+        if found == 0 or found == fingerprint:
+            return slot_index, fingerprint
+        slot_index = slot_index + 1 if slot_index + 1 < slot_count else 0
 
-    The search calls it before it reads a row, and stops at a negative result. It returns the index
-    of the first row that is not below the key, and the results combined by exclusive or.
-    """
 
-    @compile_subroutine
-    def bisect_file(
-        like: Records, segment: Record, key: Record, source: int, context: Any
-    ) -> tuple[int, int]:
-        low, high, result = 0, segment.row_count, 0
-        while low < high:
-            middle = (low + high) >> 1
-            row = get_record_at(like, segment.rows_address, middle)
-            result ^= visit_row(row, segment.rows_address + middle * ROW_SIZE, context)
-            if result < 0:
-                break
-            if compare_key(row, key, source) < 0:
-                low = middle + 1
-            else:
-                high = middle
-        return low, result
-
-    return bisect_file
+@compile_kernel
+def add_to_filter(fingerprints: Any, seed: int, rows: Records) -> None:
+    address = np.int64(fingerprints.ctypes.data)
+    for row in rows:
+        slot_index, fingerprint = _probe_filter(address, len(fingerprints), seed, row)
+        fingerprints[slot_index] = fingerprint
 
 
 @compile_subroutine
-def _ignore_row(_row: Record, _address: int, _context: Any) -> int:
-    return 0
-
-
-_bisect_file = create_file_search(_ignore_row)
+def may_be_in_file(table: Table, key: Record, min_stamp: int) -> bool:
+    """Return False if no file that was sealed at `min_stamp` or later has the key."""
+    header, id_time_ms = table.header[0], get_id_time_ms(key)
+    if id_time_ms <= header.max_unfiltered_id_time_ms and min_stamp <= header.max_unfiltered_stamp:
+        return True
+    for segment in table.segments:
+        if id_time_ms > segment.max_id_time_ms:
+            break
+        is_candidate = id_time_ms >= segment.min_id_time_ms and segment.sealed_stamp >= min_stamp
+        if is_candidate and segment.rows_address == 0:
+            address = segment.slots_address
+            slot_index, _ = _probe_filter(address, segment.slot_count, segment.hash_seed, key)
+            if load_uint32(address + 4 * slot_index) != 0:
+                return True
+    return False
 
 
 @compile_subroutine
-def _search_segment(table: Table, segment_index: int, key: Record, source: int) -> Any:
-    segment = table.segments[segment_index]
-    address = segment.rows_address
-    if segment.slots_address != 0:
-        slot = _probe(
-            table, address, segment.slots_address, segment.slot_count, segment.seed, key, source
-        )
-        return np.int64(slot.row_number) - 1
-    low, _ = _bisect_file(table.rows, segment, key, source, None)
-    # The search compared `key` with both neighbours of `low`. If those two rows are intact, its
-    # result is right whatever else in the file is damaged.
-    for row_index in range(max(low - 1, 0), min(low + 1, segment.row_count)):
-        row = get_record_at(table.rows, address, row_index)
-        if row.tag != compute_checksum(row, segment.seed, row_index):
-            table.header[0].damaged_segment = segment_index
-            raise OSError("a sealed row has a wrong checksum")
-        if compare_key(row, key, source) == 0:
-            return row_index
-    return -1
+def find_frozen_row(table: Table, key: Record, source: Any, include_sealed: bool) -> Any:
+    """Return the address of the newest frozen row, or 0, for a key that has no live row."""
+    address, id_time_ms = 0, get_id_time_ms(key)
+    for segment in table.segments:
+        if id_time_ms > segment.max_id_time_ms:
+            break
+        if id_time_ms < segment.min_id_time_ms or segment.rows_address == 0:
+            continue
+        if include_sealed or segment.sealed_stamp == 0:
+            slot = _probe(
+                table,
+                segment.rows_address,
+                segment.slots_address,
+                segment.slot_count,
+                segment.hash_seed,
+                key,
+                source,
+            )
+            if slot.row_number == 0:
+                continue
+            row = get_record_at(table.rows, segment.rows_address, np.int64(slot.row_number) - 1)
+            # An undecided row was carried into the next table.
+            if row.status != Status.PENDING and (
+                address == 0 or is_newer(row, get_record_at(table.rows, address, 0))
+            ):
+                address = get_address(row)
+    return address
+
+
+@compile_subroutine
+def clear_row(row: Record, key: Record, source: Any) -> None:
+    """Make `row` one without a status, which stands for an unknown shift."""
+    clear_record(row)
+    row.id_high, row.id_low, row.site_key, row.source = (
+        key.id_high,
+        key.id_low,
+        key.site_key,
+        source,
+    )
+
+
+@compile_cold_subroutine
+def _load_stored_row(table: Table, key: Key, source: Any) -> Any:
+    address = find_frozen_row(table, key, source, True)
+    if address == 0 and not may_be_in_file(table, key, 0):
+        return -1
+    row_index = allocate_row(table, key, source)
+    if address != 0:
+        table.rows[row_index] = get_record_at(table.rows, address, 0)
+    else:
+        clear_row(table.rows[row_index], key, source)
+        call_store(table, StoreCall.READ_ROW.value, row_index)
+    return row_index
 
 
 @compile_subroutine
 def load_row(state: State, key: Record, source: Any) -> Any:
     """Return the index of the shift's live row, or -1 if it is unseen or forgotten.
 
-    A shift that is found in a segment is copied into the live table, where it can change.
+    A stored shift is copied into the live table, where it can change. That waits for the disk only
+    if the entry did not carry the row (`residency.py`).
     """
-    table = state.table
+    table, registers = state.table, state.registers[0]
     row_index = find_live_row(table, key, source)
     if row_index < 0:
-        for segment_index in range(len(table.segments)):
-            segment = table.segments[segment_index]
-            if key.id_high > segment.max_id_high:
-                break
-            if key.id_high < segment.min_id_high:
-                continue
-            found_index = _search_segment(table, segment_index, key, source)
-            if found_index < 0:
-                continue
-            found = get_record_at(table.rows, segment.rows_address, found_index)
-            # The open rows of a frozen table were carried into its successor.
-            if is_open(found):
-                continue
-            if row_index < 0 or found.revision > table.rows[row_index].revision:
-                row_index = _allocate_row(table, key, source)
-                table.rows[row_index] = found
-    registers = state.registers[0]
-    if row_index >= 0 and is_forgotten(
-        table.rows[row_index], registers.refusal_floor_ms, registers.retention_floor_interval
-    ):
+        id_time_ms = get_id_time_ms(key)
+        if id_time_ms <= table.header[0].max_unfiltered_id_time_ms or (
+            len(table.segments) > 0 and id_time_ms <= table.segments[0].max_id_time_ms
+        ):
+            fields = Key(np.uint64(key.id_high), np.uint64(key.id_low), np.uint32(key.site_key))
+            row_index = _load_stored_row(table, fields, np.int64(source))
+    if row_index < 0 or table.rows[row_index].status == 0:
+        return -1
+    shift = table.rows[row_index]
+    if is_forgotten(shift, registers.refusal_floor_ms, registers.retention_floor_interval):
         return -1
     return row_index
 
@@ -221,19 +273,34 @@ def initialize_shift(shift: Record, operation: Record, source: int) -> None:
 @compile_subroutine
 def insert_row(table: Table, operation: Record, source: int) -> Record:
     """Return a new row, initialized from a request or message."""
-    row = table.rows[_allocate_row(table, operation, source)]
+    row = table.rows[allocate_row(table, operation, source)]
     initialize_shift(row, operation, source)
     return row
 
 
 @compile_loop_kernel
-def carry_open_rows(rows: Records, table: Table) -> tuple[int, int]:
-    """Copy the open shifts among `rows` into `table`. Return the range of all their `id_high`."""
-    min_id_high = np.uint64(2**64 - 1)
-    max_id_high = np.uint64(0)
-    for row in rows:
-        min_id_high = min(min_id_high, row.id_high)
-        max_id_high = max(max_id_high, row.id_high)
-        if is_open(row):
-            table.rows[_allocate_row(table, row, row.source)] = row
-    return min_id_high, max_id_high  # type: ignore[return-value]
+def find_carried_rows(rows: Records, max_decided_count: int, indexes: Any) -> tuple[int, int]:
+    """Fill `indexes`, last first, with the PENDING rows and the last of the other open rows.
+
+    Return their count, and the index from which they include every open row.
+    """
+    count = decided_count = carried_index = 0
+    for index in range(len(rows) - 1, -1, -1):
+        if count == len(indexes):
+            break
+        if rows[index].status != Status.PENDING:
+            if carried_index > 0 or not is_open(rows[index]):
+                continue
+            if decided_count == max_decided_count:
+                carried_index = index + 1
+                continue
+            decided_count += 1
+        indexes[count] = index
+        count += 1
+    return count, carried_index
+
+
+@compile_loop_kernel
+def insert_rows(table: Table, rows: Records, indexes: Any) -> None:
+    for index in indexes:
+        table.rows[allocate_row(table, rows[index], rows[index].source)] = rows[index]

@@ -19,14 +19,16 @@ from cerise.protocol.records import (
 from cerise.reservations.batch import Directive
 from cerise.reservations.host import Host
 from cerise.reservations.kernels.planning import select_victims
-from cerise.reservations.kernels.scanning import MAX_INTEGER, REFUSED_MASK
+from cerise.reservations.kernels.scanning import MAX_INTEGER, REFUSED_MASK, Selection
 from cerise.reservations.kernels.source_times import move_times_to_stamps
 from cerise.reservations.records import (
     KEY_DTYPE,
+    TOTAL_MESSAGE_DTYPE,
     join_rows,
 )
 from cerise.reservations.state_machine import StateMachine
-from cerise.reservations.store.sealed_file import MIN_KEY, Key
+from cerise.reservations.store.sealed_file import MIN_KEY, Key, run_file_job
+from cerise.reservations.store.totals import convert_totals, resolve_imports
 from cerise.reservations.store.view import StoreView
 
 _KEYS_PER_DIRECTIVE = 512
@@ -92,8 +94,9 @@ class BulkWork:
         self._directives: deque[Directive] = deque()
         self._is_scanning = False
         self._next_scan_seconds = 0.0
-        # By peer, the stream's epochs and where its resend continues, or None once it is complete.
-        self._resend_positions: dict[int, tuple[tuple[int, int], Key | None]] = {}
+        # By peer, the stream's epochs and where its resend continues: at the key of a shift, then
+        # at the interval of a total, or nowhere once it is complete.
+        self._resend_positions: dict[int, tuple[tuple[int, int], Key | int | None]] = {}
 
     def take_directive(self, now: float) -> Directive | None:
         """Return this tick's directive, if there is one."""
@@ -107,12 +110,12 @@ class BulkWork:
         return None
 
     def _start_scan(self, scan: Callable[[], list[Directive]]) -> None:
-        def finish_scan(directives: list[Directive]) -> None:
-            self._directives += directives
+        def finish_scan(directives: list[Directive] | None) -> None:
+            self._directives += directives or ()
             self._is_scanning = False
 
         self._is_scanning = True
-        self._host.run_job("leader", scan, finish_scan)
+        self._host.run_job("leader", lambda: run_file_job(scan), finish_scan)
 
     def _start_curtailment(self) -> None:
         machine = self._machine
@@ -151,7 +154,10 @@ class BulkWork:
             if known_epochs != epochs:
                 key = MIN_KEY
             if resending_mask >> peer & 1 and key is not None:
-                self._resend_page(peer, epochs, key)
+                if isinstance(key, int):
+                    self._resend_totals(peer, epochs, key)
+                else:
+                    self._resend_page(peer, epochs, key)
                 return True
         return False
 
@@ -167,7 +173,7 @@ class BulkWork:
 
         def scan() -> list[Directive]:
             rows, next_key = view.read_page(start_key)
-            self._resend_positions[peer] = (epochs, next_key)
+            self._resend_positions[peer] = (epochs, next_key or 0)
             own_rows = rows[
                 (rows["source"] == region) & np.isin(rows["route"], directions).any(axis=1)
             ]
@@ -175,7 +181,34 @@ class BulkWork:
             directives += create_directives(
                 Kind.RESEND_AS_PARTICIPANT, peer, rows[rows["source"] == peer], epochs
             )
-            if next_key is None:
+            return directives
+
+        self._start_scan(scan)
+
+    def _resend_totals(self, peer: int, epochs: tuple[int, int], start_interval: int) -> None:
+        machine = self._machine
+        # Only a region that has had a forced recovery can lack totals.
+        end_interval = machine.get_register("current_interval") if epochs[0] > 0 else 0
+        view = machine.store.create_totals_view(
+            Selection(start_interval=start_interval, end_interval=end_interval)
+        )
+        floor_interval = machine.get_register("retention_floor_interval")
+        directions = [
+            index for index, item in enumerate(machine.configuration.directions) if peer in item[:2]
+        ]
+
+        def scan() -> list[Directive]:
+            totals, next_interval = next(view.iterate_ranges())
+            self._resend_positions[peer] = (epochs, next_interval)
+            shared = totals.compress(np.isin(totals["route"], directions).any(axis=1))
+            messages = convert_totals(resolve_imports(shared), TOTAL_MESSAGE_DTYPE)
+            messages["kind"] = Kind.TOTAL
+            messages["has_rows"] = messages["interval"] + 1 >= floor_interval
+            parts = np.split(messages, range(0, len(messages), _KEYS_PER_DIRECTIVE))[1:]
+            directives = [
+                Directive(int(Kind.RESEND_TOTALS), peer, view_bytes(part), epochs) for part in parts
+            ]
+            if next_interval is None:
                 directives += create_directives(
                     Kind.FINISH_RESEND, peer, np.zeros(1, KEY_DTYPE), epochs
                 )

@@ -1,171 +1,225 @@
-"""Keeps requests for cold keys out of the log until their pages are resident."""
+"""Serves the requests that name sealed shifts.
+
+Their rows are read in the background, after a ReadIndex. A request that changes nothing is then
+answered without the log. Any other enters the log together with its rows.
+"""
 
 from collections import defaultdict, deque
-from collections.abc import Callable, Iterable, Iterator
-from itertools import groupby
-from typing import NamedTuple
+from collections.abc import Callable, Iterator
+from functools import partial
 
 import numpy as np
 
 from cerise.protocol.codes import Kind, Reason, Status
-from cerise.protocol.records import (
-    REQUEST_DTYPE,
-    Records,
-    create_answers,
-    view_bytes,
-    view_records,
-)
+from cerise.protocol.records import REQUEST_DTYPE, Records, create_answers, view_bytes, view_records
 from cerise.protocol.replica_wire import FrameKind
+from cerise.raft.interface import RaftHandle
 from cerise.reservations.host import Host
-from cerise.reservations.leader.leader import TICK_SECONDS
-from cerise.reservations.prefetcher import Prefetcher
+from cerise.reservations.kernels import residency
+from cerise.reservations.leader.stored_rows import RowReader
+from cerise.reservations.state_machine import StateMachine
 
-_RECORD_SIZE = REQUEST_DTYPE.itemsize
-_KIND_OFFSET = REQUEST_DTYPE.fields["kind"][1]  # type: ignore[index]
-# At most MAX_REQUESTS_PER_FRAME, so that the rejections of all waiting requests fit in one frame.
-_MAX_WAITING_COUNT = 2048
-_MAX_WAITING_COUNT_PER_SITE = 512
-# Followers and participants apply nothing while they read the same group, so groups are small and
-# reading takes only a share of the time.
-_GROUP_SIZE = 16
-_READ_TIME_SHARE = 0.5
-# A participant may need its disk even if this replica does not. So more old cancellations than this
-# in one frame all wait, and reading pauses while a group's worth of cancellations is unfinished.
-_MAX_UNPACED_CANCELLATION_COUNT = 64
+_REQUEST_SIZE = REQUEST_DTYPE.itemsize
+_MAX_WAITING_COUNT = 4096
+_MAX_WAITING_COUNT_PER_SITE = 2048
+_GROUP_SIZE = 256
+_MAX_GROUP_COUNT = 2
+# A participant reads its own rows, and the prepares behind them wait. So only this many
+# cancellations of sealed shifts may await a reachable region.
+_MAX_UNRELEASED_COUNT = 512
+_RELEASING_KINDS = (Kind.CANCEL, Kind.ACKNOWLEDGE_REVOCATION)
 
 
-class _Request(NamedTuple):
-    site_key: int
-    gateway_index: int
-    expiry_seconds: float
-    record: bytes
+class _SiteQueues:
+    """A bounded FIFO of (expiry time, request) for each site, served round-robin."""
+
+    def __init__(self) -> None:
+        # In the order of service. No queue is empty.
+        self._queues: dict[int, deque[tuple[float, bytes]]] = defaultdict(deque)
+        self.request_count = 0
+
+    def add_request(self, site_key: int, expiry_seconds: float, request: bytes) -> bool:
+        if (
+            self.request_count >= _MAX_WAITING_COUNT
+            or len(self._queues.get(site_key, ())) >= _MAX_WAITING_COUNT_PER_SITE
+        ):
+            return False
+        self._queues[site_key].append((expiry_seconds, request))
+        self.request_count += 1
+        return True
+
+    def take_requests(self, max_count: int) -> list[bytes]:
+        requests: list[bytes] = []
+        while self._queues and len(requests) < max_count:
+            site_key = next(iter(self._queues))
+            queue = self._queues.pop(site_key)
+            requests.append(queue.popleft()[1])
+            if queue:
+                self._queues[site_key] = queue
+        self.request_count -= len(requests)
+        return requests
+
+    def take_expired(self, now: float) -> list[bytes]:
+        requests = []
+        for site_key, queue in list(self._queues.items()):
+            while queue and queue[0][0] < now:
+                requests.append(queue.popleft()[1])
+            if not queue:
+                del self._queues[site_key]
+        self.request_count -= len(requests)
+        return requests
 
 
-def _join_by_gateway(requests: Iterable[_Request]) -> Iterator[tuple[int, bytes]]:
-    for gateway_index, run in groupby(requests, lambda request: request.gateway_index):
-        yield gateway_index, b"".join(request.record for request in run)
+def _split_by_gateway(requests: Records) -> Iterator[tuple[int, Records]]:
+    gateway_indexes = requests["gateway_index"]
+    for gateway_index in set(gateway_indexes.tolist()):
+        yield gateway_index, requests.compress(gateway_indexes == gateway_index)
 
 
 class ColdRequests:
-    """A FIFO for each site, served round-robin. Every request is submitted or rejected."""
+    """While its replica leads, every request is answered, submitted or rejected."""
 
     def __init__(
         self,
-        prefetcher: Prefetcher,
+        machine: StateMachine,
+        raft: RaftHandle,
         host: Host,
+        reader: RowReader,
         submit_requests: Callable[[int, bytes], None],
         max_wait_seconds: float,
     ) -> None:
-        self._prefetcher = prefetcher
+        self._machine = machine
+        self._raft = raft
         self._host = host
+        self._reader = reader
         self._submit_requests = submit_requests
         self._max_wait_seconds = max_wait_seconds
-        # By site key, in the order of service. No queue is empty.
-        self._queues: dict[int, deque[_Request]] = defaultdict(deque)
-        self._waiting_count = 0
-        # The requests whose pages are being read.
-        self._group: list[_Request] = []
-        self._next_read_seconds = 0.0
-        # (timeout, record) of the cancellations that were submitted from groups.
-        self._cancellations: list[tuple[float, bytes]] = []
+        self._reads, self._releases = _SiteQueues(), _SiteQueues()
+        self._request_indexes = np.empty(0, np.int64)
+        self._group_count = self._unreleased_count = 0
+        # (timeout, rows) of the submitted requests that may still await a participant.
+        self._unreleased: list[tuple[float, Records]] = []
+        self._is_closed = False
 
     def close(self) -> None:
         """Drop all requests. The gateways send them to the next leader."""
-        self._queues.clear()
-        self._group.clear()
+        self._is_closed = True
 
     def add_requests(self, gateway_index: int, payload: bytes) -> None:
-        """Submit the requests that need no disk, and queue or reject the others."""
-        if not self._prefetcher.has_old_keys(payload):
+        """Submit the requests that need no file, and queue or reject the others."""
+        rows, indexes = self._find_cold_rows(view_records(payload, REQUEST_DTYPE))
+        if len(rows) == 0:
             self._submit_requests(gateway_index, payload)
             return
-        requests = view_records(payload, REQUEST_DTYPE)
-        must_wait = self._prefetcher.mark_cold_keys(requests, self._prefetcher.region)
-        indexes = self._prefetcher.mark_old_keys(requests).nonzero()[0]
-        cancellation_indexes = indexes[requests["kind"][indexes] == Kind.CANCEL.value]
-        if len(cancellation_indexes) > _MAX_UNPACED_CANCELLATION_COUNT:
-            must_wait[cancellation_indexes] = True
-        site_keys = requests["site_key"][indexes].tolist()
-        reading_site_keys = {request.site_key for request in self._group}
+        requests = np.frombuffer(bytearray(payload), REQUEST_DTYPE)
+        requests["gateway_index"] = gateway_index
+        is_cold = np.zeros(len(requests), np.bool_)
+        is_cold[indexes] = True
+        cold = requests.compress(is_cold)
+        if len(cold) < len(requests):
+            self._submit_requests(gateway_index, requests.compress(~is_cold).tobytes())
         expiry_seconds = self._host.get_monotonic_seconds() + self._max_wait_seconds
-        rejected_indexes = []
-        for index, site_key in zip(indexes.tolist(), site_keys, strict=True):
-            queued_count = len(self._queues.get(site_key, ()))
-            # A resident key must not overtake an earlier request for the same shift.
-            if not (queued_count or site_key in reading_site_keys or must_wait[index]):
-                continue
-            must_wait[index] = True
-            if (
-                queued_count < _MAX_WAITING_COUNT_PER_SITE
-                and self._waiting_count < _MAX_WAITING_COUNT
-            ):
-                record = payload[index * _RECORD_SIZE : (index + 1) * _RECORD_SIZE]
-                request = _Request(site_key, gateway_index, expiry_seconds, record)
-                self._queues[site_key].append(request)
-                self._waiting_count += 1
-            else:
-                rejected_indexes.append(index)
-        if ready := requests.compress(~must_wait).tobytes():
-            self._submit_requests(gateway_index, ready)
-        if rejected_indexes:
-            self._reject_requests(gateway_index, requests.take(rejected_indexes))
-        self._start_read()
+        data, rejected = cold.tobytes(), []
+        for index, (site_key, kind) in enumerate(cold[["site_key", "kind"]].tolist()):
+            request = data[index * _REQUEST_SIZE : (index + 1) * _REQUEST_SIZE]
+            queues = self._releases if kind in _RELEASING_KINDS else self._reads
+            if not queues.add_request(site_key, expiry_seconds, request):
+                rejected.append(request)
+        self._reject_requests(b"".join(rejected))
+        self._start_group()
 
     def handle_tick(self) -> None:
         """Reject the requests that have waited `max_wait_seconds`, and continue reading."""
-        now = self._host.get_monotonic_seconds()
-        expired = []
-        for site_key, queue in list(self._queues.items()):
-            while queue and queue[0].expiry_seconds < now:
-                expired.append(queue.popleft())
-            if not queue:
-                del self._queues[site_key]
-        self._waiting_count -= len(expired)
-        for gateway_index, payload in _join_by_gateway(expired):
-            self._reject_requests(gateway_index, view_records(payload, REQUEST_DTYPE))
-        self._cancellations = [
-            (timeout_seconds, record)
-            for timeout_seconds, record in self._cancellations
-            if now < timeout_seconds and not self._prefetcher.is_cancellation_finished(record)
-        ]
-        self._start_read()
-
-    def _start_read(self) -> None:
-        now = self._host.get_monotonic_seconds()
-        group_size = _GROUP_SIZE - len(self._cancellations)
-        if self._group or not self._queues or group_size == 0 or now < self._next_read_seconds:
+        if not (self._unreleased or self._reads.request_count or self._releases.request_count):
             return
-        while self._queues and len(self._group) < group_size:
-            site_key = next(iter(self._queues))
-            queue = self._queues.pop(site_key)
-            self._group.append(queue.popleft())
-            if queue:
-                self._queues[site_key] = queue
-        self._waiting_count -= len(self._group)
-        records = bytearray().join(request.record for request in self._group)
-        keys = np.frombuffer(records, REQUEST_DTYPE)
-        self._prefetcher.read_keys(
-            "requests", [(keys, self._prefetcher.region)], lambda: self._finish_read(now)
+        now, machine = self._host.get_monotonic_seconds(), self._machine
+        self._reject_requests(
+            b"".join(self._reads.take_expired(now) + self._releases.take_expired(now))
         )
+        unreleased, self._unreleased = self._unreleased, []
+        routing = machine.routing.importers, machine.get_register("unreachable_mask")
+        for timeout_seconds, rows in unreleased:
+            self._unreleased_count -= len(rows)
+            if now < timeout_seconds:
+                count = residency.retain_unreleased(machine.store.table, rows, *routing)
+                self._await_releases(timeout_seconds, rows[:count])
+        self._start_group()
 
-    def _finish_read(self, start_seconds: float) -> None:
-        now = self._host.get_monotonic_seconds()
-        timeout_seconds = now + self._max_wait_seconds
-        # A pause may last until the next tick, so up to one tick of unused time carries over.
-        due_seconds = max(self._next_read_seconds, start_seconds - TICK_SECONDS)
-        cycle_seconds = (now - start_seconds) / _READ_TIME_SHARE
-        self._next_read_seconds = min(due_seconds + cycle_seconds, timeout_seconds)
-        group, self._group = self._group, []
-        self._cancellations += [
-            (timeout_seconds, request.record)
-            for request in group
-            if request.record[_KIND_OFFSET] == Kind.CANCEL
-        ]
-        for gateway_index, payload in _join_by_gateway(group):
-            self._submit_requests(gateway_index, payload)
-        self._start_read()
+    def _find_cold_rows(self, requests: Records) -> tuple[Records, Records]:
+        """Return scratch rows with the cold keys, and the index of each one's request."""
+        machine, rows = self._machine, self._reader.get_scratch_rows(2 * len(requests))
+        if len(self._request_indexes) < len(rows):
+            self._request_indexes = np.empty(len(rows), np.int64)
+        indexes = self._request_indexes
+        count = residency.find_cold_requests(
+            machine.store.table, requests, machine.region, rows, indexes
+        )
+        return rows[:count], indexes[:count]
 
-    def _reject_requests(self, gateway_index: int, requests: Records) -> None:
-        region = self._prefetcher.region
-        answers = create_answers(requests, region, Status.REJECTED, Reason.OVERLOADED)
-        self._host.send_to_gateway(gateway_index, FrameKind.ANSWERS, view_bytes(answers))
+    def _await_releases(self, timeout_seconds: float, rows: Records) -> None:
+        if len(rows) > 0:
+            self._unreleased.append((timeout_seconds, rows))
+            self._unreleased_count += len(rows)
+
+    def _start_group(self) -> None:
+        if self._group_count == _MAX_GROUP_COUNT:
+            return
+        releases = self._releases.take_requests(
+            min(_MAX_UNRELEASED_COUNT - self._unreleased_count, _GROUP_SIZE)
+        )
+        if payload := b"".join(releases + self._reads.take_requests(_GROUP_SIZE)):
+            self._group_count += 1
+            self._unreleased_count += len(releases)
+            requests = view_records(payload, REQUEST_DTYPE)
+            self._raft.request_read(partial(self._read_group, requests, len(releases)))
+
+    def _read_group(self, requests: Records, release_count: int, is_current: bool) -> None:
+        if self._is_closed:
+            return
+        rows, indexes = (array.copy() for array in self._find_cold_rows(requests))
+
+        def finish_group(read_stamp: int | None) -> None:
+            self._group_count -= 1
+            self._unreleased_count -= release_count
+            if self._is_closed:
+                return
+            if read_stamp is None or not is_current:
+                self._reject_requests(view_bytes(requests))
+            else:
+                self._serve_group(requests, rows, indexes, read_stamp)
+            self._start_group()
+
+        if len(rows) > 0:
+            self._reader.read_rows(rows, finish_group)
+        else:
+            finish_group(0)
+
+    def _serve_group(
+        self, requests: Records, rows: Records, indexes: Records, read_stamp: int
+    ) -> None:
+        machine = self._machine
+        is_read = np.zeros(len(requests), np.bool_)
+        if (
+            machine.get_register("rebuilding_mask") == 0
+            and machine.streams.get_own_epoch() == self._raft.epoch
+            and residency.refresh_rows(machine.store.table, rows, read_stamp)
+        ):
+            floor_ms = machine.get_register("admission_floor_ms")
+            residency.mark_reads(requests, rows, indexes, floor_ms, is_read)
+        if is_read.any():
+            answers = machine.answer_reads(requests.compress(is_read), rows)
+            for gateway_index, part in _split_by_gateway(answers):
+                self._host.send_to_gateway(gateway_index, FrameKind.ANSWERS, view_bytes(part))
+        if not is_read.all():
+            rows = rows.compress(~is_read[indexes])
+            self._reader.attach_rows(rows, read_stamp)
+            timeout_seconds = self._host.get_monotonic_seconds() + self._max_wait_seconds
+            self._await_releases(timeout_seconds, rows.copy())
+            for gateway_index, part in _split_by_gateway(requests.compress(~is_read)):
+                self._submit_requests(gateway_index, part.tobytes())
+
+    def _reject_requests(self, payload: bytes | memoryview) -> None:
+        region = self._machine.region
+        for gateway_index, requests in _split_by_gateway(view_records(payload, REQUEST_DTYPE)):
+            answers = create_answers(requests, region, Status.REJECTED, Reason.OVERLOADED)
+            self._host.send_to_gateway(gateway_index, FrameKind.ANSWERS, view_bytes(answers))

@@ -2,6 +2,7 @@
 
 from collections import deque
 from collections.abc import Callable, Mapping
+from operator import attrgetter
 
 import numpy as np
 
@@ -9,7 +10,6 @@ from cerise.config.alliance import Alliance, Role
 from cerise.protocol.codes import MAX_POWER_KW, NO_DIRECTION, Kind, Reason, Status
 from cerise.protocol.control import ChangeResult, LineChange
 from cerise.protocol.records import (
-    ANSWER_DTYPE,
     REQUEST_DTYPE,
     Records,
     create_answers,
@@ -31,12 +31,14 @@ from cerise.reservations.inbox import Inbox
 from cerise.reservations.kernels.layout import RING_LENGTH
 from cerise.reservations.kernels.planning import add_route_hints
 from cerise.reservations.leader.bulk_work import BulkWork, create_directives
+from cerise.reservations.leader.cold_requests import ColdRequests
 from cerise.reservations.leader.intake import Intake
 from cerise.reservations.leader.peer_channel import PeerChannel
+from cerise.reservations.leader.revocations import Revocations
+from cerise.reservations.leader.stored_rows import ColdItems, RowReader
 from cerise.reservations.leader.timeouts import Timeouts
-from cerise.reservations.records import (
-    convert_to_public,
-)
+from cerise.reservations.queries.curtailed_sites import CurtailedSites
+from cerise.reservations.queries.scheduler import QueryScheduler
 from cerise.reservations.state_machine import StateMachine
 
 TICK_SECONDS = 0.01
@@ -71,6 +73,23 @@ class Leader:
         self._intake = Intake(host, settings.max_wait_seconds)
         self._timeouts = Timeouts(machine, self._timeout_seconds, host.get_monotonic_seconds())
         self._bulk_work = BulkWork(machine, host)
+        self._revocations = Revocations(machine, host)
+        self._reader = reader = RowReader(machine, host)
+        self._cold_chunks = ColdItems(
+            reader, attrgetter("sender"), reader.find_chunk_rows, raft.request_proposal
+        )
+        # The directives of a resend keep their order. No timeout waits for another directive.
+        self._cold_directives = ColdItems[Directive](
+            reader,
+            lambda directive: directive.epochs is not None or id(directive),
+            reader.find_directive_rows,
+            raft.request_proposal,
+        )
+        self.cold_requests = ColdRequests(
+            machine, raft, host, reader, self._submit_requests, settings.max_wait_seconds
+        )
+        self.queries = QueryScheduler(host)
+        self.curtailed_sites = CurtailedSites(machine, host)
         self._directives: list[Directive] = []
         self._changes: list[LineChange] = []
         self._change_callbacks: deque[ChangeCallback] = deque()
@@ -94,10 +113,12 @@ class Leader:
 
     def close(self) -> None:
         self._machine.set_gateway_count(0)
+        self.cold_requests.close()
+        self.queries.close()
         for callback in self._change_callbacks:
             callback(None)
 
-    def submit_requests(self, gateway_index: int, payload: bytes) -> None:
+    def _submit_requests(self, gateway_index: int, payload: bytes) -> None:
         now = self._host.get_monotonic_seconds()
         if self._intake.is_overloaded(now) or not self._has_storage():
             rejections = create_answers(
@@ -135,8 +156,10 @@ class Leader:
         # Without storage the streams stall, so the peers refuse the shifts that need this region.
         channels = self.channels.values() if self._has_storage() else ()
         chunks = [chunk for channel in channels if (chunk := channel.take_chunk(include_empty))]
+        chunks = self._cold_chunks.exchange_items(chunks)
+        directives, self._directives = self._cold_directives.exchange_items(self._directives), []
         requests = self._intake.take_requests()
-        if not (requests or chunks or self._directives or self._changes or include_empty):
+        if not (requests or chunks or directives or self._changes or include_empty):
             return None
         machine = self._machine
         hints: dict[int, bytes] = {}
@@ -151,12 +174,13 @@ class Leader:
             self._configuration if is_outdated else None,
             self._unreachable_mask,
             chunks,
-            self._directives,
+            directives,
             self._changes,
             memoryview(requests),
             hints,
+            self._reader.take_rows(),
         )
-        self._directives, self._changes = [], []
+        self._changes = []
         if self._intake.has_requests() or any(
             self.channels[chunk.sender].has_messages() for chunk in chunks
         ):
@@ -200,9 +224,7 @@ class Leader:
 
     def send_revocations(self, gateway_index: int) -> None:
         """Replace the gateway's set of unacknowledged revocations."""
-        self._host.send_to_gateway(gateway_index, FrameKind.RESET_REVOCATIONS, b"")
-        revoked = convert_to_public(self._machine.select_open_shifts(Status.REVOKED), ANSWER_DTYPE)
-        self._send_records(gateway_index, FrameKind.REVOCATIONS, revoked)
+        self._revocations.synchronize_gateway(gateway_index)
 
     def handle_tick(self) -> None:
         """Run the timers. Call it every TICK_SECONDS."""
@@ -212,9 +234,12 @@ class Leader:
         self._update_reachability(now)
         # A hold ends at the last tick before its timeout, since the refusal must still commit.
         self._time_out_shifts(self._timeouts.take_expired_keys(now + TICK_SECONDS))
-        self._time_out_shifts(self._timeouts.take_ended_revocations())
-        if not self._directives and (directive := self._bulk_work.take_directive(now)):
-            self._directives.append(directive)
+        if not (self._directives or self._cold_directives.queues):
+            self._time_out_shifts(self._revocations.take_ended_rows())
+            if directive := self._bulk_work.take_directive(now):
+                self._directives.append(directive)
+        self._revocations.send_next_rows()
+        self.cold_requests.handle_tick()
         if now >= self._next_hint_seconds:
             self._next_hint_seconds = now + _HINT_SECONDS
             self._send_hints()

@@ -152,7 +152,7 @@ class PeerChannel:
         if start >= end and is_heartbeat_due:
             self._send_chunk(slot, start, _NO_MESSAGES, 0)
             self._send_seconds = now
-        while start < end:
+        while start < end and self._streams.load_messages(self._peer, start, self._host):
             limit = min(end, start + _MAX_CHUNK_MESSAGE_COUNT)
             messages, running_hash = self._streams.read_messages(self._peer, start, limit)
             if not self._send_chunk(slot, start, messages, running_hash):

@@ -4,7 +4,6 @@ from collections import deque
 
 import numpy as np
 
-from cerise.protocol.codes import Status
 from cerise.protocol.records import (
     Records,
     copy_prefixes,
@@ -24,9 +23,8 @@ class Timeouts:
         self._machine = machine
         self._timeout_seconds = timeout_seconds
         self._holds: deque[tuple[float, bytes]] = deque()
-        self._checked_interval = -1
         # Inherited prepares are sent again, so their time starts again.
-        inherited = machine.select_open_shifts(Status.PENDING)
+        inherited = machine.select_pending_shifts()
         self.add_holds(copy_prefixes(inherited, KEY_DTYPE), now)
 
     def add_holds(self, keys: Records, arrival_seconds: float) -> None:
@@ -45,19 +43,9 @@ class Timeouts:
 
     def find_waiting_keys(self, region_mask: int) -> Records:
         """Return the keys of the shifts that await the vote of a region in `region_mask`."""
-        pending = self._machine.select_open_shifts(Status.PENDING)
+        pending = self._machine.select_pending_shifts()
         # These three are indexed by [shift, hop].
         regions = self._machine.routing.importers[pending["route"]].astype(np.int64)
         is_awaited = (pending["awaited_mask"][:, None] >> np.arange(regions.shape[1])) & 1
         is_selected = (region_mask >> regions) & 1
         return copy_prefixes(pending[(is_awaited & is_selected).any(axis=1)], KEY_DTYPE)
-
-    def take_ended_revocations(self) -> Records:
-        """Return, once in each interval, the unacknowledged revoked shifts that have ended."""
-        current_interval = self._machine.lines.current_interval
-        if current_interval == self._checked_interval:
-            return np.empty(0, KEY_DTYPE)
-        self._checked_interval = current_interval
-        revoked = self._machine.select_open_shifts(Status.REVOKED)
-        has_ended = revoked["start_interval"] + revoked["interval_count"] <= current_interval
-        return copy_prefixes(revoked[has_ended], KEY_DTYPE)

@@ -1,176 +1,250 @@
-"""An immutable file of settled shifts in key order: a header, then ROW_DTYPE rows.
+"""An immutable file of pages: a header, groups of records, and a footer that lists the groups.
 
-Each row's `tag` holds its checksum, so a lookup verifies only the rows that it depends on.
+A file is opened for each read and never mapped, so it holds no descriptor and a read error is an
+ordinary result.
 """
 
-import bisect
+import contextlib
+import os
 import struct
 import zlib
-from collections.abc import Iterable, Iterator
-from typing import Literal, NoReturn
+from collections.abc import Callable, Iterable, Iterator
+from itertools import chain
+from typing import Any, Literal, NamedTuple, NoReturn, get_args
 
 import msgspec
 import numpy as np
 
-from cerise.errors import CeriseError, StorageError
-from cerise.protocol.records import (
-    SHIFT_DTYPE,
-    Records,
-    view_bytes,
-)
-from cerise.reservations import version_2
-from cerise.reservations.host import FileStorage, Payload
-from cerise.reservations.kernels import scanning
-from cerise.reservations.records import (
-    ROW_DTYPE,
-)
+from cerise.errors import CeriseError, StorageError, UnavailableError
+from cerise.protocol.records import Records, view_bytes
+from cerise.raft.host import is_disk_full_error
+from cerise.reservations.host import FileStorage, Payload, Result
+from cerise.reservations.kernels.scanning import Selection
+from cerise.reservations.records import ROW_DTYPE
+from cerise.reservations.store.kernels import groups, pages
+from cerise.reservations.store.kernels.pages import Words
+from cerise.reservations.store.kernels.zones import Zone, merge_zones
 
 FORMAT_VERSION = 3
 _MAGIC = b"CRSSHIFT"
 # Magic, version and the CRC-32 of both, which tells a newer version from a damaged one.
-_HEADER = struct.Struct("<8sII")
-_BLOCK_ROW_COUNT = 32_768
+HEADER = struct.Struct("<8sII")
 
 # (id_high, id_low, site_key, source)
 Key = tuple[int, int, int, int]
 MIN_KEY: Key = (0, 0, 0, 0)
 # `refused` files expire first. `overlay` files hold later transitions of old shifts, whose IDs
 # would otherwise stretch the key range of every `accepted` file over the whole booking horizon.
-Category = Literal["accepted", "refused", "overlay"]
+# `open` files hold the open shifts for which the live table has no room.
+RowCategory = Literal["accepted", "refused", "overlay", "open"]
+Category = Literal[RowCategory, "totals", "outbox"]
 
 
-def _encode_header(version: int) -> bytes:
-    return _HEADER.pack(_MAGIC, version, zlib.crc32(_MAGIC + version.to_bytes(4, "little")))
+class UnreadableFileError(UnavailableError):
+    """A sealed file is damaged, or was merged and deleted during a read. A later read succeeds."""
+
+    def __init__(self, file: "SealedFile") -> None:
+        super().__init__(f"sealed file {file.name} is being replaced; repeat the call")
+        self.file = file
+
+
+def run_file_job(job: Callable[[], Result]) -> Result | None:
+    """Return None if `job` must be repeated later, for an unreadable file or a full disk."""
+    try:
+        return job()
+    except UnreadableFileError:
+        return None
+    except OSError as error:
+        if is_disk_full_error(error):
+            return None
+        raise
+
+
+def encode_header(version: int) -> bytes:
+    return HEADER.pack(_MAGIC, version, zlib.crc32(_MAGIC + version.to_bytes(4, "little")))
 
 
 def get_key(row: Records) -> Key:
     return int(row["id_high"]), int(row["id_low"]), int(row["site_key"]), int(row["source"])
 
 
-class FileInfo(msgspec.Struct, array_like=True):
+def format_file_name(category: str, file_id: int) -> str:
+    suffix = "shifts" if category in get_args(RowCategory) else "records"
+    return f"{category}-{file_id:016x}.{suffix}"
+
+
+class FileInfo(msgspec.Struct, frozen=True, array_like=True):
     """What a snapshot records about a file."""
 
     category: Category
-    checksum_seed: int
-    row_count: int = 0
-    min_key: Key = MIN_KEY
-    max_key: Key = MIN_KEY
-    min_stamp: int = scanning.MAX_INTEGER
-    max_stamp: int = 0
-    max_accepted_end: int = -1
-
-    @property
-    def name(self) -> str:
-        return f"{self.category}-{self.checksum_seed:016x}.shifts"
-
-    def add_block(self, rows: Records) -> None:
-        """Write the checksums of the file's next rows, and extend the ranges over them."""
-        scanning.write_checksums(rows, np.uint64(self.checksum_seed), self.row_count)
-        if self.row_count == 0:
-            self.min_key = get_key(rows[0])
-        self.max_key = get_key(rows[-1])
-        self.row_count += len(rows)
-        min_stamp, max_stamp, max_accepted_end = scanning.summarize_rows(rows)
-        self.min_stamp = min(self.min_stamp, min_stamp)
-        self.max_stamp = max(self.max_stamp, max_stamp)
-        self.max_accepted_end = max(self.max_accepted_end, max_accepted_end)
+    file_id: int
+    zone: Zone
+    record_count: int
+    group_count: int
+    footer_page: int
+    page_count: int
+    # The region's stamp when the newest table that the file has rows of was frozen.
+    sealed_stamp: int
+    # No file that was sealed before this stamp supersedes a row of this `open` file.
+    checked_stamp: int
 
 
-class _ConvertedFile:
-    """A file of version 2, converted in memory."""
+class Group(NamedTuple):
+    """Encoded records. `sections` holds their pages, their zone maps' and their index's."""
 
-    def __init__(self, content: bytes) -> None:
-        self.mapping = memoryview(content)
-
-    def read_into(self, rows: Records, offset: int) -> None:
-        view_bytes(rows)[:] = self.mapping[offset : offset + rows.nbytes]
+    zone: Zone
+    record_count: int
+    sections: tuple[Words, ...]
+    first_key: Key = MIN_KEY
+    last_key: Key = MIN_KEY
+    digest_seed: int = 0
 
 
 class SealedFile:
-    """An open sealed file. Any thread may read it."""
+    """A sealed file with its footer in memory. Any thread may read it."""
 
     def __init__(self, storage: FileStorage, info: FileInfo) -> None:
         self.info = info
+        self.name = format_file_name(info.category, info.file_id)
         self._storage = storage
-        self._file = storage.open_file(info.name)
-        mapping = self._file.mapping
-        header = bytes(mapping[: _HEADER.size])
-        _, version, _ = _HEADER.unpack(header.ljust(_HEADER.size, b"\0"))
-        if header != _encode_header(version):
-            self.discard_damaged()
-        if not 1 <= version <= FORMAT_VERSION:
-            # Not a StorageError, which would have the data replaced as damaged.
-            raise CeriseError(
-                f"sealed file {info.name} has format_version={version}, and this release reads "
-                f"1 to {FORMAT_VERSION}; upgrade cerise"
-            )
-        if version < FORMAT_VERSION:
-            self._file = self._convert_file(mapping[_HEADER.size :])
-            mapping = self._file.mapping
-        if len(mapping) != _HEADER.size + info.row_count * ROW_DTYPE.itemsize:
-            self.discard_damaged()
-        self.rows_address: int = np.frombuffer(mapping, np.uint8).ctypes.data + _HEADER.size
+        self._path = np.frombuffer(os.fsencode(storage.get_path(self.name)) + b"\0", np.uint8)
+        self._path_address: int = self._path.ctypes.data
+        self._groups = np.empty(info.group_count, groups.GROUP_DTYPE)
+        self._has_footer = False
+        with contextlib.suppress(UnreadableFileError):
+            self._read_pages(info.footer_page, info.page_count, groups.GROUP_COLUMNS, self._groups)
+            self._has_footer = True
+        if read_version(storage, self.name) != FORMAT_VERSION:
+            storage.damaged_names.add(self.name)
+        first_key = (min(info.zone.min_id_time_ms, info.zone.max_id_time_ms) << 16, *MIN_KEY[1:])
+        addresses = (self._path_address, self._groups.ctypes.data)
+        group_count = info.group_count if self._has_footer else -1
+        fields = (*info.zone, first_key, info.file_id, *addresses, group_count)
+        self.descriptor = np.array([fields], groups.FILE_DTYPE).tobytes()
 
-    def _convert_file(self, data: memoryview) -> "_ConvertedFile":
-        seed = np.uint64(self.info.checksum_seed)
-        has_size = len(data) == self.info.row_count * SHIFT_DTYPE.itemsize
-        if not (has_size and version_2.verify_rows(data, seed)):
-            self.discard_damaged()
-        rows = version_2.convert_rows(data)
-        scanning.write_checksums(rows, seed, 0)
-        return _ConvertedFile(_encode_header(FORMAT_VERSION) + view_bytes(rows))
+    @property
+    def groups(self) -> Records:
+        if not self._has_footer:
+            self.report_damage()
+        return self._groups
+
+    def report_damage(self) -> NoReturn:
+        """Have the file repaired, and raise UnreadableFileError."""
+        self._storage.damaged_names.add(self.name)
+        raise UnreadableFileError(self)
 
     def discard_damaged(self) -> NoReturn:
-        """Delete the file and raise, so that the next start takes a snapshot from a peer."""
-        self._storage.delete_file(self.info.name)
+        """Set the file aside and raise, so that the next start takes a snapshot from a peer."""
+        self._storage.set_file_aside(self.name)
         raise StorageError(
-            f"sealed file {self.info.name} is damaged; the replica restores it from a peer on start"
+            f"sealed file {self.name} is damaged; the replica restores it from a peer on start"
         )
 
-    def read_rows(self, start: int, end: int) -> Records:
-        """Return a verified copy of the rows from index `start` to `end`."""
-        rows = np.empty(end - start, ROW_DTYPE)
-        self._file.read_into(rows, _HEADER.size + start * ROW_DTYPE.itemsize)
-        if not scanning.verify_checksums(rows, np.uint64(self.info.checksum_seed), start):
-            self.discard_damaged()
-        return rows
+    def scan_group(self, group_index: int, selection: Selection) -> tuple[Records, int]:
+        """Return the group's selected rows, in no order, and the number of pages read."""
+        group = self.groups[group_index : group_index + 1]
+        rows = np.empty(group["record_count"][0], ROW_DTYPE)
+        row_count, page_count = groups.scan_group(
+            self._path_address, self.info.file_id, group, selection, rows
+        )
+        if row_count < 0:
+            self.report_damage()
+        rows.resize(row_count, refcheck=False)
+        return rows, page_count
 
-    def iterate_blocks(self) -> Iterator[Records]:
-        """Yield verified copies of all rows."""
-        for start in range(0, self.info.row_count, _BLOCK_ROW_COUNT):
-            yield self.read_rows(start, min(start + _BLOCK_ROW_COUNT, self.info.row_count))
+    def read_group(self, group_index: int, dtype: np.dtype[Any], columns: Words) -> Records:
+        """Return all records of the group."""
+        group = self.groups[group_index]
+        records = np.empty(group["record_count"], dtype)
+        self._read_pages(int(group["first_page"]), int(group["zone_page"]), columns, records)
+        return records
 
-    def read_key(self, row_index: int) -> Key:
-        return get_key(self.read_rows(row_index, row_index + 1)[0])
+    def verify_pages(self, start_page: int, end_page: int) -> None:
+        self._read_pages(start_page, end_page, groups.GROUP_COLUMNS, self._groups[:0])
 
-    def find_row_index(self, key: Key) -> int:
-        """Return the number of rows that sort before `key`."""
-        if key <= self.info.min_key:
-            return 0
-        if key > self.info.max_key:
-            return self.info.row_count
-        return bisect.bisect_left(range(self.info.row_count), key, key=self.read_key)
+    def _read_pages(self, start: int, end: int, columns: Words, output: Records) -> None:
+        if not pages.read_records(
+            self._path_address, self.info.file_id, (start, end), columns, output.view(np.int64)
+        ):
+            self.report_damage()
 
 
-def write_sealed_file(
-    storage: FileStorage, category: Category, blocks: Iterable[Records]
-) -> list[SealedFile]:
-    """Write sorted `blocks`, overwriting their `tag`. Return the file, or none if it is empty."""
-    info = FileInfo(category, checksum_seed=storage.generate_file_id())
-
-    def iterate_parts() -> Iterator[Payload]:
-        yield _encode_header(FORMAT_VERSION)
-        for rows in blocks:
-            if len(rows) > 0:
-                info.add_block(rows)
-                yield view_bytes(rows)
-
+def read_version(storage: FileStorage, name: str) -> int | None:
+    """Return the file's format version, or None if its header is damaged."""
     try:
-        storage.write_file(info.name, iterate_parts())
+        with storage.get_path(name).open("rb") as file:
+            header = file.read(HEADER.size)
     except OSError:
-        storage.delete_file(info.name)
-        raise
-    if info.row_count == 0:
-        storage.delete_file(info.name)
-        return []
-    return [SealedFile(storage, info)]
+        return None
+    version: int = HEADER.unpack(header.ljust(HEADER.size, b"\0"))[1]
+    if header != encode_header(version):
+        return None
+    if version > FORMAT_VERSION:
+        # Not a StorageError, which would have the data replaced as damaged.
+        raise CeriseError(
+            f"sealed file {name} has format_version={version}, and this release reads "
+            f"1 to {FORMAT_VERSION}; upgrade cerise"
+        )
+    return version
+
+
+class FileWriter:
+    """Writes sealed files. As a context manager, it deletes them all after an exception."""
+
+    def __init__(self, storage: FileStorage) -> None:
+        self._storage = storage
+        self._names: list[str] = []
+        self.files: list[SealedFile] = []
+
+    def __enter__(self) -> "FileWriter":
+        return self
+
+    def __exit__(self, error_type: object, *_details: object) -> None:
+        if error_type is not None:
+            self.delete_files()
+
+    def delete_files(self) -> None:
+        for name in self._names:
+            self._storage.delete_file(name)
+
+    def write_file(
+        self, category: Category, content: Iterable[Group], stamp: int, checked_stamp: int = 0
+    ) -> SealedFile | None:
+        """Write a file with `sealed_stamp=stamp`, unless `content` is empty."""
+        content = iter(content)
+        if (first_group := next(content, None)) is None:
+            return None
+        file_id = self._storage.generate_file_id()
+        entries: list[tuple[object, ...]] = []
+        page_count = footer_page = 1
+
+        def finish_pages(section: Words) -> Payload:
+            nonlocal page_count
+            pages.write_checksums(section, file_id, page_count)
+            page_count += len(section)
+            return view_bytes(section.reshape(-1))
+
+        def iterate_parts() -> Iterator[Payload]:
+            nonlocal footer_page
+            yield encode_header(FORMAT_VERSION).ljust(pages.PAGE_SIZE, b"\0")
+            for group in chain([first_group], content):
+                bounds = [page_count]
+                for section in group.sections:
+                    yield finish_pages(section)
+                    bounds.append(page_count)
+                bounds += [page_count] * (4 - len(bounds))
+                keys = (group.first_key, group.last_key, group.digest_seed)
+                entries.append((*group.zone, *keys, group.record_count, *bounds))
+            footer_page = page_count
+            words = np.array(entries, groups.GROUP_DTYPE).view(np.int64)
+            yield finish_pages(pages.encode_pages(words, groups.GROUP_COLUMNS))
+
+        self._names.append(name := format_file_name(category, file_id))
+        self._storage.write_file(name, iterate_parts())
+        footer = np.array(entries, groups.GROUP_DTYPE)
+        counts = (int(footer["record_count"].sum()), len(footer), footer_page, page_count)
+        info = FileInfo(
+            category, file_id, merge_zones(footer), *counts, stamp, checked_stamp or stamp
+        )
+        self.files.append(file := SealedFile(self._storage, info))
+        return file

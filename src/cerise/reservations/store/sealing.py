@@ -1,57 +1,84 @@
-"""Turns a frozen table into files, merges small files and drops forgotten ones.
+"""Turns a frozen table into files."""
 
-Merging is commutative, since the highest revision of a shift wins, so any files may be merged. The
-layout is local to a replica: no decision depends on it.
-"""
-
-from collections import defaultdict
 from collections.abc import Iterator, Sequence
 
+from cerise.protocol.codes import Status
 from cerise.protocol.records import Records
 from cerise.reservations.host import FileStorage
 from cerise.reservations.kernels.scanning import REFUSED_MASK, Selection
-from cerise.reservations.store.sealed_file import Category, SealedFile, write_sealed_file
-from cerise.reservations.store.view import StoreView, select_rows, sort_current_rows
+from cerise.reservations.store.file_set import FileChange, FileSet
+from cerise.reservations.store.retention import (
+    StoreTimes,
+    add_deleted_zones,
+    create_past_zone,
+    find_expired_files,
+)
+from cerise.reservations.store.row_files import create_filter, encode_rows
+from cerise.reservations.store.sealed_file import FileWriter, RowCategory
+from cerise.reservations.store.shift_store import FrozenTable
+from cerise.reservations.store.totals import compute_table_totals, encode_totals
+from cerise.reservations.store.view import select_rows, sort_current_rows
 
-# Files are merged in groups of this many, of similar size, until they have the final row count.
-MERGE_FILE_COUNT = 16
-_FINAL_ROW_COUNT = 2**17
 
-
-def seal_rows(
-    storage: FileStorage, rows: Records, retained: Selection, admission_floor_ms: int
-) -> Iterator[SealedFile]:
-    """Write the settled rows among `rows`, in one file for each category."""
-    settled = retained._replace(include_open=False)
-    recent = settled._replace(min_id_time_ms=admission_floor_ms)
-    selections: dict[Category, Selection] = {
-        "accepted": recent._replace(status_mask=~REFUSED_MASK),
-        "refused": recent._replace(status_mask=REFUSED_MASK),
-        "overlay": settled._replace(max_id_time_ms=admission_floor_ms),
+def split_rows(
+    rows: Records, recent_floor_ms: int, carried_index: int
+) -> Iterator[tuple[RowCategory, Records]]:
+    """Yield each category's rows in key order, without open rows from `carried_index` on."""
+    settled = Selection(include_open=False, status_mask=~REFUSED_MASK)
+    selections: dict[RowCategory, Selection] = {
+        "accepted": settled._replace(min_id_time_ms=recent_floor_ms),
+        "refused": settled._replace(status_mask=REFUSED_MASK),
+        "overlay": settled._replace(max_id_time_ms=recent_floor_ms),
+        "open": Selection(include_settled=False, status_mask=~(1 << Status.PENDING)),
     }
     for category, selection in selections.items():
-        selected = select_rows(rows, selection)
+        selected = select_rows(rows[:carried_index] if category == "open" else rows, selection)
         if len(selected) > 0:
-            yield from write_sealed_file(storage, category, [sort_current_rows(selected)])
+            yield category, sort_current_rows(selected)
 
 
-def compact_files(
-    storage: FileStorage, files: Sequence[SealedFile], retained: Selection
-) -> list[SealedFile]:
-    """Return `files` without the forgotten ones, and with at most one group merged."""
-    kept = [
-        file
-        for file in files
-        if file.info.max_key[0] >> 16 >= retained.refusal_floor_ms
-        or file.info.max_accepted_end >= retained.retention_floor_interval
-    ]
-    groups: dict[tuple[Category, int], list[SealedFile]] = defaultdict(list)
-    for file in kept:
-        if file.info.row_count < _FINAL_ROW_COUNT:
-            groups[file.info.category, (file.info.row_count.bit_length() + 2) // 4].append(file)
-    for (category, _), group in groups.items():
-        if len(group) >= MERGE_FILE_COUNT:
-            pages = StoreView(retained, group).iterate_pages()
-            merged = write_sealed_file(storage, category, pages)
-            return [file for file in kept if file not in group] + merged
-    return kept
+def seal_table(
+    storage: FileStorage,
+    previous: FileSet,
+    changes: Sequence[FileChange],
+    table: FrozenTable,
+    region: int,
+    times: StoreTimes,
+) -> FileSet:
+    """Return the files that follow `previous`: with `table` and `changes`, without the expired."""
+    filters = {file: each for file, each in previous.filters.items() if times.is_recent(file.info)}
+    records = table.records
+    with FileWriter(storage) as writer:
+        for category, rows in split_rows(records.rows, times.recent_floor_ms, table.carried_index):
+            if file := writer.write_file(
+                category, encode_rows([rows], region, category), times.stamp
+            ):
+                filters[file] = create_filter(file, [rows])
+        writer.write_file("totals", encode_totals(compute_table_totals(records)), times.stamp)
+
+    expired = find_expired_files(previous, times)
+    deleted_zones = [file.info.zone for file in expired]
+    # The other regions have forgotten the shifts of these totals, so no rebuild restores them.
+    unrestored = records.total_messages[records.total_messages["has_rows"] == 0]
+    for operator_index in set(unrestored["operator_index"].tolist()):
+        intervals = unrestored["interval"][unrestored["operator_index"] == operator_index]
+        deleted_zones.append(create_past_zone(int(intervals.max()) + 1, 1 << operator_index))
+    if table.has_carried_all:
+        expired.update(previous.list_files("open"))
+    files = dict.fromkeys(file for file in previous.files if file not in expired)
+    for change in changes:
+        if all(file in files for file in change.removed):
+            for file in change.removed:
+                del files[file]
+            files.update(dict.fromkeys(change.added))
+            deleted_zones += change.deleted_zones
+        else:
+            for file in change.added:
+                storage.delete_file(file.name)
+    return FileSet(
+        [*files, *writer.files],
+        times.stamp,
+        add_deleted_zones(previous.deleted_zones, deleted_zones),
+        previous.first_total_interval,
+        {file: each for file, each in filters.items() if file in files or file in writer.files},
+    )

@@ -1,59 +1,79 @@
-"""Owns the arrays in which the kernels look up shifts."""
+"""Owns the arrays in which the kernels look up shifts, and creates views for background reads."""
 
+import ctypes
 import os
-from collections.abc import Sequence
+import weakref
 from typing import NamedTuple
 
 import numpy as np
 
-from cerise.protocol.records import (
-    Records,
-)
+from cerise.protocol.codes import SITE_INDEX_BITS
+from cerise.protocol.records import Records
+from cerise.reservations.kernels import table as kernels
 from cerise.reservations.kernels.layout import SEGMENT_DTYPE, SLOT_DTYPE, TABLE_HEADER_DTYPE, Table
-from cerise.reservations.kernels.scanning import REFUSED_MASK, Selection
-from cerise.reservations.kernels.table import carry_open_rows
-from cerise.reservations.records import (
-    ROW_DTYPE,
-)
-from cerise.reservations.store.sealed_file import SealedFile
-from cerise.reservations.store.view import StoreView, select_rows
+from cerise.reservations.kernels.scanning import ANY, MAX_INTEGER, Selection
+from cerise.reservations.records import ROW_DTYPE, TOTAL_MESSAGE_DTYPE
+from cerise.reservations.store.file_set import Catalog, FileSet
+from cerise.reservations.store.sealed_file import UnreadableFileError
+from cerise.reservations.store.totals import TableRecords, TotalsView
+from cerise.reservations.store.view import StoreView, select_rows, widen_selection
 
 # A table is never rehashed. A full one is frozen, and its successor is sized from it.
 MIN_TABLE_CAPACITY = 2**15
 _MAX_TABLE_CAPACITY = 2**19
+# A new table takes over the undecided shifts and this many other open ones. The rest are sealed.
+MAX_CARRIED_ROW_COUNT = 8192
+
+_Callback = ctypes.PYFUNCTYPE(ctypes.c_int64, ctypes.c_int64, ctypes.c_int64)
 
 
 class FrozenTable(NamedTuple):
-    """A table that takes no more writes. `descriptor` is a SEGMENT_DTYPE record."""
+    """A table that takes no more writes."""
 
-    rows: Records
-    slots: Records
-    descriptor: tuple[int, ...]
+    records: TableRecords
+    table: Table
+    # The open rows from this index on are in the next table.
+    carried_index: int
+    # Whether the next table holds every open shift of the region.
+    has_carried_all: bool
+
+    def describe_segment(self, is_sealed: bool) -> tuple[int, ...]:
+        header, rows, slots = self.table.header[0], self.table.rows, self.table.slots
+        addresses = (rows.ctypes.data, slots.ctypes.data, len(slots))
+        return (
+            *header[["min_id_time_ms", "max_id_time_ms", "hash_seed"]].item(),
+            *addresses,
+            is_sealed,
+        )
 
 
-def _create_table(row_count: int) -> Table:
-    capacity = 1 << (max(row_count, MIN_TABLE_CAPACITY) - 1).bit_length()
+def create_table(row_count: int) -> Table:
+    """Return an empty table without segments or files."""
+    capacity = 1 << (row_count - 1).bit_length()
     # A secret seed keeps a client from choosing IDs that collide.
-    header = np.array([(0, int.from_bytes(os.urandom(8)), -1)], TABLE_HEADER_DTYPE)
-    slots = np.zeros(2 * capacity, SLOT_DTYPE)
-    return Table(header, np.empty(capacity, ROW_DTYPE), slots, np.empty(0, SEGMENT_DTYPE))
-
-
-def _describe_file(file: SealedFile) -> tuple[int, ...]:
-    info = file.info
-    bounds = (info.min_key[0], info.max_key[0])
-    return (*bounds, file.rows_address, info.row_count, 0, 0, info.checksum_seed)
+    seed = int.from_bytes(os.urandom(8)) >> 1
+    header = np.array([(0, seed, MAX_INTEGER, -1, -1, -1, 0)], TABLE_HEADER_DTYPE)
+    rows, slots = np.empty(capacity, ROW_DTYPE), np.zeros(2 * capacity, SLOT_DTYPE)
+    return Table(header, rows, slots, np.empty(0, SEGMENT_DTYPE))
 
 
 class ShiftStore:
     """All shifts of a region. `table` is replaced by every method that changes the layout."""
 
-    def __init__(self, open_rows: Records, files: Sequence[SealedFile]) -> None:
-        self.table = _create_table(2 * len(open_rows))
-        self.files = files
+    def __init__(self, open_rows: Records, file_set: FileSet) -> None:
+        self.file_set = file_set
         self._frozen_tables: list[FrozenTable] = []
-        self._files_by_segment: dict[int, SealedFile] = {}
-        carry_open_rows(open_rows, self.table)
+        # Replicas freeze at different times. A row that the leader had in memory, and so did not
+        # put into an entry, must still be in memory here.
+        self._last_sealed_table: FrozenTable | None = None
+        # Rows that an entry needed and did not carry.
+        self.blocking_read_count = 0
+        self._site_key_count = 0
+        self._read_error: UnreadableFileError | None = None
+        store = weakref.proxy(self)
+        self._callback = _Callback(lambda *arguments: store._handle_kernel_call(*arguments))
+        self._start_table(2 * len(open_rows), file_set.sealed_stamp)
+        kernels.insert_rows(self.table, open_rows, np.arange(len(open_rows)))
         self._index_segments()
 
     @property
@@ -68,50 +88,103 @@ class ShiftStore:
     def frozen_table_count(self) -> int:
         return len(self._frozen_tables)
 
-    def freeze_table(self, required_row_count: int) -> Records:
-        """Start a new live table that holds the open shifts, and return the rows of the old one."""
-        rows, old = self.live_rows, self.table
-        self.table = _create_table(
-            max(min(2 * len(rows) + 1, _MAX_TABLE_CAPACITY), 2 * required_row_count)
-        )
-        bounds = carry_open_rows(rows, self.table)
-        addresses = (rows.ctypes.data, len(rows), old.slots.ctypes.data, len(old.slots))
-        descriptor = (*bounds, *addresses, int(old.header["hash_seed"][0]))
-        self._frozen_tables.append(FrozenTable(rows, old.slots, descriptor))
-        self._index_segments()
-        return rows
+    @property
+    def has_sealed_open_rows(self) -> bool:
+        """Whether an open shift may be missing from the live table."""
+        if self._frozen_tables:
+            return not self._frozen_tables[-1].has_carried_all
+        return bool(self.file_set.open_rows.files)
 
-    def replace_oldest_frozen_table(self, files: Sequence[SealedFile]) -> None:
-        """Switch to `files`, which hold the earlier files' rows and the oldest frozen table's."""
-        del self._frozen_tables[0]
-        self.files = files
+    def freeze_table(self, spare_row_count: int, stamp: int, open_count: int) -> FrozenTable:
+        """Start a new live table. `stamp` and `open_count` are the registers."""
+        rows, table = self.live_rows, self.table
+        indexes = np.empty(min(len(rows), open_count), np.int64)
+        count, carried_index = kernels.find_carried_rows(rows, MAX_CARRIED_ROW_COUNT, indexes)
+        frozen = FrozenTable(self._collect_records(rows), table, carried_index, count == open_count)
+        self._frozen_tables.append(frozen)
+        usual_count = min(2 * len(rows) + 1, _MAX_TABLE_CAPACITY)
+        self._start_table(max(usual_count, 2 * (count + spare_row_count)), stamp)
+        kernels.insert_rows(self.table, rows, indexes[:count][::-1].copy())
+        self._index_segments()
+        return frozen
+
+    def replace_oldest_frozen_table(self, file_set: FileSet) -> None:
+        """Switch to `file_set`, which holds the earlier files' rows and that table's."""
+        self._last_sealed_table = self._frozen_tables.pop(0)
+        self.file_set = file_set
         self._index_segments()
 
     def discard_damaged_file(self) -> None:
-        """Raise StorageError if a lookup has met a wrong checksum."""
-        segment_index = int(self.table.header["damaged_segment"][0])
-        if segment_index >= 0:
-            self._files_by_segment[segment_index].discard_damaged()
+        """Raise StorageError if an entry has needed a row that could not be read."""
+        if self._read_error is not None:
+            self._read_error.file.discard_damaged()
 
     def create_view(self, selection: Selection) -> StoreView:
         """Return the selected shifts as they are now. Only matching live rows are copied."""
-        files = [
-            file
-            for file in self.files
-            if file.info.max_stamp > selection.after_stamp
-            and (selection.status_mask & REFUSED_MASK or file.info.category != "refused")
-        ]
-        frozen_tables = [table.rows for table in self._frozen_tables]
-        return StoreView(selection, files, select_rows(self.live_rows, selection), frozen_tables)
+        live_rows = self._select_live_rows(widen_selection(selection))
+        frozen_rows = [table.records.rows for table in self._frozen_tables]
+        return StoreView(selection, self.file_set.rows, live_rows, frozen_rows)
+
+    def create_open_view(self, selection: Selection) -> StoreView:
+        """Return the selected open shifts, and perhaps some that the live table has settled."""
+        selection = selection._replace(include_settled=False)
+        live_rows = self._select_live_rows(selection)
+        if not self.has_sealed_open_rows:
+            return StoreView(selection, Catalog(), live_rows)
+        frozen_rows = [table.records.rows for table in self._frozen_tables]
+        return StoreView(selection, self.file_set.open_rows, live_rows, frozen_rows)
+
+    def create_totals_view(self, selection: Selection) -> TotalsView:
+        """Return the totals of the selected operator, source, direction and intervals."""
+        recent = widen_selection(selection)._replace(after_stamp=self._start_stamp, site_key=ANY)
+        tables = [table.records for table in self._frozen_tables]
+        tables.append(self._collect_records(self._select_live_rows(recent)))
+        return TotalsView(selection, self.file_set.totals, tables)
+
+    def _select_live_rows(self, selection: Selection) -> Records:
+        rows = self.live_rows
+        if selection.operator_index != ANY or selection.site_key != ANY:
+            # A row's site never changes, and a compact copy is much faster to scan.
+            site_keys = self._site_keys[: len(rows)]
+            site_keys[self._site_key_count :] = rows["site_key"][self._site_key_count :]
+            self._site_key_count = len(rows)
+            if selection.site_key != ANY:
+                rows = rows.compress(site_keys == selection.site_key)
+            else:
+                rows = rows.compress(site_keys >> SITE_INDEX_BITS == selection.operator_index)
+        return select_rows(rows, selection)
+
+    def _collect_records(self, rows: Records) -> TableRecords:
+        superseded_rows = np.frombuffer(self._superseded_rows.copy(), ROW_DTYPE)
+        messages = np.frombuffer(self._total_messages.copy(), TOTAL_MESSAGE_DTYPE)
+        return TableRecords(self._start_stamp, rows, superseded_rows, messages)
+
+    def _handle_kernel_call(self, call: int, argument: int) -> bool:
+        if call == kernels.StoreCall.RECORD_SUPERSEDED_ROW:
+            self._superseded_rows += ctypes.string_at(argument, ROW_DTYPE.itemsize)
+        elif call == kernels.StoreCall.IMPORT_TOTAL:
+            self._total_messages += ctypes.string_at(argument, TOTAL_MESSAGE_DTYPE.itemsize)
+        else:
+            self.blocking_read_count += 1
+            try:
+                self.file_set.rows.fill_rows(self.table.rows[argument : argument + 1])
+            except UnreadableFileError as error:
+                self._read_error = error
+        return self._read_error is None
+
+    def _start_table(self, row_count: int, stamp: int) -> None:
+        self.table = create_table(max(row_count, MIN_TABLE_CAPACITY))
+        self.table.header["callback_address"] = ctypes.c_void_p.from_buffer(self._callback).value
+        self._start_stamp = stamp
+        self._superseded_rows, self._total_messages = bytearray(), bytearray()
+        self._site_keys, self._site_key_count = np.empty(len(self.table.rows), np.uint32), 0
 
     def _index_segments(self) -> None:
-        descriptors = [_describe_file(file) for file in self.files]
-        descriptors += [table.descriptor for table in self._frozen_tables]
-        segments = np.array(descriptors, SEGMENT_DTYPE)
-        order = np.argsort(segments["max_id_high"])[::-1]
-        self._files_by_segment = {
-            segment_index: self.files[index]
-            for segment_index, index in enumerate(order.tolist())
-            if index < len(self.files)
-        }
-        self.table = self.table._replace(segments=segments[order])
+        file_set = self.file_set
+        descriptors = [table.describe_segment(is_sealed=False) for table in self._frozen_tables]
+        if self._last_sealed_table is not None:
+            descriptors.append(self._last_sealed_table.describe_segment(is_sealed=True))
+        segments = np.concatenate([np.array(descriptors, SEGMENT_DTYPE), file_set.filter_segments])
+        self.table.header["max_unfiltered_id_time_ms"] = file_set.max_unfiltered_id_time_ms
+        self.table.header["max_unfiltered_stamp"] = file_set.max_unfiltered_stamp
+        self.table = self.table._replace(segments=segments[np.argsort(-segments["max_id_time_ms"])])

@@ -3,31 +3,32 @@
 import bisect
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
+from operator import itemgetter
 
 import numpy as np
 
-from cerise.protocol.records import (
-    Records,
-)
+from cerise.protocol.codes import Status
+from cerise.protocol.records import Records, join_records
 from cerise.reservations.kernels import scanning
-from cerise.reservations.kernels.scanning import Selection
-from cerise.reservations.records import (
-    ROW_DTYPE,
-    join_rows,
-)
-from cerise.reservations.store.sealed_file import MIN_KEY, Key, SealedFile, get_key
+from cerise.reservations.kernels.scanning import REFUSED_MASK, Selection
+from cerise.reservations.records import ROW_DTYPE
+from cerise.reservations.store.file_set import Catalog
+from cerise.reservations.store.sealed_file import MIN_KEY, Key, get_key
 
-_PAGE_ROW_COUNT = 50_000
+_PAGE_ROW_COUNT = 32_768
+# A result ends early once this many 4 KiB pages were read for it, even if few rows have matched.
+MAX_READ_PAGE_COUNT = 4096
 
 
 def select_rows(rows: Records, selection: Selection) -> Records:
     """Return a copy of the selected rows."""
     output = np.empty(len(rows), ROW_DTYPE)
-    return output[: scanning.copy_selected_rows(rows, selection, output)]
+    output.resize(scanning.copy_selected_rows(rows, selection, output), refcheck=False)
+    return output
 
 
 def sort_current_rows(rows: Records) -> Records:
-    """Return the highest revision of each shift, in key order."""
+    """Return the newest copy of each shift, in key order."""
     id_high = np.ascontiguousarray(rows["id_high"])
     order = np.argsort(id_high)
     # Sorting by the whole key is several times slower, so only equal `id_high` pay for it.
@@ -42,72 +43,77 @@ def sort_current_rows(rows: Records) -> Records:
     return output[: scanning.gather_current_rows(rows, order, output)]
 
 
+def widen_selection(selection: Selection) -> Selection:
+    """Drop the conditions that an outdated copy of a shift can meet while its newest does not."""
+    status_mask = selection.status_mask
+    return selection._replace(
+        status_mask=status_mask | ~REFUSED_MASK if status_mask & ~REFUSED_MASK else status_mask,
+        include_open=True,
+        include_settled=True,
+        include_released=True,
+        refusal_floor_ms=0,
+        retention_floor_interval=0,
+    )
+
+
 @dataclass(frozen=True)
 class StoreView:
-    """The shifts that match `selection`, among sorted files and unsorted tables."""
+    """The shifts that match `selection`. Reading may raise UnreadableFileError."""
 
     selection: Selection
-    files: Sequence[SealedFile]
+    catalog: Catalog
     live_rows: Records = field(default_factory=lambda: np.empty(0, ROW_DTYPE))
     frozen_tables: Sequence[Records] = ()
 
     def select_table_rows(self, selection: Selection) -> Records:
         """Return the selected rows that are not in files yet."""
-        # A frozen table's open rows were carried into its successor, and may be outdated.
-        settled = selection._replace(include_open=False)
-        frozen_rows = (select_rows(rows, settled) for rows in self.frozen_tables)
-        return join_rows([select_rows(self.live_rows, selection), *frozen_rows])
+        # A frozen table's undecided rows were carried into its successor, and may be outdated.
+        decided = selection._replace(status_mask=selection.status_mask & ~(1 << Status.PENDING))
+        frozen_rows = (select_rows(rows, decided) for rows in self.frozen_tables)
+        return join_records([select_rows(self.live_rows, selection), *frozen_rows], ROW_DTYPE)
 
-    def read_page(self, start_key: Key) -> tuple[Records, Key | None]:
+    def read_page(self, start_key: Key, max_count: int = 0) -> tuple[Records, Key | None]:
         """Return the next shifts from `start_key`, possibly none, and the next page's start."""
-        files, end_key = self._bound_page(start_key)
-        selection = self.selection._replace(
-            min_id_time_ms=max(self.selection.min_id_time_ms, start_key[0] >> 16)
-        )
-        if end_key is not None:
-            end_time_ms = min(selection.max_id_time_ms, (end_key[0] >> 16) + 1)
-            selection = selection._replace(max_id_time_ms=end_time_ms)
-        parts = [self.select_table_rows(selection)]
-        for file in files:
-            end = file.info.row_count if end_key is None else file.find_row_index(end_key)
-            parts.append(
-                select_rows(file.read_rows(file.find_row_index(start_key), end), selection)
-            )
-
-        rows = sort_current_rows(join_rows(parts))
-        start = bisect.bisect_left(rows, start_key, key=get_key)
-        end = len(rows) if end_key is None else bisect.bisect_left(rows, end_key, key=get_key)
-        if end - start > 2 * _PAGE_ROW_COUNT:
-            end = start + 2 * _PAGE_ROW_COUNT
-            end_key = get_key(rows[end])
-        if end_key is not None and end_key[0] >> 16 >= self.selection.max_id_time_ms:
-            end_key = None
-        return rows[start:end], end_key
+        rows, end_key = next(self._iterate_ranges(start_key))
+        max_count = max_count or 3 * _PAGE_ROW_COUNT
+        if len(rows) > max_count:
+            return rows[:max_count], get_key(rows[max_count])
+        return rows, end_key
 
     def iterate_pages(self) -> Iterator[Records]:
         """Yield all shifts."""
-        key: Key | None = (self.selection.min_id_time_ms << 16, *MIN_KEY[1:])
-        while key is not None:
-            rows, key = self.read_page(key)
-            yield rows
+        return (rows for rows, _ in self._iterate_ranges(MIN_KEY))
 
-    def _bound_page(self, start_key: Key) -> tuple[list[SealedFile], Key | None]:
-        """Return an end key that takes at most a page from each file, and the files below it."""
-        files: list[SealedFile] = []
-        end_key: Key | None = None
-        row_count = 0
-        for file in sorted(self.files, key=lambda file: file.info.min_key):
-            info = file.info
-            if info.max_key < start_key:
-                continue
-            if end_key is not None and info.min_key >= end_key:
-                break
-            if end_key is None and row_count >= _PAGE_ROW_COUNT and info.min_key > start_key:
-                return files, info.min_key
-            files.append(file)
-            start = file.find_row_index(start_key)
-            row_count += info.row_count - start
-            if start + _PAGE_ROW_COUNT < info.row_count:
-                file_end_key = file.read_key(start + _PAGE_ROW_COUNT)
-                end_key = min(end_key or file_end_key, file_end_key)
-        return files, end_key
+    def _iterate_ranges(self, start_key: Key) -> Iterator[tuple[Records, Key | None]]:
+        """Yield the shifts of consecutive key ranges, each with the start of the next range."""
+        stored = widen_selection(self.selection)
+        stored = stored._replace(min_id_time_ms=max(stored.min_id_time_ms, start_key[0] >> 16))
+        parts: list[Records] = []
+        row_budget, page_budget = _PAGE_ROW_COUNT, MAX_READ_PAGE_COUNT
+        for fields, file, index in self.catalog.iterate_groups(stored, itemgetter("first_key")):
+            if (first_key := tuple(fields)) > start_key and min(row_budget, page_budget) <= 0:
+                rows, later_rows = self._merge_range(parts, stored, start_key, first_key)
+                yield rows, first_key
+                start_key, parts = first_key, [later_rows]
+                row_budget, page_budget = max(_PAGE_ROW_COUNT, len(later_rows)), MAX_READ_PAGE_COUNT
+            if tuple(file.groups["last_key"][index].tolist()) >= start_key:
+                rows, page_count = file.scan_group(index, stored)
+                parts.append(rows)
+                # Groups that earlier ranges have read in part must not use up this one's budget.
+                if first_key >= start_key:
+                    row_budget, page_budget = row_budget - len(rows), page_budget - page_count
+        yield self._merge_range(parts, stored, start_key, None)[0], None
+
+    def _merge_range(
+        self, parts: list[Records], stored: Selection, start_key: Key, end_key: Key | None
+    ) -> tuple[Records, Records]:
+        """Return the range's selected shifts from `parts` and the tables, and the later rows."""
+        stored = stored._replace(min_id_time_ms=max(stored.min_id_time_ms, start_key[0] >> 16))
+        if end_key is not None:
+            end_time_ms = min(stored.max_id_time_ms, (end_key[0] >> 16) + 1)
+            stored = stored._replace(max_id_time_ms=end_time_ms)
+        rows = sort_current_rows(join_records([self.select_table_rows(stored), *parts], ROW_DTYPE))
+        start = bisect.bisect_left(rows, start_key, key=get_key)
+        end = len(rows) if end_key is None else bisect.bisect_left(rows, end_key, key=get_key)
+        count = scanning.copy_selected_rows(rows[start:end], self.selection, rows[start:])
+        return rows[start : start + count], rows[end:]

@@ -3,22 +3,20 @@
 import numpy as np
 
 from cerise.protocol.codes import NO_DIRECTION, STAMP_COUNTER_BITS, Reason, Status
-from cerise.protocol.control import MAX_PAGE_ROW_COUNT, EventPage
+from cerise.protocol.control import EventPage
 from cerise.protocol.records import (
     SHIFT_DTYPE,
     Records,
     view_bytes,
 )
+from cerise.reservations.kernels.scanning import MAX_INTEGER
 from cerise.reservations.kernels.source_times import move_times_to_stamps
 from cerise.reservations.records import (
     convert_to_public,
     encode_terms,
     join_rows,
 )
-from cerise.reservations.store.view import StoreView, select_rows
-
-# A page ends early once it has read this many rows, even if the filter has matched few.
-_MAX_SCANNED_ROW_COUNT = 4_000_000
+from cerise.reservations.store.view import MAX_READ_PAGE_COUNT, StoreView
 
 
 def _get_stamps(events: Records) -> Records:
@@ -58,32 +56,45 @@ def _extract_times(events: Records) -> bytes:
     return (stamps >> STAMP_COUNTER_BITS).tobytes()
 
 
-def read_events(view: StoreView, latest_stamp: int) -> EventPage:
-    """Return the first events after `view.selection.after_stamp`."""
+def read_events(view: StoreView, latest_stamp: int, limit: int) -> EventPage:
+    """Return the first events after `view.selection.after_stamp`, at most `limit`."""
     after_stamp, last_stamp = view.selection.after_stamp, latest_stamp
-    events = join_rows([])
+    parts: list[Records] = []
+    unmerged_count = 0
 
-    def add_events(rows: Records) -> None:
-        nonlocal events, last_stamp
-        events = join_rows([events, _expand_events(rows, after_stamp, last_stamp)])
-        # Several revisions of a shift repeat its decision.
+    def merge_events() -> Records:
+        nonlocal parts, unmerged_count, last_stamp
+        events = join_rows(parts)
+        # Several copies of a shift repeat its decision.
         stamps, order = np.unique(_get_stamps(events), return_index=True)
-        events = events.take(order[:MAX_PAGE_ROW_COUNT])
-        if len(stamps) > MAX_PAGE_ROW_COUNT:
-            last_stamp = int(stamps[MAX_PAGE_ROW_COUNT - 1])
+        if len(stamps) > limit:
+            last_stamp = min(last_stamp, int(stamps[limit - 1]))
+        parts, unmerged_count = [events.take(order[stamps <= last_stamp])], 0
+        return parts[0]
 
-    scanned_count = 0
-    for file in sorted(view.files, key=lambda file: file.info.min_stamp):
-        if file.info.min_stamp > last_stamp:
+    def get_first_stamps(zones: Records) -> Records:
+        decided, ended = (
+            np.where(zones[f"max_{name}"] > after_stamp, zones[f"min_{name}"], MAX_INTEGER)
+            for name in ("decided_stamp", "ended_stamp")
+        )
+        stamps: Records = np.minimum(decided, ended)
+        return stamps
+
+    page_budget = MAX_READ_PAGE_COUNT
+    for first_stamp, file, index in view.catalog.iterate_groups(view.selection, get_first_stamps):
+        if page_budget <= 0 and first_stamp > after_stamp + 1:
+            last_stamp = min(last_stamp, first_stamp - 1)
+        if first_stamp > last_stamp:
             break
-        if scanned_count > _MAX_SCANNED_ROW_COUNT and file.info.min_stamp > after_stamp + 1:
-            last_stamp = file.info.min_stamp - 1
-            events = events[_get_stamps(events) <= last_stamp]
-            break
-        scanned_count += file.info.row_count
-        for rows in file.iterate_blocks():
-            add_events(select_rows(rows, view.selection))
-    add_events(view.select_table_rows(view.selection))
+        rows, page_count = file.scan_group(index, view.selection._replace(last_stamp=last_stamp))
+        page_budget -= page_count if first_stamp > after_stamp else 0
+        if len(rows) > 0:
+            parts.append(_expand_events(rows, after_stamp, last_stamp))
+            unmerged_count += len(parts[-1])
+        if unmerged_count > limit:
+            merge_events()
+    parts.append(_expand_events(view.select_table_rows(view.selection), after_stamp, last_stamp))
+    events = merge_events()
     times_ms = _extract_times(events)
     return EventPage(
         bytes(view_bytes(convert_to_public(events, SHIFT_DTYPE))),

@@ -1,0 +1,117 @@
+"""Goes through the unacknowledged revocations at a fixed pace, however many there are."""
+
+import numpy as np
+
+from cerise.protocol.codes import Flag, Status
+from cerise.protocol.records import ANSWER_DTYPE, Records, view_bytes
+from cerise.protocol.replica_wire import FrameKind
+from cerise.reservations.host import Host
+from cerise.reservations.kernels.residency import refresh_rows
+from cerise.reservations.kernels.scanning import Selection
+from cerise.reservations.records import ROW_DTYPE, convert_to_public
+from cerise.reservations.state_machine import StateMachine
+from cerise.reservations.store.sealed_file import MIN_KEY, Key, UnreadableFileError
+from cerise.reservations.store.view import StoreView
+
+ROWS_PER_TICK = 512
+_NO_ROWS = np.empty(0, ROW_DTYPE)
+
+
+def _read_page(view: StoreView, start_key: Key) -> tuple[Records, Key | None]:
+    try:
+        return view.read_page(start_key)
+    except UnreadableFileError:
+        return _NO_ROWS, start_key
+
+
+class _Scan:
+    """One pass over the region's own unacknowledged revocations, in key order."""
+
+    def __init__(self, machine: StateMachine, host: Host, selection: Selection) -> None:
+        self._machine = machine
+        self._host = host
+        self._selection = selection._replace(source=machine.region, status_mask=1 << Status.REVOKED)
+        self._rows = _NO_ROWS
+        self._read_stamp = 0
+        self._page_key = MIN_KEY
+        self._next_key: Key | None = MIN_KEY
+        self._is_reading = False
+
+    @property
+    def is_finished(self) -> bool:
+        return self._next_key is None and len(self._rows) == 0
+
+    def take_rows(self) -> Records:
+        """Return the next revocations, possibly none, as they are now."""
+        if len(self._rows) == 0 and self._next_key is not None and not self._is_reading:
+            self._start_read(self._next_key)
+        rows, self._rows = self._rows[:ROWS_PER_TICK], self._rows[ROWS_PER_TICK:]
+        if not refresh_rows(self._machine.store.table, rows, self._read_stamp):
+            self._rows, self._next_key = _NO_ROWS, self._page_key
+            return _NO_ROWS
+        return rows.compress(rows["flags"] & Flag.UNACKNOWLEDGED.value != 0)
+
+    def _start_read(self, start_key: Key) -> None:
+        def finish_read(page: tuple[Records, Key | None]) -> None:
+            (self._rows, self._next_key), self._is_reading = page, False
+
+        store = self._machine.store
+        self._page_key, self._read_stamp = start_key, self._machine.get_register("stamp")
+        view = store.create_open_view(self._selection)
+        if store.has_sealed_open_rows or len(view.live_rows) > ROWS_PER_TICK:
+            self._is_reading = True
+            self._host.run_job("open_shifts", lambda: _read_page(view, start_key), finish_read)
+        else:
+            finish_read(view.read_page(start_key))
+
+
+class Revocations:
+    """Sends them to gateways that lack them, and finds those whose intervals have passed."""
+
+    def __init__(self, machine: StateMachine, host: Host) -> None:
+        self._machine = machine
+        self._host = host
+        self._replay: _Scan | None = None
+        self._replay_gateway_indexes: set[int] = set()
+        self._waiting_gateway_indexes: set[int] = set()
+        self._expiry: _Scan | None = None
+        self._checked_interval = -1
+
+    def synchronize_gateway(self, gateway_index: int) -> None:
+        """Replace the gateway's set, from the next pass on."""
+        self._replay_gateway_indexes.discard(gateway_index)
+        self._waiting_gateway_indexes.add(gateway_index)
+
+    def send_next_rows(self) -> None:
+        """Call once a tick."""
+        if self._waiting_gateway_indexes and not self._replay_gateway_indexes:
+            self._replay_gateway_indexes = self._waiting_gateway_indexes
+            self._waiting_gateway_indexes = set()
+            self._replay = _Scan(self._machine, self._host, Selection())
+            self._send_frame(FrameKind.RESET_REVOCATIONS, b"")
+        if self._replay is None:
+            return
+        if len(rows := self._replay.take_rows()) > 0:
+            self._send_frame(
+                FrameKind.REVOCATIONS, view_bytes(convert_to_public(rows, ANSWER_DTYPE))
+            )
+        if self._replay.is_finished:
+            self._send_frame(FrameKind.REVOCATIONS, b"")
+            self._replay, self._replay_gateway_indexes = None, set()
+
+    def take_ended_rows(self) -> Records:
+        """Return the next shifts for a Kind.TIME_OUT directive. Each interval starts a pass."""
+        interval = self._machine.get_register("current_interval")
+        if self._expiry is None:
+            if interval == self._checked_interval:
+                return _NO_ROWS
+            self._checked_interval = interval
+            self._expiry = _Scan(self._machine, self._host, Selection(end_interval=interval))
+        rows = self._expiry.take_rows()
+        if self._expiry.is_finished:
+            self._expiry = None
+        return rows.compress(rows["start_interval"] + rows["interval_count"] <= interval)
+
+    def _send_frame(self, kind: FrameKind, payload: bytes | memoryview) -> None:
+        for gateway_index in self._replay_gateway_indexes:
+            self._host.send_to_gateway(gateway_index, kind, payload)

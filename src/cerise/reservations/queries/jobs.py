@@ -1,0 +1,122 @@
+"""Turns a call for shifts, events or totals into a background job, or refuses it.
+
+A read that deleted data would match is refused, so that no result is silently incomplete.
+"""
+
+import struct
+from datetime import UTC, datetime
+from functools import partial
+
+from cerise.errors import InputError
+from cerise.protocol import control
+from cerise.protocol.codes import INTERVAL_SECONDS, STAMP_COUNTER_BITS
+from cerise.protocol.records import SHIFT_DTYPE, view_bytes
+from cerise.reservations.kernels.scanning import ANY, MAX_INTEGER, REFUSED_MASK, Selection
+from cerise.reservations.kernels.source_times import move_times_to_stamps
+from cerise.reservations.queries.events import read_events
+from cerise.reservations.queries.scheduler import Job
+from cerise.reservations.queries.settlement import read_totals_page
+from cerise.reservations.records import convert_to_public, encode_terms
+from cerise.reservations.state_machine import StateMachine
+from cerise.reservations.store.sealed_file import MIN_KEY, Key
+from cerise.reservations.store.view import StoreView
+from cerise.reservations.validation import check_range
+
+Query = control.ScanShifts | control.ReadEvents | control.ReadTotals
+
+_CURSOR = struct.Struct(">QQIB")
+
+
+def create_job(machine: StateMachine, call: Query) -> Job:
+    """Return a function that computes the result as of now, or raise InputError."""
+    selection = _create_selection(machine.region, call.filter)
+    if isinstance(call, control.ScanShifts):
+        return _create_scan_job(machine, call, selection)
+    check_range("cursor", call.cursor, 0, MAX_INTEGER)
+    if isinstance(call, control.ReadEvents):
+        return _create_events_job(machine, call, selection)
+    first_interval = machine.store.file_set.first_total_interval
+    if max(selection.start_interval, 0) < first_interval:
+        raise InputError(
+            "shifts of this period were deleted before settlement totals were kept; there is data "
+            f"from {_format_time(first_interval * INTERVAL_SECONDS)}, so start there or later"
+        )
+    if selection.site_key != ANY or selection.after_stamp != ANY:
+        raise InputError("totals are by operator and interval; use an operator or control token")
+    remaining = selection._replace(start_interval=max(selection.start_interval, call.cursor or ANY))
+    view = machine.store.create_totals_view(remaining)
+    return partial(read_totals_page, view, selection.start_interval)
+
+
+def _create_selection(region: int, shift_filter: control.ShiftFilter) -> Selection:
+    conditions = {}
+    for name in ("operator_index", "site_key", "direction", "start_interval", "end_interval"):
+        value = getattr(shift_filter, name)
+        check_range(name, value, 0, 2**32)
+        if value is not None:
+            conditions[name] = value
+    check_range("after_stamp", shift_filter.after_stamp, 0, MAX_INTEGER)
+    return Selection(
+        source=region if shift_filter.direction is None else ANY,
+        status_mask=ANY if shift_filter.include_refused else ~REFUSED_MASK,
+        after_stamp=shift_filter.after_stamp or ANY,
+        **conditions,
+    )
+
+
+def _format_time(seconds: int) -> str:
+    return f"{datetime.fromtimestamp(seconds, UTC):%Y-%m-%dT%H:%M:%SZ}"
+
+
+def _format_time_after(stamp: int) -> str:
+    return _format_time((stamp >> STAMP_COUNTER_BITS) // 1000 + 1)
+
+
+def _create_scan_job(machine: StateMachine, call: control.ScanShifts, selection: Selection) -> Job:
+    if len(call.cursor) not in (0, _CURSOR.size):
+        raise InputError(
+            f"cursor has {len(call.cursor)} bytes; pass the next_cursor of the last page"
+        )
+    start_key: Key = _CURSOR.unpack(call.cursor) if call.cursor else MIN_KEY
+    selection = selection._replace(min_id_time_ms=start_key[0] >> 16)
+    if isinstance(call, control.ListShifts):
+        start_interval = max(selection.start_interval, machine.get_register("current_interval"))
+        selection = selection._replace(include_released=False, start_interval=start_interval)
+    file_set = machine.store.file_set
+    if zone := file_set.find_deleted_zone(selection._replace(status_mask=~REFUSED_MASK)):
+        raise InputError(
+            "shifts of this period were deleted after retention_seconds; there is data from "
+            f"{_format_time(zone.end_interval * INTERVAL_SECONDS)}, so start there or later. "
+            "Before that, --summary of release 0.2.0 or later has totals for 5-minute bounds"
+        )
+    if zone := file_set.find_deleted_zone(selection):
+        raise InputError(
+            "refusals for this period were deleted after refusal_retention_seconds; there is data "
+            f"from {_format_time_after(zone.max_stamp)}, so pass that or a later time as --since"
+        )
+    return partial(read_shift_page, machine.store.create_view(selection), start_key)
+
+
+def read_shift_page(view: StoreView, start_key: Key) -> control.ShiftPage:
+    rows, next_key = view.read_page(start_key)
+    move_times_to_stamps(rows)
+    cursor = b"" if next_key is None else _CURSOR.pack(*next_key)
+    shifts = bytes(view_bytes(convert_to_public(rows, SHIFT_DTYPE)))
+    return control.ShiftPage(shifts, cursor, next_key is not None, encode_terms(rows))
+
+
+def _create_events_job(
+    machine: StateMachine, call: control.ReadEvents, selection: Selection
+) -> Job:
+    check_range("limit", call.limit, 1, MAX_INTEGER)
+    stamp = machine.get_register("stamp")
+    selection = selection._replace(after_stamp=stamp if call.cursor is None else call.cursor)
+    if zone := machine.store.file_set.find_deleted_zone(selection):
+        if call.cursor != 0:
+            raise InputError(
+                "events after this cursor were deleted after their retention; there is data from "
+                f"{_format_time_after(zone.max_stamp)}, so pass that or a later time as since"
+            )
+        selection = selection._replace(after_stamp=zone.max_stamp)
+    limit = min(call.limit, control.MAX_PAGE_ROW_COUNT)
+    return partial(read_events, machine.store.create_view(selection), stamp, limit)

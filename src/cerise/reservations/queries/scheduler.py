@@ -1,0 +1,99 @@
+"""Shares the query threads among operators, and each operator's turn among its callers."""
+
+from collections import defaultdict, deque
+from collections.abc import Callable
+from typing import NamedTuple
+
+import msgspec
+
+from cerise.errors import CeriseError, InputError, UnavailableError
+from cerise.reservations.host import THREAD_COUNTS, Host
+
+Result = msgspec.Struct | CeriseError
+Reply = Callable[[Result], None]
+Job = Callable[[], msgspec.Struct]
+
+# A gateway has given a call up by then.
+_MAX_WAIT_SECONDS = 4.0
+_MAX_WAITING_COUNT_PER_CALLER = 16
+
+
+class Caller(NamedTuple):
+    """An operator or a line direction, and a site of that operator or None."""
+
+    tenant: tuple[int | None, int | None]
+    site_key: int | None = None
+
+
+class _Query(NamedTuple):
+    expiry_seconds: float
+    create_job: Callable[[], Job]
+    reply: Reply
+
+
+def _run_job(job: Job) -> Result:
+    try:
+        return job()
+    except (InputError, UnavailableError) as error:
+        return error
+
+
+class QueryScheduler:
+    """Runs one query of a tenant at a time, round-robin. Every query reads a bounded amount."""
+
+    def __init__(self, host: Host) -> None:
+        self._host = host
+        # Both levels are in the order of service, and hold nothing empty.
+        self._queues: dict[object, dict[int | None, deque[_Query]]] = defaultdict(dict)
+        self._running_tenants: set[object] = set()
+
+    def add_query(self, caller: Caller, create_job: Callable[[], Job], reply: Reply) -> None:
+        """At the caller's turn, run `create_job` on the loop and its result in the background."""
+        queue = self._queues[caller.tenant].setdefault(caller.site_key, deque())
+        if len(queue) >= _MAX_WAITING_COUNT_PER_CALLER:
+            reply(UnavailableError(f"this caller has {len(queue)} calls waiting; retry later"))
+            return
+        queue.append(
+            _Query(self._host.get_monotonic_seconds() + _MAX_WAIT_SECONDS, create_job, reply)
+        )
+        self._start_queries()
+
+    def close(self) -> None:
+        queues, self._queues = self._queues, defaultdict(dict)
+        for query in (
+            x for callers in queues.values() for queue in callers.values() for x in queue
+        ):
+            query.reply(UnavailableError("this replica is not the leader; repeat the call"))
+
+    def _start_queries(self) -> None:
+        while len(self._running_tenants) < THREAD_COUNTS["queries"]:
+            tenant = next((x for x in self._queues if x not in self._running_tenants), None)
+            if tenant is None:
+                return
+            callers = self._queues[tenant]
+            site_key = next(iter(callers))
+            queue = callers.pop(site_key)
+            query = queue.popleft()
+            if queue:
+                callers[site_key] = queue
+            if not callers:
+                del self._queues[tenant]
+            self._start_query(tenant, query)
+
+    def _start_query(self, tenant: object, query: _Query) -> None:
+        def finish_query(result: Result) -> None:
+            self._running_tenants.remove(tenant)
+            if tenant in self._queues:
+                self._queues[tenant] = self._queues.pop(tenant)
+            query.reply(result)
+            self._start_queries()
+
+        try:
+            if self._host.get_monotonic_seconds() > query.expiry_seconds:
+                raise UnavailableError("the operator's other calls took too long; retry later")
+            job = query.create_job()
+        except (InputError, UnavailableError) as error:
+            query.reply(error)
+        else:
+            self._running_tenants.add(tenant)
+            self._host.run_job("queries", lambda: _run_job(job), finish_query)

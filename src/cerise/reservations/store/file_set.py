@@ -1,0 +1,129 @@
+"""The sealed files of a replica at one moment. The layout is local: no decision depends on it."""
+
+import heapq
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from itertools import starmap
+from typing import Any, NamedTuple, get_args
+
+import numpy as np
+from numpy.typing import NDArray
+
+from cerise.config.topology import MAX_OPERATOR_COUNT
+from cerise.protocol.records import Records
+from cerise.reservations.kernels.layout import SEGMENT_DTYPE
+from cerise.reservations.kernels.scanning import Selection
+from cerise.reservations.store.kernels.groups import FILE_DTYPE, search_files
+from cerise.reservations.store.kernels.zones import (
+    Zone,
+    create_empty_zones,
+    find_matching_zones,
+    merge_zones,
+)
+from cerise.reservations.store.sealed_file import RowCategory, SealedFile
+
+
+class FileChange(NamedTuple):
+    """Files that replace others with the same content."""
+
+    removed: Sequence[SealedFile]
+    added: Sequence[SealedFile]
+    # What the replica that supplied the content had already deleted.
+    deleted_zones: Sequence[Zone] = ()
+
+
+class Catalog:
+    """Files of one record type, with an array of their zones."""
+
+    def __init__(self, files: Iterable[SealedFile] = ()) -> None:
+        self.files = list(files)
+        descriptors = bytearray().join([file.descriptor for file in self.files])
+        self._records = np.frombuffer(descriptors, FILE_DTYPE)
+
+    def iterate_groups(
+        self, selection: Selection, get_priorities: Callable[[Records], NDArray[Any]]
+    ) -> Iterator[tuple[Any, SealedFile, int]]:
+        """Yield (priority, file, index) of each group that may match, lowest priority first.
+
+        `get_priorities` takes the records of files or groups. No group may rank before its file.
+        """
+        indexes = find_matching_zones(self._records, selection)
+        priorities = get_priorities(self._records.take(indexes)).tolist()
+        heap = [(*pair, -1) for pair in zip(priorities, indexes.tolist(), strict=True)]
+        heapq.heapify(heap)
+        while heap:
+            priority, file_index, group_index = heapq.heappop(heap)
+            file = self.files[file_index]
+            if group_index >= 0:
+                yield priority, file, group_index
+                continue
+            indexes = find_matching_zones(file.groups, selection)
+            priorities = get_priorities(file.groups.take(indexes)).tolist()
+            for priority, group_index in zip(priorities, indexes.tolist(), strict=True):
+                heapq.heappush(heap, (priority, file_index, group_index))
+
+    def fill_rows(self, rows: Records) -> None:
+        """Replace each of `rows`, which has a key and no status, by its newest copy, if any."""
+        is_damaged = search_files(self._records, rows)
+        if is_damaged.any():
+            self.files[is_damaged.argmax()].report_damage()
+
+
+def _describe_filter(file: SealedFile, fingerprints: NDArray[np.uint32]) -> tuple[int, ...]:
+    info = file.info
+    bounds = (info.zone.min_id_time_ms, info.zone.max_id_time_ms)
+    return (
+        *bounds,
+        info.file_id,
+        0,
+        fingerprints.ctypes.data,
+        len(fingerprints),
+        info.sealed_stamp,
+    )
+
+
+class FileSet:
+    """Immutable. `totals` count every event up to `sealed_stamp`."""
+
+    def __init__(
+        self,
+        files: Iterable[SealedFile] = (),
+        sealed_stamp: int = 0,
+        deleted_zones: Records | None = None,
+        first_total_interval: int = 0,
+        filters: Mapping[SealedFile, NDArray[np.uint32]] | None = None,
+    ) -> None:
+        self.files = list(files)
+        self.sealed_stamp = sealed_stamp
+        # For each operator a zone that covers its deleted refusals, then one for its other shifts.
+        self.deleted_zones = (
+            create_empty_zones(2 * MAX_OPERATOR_COUNT) if deleted_zones is None else deleted_zones
+        )
+        # Key filters of the recent files, which new IDs may fall into.
+        self.filters = filters or {}
+        self.filter_segments = np.array(
+            list(starmap(_describe_filter, self.filters.items())), SEGMENT_DTYPE
+        )
+        # The totals of earlier intervals lack shifts that were deleted before totals were kept.
+        self.first_total_interval = first_total_interval
+        self.rows = Catalog(self.list_files(*get_args(RowCategory)))
+        self.totals = Catalog(self.list_files("totals"))
+        unfiltered = [file.info for file in self.rows.files if file not in self.filters]
+        self.max_unfiltered_id_time_ms = max([-1, *(x.zone.max_id_time_ms for x in unfiltered)])
+        self.max_unfiltered_stamp = max([-1, *(info.sealed_stamp for info in unfiltered)])
+        # The `open` files, and all that may supersede their rows.
+        open_files = self.list_files("open")
+        checked_stamp = min((file.info.checked_stamp for file in open_files), default=None)
+        self.open_rows = Catalog(
+            file
+            for file in self.rows.files
+            if checked_stamp is not None
+            and (file.info.category == "open" or file.info.checked_stamp >= checked_stamp)
+        )
+
+    def list_files(self, *categories: str) -> list[SealedFile]:
+        return [file for file in self.files if file.info.category in categories]
+
+    def find_deleted_zone(self, selection: Selection) -> Zone | None:
+        """Return a zone that covers the deleted rows which `selection` may match, if any do."""
+        indexes = find_matching_zones(self.deleted_zones, selection)
+        return merge_zones(self.deleted_zones.take(indexes)) if len(indexes) > 0 else None

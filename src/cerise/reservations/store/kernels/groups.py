@@ -1,0 +1,307 @@
+"""Encodes, scans and searches groups: the rows of one key range in a sealed file.
+
+A group's pages are, in order:
+
+- its rows, clustered so that a query's rows share few pages;
+- the zone map of each row page;
+- an index, sorted by site and by a digest of the ID, with each row's position;
+- one page with the first entry of each index page.
+
+A lookup reads the last page, one index page and one row page.
+"""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from cerise.jit import compile_kernel, compile_subroutine
+from cerise.protocol.codes import SITE_INDEX_BITS, STAMP_COUNTER_BITS
+from cerise.protocol.records import Records
+from cerise.reservations.kernels.memory import Record, get_record_at, mix_word
+from cerise.reservations.kernels.scanning import ANY, Selection, is_selected
+from cerise.reservations.kernels.shifts import get_id_time_ms
+from cerise.reservations.kernels.table import compare_key, get_last_stamp, is_newer
+from cerise.reservations.records import ROW_DTYPE
+from cerise.reservations.store.kernels.pages import (
+    PAGE_WORD_COUNT,
+    Words,
+    close_file,
+    create_columns,
+    decode_page,
+    get_record_count,
+    open_file,
+    read_pages,
+    unpack_records,
+)
+from cerise.reservations.store.kernels.zones import ZONE_DTYPE, ZONE_FIELDS, add_row, may_match
+
+# A sort key ends with the row's index in its group.
+_INDEX_BITS = 16
+MAX_GROUP_ROW_COUNT = 1 << _INDEX_BITS
+_DIGEST_BITS = 15
+# Even a site that fills a group has two IDs for each digest on average, each from every region.
+_MAX_CANDIDATE_COUNT = 512
+
+GROUP_DTYPE = np.dtype(
+    [
+        *ZONE_FIELDS,
+        # The (id_high, id_low, site_key, source) of the first and the last row in key order.
+        ("first_key", "<u8", (4,)),
+        ("last_key", "<u8", (4,)),
+        ("digest_seed", "<i8"),
+        ("record_count", "<i8"),
+        # Page indexes in the file. A group of settlement totals ends at `zone_page`.
+        ("first_page", "<i8"),
+        ("zone_page", "<i8"),
+        ("index_page", "<i8"),
+        ("end_page", "<i8"),
+    ]
+)
+# A sealed file as the kernels see it. `group_count` is -1 if its footer is damaged.
+FILE_DTYPE = np.dtype(
+    [
+        *ZONE_FIELDS,
+        ("first_key", "<u8", (4,)),
+        ("file_id", "<i8"),
+        ("path_address", "<i8"),
+        ("groups_address", "<i8"),
+        ("group_count", "<i8"),
+    ]
+)
+ENTRY_DTYPE = np.dtype([("digest", "<i8"), ("page_index", "<u4"), ("row_index", "<u4")])
+
+ROW_COLUMNS = create_columns(
+    ROW_DTYPE,
+    {
+        "id_high": 16,
+        "site_key": SITE_INDEX_BITS,
+        "decided_stamp": STAMP_COUNTER_BITS,
+        "ended_stamp": STAMP_COUNTER_BITS,
+    },
+)
+ZONE_COLUMNS = create_columns(ZONE_DTYPE, {})
+GROUP_COLUMNS = create_columns(GROUP_DTYPE, {})
+ENTRY_COLUMNS = create_columns(ENTRY_DTYPE, {"digest": _DIGEST_BITS})
+
+
+@compile_subroutine
+def _compute_digest(seed: int, key: Record) -> Any:
+    """A secret seed keeps a site from choosing IDs with one digest."""
+    id_hash = mix_word(mix_word(seed, key.id_high), key.id_low)
+    return np.int64(key.site_key) << _DIGEST_BITS | np.int64(
+        id_hash >> np.uint64(64 - _DIGEST_BITS)
+    )
+
+
+@compile_kernel
+def compute_cluster_keys(rows: Records, region: int, is_by_stamp: bool) -> Words:
+    """Return sort keys: by the last stamp, or by the region's role, the operator and the start."""
+    keys = np.empty(len(rows), np.int64)
+    for index, row in enumerate(rows):
+        role = 0 if row.source == region else 1 + (row.destination == region)
+        operator_index = np.int64(row.site_key) >> SITE_INDEX_BITS
+        key = (role << 8 | operator_index) << 32 | np.int64(row.start_interval)
+        if is_by_stamp:
+            key = get_last_stamp(row) >> STAMP_COUNTER_BITS
+        keys[index] = key << _INDEX_BITS | index
+    return keys
+
+
+@compile_kernel
+def gather_rows(rows: Records, keys: Words, digest_seed: int) -> Records:
+    """Return `rows` in the order of the sorted `keys`, which become the sort keys of the index."""
+    output = np.empty(len(rows), ROW_DTYPE)
+    for index in range(len(rows)):
+        output[index] = rows[keys[index] & (MAX_GROUP_ROW_COUNT - 1)]
+        row = output[index]
+        # The request that awaited the row has long been repeated, so no gateway is answered.
+        row.tag, row.gateway_index = 0, 255
+        keys[index] = _compute_digest(digest_seed, row) << _INDEX_BITS | index
+    return output
+
+
+@compile_kernel
+def index_rows(rows: Records, pages: Words, keys: Words, zones: Records) -> Records:
+    """Extend the zone of each page over its rows, and return the entries of the sorted `keys`."""
+    positions = np.empty((len(rows), 2), np.uint32)
+    index = 0
+    for page_index in range(len(pages)):
+        for row_index in range(get_record_count(pages[page_index])):
+            add_row(zones[page_index], rows[index])
+            positions[index, 0], positions[index, 1] = page_index, row_index
+            index += 1
+    entries: Records = np.empty(len(rows), ENTRY_DTYPE)
+    for index, entry in enumerate(entries):
+        entry.digest = keys[index] >> _INDEX_BITS
+        entry.page_index = positions[keys[index] & (MAX_GROUP_ROW_COUNT - 1), 0]
+        entry.row_index = positions[keys[index] & (MAX_GROUP_ROW_COUNT - 1), 1]
+    return entries
+
+
+@compile_kernel
+def get_first_entries(pages: Words) -> Records:
+    entries = np.empty(len(pages), ENTRY_DTYPE)
+    for index in range(len(pages)):
+        unpack_records(pages[index], ENTRY_COLUMNS, 0, entries[index : index + 1].view(np.int64))
+    return entries
+
+
+@compile_subroutine
+def _bisect_page(page: Words, digest: Any, entry: Records) -> Any:
+    """Return the number of the page's entries below `digest`. `entry` is scratch space for one."""
+    low, high = 0, get_record_count(page)
+    while low < high:
+        middle = (low + high) >> 1
+        unpack_records(page, ENTRY_COLUMNS, middle, entry.view(np.int64))
+        if entry[0].digest < digest:
+            low = middle + 1
+        else:
+            high = middle
+    return low
+
+
+@compile_kernel
+def _read_indexed_rows(
+    descriptor: int, file_id: int, group: Record, digests: tuple[int, int], output: Records
+) -> int:
+    """Read the rows in a half-open range of digests. Return their count, or -1 for damage."""
+    index_page = np.empty((1, PAGE_WORD_COUNT), np.int64)
+    row_page = np.empty((1, PAGE_WORD_COUNT), np.int64)
+    entry = np.empty(1, ENTRY_DTYPE)
+    if not read_pages(descriptor, file_id, group.end_page - 1, index_page):
+        return -1
+    first_page = group.index_page + max(_bisect_page(index_page[0], digests[0], entry) - 1, 0)
+    end_page = group.index_page + _bisect_page(index_page[0], digests[1], entry)
+    count = 0
+    for page_index in range(first_page, end_page):
+        if not read_pages(descriptor, file_id, page_index, index_page):
+            return -1
+        start = _bisect_page(index_page[0], digests[0], entry)
+        for entry_index in range(start, _bisect_page(index_page[0], digests[1], entry)):
+            if count == len(output):
+                return count
+            unpack_records(index_page[0], ENTRY_COLUMNS, entry_index, entry.view(np.int64))
+            if not read_pages(
+                descriptor, file_id, group.first_page + entry[0].page_index, row_page
+            ):
+                return -1
+            row = output[count : count + 1].view(np.int64)
+            unpack_records(row_page[0], ROW_COLUMNS, entry[0].row_index + 0, row)
+            count += 1
+    return count
+
+
+@compile_subroutine
+def _keep_selected(rows: Records, selection: Selection) -> int:
+    count = 0
+    for index in range(len(rows)):
+        if is_selected(rows[index], selection):
+            if count < index:
+                rows[count] = rows[index]
+            count += 1
+    return count
+
+
+@compile_kernel
+def _scan_pages(
+    descriptor: int, file_id: int, group: Record, selection: Selection, output: Records
+) -> tuple[int, int]:
+    pages = np.empty((group.index_page - group.first_page, PAGE_WORD_COUNT), np.int64)
+    zones = np.empty(group.zone_page - group.first_page, ZONE_DTYPE)
+    page_count = group.index_page - group.zone_page
+    if not read_pages(descriptor, file_id, group.zone_page, pages[:page_count]):
+        return -1, 0
+    zone_count = 0
+    for index in range(page_count):
+        zone_count += decode_page(pages[index], ZONE_COLUMNS, zones[zone_count:])
+    count = start = 0
+    for end in range(len(zones) + 1):
+        if end < len(zones) and may_match(zones[end], selection):
+            continue
+        if start < end and not read_pages(
+            descriptor, file_id, group.first_page + start, pages[: end - start]
+        ):
+            return -1, 0
+        for index in range(end - start):
+            row_count = decode_page(pages[index], ROW_COLUMNS, output[count:])
+            count += _keep_selected(output[count : count + row_count], selection)
+        start, page_count = end + 1, page_count + end - start
+    return count, page_count
+
+
+@compile_kernel
+def scan_group(
+    path_address: int, file_id: int, groups: Records, selection: Selection, output: Records
+) -> tuple[int, int]:
+    """Read the selected rows of `groups[0]` into `output`, which has room for all of its rows.
+
+    Return their count, or -1 for damage, and about how many pages were read.
+    """
+    group, descriptor = groups[0], open_file(path_address)
+    # A site with more rows than this is cheaper to scan for.
+    max_count = count = (group.zone_page - group.first_page) // 4
+    if selection.site_key != ANY and max_count > 0:
+        digests = (selection.site_key << _DIGEST_BITS, (selection.site_key + 1) << _DIGEST_BITS)
+        count = _read_indexed_rows(descriptor, file_id, group, digests, output[:max_count])
+    if 0 <= count < max_count:
+        result = _keep_selected(output[:count], selection), count + 2
+    elif count < 0:
+        result = -1, 0
+    else:
+        result = _scan_pages(descriptor, file_id, group, selection, output)
+    close_file(descriptor)
+    return result
+
+
+@compile_kernel
+def _search_file(file: Record, rows: Records, candidates: Records) -> bool:
+    """Replace each of `rows` by the file's copy, if that is newer. Return False for damage."""
+    like = np.empty(0, GROUP_DTYPE)
+    descriptor, is_intact = np.int32(-1), True
+    for row_index, row in enumerate(rows):
+        if not file.min_id_time_ms <= get_id_time_ms(row) <= file.max_id_time_ms:
+            continue
+        is_intact &= file.group_count >= 0
+        low, high = 0, file.group_count
+        while low < high:
+            middle = (low + high) >> 1
+            last_key = get_record_at(like, file.groups_address, middle).last_key
+            if (last_key[0], last_key[1]) < (row.id_high, row.id_low):
+                low = middle + 1
+            else:
+                high = middle
+        for group_index in range(low, file.group_count):
+            group = get_record_at(like, file.groups_address, group_index)
+            if (group.first_key[0], group.first_key[1]) > (row.id_high, row.id_low):
+                break
+            if descriptor < 0:
+                descriptor = open_file(file.path_address)
+            digest = _compute_digest(group.digest_seed, row)
+            count = _read_indexed_rows(
+                descriptor,  # type: ignore[arg-type]
+                file.file_id,
+                group,
+                (digest, digest + 1),
+                candidates,
+            )
+            is_intact &= count >= 0
+            for candidate in candidates[: max(count, 0)]:
+                if compare_key(candidate, row, row.source) == 0 and is_newer(candidate, row):
+                    rows[row_index] = candidate
+    if descriptor >= 0:
+        close_file(descriptor)
+    return is_intact
+
+
+@compile_kernel
+def search_files(files: Records, rows: Records) -> NDArray[np.bool_]:
+    """Replace each of `rows` by its newest stored copy. Return which files could not be read."""
+    candidates = np.empty(_MAX_CANDIDATE_COUNT, ROW_DTYPE)
+    is_damaged = np.zeros(len(files), np.bool_)
+    for index in range(len(files)):
+        for row in rows:
+            if files[index].min_id_time_ms <= get_id_time_ms(row) <= files[index].max_id_time_ms:
+                is_damaged[index] = not _search_file(files[index], rows, candidates)
+                break
+    return is_damaged

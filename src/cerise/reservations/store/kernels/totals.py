@@ -1,0 +1,217 @@
+"""Adds up shifts into exact integer totals by operator, route and interval.
+
+An acceptance adds the energy from its time to the end of the window, and an ending subtracts the
+energy from its own time on. Each is counted once, by the stamp that this region gave it, so the
+totals of consecutive ranges of stamps add up.
+"""
+
+from typing import Any
+
+import numpy as np
+
+from cerise.config.routes import MAX_ROUTE_LENGTH
+from cerise.jit import compile_kernel, compile_subroutine
+from cerise.protocol.codes import INTERVAL_MS, SITE_INDEX_BITS, Status
+from cerise.protocol.records import Records
+from cerise.reservations.kernels.memory import Record, load_word, mix_word
+from cerise.reservations.kernels.scanning import ANY, MAX_INTEGER, Selection
+from cerise.reservations.kernels.shifts import get_end_interval, has_direction, was_accepted
+from cerise.reservations.kernels.source_times import get_acceptance_ms, get_ending_ms
+from cerise.reservations.store.kernels.pages import create_columns
+from cerise.reservations.store.kernels.zones import add_route
+
+TOTAL_KEY_WORD_COUNT = 3
+TOTAL_DTYPE = np.dtype(
+    [
+        ("interval", "<i8"),
+        ("route", "u1", (MAX_ROUTE_LENGTH,)),
+        ("source", "u1"),
+        ("destination", "u1"),
+        ("operator_index", "<u2"),
+        # 1 for another region's total, which it has sent after this region's forced recovery.
+        ("is_imported", "<u2"),
+        ("energy_kw_ms", "<i8"),
+        # What was reserved and then cancelled by its site.
+        ("cancelled_kw_ms", "<i8"),
+        # The accepted shifts whose window covers the interval, and those that start with it.
+        ("shift_count", "<i8"),
+        ("start_count", "<i8"),
+        # The acceptances and endings of the former. Of two regions' totals, the higher is newer.
+        ("event_count", "<i8"),
+    ]
+)
+TOTAL_COLUMNS = create_columns(TOTAL_DTYPE, {})
+# The start, the end, and two intervals for each of the acceptance and the ending.
+_MAX_STEPS_PER_ROW = 6
+
+
+@compile_subroutine
+def _has_same_key(first: Record, second: Record) -> Any:
+    is_equal = True
+    for word_index in range(TOTAL_KEY_WORD_COUNT):
+        is_equal &= load_word(first, word_index) == load_word(second, word_index)
+    return is_equal
+
+
+@compile_subroutine
+def _find_total(totals: Records, slots: Any, key: Record) -> Any:
+    """Return the index of the total with this key, appending a copy of `key` if there is none.
+
+    `slots` is a hash table of indexes plus 1, followed by the number of totals.
+    """
+    digest = np.uint64(0)
+    for word_index in range(TOTAL_KEY_WORD_COUNT):
+        digest = mix_word(digest, load_word(key, word_index))
+    slot_index = np.int64(digest) & (len(slots) - 2)
+    while slots[slot_index] != 0:
+        if _has_same_key(totals[slots[slot_index] - 1], key):
+            return slots[slot_index] - 1
+        slot_index = (slot_index + 1) & (len(slots) - 2)
+    totals[slots[-1]] = key
+    slots[-1] += 1
+    slots[slot_index] = slots[-1]
+    return slots[-1] - 1
+
+
+@compile_subroutine
+def _count_slots(total_count: int) -> int:
+    slot_count = 2
+    while slot_count < total_count + total_count // 2:
+        slot_count *= 2
+    return slot_count + 1
+
+
+@compile_subroutine
+def _find_step(steps: Records, slots: Any, key: Record, interval: Any) -> Record:
+    key.interval = interval
+    return steps[_find_total(steps, slots, key)]
+
+
+@compile_subroutine
+def _add_values(target: Record, total: Record, sign: int) -> None:
+    target.energy_kw_ms += sign * total.energy_kw_ms
+    target.cancelled_kw_ms += sign * total.cancelled_kw_ms
+    target.shift_count += sign * total.shift_count
+    target.start_count += sign * total.start_count
+    target.event_count += sign * total.event_count
+
+
+@compile_kernel
+def compute_steps(rows: Records, accepted: tuple[int, int], ended: tuple[int, int]) -> Records:
+    """Return by how much each total differs from that of the interval before.
+
+    Count the acceptances and endings whose stamps are above the first and up to the second value of
+    `accepted` and `ended`. `start_count` is no difference.
+    """
+    steps = np.empty(_MAX_STEPS_PER_ROW * len(rows), TOTAL_DTYPE)
+    slots = np.zeros(_count_slots(len(steps)), np.int32)
+    keys = np.zeros(1, TOTAL_DTYPE)
+    for row in rows:
+        if not was_accepted(row) or row.is_excluded_from_totals:
+            continue
+        key = keys[0]
+        key.operator_index = row.site_key >> SITE_INDEX_BITS
+        key.source, key.destination = row.source, row.destination
+        for hop in range(MAX_ROUTE_LENGTH):
+            key.route[hop] = row.route[hop]
+        start, end = np.int64(row.start_interval), get_end_interval(row)
+        time_ms = start * INTERVAL_MS
+        for is_ending in (False, True):
+            after_stamp, last_stamp = ended if is_ending else accepted
+            stamp = np.int64(row.ended_stamp if is_ending else row.decided_stamp)
+            if stamp == 0:
+                continue
+            event_ms = get_ending_ms(row) if is_ending else get_acceptance_ms(row)
+            time_ms = min(max(time_ms, event_ms), end * INTERVAL_MS)
+            if not after_stamp < stamp <= last_stamp:
+                continue
+            power_kw = -np.int64(row.power_kw) if is_ending else np.int64(row.power_kw)
+            cancelled_kw = -power_kw if is_ending and row.status != Status.REVOKED else 0
+            interval, elapsed_ms = divmod(time_ms, INTERVAL_MS)
+            for step_interval, duration_ms, count in (
+                (start, 0, 1),
+                (interval, INTERVAL_MS - elapsed_ms, 0),
+                (interval + 1, elapsed_ms, 0),
+                (end, -INTERVAL_MS, -1),
+            ):
+                if duration_ms != 0 or count != 0:
+                    step = _find_step(steps, slots, key, step_interval)
+                    step.energy_kw_ms += power_kw * duration_ms
+                    step.cancelled_kw_ms += cancelled_kw * duration_ms
+                    step.event_count += count
+                    if not is_ending:
+                        step.shift_count += count
+                        step.start_count += count > 0
+    return steps[: slots[-1]]
+
+
+@compile_kernel
+def accumulate_steps(steps: Records) -> Records:
+    """Return the totals of `steps`, which are sorted by operator, route and then interval."""
+    count = event_count = 0
+    for index in range(len(steps) - 1):
+        event_count += steps[index].event_count
+        if event_count != 0:
+            count += steps[index + 1].interval - steps[index].interval
+    totals = np.empty(count, TOTAL_DTYPE)
+    sums = np.zeros(1, TOTAL_DTYPE)
+    count = 0
+    # The steps of each route add up to 0, so the sums need no reset between routes.
+    for index in range(len(steps) - 1):
+        step = steps[index]
+        _add_values(sums[0], step, 1)
+        for interval in range(step.interval, steps[index + 1].interval):
+            if sums[0].event_count == 0:
+                break
+            totals[count] = step
+            totals[count].interval = interval
+            _add_values(totals[count], step, -1)
+            _add_values(totals[count], sums[0], 1)
+            sums[0].start_count = 0
+            count += 1
+    return totals
+
+
+@compile_kernel
+def combine_totals(totals: Records) -> Records:
+    """Return one total for each key: the sum, or the imported one that covers the most events."""
+    output = np.empty(len(totals), TOTAL_DTYPE)
+    slots = np.zeros(_count_slots(len(totals)), np.int32)
+    for total in totals:
+        known_count = slots[-1]
+        index = _find_total(output, slots, total)
+        target: Record = output[index]
+        is_new = index == known_count
+        if not is_new and not total.is_imported:
+            _add_values(target, total, 1)
+        elif not is_new and total.event_count > target.event_count:
+            _add_values(target, target, -1)
+            _add_values(target, total, 1)
+    return output[: slots[-1]]
+
+
+@compile_kernel
+def select_totals(totals: Records, selection: Selection) -> Records:
+    """Return the totals that meet the conditions on operator, source, direction and interval."""
+    output, count = np.empty(len(totals), TOTAL_DTYPE), 0
+    for total in totals:
+        if (
+            selection.start_interval <= total.interval < selection.end_interval
+            and selection.operator_index in (ANY, np.int64(total.operator_index))
+            and selection.source in (ANY, np.int64(total.source))
+            and (selection.direction == ANY or has_direction(total.route, selection.direction))
+        ):
+            output[count] = total
+            count += 1
+    return output[:count]
+
+
+@compile_kernel
+def extend_zone(zones: Records, totals: Records) -> None:
+    """Extend `zones[0]` over `totals`, and over every ID and status."""
+    zone = zones[0]
+    zone.min_id_time_ms, zone.max_id_time_ms, zone.status_mask = 0, MAX_INTEGER, ANY
+    for total in totals:
+        zone.start_interval = min(zone.start_interval, total.interval)
+        zone.end_interval = max(zone.end_interval, total.interval + 1)
+        add_route(zone, total.operator_index, total.source, total.route)

@@ -1,0 +1,50 @@
+"""`python -m cerise.reservations.store.precompile` compiles the kernels of the store."""
+
+import gc
+
+import numpy as np
+
+from cerise.protocol.records import REQUEST_DTYPE, view_records
+from cerise.reservations.kernels import residency, table
+from cerise.reservations.kernels.scanning import Selection
+from cerise.reservations.records import KEY_DTYPE, MESSAGE_DTYPE, ROW_DTYPE
+from cerise.reservations.store.kernels import groups, pages, totals, zones
+from cerise.reservations.store.shift_store import create_table
+
+
+def load_store_kernels() -> None:
+    """Call every kernel once, on empty arrays of the types that a replica uses."""
+    rows, words, live = np.empty(0, ROW_DTYPE), np.empty(0, np.int64), create_table(1)
+    requests = view_records(b"", REQUEST_DTYPE)
+    table.find_carried_rows(rows, 0, words)
+    table.add_to_filter(np.empty(0, np.uint32), 0, rows)
+    residency.find_cold_keys(live, view_records(b"", KEY_DTYPE), 0, rows)
+    residency.find_cold_messages(live, view_records(b"", MESSAGE_DTYPE), 0, 0, rows)
+    residency.find_cold_requests(live, requests, 0, rows, words)
+    residency.mark_reads(requests, rows, words, 0, np.empty(0, np.bool_))
+    residency.load_stored_rows(live, view_records(b"", ROW_DTYPE), 0)
+    residency.refresh_rows(live, rows, 0)
+    residency.retain_unreleased(live, rows, np.empty(0, np.uint8), 0)
+
+    no_pages = pages.encode_pages(words, groups.ROW_COLUMNS)
+    no_zones, no_path = zones.create_empty_zones(1), np.zeros(1, np.uint8)
+    group, files = np.zeros(1, groups.GROUP_DTYPE), np.empty(0, groups.FILE_DTYPE)
+    pages.write_checksums(no_pages, 0, 0)
+    pages.read_records(no_path.ctypes.data, 0, (0, 0), groups.ROW_COLUMNS, words)
+    groups.gather_rows(rows, groups.compute_cluster_keys(rows, 0, False), 0)
+    groups.index_rows(rows, no_pages, words, no_zones)
+    groups.get_first_entries(no_pages)
+    groups.scan_group(no_path.ctypes.data, 0, group, Selection(), rows)
+    groups.search_files(files, rows)
+    for records in (no_zones, group, files):
+        zones.find_matching_zones(records, Selection())
+
+    no_totals = totals.accumulate_steps(totals.compute_steps(rows, (0, 0), (0, 0)))
+    totals.extend_zone(
+        no_zones, totals.select_totals(totals.combine_totals(no_totals), Selection())
+    )
+
+
+if __name__ == "__main__":
+    gc.disable()
+    load_store_kernels()

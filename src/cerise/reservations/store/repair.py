@@ -1,0 +1,234 @@
+"""Replaces a damaged sealed file, with content from another replica of the region.
+
+Replicas have different files, so the content is fetched by query. Rows may be newer than this
+replica's, and are adopted once it has applied as much. Totals are the other replica's, less what
+this one's remaining files and tables had at the same stamp.
+"""
+
+from collections.abc import Callable, Generator
+from dataclasses import replace
+from functools import partial
+from typing import Any
+
+import msgspec
+import numpy as np
+import structlog
+
+from cerise.protocol.codes import Status
+from cerise.protocol.records import Records, view_bytes
+from cerise.reservations.host import Host
+from cerise.reservations.kernels.scanning import MAX_INTEGER, REFUSED_MASK, Selection
+from cerise.reservations.records import ROW_DTYPE
+from cerise.reservations.state_machine import StateMachine
+from cerise.reservations.store.file_set import Catalog, FileChange
+from cerise.reservations.store.kernels.totals import TOTAL_DTYPE, select_totals
+from cerise.reservations.store.kernels.zones import Zone, merge_zones
+from cerise.reservations.store.row_files import encode_rows
+from cerise.reservations.store.sealed_file import (
+    MIN_KEY,
+    FileWriter,
+    Key,
+    SealedFile,
+    UnreadableFileError,
+    run_file_job,
+)
+from cerise.reservations.store.sealing import split_rows
+from cerise.reservations.store.totals import TotalsView, add_totals, compute_totals, encode_totals
+from cerise.reservations.store.view import StoreView, sort_current_rows
+
+_PAGE_ROW_COUNT = 16_384
+_logger = structlog.get_logger(__name__)
+
+# A repair yields functions that start a step and pass its result, or None, to their argument.
+_Steps = Generator[Callable[[Callable[[Any], None]], None], Any, Any]
+
+
+class FetchRecords(msgspec.Struct, frozen=True, array_like=True):
+    """Asks for a page of rows from `start_key`, or of totals if that is None."""
+
+    epoch: int
+    min_stamp: int
+    selection: Selection
+    start_key: Key | None
+
+
+class RecordPage(msgspec.Struct, frozen=True, array_like=True):
+    stamp: int
+    records: bytearray
+    next_position: Key | int | None
+    deleted_zones: list[Zone]
+
+
+def _is_recovering(machine: StateMachine) -> bool:
+    return bool(machine.get_register("rebuilding_mask") or machine.get_register("resending_mask"))
+
+
+def serve_fetch(
+    machine: StateMachine, host: Host, request: bytes, reply: Callable[[bytes | None], None]
+) -> None:
+    """Answer a FetchRecords with a RecordPage, or with None if this replica cannot."""
+    call = msgspec.msgpack.decode(request, type=FetchRecords)
+    stamp, store = machine.get_register("stamp"), machine.store
+    is_current = call.epoch == machine.streams.get_own_epoch() and stamp > call.min_stamp
+    if not is_current or (call.start_key is None and _is_recovering(machine)):
+        reply(None)
+        return
+    read_page: Callable[[], tuple[Records, Any]]
+    if call.start_key is None:
+        read_page = store.create_totals_view(call.selection).iterate_ranges().__next__
+    else:
+        read_page = partial(
+            store.create_view(call.selection).read_page, call.start_key, _PAGE_ROW_COUNT
+        )
+    zones = store.file_set.deleted_zones
+
+    def encode_page() -> bytes:
+        records, position = read_page()
+        return msgspec.msgpack.encode((stamp, view_bytes(records), position, zones.tolist()))
+
+    host.run_job("queries", partial(run_file_job, encode_page), reply)
+
+
+def _copy_intact_groups(writer: FileWriter, file: SealedFile, region: int) -> Zone | None:
+    """Write the readable rows to a new file. Return a zone that covers the others, if any."""
+    info, damaged_indexes = file.info, []
+    try:
+        groups = file.groups
+    except UnreadableFileError:
+        return info.zone
+
+    def read_rows(group_index: int) -> Records:
+        try:
+            return sort_current_rows(file.scan_group(group_index, Selection())[0])
+        except UnreadableFileError:
+            damaged_indexes.append(group_index)
+            return np.empty(0, ROW_DTYPE)
+
+    content = encode_rows(map(read_rows, range(len(groups))), region, info.category)
+    writer.write_file(info.category, content, info.sealed_stamp, info.checked_stamp)
+    return merge_zones(groups.take(damaged_indexes)) if damaged_indexes else None
+
+
+def _compute_missing_totals(page: RecordPage, own: TotalsView, later: StoreView) -> Records:
+    stamps = (page.stamp, MAX_INTEGER)
+    added = [np.frombuffer(page.records, TOTAL_DTYPE)]
+    for rows in later.iterate_pages():
+        added.append(select_totals(compute_totals(rows, stamps, stamps), own.selection))
+    known = own.read_totals()
+    return add_totals(added, [known.compress(known["is_imported"] == 0)])
+
+
+class Repairer:
+    """Repairs one file at a time. A failed attempt is repeated, with the next replica."""
+
+    def __init__(
+        self, machine: StateMachine, host: Host, adopt_change: Callable[[FileChange], None]
+    ) -> None:
+        self._machine = machine
+        self._host = host
+        self._adopt_change = adopt_change
+        self._attempt_count = 0
+        self._is_running = False
+        self._resume: Callable[[Any], None] | None = None
+        self._retry_seconds = 0.0
+
+    def advance(self) -> None:
+        """Call after applying entries, while a file is reported and no change awaits adoption."""
+        names = self._host.files.damaged_names
+        if self._resume is not None:
+            resume, self._resume = self._resume, None
+            resume(True)
+        elif not self._is_running and self._host.get_monotonic_seconds() >= self._retry_seconds:
+            files = [file for file in self._machine.store.file_set.files if file.name in names]
+            names.intersection_update(file.name for file in files)
+            if files:
+                self._is_running, self._attempt_count = True, self._attempt_count + 1
+                self._run_step(self._repair_files(files), None)
+
+    def _run_step(self, steps: _Steps, result: object) -> None:
+        def finish_step(result: object) -> None:
+            if result is None:
+                steps.close()
+            self._run_step(steps, result)
+
+        try:
+            start_step = steps.send(result)
+        except StopIteration:
+            self._is_running, self._retry_seconds = False, self._host.get_monotonic_seconds() + 0.2
+        else:
+            start_step(finish_step)
+
+    def _run_job(self, job: Callable[[], object]) -> _Steps:
+        (result,) = yield partial(
+            self._host.run_job, "repair", partial(run_file_job, lambda: (job(),))
+        )
+        return result
+
+    def _fetch_page(self, selection: Selection, start_key: Key | None, min_stamp: int) -> _Steps:
+        """Return a page once this replica has applied more than its sender had."""
+        machine = self._machine
+        call = FetchRecords(machine.streams.get_own_epoch(), min_stamp, selection, start_key)
+        data = yield partial(
+            self._host.call_member, self._attempt_count, msgspec.msgpack.encode(call)
+        )
+        page = msgspec.msgpack.decode(data, type=RecordPage)
+        while machine.get_register("stamp") <= page.stamp:
+            yield partial(setattr, self, "_resume")
+        return page
+
+    def _repair_files(self, files: list[SealedFile]) -> _Steps:
+        # Totals are repaired last and together, because that reads the other files.
+        files = [file for file in files if file.info.category != "totals"][:1] or files
+        with FileWriter(self._host.files) as writer:
+            if files[0].info.category == "totals":
+                yield from self._restore_totals(writer, files)
+                deleted_zones = []
+            else:
+                deleted_zones = yield from self._restore_rows(writer, files[0])
+        _logger.warning("damaged sealed files repaired", names=[file.name for file in files])
+        self._adopt_change(FileChange(files, writer.files, deleted_zones))
+
+    def _restore_rows(self, writer: FileWriter, file: SealedFile) -> _Steps:
+        info, region = file.info, self._machine.region
+        # Fail before the file is copied, if the other replica does not answer.
+        yield from self._fetch_page(Selection(max_id_time_ms=0), MIN_KEY, info.sealed_stamp)
+        zone = yield from self._run_job(partial(_copy_intact_groups, writer, file, region))
+        if zone is None:
+            return []
+        is_ended = zone.status_mask & (1 << Status.ACCEPTED | REFUSED_MASK) == 0
+        selection = Selection(
+            zone.min_id_time_ms,
+            zone.max_id_time_ms + 1,
+            after_stamp=zone.min_ended_stamp - 1 if is_ended else 0,
+            status_mask=REFUSED_MASK if info.category == "refused" else ~REFUSED_MASK,
+        )
+
+        def write_rows(page: RecordPage) -> None:
+            rows = np.frombuffer(page.records, ROW_DTYPE)
+            floor_ms = 0 if info.category == "accepted" else MAX_INTEGER
+            for category, part in split_rows(rows, floor_ms, len(rows)):
+                content = encode_rows([part], region, category)
+                writer.write_file(category, content, info.sealed_stamp, info.checked_stamp)
+
+        start_key = MIN_KEY
+        while start_key is not None:
+            page = yield from self._fetch_page(selection, start_key, info.sealed_stamp)
+            yield from self._run_job(partial(write_rows, page))
+            start_key = page.next_position
+        return page.deleted_zones
+
+    def _restore_totals(self, writer: FileWriter, files: list[SealedFile]) -> _Steps:
+        start = min(file.info.zone.start_interval for file in files)
+        end = max(file.info.zone.end_interval for file in files)
+        stamp = max(file.info.sealed_stamp for file in files)
+        while start < end:
+            selection = Selection(start_interval=start, end_interval=end)
+            page = yield from self._fetch_page(selection, None, stamp)
+            start = page.next_position or end
+            selection, store = selection._replace(end_interval=start), self._machine.store
+            intact = Catalog(each for each in store.file_set.totals.files if each not in files)
+            own = replace(store.create_totals_view(selection), catalog=intact)
+            later = store.create_view(selection._replace(after_stamp=page.stamp))
+            totals = yield from self._run_job(partial(_compute_missing_totals, page, own, later))
+            content = encode_totals(totals)
+            yield from self._run_job(partial(writer.write_file, "totals", content, stamp))

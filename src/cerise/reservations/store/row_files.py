@@ -1,0 +1,89 @@
+"""Writes rows to sealed files, and builds the key filters of recent files."""
+
+import contextlib
+import os
+from collections.abc import Iterable, Iterator
+
+import numpy as np
+from numpy.typing import NDArray
+
+from cerise.protocol.records import Records, join_records
+from cerise.reservations.kernels.scanning import Selection
+from cerise.reservations.kernels.table import add_to_filter
+from cerise.reservations.records import ROW_DTYPE
+from cerise.reservations.store.kernels import groups
+from cerise.reservations.store.kernels.pages import Words, encode_pages
+from cerise.reservations.store.kernels.zones import create_empty_zones, merge_zones
+from cerise.reservations.store.sealed_file import (
+    Category,
+    Group,
+    SealedFile,
+    UnreadableFileError,
+    get_key,
+)
+
+# Groups of `overlay` and `open` files span many other groups' keys, so they are read repeatedly.
+GROUP_ROW_COUNTS = {
+    "accepted": groups.MAX_GROUP_ROW_COUNT,
+    "refused": groups.MAX_GROUP_ROW_COUNT,
+    "overlay": 8192,
+    "open": 8192,
+}
+_MAX_RESTORED_FILTER_ROW_COUNT = 4_000_000
+
+
+def _encode_records(records: Records, columns: Words) -> Words:
+    return encode_pages(records.view(np.int64), columns)
+
+
+def _encode_group(sorted_rows: Records, region: int, category: Category) -> Group:
+    keys = groups.compute_cluster_keys(sorted_rows, region, category in ("overlay", "open"))
+    keys.sort()
+    digest_seed = int.from_bytes(os.urandom(7))
+    rows = groups.gather_rows(sorted_rows, keys, digest_seed)
+    keys.sort()
+    row_pages = _encode_records(rows, groups.ROW_COLUMNS)
+    zones = create_empty_zones(len(row_pages))
+    entries = groups.index_rows(rows, row_pages, keys, zones)
+    index_pages = _encode_records(entries, groups.ENTRY_COLUMNS)
+    first_entries = groups.get_first_entries(index_pages)
+    (fence_page,) = _encode_records(first_entries, groups.ENTRY_COLUMNS)
+    zone_pages = _encode_records(zones, groups.ZONE_COLUMNS)
+    sections = (row_pages, zone_pages, np.vstack([index_pages, fence_page]))
+    first_key, last_key = get_key(sorted_rows[0]), get_key(sorted_rows[-1])
+    return Group(merge_zones(zones), len(rows), sections, first_key, last_key, digest_seed)
+
+
+def encode_rows(blocks: Iterable[Records], region: int, category: Category) -> Iterator[Group]:
+    """Yield the groups of `blocks`, which together are in key order."""
+    group_row_count = GROUP_ROW_COUNTS[category]
+    rows = np.empty(0, ROW_DTYPE)
+    for block in blocks:
+        rows = join_records([rows, block], ROW_DTYPE) if len(rows) > 0 else block
+        while len(rows) >= group_row_count:
+            yield _encode_group(rows[:group_row_count], region, category)
+            rows = rows[group_row_count:]
+    if len(rows) > 0:
+        yield _encode_group(rows, region, category)
+
+
+def create_filter(file: SealedFile, blocks: Iterable[Records]) -> NDArray[np.uint32]:
+    """Return the key filter of `file`, whose rows `blocks` holds."""
+    fingerprints = np.zeros(3 * file.info.record_count // 2 + 1, np.uint32)
+    for rows in blocks:
+        add_to_filter(fingerprints, file.info.file_id, rows)
+    return fingerprints
+
+
+def read_filters(files: Iterable[SealedFile]) -> dict[SealedFile, NDArray[np.uint32]]:
+    """Return the filters of the intact `files` with the latest IDs, in a bounded time."""
+    filters, row_count = {}, 0
+    for file in sorted(files, key=lambda file: -file.info.zone.max_id_time_ms):
+        if row_count < _MAX_RESTORED_FILTER_ROW_COUNT:
+            row_count += file.info.record_count
+            blocks = (
+                file.scan_group(index, Selection())[0] for index in range(file.info.group_count)
+            )
+            with contextlib.suppress(UnreadableFileError):
+                filters[file] = create_filter(file, blocks)
+    return filters

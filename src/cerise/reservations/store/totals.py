@@ -1,0 +1,123 @@
+"""Settlement totals: computed when a table is sealed, kept in files that are never deleted."""
+
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from operator import itemgetter
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from cerise.protocol.records import Records, join_records
+from cerise.reservations.kernels.scanning import MAX_INTEGER, Selection
+from cerise.reservations.store.file_set import Catalog
+from cerise.reservations.store.kernels import totals as kernels
+from cerise.reservations.store.kernels.pages import Words, encode_pages
+from cerise.reservations.store.kernels.totals import TOTAL_DTYPE, TOTAL_KEY_WORD_COUNT
+from cerise.reservations.store.kernels.zones import create_empty_zones, merge_zones
+from cerise.reservations.store.sealed_file import Group
+
+_GROUP_TOTAL_COUNT = 16_384
+_RANGE_TOTAL_COUNT = 2**17
+
+
+class TableRecords(NamedTuple):
+    """What a table adds to the totals: the events of its rows that follow `after_stamp`."""
+
+    after_stamp: int
+    rows: Records
+    # Copies of rows from before a forced recovery replaced their ending by an earlier one.
+    superseded_rows: Records
+    # The totals that other regions have sent after this region's forced recovery.
+    total_messages: Records
+
+
+def view_values(totals: Records) -> Words:
+    """Return a view of the fields that add up, indexed by [total, field]."""
+    return totals.view(np.int64).reshape(-1, totals.itemsize // 8)[:, TOTAL_KEY_WORD_COUNT:]
+
+
+def add_totals(added: Sequence[Records], subtracted: Sequence[Records] = ()) -> Records:
+    """Return one total for each key, in no order."""
+    totals = join_records([*added, *subtracted], TOTAL_DTYPE)
+    view_values(totals)[sum(map(len, added)) :] *= -1
+    return kernels.combine_totals(totals)
+
+
+def compute_totals(rows: Records, accepted: tuple[int, int], ended: tuple[int, int]) -> Records:
+    """Add up the acceptances and endings within (after_stamp, last_stamp) of distinct shifts."""
+    steps = kernels.compute_steps(rows, accepted, ended)
+    keys = steps.view(np.int64).reshape(-1, steps.itemsize // 8)[:, :TOTAL_KEY_WORD_COUNT]
+    return kernels.accumulate_steps(steps.take(np.lexsort(keys.T)))
+
+
+def convert_totals(records: Records, dtype: np.dtype[Any]) -> Records:
+    """Convert between totals and their messages. Fields that `records` lack are 0."""
+    converted = np.zeros(len(records), dtype)
+    for name in set(dtype.names or ()).intersection(records.dtype.names or ()):
+        converted[name] = records[name]
+    return converted
+
+
+def compute_table_totals(table: TableRecords) -> Records:
+    stamps = (table.after_stamp, MAX_INTEGER)
+    totals = compute_totals(table.rows, stamps, stamps)
+    if len(table.superseded_rows) == len(table.total_messages) == 0:
+        return totals
+    superseded = compute_totals(table.superseded_rows, (0, 0), (0, table.after_stamp))
+    imported = convert_totals(table.total_messages, TOTAL_DTYPE)
+    imported["is_imported"] = True
+    return add_totals([totals, imported], [superseded])
+
+
+def encode_totals(totals: Records) -> Iterator[Group]:
+    """Yield groups by operator and interval. Operators with few totals share a group."""
+    totals = totals.take(
+        np.argsort(totals["operator_index"].astype(int) << 40 | totals["interval"])
+    )
+    group_size = min(max(len(totals) // 64, 1024), _GROUP_TOTAL_COUNT)
+    for start in range(0, len(totals), group_size):
+        part, zones = totals[start : start + group_size], create_empty_zones(1)
+        kernels.extend_zone(zones, part)
+        pages = encode_pages(part.view(np.int64), kernels.TOTAL_COLUMNS)
+        yield Group(merge_zones(zones), len(part), (pages,))
+
+
+def resolve_imports(totals: Records) -> Records:
+    """Keep the region's own total, unless an imported one covers more events."""
+    if not totals["is_imported"].any():
+        return totals
+    totals = totals.take(np.argsort(totals["is_imported"], kind="stable"))
+    totals["is_imported"] = True
+    return kernels.combine_totals(totals)
+
+
+@dataclass(frozen=True)
+class TotalsView:
+    """The totals that match `selection`, as of one moment. Runs in the background."""
+
+    selection: Selection
+    catalog: Catalog
+    tables: Sequence[TableRecords] = ()
+
+    def iterate_ranges(self) -> Iterator[tuple[Records, int | None]]:
+        """Yield the own and imported totals of consecutive intervals, and the next interval."""
+        selection = self.selection
+        parts = [kernels.select_totals(compute_table_totals(x), selection) for x in self.tables]
+        budget = _RANGE_TOTAL_COUNT
+        groups = self.catalog.iterate_groups(selection, itemgetter("start_interval"))
+        for start_interval, file, index in groups:
+            if start_interval > selection.start_interval and budget <= 0:
+                totals = add_totals(parts)
+                finished = selection._replace(end_interval=start_interval)
+                yield kernels.select_totals(totals, finished), start_interval
+                selection = selection._replace(start_interval=start_interval)
+                parts = [kernels.select_totals(totals, selection)]
+                budget = max(_RANGE_TOTAL_COUNT, len(parts[0]))
+            totals = file.read_group(index, TOTAL_DTYPE, kernels.TOTAL_COLUMNS)
+            parts.append(kernels.select_totals(totals, selection))
+            if start_interval >= selection.start_interval:
+                budget -= len(totals)
+        yield add_totals(parts), None
+
+    def read_totals(self) -> Records:
+        return join_records([totals for totals, _ in self.iterate_ranges()], TOTAL_DTYPE)
