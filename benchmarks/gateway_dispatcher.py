@@ -21,7 +21,7 @@ BATCH_COUNT = 3000
 
 def measure_batches(frame_count: int, frame_size: int) -> float:
     """Return the microseconds per request for batches of `frame_count` frames."""
-    dispatcher = Dispatcher(region_index=0, deadline_seconds=0.2)
+    dispatcher = Dispatcher(region_index=0, deadline_seconds=0.2, request_tick=lambda: None)
     sent: list[bytes] = []
     received: list[bytes] = []
     dispatcher.set_leader(sent.append, 0.0)

@@ -1,4 +1,4 @@
-"""Compares four ways to serve one small TLS request per read (journal/gateway-event-loop.md).
+"""Compares five ways to serve one small TLS request per read (journal/gateway-event-loop.md).
 
     python experiments/site_listener/compare.py
 
@@ -18,6 +18,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 import uvloop
+from inline_stream import InlineStream
 
 from cerise.cluster.ports import allocate_ports
 from cerise.cluster.provisioning import initialize_cluster
@@ -26,6 +27,7 @@ from cerise.config.layout import ClusterDirectory
 from cerise.config.topology_file import load_topology
 from cerise.identity.tls import NodeTls, create_site_context, get_server_name
 from cerise.runtime.process import raise_file_limit
+from cerise.transport import tls_server
 from cerise.transport.tls_server import AcceptedStream, TlsServer
 
 HOST = "127.0.0.1"
@@ -86,6 +88,11 @@ def serve_tls_server(port: int, context: ssl.SSLContext) -> None:
     uvloop.run(serve())
 
 
+def serve_inline_streams(port: int, context: ssl.SSLContext) -> None:
+    tls_server.AcceptedStream = InlineStream
+    serve_tls_server(port, context)
+
+
 def serve_ssl_sockets(port: int, context: ssl.SSLContext) -> None:
     """Has no write buffer and blocks in handshakes, so it is an upper bound for this design."""
     listener, poller, sockets = socket.create_server((HOST, port)), select.epoll(), {}
@@ -141,7 +148,8 @@ def main() -> None:
         "uvloop Protocol": serve_uvloop(PlainProtocol),
         "uvloop BufferedProtocol": serve_uvloop(SharedBufferProtocol),
         "epoll, SSLSocket": serve_ssl_sockets,
-        "epoll, MemoryBIO (TlsServer)": serve_tls_server,
+        "epoll, inline MemoryBIO": serve_inline_streams,
+        "epoll, TlsStream (TlsServer)": serve_tls_server,
     }
     fork = multiprocessing.get_context("fork")
     for name, serve in servers.items():

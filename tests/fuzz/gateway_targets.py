@@ -6,6 +6,7 @@ The connections, services and endpoints are the product's. The socket and the re
 import asyncio
 import json
 import tempfile
+import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, cast
@@ -13,7 +14,7 @@ from unittest import mock
 
 import msgspec
 
-from cerise.errors import InputError, UnavailableError
+from cerise.errors import CeriseError, InputError, UnavailableError
 from cerise.gateway.http.application import create_application
 from cerise.gateway.http.rounds import RoundEndpoints
 from cerise.gateway.services import GatewayServices
@@ -84,14 +85,13 @@ class _Gateway:
             }
             context = NodeContext(cluster.get_node_directory("north-gateway-0"))
         with mock.patch("cerise.gateway.services.ReplicaGroup", lambda *_: _Replicas()):
-            self.services = GatewayServices(context)
+            self.services = GatewayServices(context, lambda: None, lambda: None)
         authenticate_token = self.services.authenticate_token
         cast(Any, self.services).authenticate_token = lambda token: authenticate_token(
             tokens[token].encode() if token in tokens else token
         )
         self.application = create_application(self.services, RoundEndpoints(context))
         self._loop = asyncio.new_event_loop()
-        self._now_seconds = 0.0
 
     def __del__(self) -> None:
         self._loop.close()
@@ -112,12 +112,10 @@ class _Gateway:
                 stream.handler.handle_data(data[start : start + piece_size])
             # Without a leader, the deadline answers each request. That starts a pipelined one.
             while dispatcher.admission.in_flight_count or len(asyncio.all_tasks()) > 1:
-                dispatcher.flush_requests(self._now_seconds)
-                self._now_seconds += 1
-                dispatcher.handle_tick(self._now_seconds)
+                dispatcher.handle_tick(time.monotonic() + 1)
                 tasks = asyncio.all_tasks() - {asyncio.current_task()}
                 for result in await asyncio.gather(*tasks, return_exceptions=True):
-                    if isinstance(result, Exception):
+                    if isinstance(result, Exception) and not isinstance(result, CeriseError):
                         raise result
         stream.close()
 

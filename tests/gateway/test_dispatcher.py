@@ -20,7 +20,9 @@ class Harness:
     """A dispatcher with one site, and what it has sent to leaders and to the site."""
 
     def __init__(self, *, has_leader: bool = True) -> None:
-        self.dispatcher = Dispatcher(region_index=1, deadline_seconds=0.2)
+        self.dispatcher = Dispatcher(
+            region_index=1, deadline_seconds=0.2, request_tick=lambda: None
+        )
         self.now = 0.0
         self.sent: list[Records] = []
         self.answers: list[Answer] = []

@@ -83,7 +83,7 @@ def test_output_is_buffered_only_for_an_authenticated_client(
             # The client shares this event loop, so it reads nothing meanwhile.
             while not self._stream.is_closed:
                 self._stream.write(piece)
-                buffered_sizes.append(len(self._stream._output))
+                buffered_sizes.append(self._stream._tls.unsent_byte_count)
 
     async def run() -> None:
         server = TlsServer(node.host, 0, tls.public_server, FloodingHandler)

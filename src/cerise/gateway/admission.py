@@ -81,7 +81,9 @@ class RefusalBudgets:
             self.blocked_site_keys.add(site_key)
 
     def is_blocked(self, frame: RequestFrame, now: float) -> bool:
-        """Return whether `frame`, of a site in `blocked_site_keys`, must be rejected."""
+        """Return whether `frame` must be rejected."""
+        if frame.sender.site_key not in self.blocked_site_keys:
+            return False
         if not self._is_empty(frame.sender.site_key, now):
             self.blocked_site_keys.remove(frame.sender.site_key)
             return False

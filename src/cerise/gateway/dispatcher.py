@@ -7,13 +7,21 @@ and `_deliver_answers`.
 
 import heapq
 import itertools
+import math
 import secrets
+import struct
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from cerise.gateway.admission import AdmissionControl, RefusalBudgets
 from cerise.gateway.metrics import AnswerStatistics
-from cerise.gateway.request_frame import FORWARDED_SIZE, RequestFrame, Sender, create_local_answers
+from cerise.gateway.request_frame import (
+    FORWARDED_SIZE,
+    ID_SIZE,
+    RequestFrame,
+    Sender,
+    create_local_answers,
+)
 from cerise.protocol.codes import Flag, Kind, Reason, Status
 from cerise.protocol.outcomes import DECISIONS, is_final
 from cerise.protocol.replica_wire import MAX_REQUESTS_PER_FRAME
@@ -25,7 +33,7 @@ from cerise.protocol.wire import (
     REQUEST_RECORD,
 )
 
-# How often the owner calls `handle_tick` while `is_busy`.
+# The shortest time between two calls of `handle_tick`.
 TICK_SECONDS = 0.005
 # Covers one tick and the time that an answer spends in sockets.
 _DEADLINE_MARGIN_SECONDS = 0.015
@@ -49,12 +57,19 @@ _MAX_FRAME_BYTES = MAX_REQUESTS_PER_FRAME * FORWARDED_SIZE
 _ACCEPTED = Status.ACCEPTED.value
 _PENDING = Status.PENDING.value
 _REPEAT_FLAG = Flag.REPEAT.value
+# The bytes before an answer's tag, the tag, and the bytes after it.
+_split_answer = struct.Struct(
+    f"<{4 * ANSWER_TAG_WORD}sI{_ANSWER_SIZE - 4 * ANSWER_TAG_WORD - 4}s"
+).unpack_from
 
 
 class Dispatcher:
     """The request path of one gateway."""
 
-    def __init__(self, region_index: int, deadline_seconds: float) -> None:
+    def __init__(
+        self, region_index: int, deadline_seconds: float, request_tick: Callable[[], None]
+    ) -> None:
+        """`request_tick` follows an answer that makes `get_tick_time` earlier."""
         self.admission = AdmissionControl()
         self.statistics = AnswerStatistics()
         self.receipt_seconds = deadline_seconds * _RECEIPT_DEADLINE_SHARE
@@ -63,18 +78,19 @@ class Dispatcher:
         # The admitted requests that wait for `flush_requests`.
         self.queued_count = 0
         self._region_index = region_index
+        self._request_tick = request_tick
         self._timeout_seconds = max(
             deadline_seconds - _DEADLINE_MARGIN_SECONDS, deadline_seconds / 2
         )
         self._congested_seconds = deadline_seconds * _CONGESTED_DEADLINE_SHARE
         self._early_seconds = min(deadline_seconds * _EARLY_DEADLINE_SHARE, self._timeout_seconds)
         self._refusals = RefusalBudgets()
-        self._send: Callable[[bytes], object] | None = None
+        self._send: Callable[[bytearray], object] | None = None
         self._leader_start_time = float("-inf")
         # A random start keeps answers to this gateway's previous process from matching.
         self._next_tag = secrets.randbits(32)
         self._frames_by_tag: dict[int, RequestFrame] = {}
-        self._queued_frames: list[RequestFrame] = []
+        self._queued_requests = bytearray()
         # An unanswered frame moves through these queues, after the receipt interval and the early
         # deadline. Each is in order of arrival.
         self._new_frames: deque[RequestFrame] = deque()
@@ -87,67 +103,86 @@ class Dispatcher:
         self._cancelling_answers: dict[int, bytes] = {}
         self._outputs: dict[Sender, list[bytes]] = {}
 
-    @property
-    def is_busy(self) -> bool:
-        return bool(self._new_frames or self._slow_frames or self._late_frames)
+    def get_tick_time(self, now: float) -> float:
+        """Return when `handle_tick` next has work, which is infinite if there is no request."""
+        if self._slow_frames or self._late_frames or self._repeats:
+            return now
+        if self._new_frames:
+            return self._new_frames[0].arrival_time + self.receipt_seconds
+        return math.inf
 
     def submit_requests(
         self, sender: Sender, records: bytes, now: float, record_size: int = REQUEST_RECORD.size
     ) -> None:
         """Queue whole records for `flush_requests`, or reject all of them at once."""
-        count = len(records) // record_size
-        if self._next_tag + count > _TAG_COUNT:
-            self._next_tag = 0
-        frame = RequestFrame(sender, records, record_size, self._next_tag, count, now)
+        count, tag = len(records) // record_size, self._next_tag
+        if tag + count > _TAG_COUNT:
+            tag = 0
+        frame = RequestFrame(sender, records, record_size, tag, count, now)
         if (
-            sender.site_key in self._refusals.blocked_site_keys
-            and self._refusals.is_blocked(frame, now)
+            self._refusals.blocked_site_keys and self._refusals.is_blocked(frame, now)
         ) or not self.admission.admit_requests(sender.operator_index, count):
             self.statistics.shed_count += count
             sender.receive_answers(self._create_answers(frame, records, Reason.OVERLOADED))
             return
         if count == 1:
-            self._frames_by_tag[frame.first_tag] = frame
+            self._frames_by_tag[tag] = frame
         else:
             self._frames_by_tag.update(zip(frame.tags, itertools.repeat(frame)))
-        self._next_tag += count
+        self._next_tag = tag + count
         if not sender.open_count:
             sender.quiet_start_time = now
         sender.open_count += count
-        self.queued_count += count
-        self._queued_frames.append(frame)
         self._new_frames.append(frame)
+        self.queued_count += count
+        if self._send is not None:
+            frame.send_count = 1
+            self._queued_requests += frame.encode_requests()
 
     def flush_requests(self) -> None:
         """Send the queued requests. Without a leader they wait for `set_leader`."""
-        frames, self._queued_frames, self.queued_count = self._queued_frames, [], 0
-        self._send_frames(frames)
+        requests, self._queued_requests, self.queued_count = self._queued_requests, bytearray(), 0
+        while requests and self._send is not None:
+            self._send(requests[:_MAX_FRAME_BYTES])
+            del requests[:_MAX_FRAME_BYTES]
 
-    def set_leader(self, send: Callable[[bytes], object] | None, now: float) -> None:
+    def set_leader(self, send: Callable[[bytearray], object] | None, now: float) -> None:
         """Send every unanswered request to a new leader or connection. None holds them."""
         self._send, self._leader_start_time = send, now
-        self._queued_frames, self.queued_count = [], 0
-        self._send_frames([*self._late_frames, *self._slow_frames, *self._new_frames])
+        self._queued_requests.clear()
+        if send is None:
+            return
+        for frame in (*self._late_frames, *self._slow_frames, *self._new_frames):
+            frame.send_count += 1
+            if frame.open_count == len(frame.tags):
+                self._queued_requests += frame.encode_requests()
+            elif frame.open_count:
+                for tag in self._list_open_tags(frame):
+                    self._queued_requests += frame.encode_request(tag)
+        self.flush_requests()
 
     def handle_answers(self, payload: bytes, now: float) -> None:
         """Process an ANSWERS frame from any replica."""
-        tags = memoryview(payload).cast("I")[ANSWER_TAG_WORD::_ANSWER_WORD_COUNT].tolist()
-        end = 0
-        for frame, group in itertools.groupby([*map(self._frames_by_tag.get, tags)]):
-            start = end
-            end += len([*group])
-            if frame is None or (
-                end - start >= _MIN_ARRAY_SIZE
-                and self._handle_decisions(
-                    frame, tags[start:end], payload[start * _ANSWER_SIZE : end * _ANSWER_SIZE], now
-                )
-            ):
+        frames_by_tag = self._frames_by_tag
+        start = 0
+        while start < len(payload):
+            prefix, tag, suffix = _split_answer(payload, start)
+            frame = frames_by_tag.get(tag)
+            if frame is not None and len(frame.records) > frame.record_size:
+                start = self._handle_batch_answers(frame, payload, start, now)
                 continue
-            for index in range(start, end):
-                offset = index * _ANSWER_SIZE
-                self._handle_answer(
-                    frame, tags[index], payload[offset : offset + _ANSWER_SIZE], now
-                )
+            end = start + _ANSWER_SIZE
+            if frame is None:
+                pass
+            elif (
+                payload[start + ANSWER_STATUS_OFFSET] == _ACCEPTED
+                and frame.records[:ID_SIZE] == prefix[:ID_SIZE]
+            ):
+                answer = prefix + frame.records[ID_SIZE : ID_SIZE + 4] + suffix
+                self._finish_requests(frame, (tag,), answer, now)
+            else:
+                self._handle_answer(frame, payload[start:end], now)
+            start = end
         self._deliver_answers(now)
 
     def handle_tick(self, now: float) -> None:
@@ -162,40 +197,35 @@ class Dispatcher:
             self._expire_requests(frame, now, is_early=False)
         self._deliver_answers(now)
         self._send_receipts(now)
-        self._send_repeats(now)
+        if self._repeats:
+            self._send_repeats(now)
         self.admission.increase_limit(now)
 
-    def _send_frames(self, frames: list[RequestFrame]) -> None:
-        if self._send is None:
-            return
-        requests = []
-        for frame in frames:
-            frame.send_count += 1
-            if frame.open_count * frame.record_size == len(frame.records):
-                requests.append(frame.encode_requests())
-            elif frame.open_count:
-                requests += map(frame.encode_request, self._list_open_tags(frame))
-        self._send_requests(b"".join(requests))
+    def _handle_batch_answers(
+        self, frame: RequestFrame, payload: bytes, start: int, now: float
+    ) -> int:
+        """Process the adjacent answers to `frame` from offset `start`, and return their end."""
+        words = memoryview(payload)[start:].cast("I")
+        tags = [
+            *itertools.takewhile(
+                frame.tags.__contains__, words[ANSWER_TAG_WORD::_ANSWER_WORD_COUNT]
+            )
+        ]
+        answers = payload[start : start + len(tags) * _ANSWER_SIZE]
+        if (
+            len(tags) >= _MIN_ARRAY_SIZE
+            and not answers[ANSWER_STATUS_OFFSET::_ANSWER_SIZE].translate(None, DECISIONS)
+            and len(self._frames_by_tag.keys() & tags) == len(tags)
+            and (restored := frame.restore_tags(answers))
+        ):
+            self._finish_requests(frame, tags, restored, now)
+        else:
+            for offset in range(0, len(answers), _ANSWER_SIZE):
+                self._handle_answer(frame, answers[offset : offset + _ANSWER_SIZE], now)
+        return start + len(answers)
 
-    def _send_requests(self, requests: bytes) -> None:
-        for start in range(0, len(requests), _MAX_FRAME_BYTES):
-            if self._send is not None:
-                self._send(requests[start : start + _MAX_FRAME_BYTES])
-
-    def _handle_decisions(
-        self, frame: RequestFrame, tags: list[int], answers: bytes, now: float
-    ) -> bool:
-        """Finish many requests at once, or return False if any answer needs `_handle_answer`."""
-        if answers[ANSWER_STATUS_OFFSET::_ANSWER_SIZE].translate(None, DECISIONS):
-            return False
-        restored = frame.restore_tags(answers)
-        if restored is None or len(self._frames_by_tag.keys() & tags) < len(tags):
-            return False
-        self._finish_requests(frame, tags, restored, now)
-        return True
-
-    def _handle_answer(self, frame: RequestFrame, tag: int, record: bytes, now: float) -> None:
-        _, reason, status, flags, defect = ANSWER_VERDICT.unpack(record)
+    def _handle_answer(self, frame: RequestFrame, record: bytes, now: float) -> None:
+        tag, reason, status, flags, defect = ANSWER_VERDICT.unpack(record)
         if (status == _PENDING and not flags & _REPEAT_FLAG) or tag not in self._frames_by_tag:
             return
         answer = frame.restore_tag(tag, record)
@@ -217,9 +247,10 @@ class Dispatcher:
             self._repeat_counts[tag] = repeat_count + 1
             delay_seconds = _REPEAT_SECONDS * 2 ** min(repeat_count, _MAX_REPEAT_DOUBLING_COUNT)
             heapq.heappush(self._repeats, (now + delay_seconds, tag))
+            self._request_tick()
 
     def _finish_requests(
-        self, frame: RequestFrame, tags: list[int], answers: bytes, now: float
+        self, frame: RequestFrame, tags: Sequence[int], answers: bytes, now: float
     ) -> None:
         for tag in tags:
             del self._frames_by_tag[tag]
@@ -301,9 +332,8 @@ class Dispatcher:
                     sender.send_receipt()
 
     def _send_repeats(self, now: float) -> None:
-        requests = []
         while self._repeats and self._repeats[0][0] <= now:
             _, tag = heapq.heappop(self._repeats)
             if frame := self._frames_by_tag.get(tag):
-                requests.append(frame.encode_request(tag))
-        self._send_requests(b"".join(requests))
+                self._queued_requests += frame.encode_request(tag)
+        self.flush_requests()

@@ -165,6 +165,8 @@ class ReplicaGroup:
         while self._call_deadlines:
             self._call_deadlines.pop().reschedule(0)
         self._dispatcher.set_leader(
-            None if leader is None else lambda records: leader.send(FrameKind.REQUESTS, records),
+            None
+            if leader is None
+            else lambda records: leader.send(FrameKind.REQUESTS, memoryview(records)),
             time.monotonic(),
         )

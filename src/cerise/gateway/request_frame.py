@@ -17,7 +17,7 @@ from cerise.protocol.records import REQUEST_DTYPE, create_answers
 from cerise.protocol.wire import ANSWER_RECORD, ANSWER_TAG_WORD, REQUEST_RECORD, REQUEST_TAG_WORD
 
 FORWARDED_SIZE = REQUEST_DTYPE.itemsize
-_ID_SIZE = 16
+ID_SIZE = 16
 _KIND_OFFSET = 30
 # The start of a forwarded request: ID, site key, the plain fields and the gateway's tag. The
 # replica sets the two bytes after those, and the options of a flexible request follow.
@@ -80,16 +80,21 @@ class RequestFrame(msgspec.Struct, eq=False, gc=False):
         return self.get_record(tag)[_KIND_OFFSET]
 
     def encode_request(self, tag: int) -> bytes:
-        """Return one request for the leader. The site key takes the bytes of the client's tag."""
-        record = self.get_record(tag)
-        return _FORWARDED_RECORD.pack(
-            record, self.sender.site_key, record[_FIELDS_OFFSET:], tag, record[_OPTIONS_OFFSET:]
-        )
+        """Return one request for the leader."""
+        frame = RequestFrame(self.sender, self.get_record(tag), self.record_size, tag, 1, 0.0)
+        return frame.encode_requests()
 
     def encode_requests(self) -> bytes:
-        """Return every request for the leader."""
+        """Return the requests for the leader. The site key replaces the client's tag."""
         if len(self.records) == self.record_size:
-            return self.encode_request(self.first_tag)
+            record = self.records
+            return _FORWARDED_RECORD.pack(
+                record,
+                self.sender.site_key,
+                record[_FIELDS_OFFSET:],
+                self.first_tag,
+                record[_OPTIONS_OFFSET:],
+            )
         words = self._view_words()
         forwarded = np.zeros((len(words), FORWARDED_SIZE // 4), np.uint32)
         forwarded[:, : words.shape[1]] = words
@@ -101,9 +106,9 @@ class RequestFrame(msgspec.Struct, eq=False, gc=False):
     def restore_tag(self, tag: int, answer: bytes) -> bytes | None:
         """Return `answer` with the client's tag, or None if it is for another ID."""
         record = self.get_record(tag)
-        if record[:_ID_SIZE] != answer[:_ID_SIZE]:
+        if record[:ID_SIZE] != answer[:ID_SIZE]:
             return None
-        client_tag = record[_ID_SIZE:_FIELDS_OFFSET]
+        client_tag = record[ID_SIZE:_FIELDS_OFFSET]
         return answer[:_ANSWER_TAG_OFFSET] + client_tag + answer[_ANSWER_TAG_OFFSET + 4 :]
 
     def restore_tags(self, answers: bytes) -> bytes | None:

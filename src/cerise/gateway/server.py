@@ -1,6 +1,7 @@
 """The gateway process."""
 
 import asyncio
+import math
 import time
 from collections.abc import Iterator
 
@@ -63,7 +64,8 @@ class Gateway:
         )
         self._servers = [site_server, http_server]
         self._loop = asyncio.get_running_loop()
-        self._has_tick_timer = self._has_flush_timer = False
+        self._has_flush_timer = False
+        self._tick_time = math.inf
         self._flush_time = float("-inf")
         self._set_flush_interval(context.alliance)
         context.on_alliance_change(self._set_flush_interval)
@@ -73,10 +75,10 @@ class Gateway:
         context.set_status(lambda: {"site_connection_count": services.site_connection_count})
 
     async def check_tokens(self) -> None:
-        """Close connections whose token has expired, and tick while idle, until cancelled."""
+        """Close connections whose token has expired, and check the leader, until cancelled."""
         while True:
             await asyncio.sleep(_TOKEN_CHECK_SECONDS)
-            self._request_tick()
+            self._services.replicas.check_leader(time.monotonic())
             for index, connection in enumerate(list(self._connections), start=1):
                 connection.check_token()
                 if index % _TOKEN_CHECKS_PER_SLICE == 0:
@@ -135,7 +137,8 @@ class Gateway:
         dispatcher = self._services.dispatcher
         if not dispatcher.queued_count:
             return
-        self._request_tick()
+        if self._tick_time == math.inf:
+            self._request_tick()
         interval_seconds = self._flush_interval_seconds
         is_small = dispatcher.queued_count < interval_seconds * _FULL_BATCH_RATE
         if interval_seconds < _MIN_TIMER_SECONDS:
@@ -159,19 +162,24 @@ class Gateway:
         self._flush_requests()
 
     def _request_tick(self) -> None:
-        if not self._has_tick_timer:
-            self._has_tick_timer = True
-            self._loop.call_later(TICK_SECONDS, self._handle_tick)
-
-    def _handle_tick(self) -> None:
+        """Set the timer for the next work of the dispatcher or the revocation registry."""
         services, now = self._services, time.monotonic()
-        self._has_tick_timer = False
-        if services.dispatcher.is_busy or services.revocations.is_busy:
-            self._request_tick()
+        due_time = now if services.revocations.is_busy else services.dispatcher.get_tick_time(now)
+        tick_time = max(due_time, now + TICK_SECONDS)
+        if tick_time < self._tick_time:
+            self._tick_time = tick_time
+            self._loop.call_later(tick_time - now, self._handle_tick, tick_time)
+
+    def _handle_tick(self, tick_time: float) -> None:
+        if tick_time != self._tick_time:
+            return
+        # The loop's timers can be 1 ms early.
+        services, now = self._services, max(tick_time, time.monotonic())
+        self._tick_time = math.inf
         services.replicas.check_leader(now)
         services.dispatcher.handle_tick(now)
         services.revocations.handle_tick()
-        self._flush_requests()
+        self._request_tick()
 
     def _collect_metrics(self) -> Iterator[Metric]:
         services = self._services

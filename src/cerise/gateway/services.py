@@ -48,7 +48,9 @@ class GatewayServices:
         self.verifier = TokenVerifier(context.alliance)
         self.codec = ShiftCodec(topology)
         context.on_alliance_change(self._update_alliance)
-        self.dispatcher = Dispatcher(self.region_index, topology.reservations.deadline_ms / 1000)
+        self.dispatcher = Dispatcher(
+            self.region_index, topology.reservations.deadline_ms / 1000, request_tick
+        )
         self.revocations = RevocationRegistry(request_tick)
         self.replicas = ReplicaGroup(context, self.dispatcher, self.revocations)
         self.request_flush = request_flush

@@ -6,8 +6,6 @@ reconnect storm does not delay the others (journal/gateway-event-loop.md).
 """
 
 import asyncio
-import contextlib
-import os
 import select
 import socket
 import ssl
@@ -16,8 +14,8 @@ from collections.abc import Callable
 
 from cerise.errors import UnavailableError
 from cerise.transport.addresses import create_listening_socket
-from cerise.transport.sockets import configure_tcp_socket
 from cerise.transport.streams import StreamHandler
+from cerise.transport.tls_stream import TlsStream
 
 MAX_CONNECTION_COUNT = 50_000
 MAX_UNAUTHENTICATED_COUNT = 1024
@@ -31,7 +29,6 @@ MAX_OUTPUT_BYTES = 8 << 20
 MAX_UNAUTHENTICATED_OUTPUT_BYTES = 64 << 10
 
 _READ_BYTES = 65_536
-_TLS_RECORD_BYTES = 16_384
 _MAX_EVENTS_PER_POLL = 128
 _ACCEPTS_PER_EVENT = 8
 _SWEEP_SECONDS = 0.25
@@ -49,37 +46,31 @@ class AcceptedStream:
         "_descriptor",
         "_drained",
         "_handler",
-        "_incoming",
         "_is_closing",
         "_is_established",
         "_is_paused",
-        "_outgoing",
-        "_output",
         "_poller",
         "_server",
         "_tls",
         "is_closed",
     )
 
-    def __init__(self, server: "TlsServer", descriptor: int) -> None:
+    def __init__(self, server: "TlsServer", tcp_socket: socket.socket) -> None:
         self._server = server
-        self._descriptor = descriptor
+        self._descriptor = tcp_socket.fileno()
         self._poller = server.setup_poller
-        self._incoming = ssl.MemoryBIO()
-        self._outgoing = ssl.MemoryBIO()
-        self._tls = server.tls_context.wrap_bio(self._incoming, self._outgoing, server_side=True)
-        self._output = bytearray()
+        self._tls = TlsStream(tcp_socket, server.tls_context, None)
         self._drained: asyncio.Event | None = None
         self._is_established = False
         self._is_paused = False
         self._is_closing = False
         self.is_closed = False
-        self._poller.register(descriptor, select.EPOLLIN)
+        self._poller.register(self._descriptor, select.EPOLLIN)
         self._handler: StreamHandler | None = server.create_handler(self)
 
     @property
     def has_unsent_output(self) -> bool:
-        return bool(self._output)
+        return self._tls.unsent_byte_count > 0 and not self.is_closed
 
     def mark_authenticated(self) -> None:
         """Lift the time and rate limits that apply before authentication."""
@@ -95,16 +86,25 @@ class AcceptedStream:
 
     def write(self, data: bytes | memoryview) -> None:
         """Send `data` now, and buffer what the socket does not take."""
-        try:
-            self._tls.write(data)
-        except ssl.SSLError:
+        tls = self._tls
+        if self.is_closed or self._is_closing:
+            return
+        if (unsent_count := tls.unsent_byte_count) > MAX_UNAUTHENTICATED_OUTPUT_BYTES and (
+            unsent_count > MAX_OUTPUT_BYTES or self in self._server.accept_times
+        ):
+            self._server.slow_reader_count += 1
             self.abort()
-        else:
-            self._send_ciphertext()
+            return
+        try:
+            tls.write(data)
+        except OSError:
+            self.abort()
+        if tls.unsent_byte_count and not unsent_count:
+            self._await_progress()
 
     async def drain(self) -> None:
         """Wait until the buffered output is sent or the stream is closed."""
-        while self._output:
+        while self.has_unsent_output:
             self._drained = self._drained or asyncio.Event()
             await self._drained.wait()
 
@@ -116,14 +116,13 @@ class AcceptedStream:
         """
         if self.is_closed or self._is_closing:
             return
-        self._is_closing = True
         self._release_handler()
-        with contextlib.suppress(ssl.SSLError):
-            self._tls.unwrap()
-        self._send_ciphertext()
-        self.set_reading_paused(False)
-        if not self.is_closed:
-            self._server.write_times[self] = time.monotonic()
+        self._is_closing, self._is_paused = True, False
+        try:
+            self._tls.send_close_notify()
+        except OSError:
+            self.abort()
+        self._await_progress()
 
     def abort(self) -> None:
         """Close at once, and discard the buffered output."""
@@ -132,52 +131,38 @@ class AcceptedStream:
             return
         self.is_closed = True
         self._poller.unregister(self._descriptor)
-        os.close(self._descriptor)
+        self._tls.socket.close()
         del self._server.streams[self._descriptor]
         self._server.accept_times.pop(self, None)
         self._server.write_times.pop(self, None)
-        self._output.clear()
         self._signal_drained()
 
     def handle_event(self, event_mask: int) -> None:
         """Serve the socket after the poller reported `event_mask`."""
-        if event_mask & select.EPOLLOUT:
-            self._flush_output()
-            if self.is_closed or event_mask == select.EPOLLOUT:
-                return
+        tls = self._tls
         try:
-            ciphertext = os.read(self._descriptor, _READ_BYTES)
+            if event_mask & select.EPOLLOUT:
+                self._flush_output()
+                if event_mask == select.EPOLLOUT:
+                    return
+            if self._handler is None:
+                if not tls.socket.recv(_READ_BYTES):
+                    self.abort()
+                return
+            tls.receive_ciphertext(_READ_BYTES)
+            if not self._is_established:
+                self._is_established = tls.advance_handshake()
+                if tls.unsent_byte_count:
+                    self._await_progress()
+            data = tls.decrypt_received()
         except BlockingIOError:
             return
-        except OSError:
-            ciphertext = b""
-        if not ciphertext:
+        except (OSError, EOFError):
             self.abort()
             return
-        handler = self._handler
-        if handler is None:
-            return
-        incoming = self._incoming
-        incoming.write(ciphertext)
-        data = b""
-        is_open = True
-        try:
-            if not self._is_established:
-                self._tls.do_handshake()
-                self._is_established = True
-            while is_open and incoming.pending:
-                record = self._tls.read(_TLS_RECORD_BYTES)
-                data += record
-                is_open = bool(record)
-        except ssl.SSLWantReadError:
-            self._send_ciphertext()
-        except ssl.SSLError:
-            is_open = False
         if data:
-            handler.handle_data(data)
-        if not is_open:
-            self._release_handler()
-            self._send_ciphertext()
+            self._handler.handle_data(data)
+        if tls.has_ended:
             self.abort()
 
     def _release_handler(self) -> None:
@@ -185,40 +170,18 @@ class AcceptedStream:
         if handler is not None:
             handler.handle_close()
 
-    def _send_ciphertext(self) -> None:
-        ciphertext = self._outgoing.read()
-        if self.is_closed or not ciphertext:
-            return
-        if len(self._output) > MAX_UNAUTHENTICATED_OUTPUT_BYTES and (
-            len(self._output) > MAX_OUTPUT_BYTES or self in self._server.accept_times
-        ):
-            self._server.slow_reader_count += 1
-            self.abort()
-        elif self._output:
-            self._output += ciphertext
-        elif (sent_count := self._send(ciphertext)) < len(ciphertext) and not self.is_closed:
-            self._output += memoryview(ciphertext)[sent_count:]
+    def _await_progress(self) -> None:
+        """Restart the write timeout, and poll for writability if there is unsent output."""
+        if not self.is_closed:
             self._server.write_times[self] = time.monotonic()
             self._update_event_mask()
 
-    def _send(self, ciphertext: bytes | bytearray) -> int:
-        try:
-            return os.write(self._descriptor, ciphertext)
-        except BlockingIOError:
-            return 0
-        except OSError:
-            self.abort()
-            return 0
-
     def _flush_output(self) -> None:
-        del self._output[: self._send(self._output)]
-        if self.is_closed:
-            return
-        self._server.write_times[self] = time.monotonic()
-        if not self._output:
+        self._tls.flush()
+        self._await_progress()
+        if not self._tls.unsent_byte_count:
             if not self._is_closing:
                 del self._server.write_times[self]
-            self._update_event_mask()
             self._signal_drained()
 
     def _signal_drained(self) -> None:
@@ -227,7 +190,9 @@ class AcceptedStream:
             self._drained = None
 
     def _get_event_mask(self) -> int:
-        return (0 if self._is_paused else select.EPOLLIN) | (select.EPOLLOUT if self._output else 0)
+        return (0 if self._is_paused else select.EPOLLIN) | (
+            select.EPOLLOUT if self.has_unsent_output else 0
+        )
 
     def _update_event_mask(self) -> None:
         if not self.is_closed:
@@ -254,7 +219,6 @@ class TlsServer:
         except OSError as error:
             raise UnavailableError(f"cannot listen on {host}:{port}: {error.strerror}") from error
         # Accepted sockets inherit these options.
-        configure_tcp_socket(self._listener)
         self._listener.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
         self._listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, _KEEPALIVE_IDLE_SECONDS)
         self.port: int = self._listener.getsockname()[1]
@@ -343,9 +307,8 @@ class TlsServer:
                 return
             except OSError:
                 break
-            connection.setblocking(False)
-            descriptor = connection.detach()
-            stream = self.streams[descriptor] = AcceptedStream(self, descriptor)
+            descriptor = connection.fileno()
+            stream = self.streams[descriptor] = AcceptedStream(self, connection)
             self.accept_times[stream] = time.monotonic()
         else:
             return

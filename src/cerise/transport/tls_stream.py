@@ -5,6 +5,7 @@ returns, which asyncio transports under uvloop do not guarantee (journal/transpo
 """
 
 import asyncio
+import contextlib
 import socket
 import ssl
 import threading
@@ -48,20 +49,14 @@ class TlsStream:
         )
         self._unsent_chunks: deque[memoryview] = deque()
         self.unsent_byte_count = 0
+        # The peer has sent close_notify.
+        self.has_ended = False
 
     async def perform_handshake(self) -> None:
         """Complete the TLS handshake. The caller sets the timeout."""
         loop = asyncio.get_running_loop()
         received_size = 0
-        while True:
-            try:
-                self.tls.do_handshake()
-                return
-            except ssl.SSLWantReadError:
-                pass
-            finally:
-                # After a failure this sends the alert that tells the peer the cause.
-                self._send_ciphertext()
+        while not self.advance_handshake():
             while self.unsent_byte_count:
                 await self._wait_until_ready(loop.add_writer, loop.remove_writer)
                 self.flush()
@@ -70,13 +65,30 @@ class TlsStream:
             if received_size > _MAX_HANDSHAKE_BYTES:
                 raise ConnectionError(f"TLS handshake exceeds {_MAX_HANDSHAKE_BYTES} bytes")
 
+    def advance_handshake(self) -> bool:
+        """Continue the handshake with the received ciphertext. Return whether it is complete."""
+        try:
+            self.tls.do_handshake()
+        except ssl.SSLWantReadError:
+            return False
+        finally:
+            # After a failure this sends the alert that tells the peer the cause.
+            self._send_ciphertext()
+        return True
+
+    def send_close_notify(self) -> None:
+        """End the output. The socket stays open."""
+        with contextlib.suppress(ssl.SSLError):
+            self.tls.unwrap()
+        self._send_ciphertext()
+
     def receive_ciphertext(self, max_size: int = RECEIVE_SIZE) -> int:
         """Read from the socket once and return the number of bytes read."""
         try:
             size = self.socket.recv_into(self._receive_buffer, max_size)
         except BlockingIOError:
             return 0
-        if not size:
+        if not size or self.has_ended:
             raise EOFError("the peer closed the connection")
         return self._incoming.write(self._receive_buffer[:size])
 
@@ -87,13 +99,14 @@ class TlsStream:
             while self._incoming.pending:
                 chunk = self.tls.read(_MAX_RECORD_SIZE)
                 if not chunk:
+                    self.has_ended = True
                     break
                 chunks.append(chunk)
         except ssl.SSLWantReadError:
             pass
         return b"".join(chunks)
 
-    def write(self, plaintext: bytes) -> None:
+    def write(self, plaintext: bytes | memoryview) -> None:
         """Encrypt `plaintext`, send what the socket accepts and queue the rest for `flush`."""
         written_size = self.tls.write(plaintext)
         while written_size < len(plaintext):
@@ -115,7 +128,7 @@ class TlsStream:
         ciphertext = self._outgoing.read()
         if not ciphertext:
             return
-        sent_size = 0 if self._unsent_chunks else self._send_bytes(ciphertext)
+        sent_size = 0 if self.unsent_byte_count else self._send_bytes(ciphertext)
         if sent_size < len(ciphertext):
             self._unsent_chunks.append(memoryview(ciphertext)[sent_size:])
             self.unsent_byte_count += len(ciphertext) - sent_size

@@ -124,6 +124,7 @@ class LineEndpoints:
         call = control.ReadEvents(
             filter=control.ShiftFilter(direction=direction, include_refused=query.include_refused),
             cursor=stamps[services.region_index],
+            limit=query.limit,
         )
         pages = {services.region_index: await self._execute_call(request, call, control.EventPage)}
         batch = events.merge_pages(services.codec, stamps, pages, query.limit)
