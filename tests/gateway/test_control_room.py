@@ -12,10 +12,11 @@ from pathlib import Path
 import pyarrow.parquet
 import pytest
 
-from cerise.client import LimitChange, Shift
+from cerise.client import LimitChange, Shift, SiteAcknowledgement
 from cerise.cluster.local import LocalCluster
 from cerise.errors import AuthorizationError
 from cerise.identity.tokens import TokenRole
+from cerise.protocol.lines import LineStatus
 from tests.gateway.support import (
     TIMEOUT_SECONDS,
     allocate_start,
@@ -40,7 +41,11 @@ def test_limit_is_pending_until_the_reconnected_site_acknowledges(cluster: Local
 
     refusal = run_cerise_json(*set_limit, exit_code=3)["directions"][0]
     assert [each["reserved_kw"] for each in refusal["excess"]] == [300_000] * 2
-    assert run_cerise_json(*set_limit, "--curtail", "--preview")["status"] == "pending"
+    (preview,) = run_cerise_json(*set_limit, "--curtail", "--preview")["directions"]
+    assert (preview["status"], [each["id"] for each in preview["shifts"]]) == (
+        "pending",
+        [newer.id],
+    )
     assert run_cerise_json("line", "show", *line)["lines"][0]["intervals"][0]["limit_kw"] == 400_000
     assert run_cerise_json(*set_limit, "--curtail", "--reason", "storm")["status"] == "pending"
     text = wait_until(
@@ -57,6 +62,39 @@ def test_limit_is_pending_until_the_reconnected_site_acknowledges(cluster: Local
         assert (shift.id, shift.reason, shift.line) == (newer.id, "curtailed", "central-south")
         assert site.get_shift(older.id).status == "accepted"
     assert not run_cerise_json("line", "show", *line)["lines"][0]["pending"]
+
+
+def test_operator_acknowledges_for_its_dead_site_on_the_audit_trail(cluster: LocalCluster) -> None:
+    start = allocate_start()
+    with create_client(cluster, site_index=12) as site:
+        site.request_shift(create_request(start, 150_000))
+    limit = LimitChange(limit_kw=0, start=start, end=start + timedelta(minutes=5), curtail=True)
+    line, acknowledgement = ("north-central", "north"), SiteAcknowledgement(site_index=12)
+    with create_client(cluster, TokenRole.CONTROL, get_owner_index(cluster, 2)) as owner:
+
+        def read_status() -> LineStatus:
+            return owner.list_lines(start, 1, "central").lines[0]
+
+        owner.change_line("central-south", "central", limit)
+        wait_until(lambda: read_status().intervals[0].held_kw == 150_000)
+        assert read_status().intervals[0].booked_kw == 0
+        with pytest.raises(AuthorizationError, match="role=operator"):
+            owner.change_line(*line, acknowledgement)
+        with create_client(cluster, TokenRole.OPERATOR, 1) as rival:
+            assert rival.change_line(*line, acknowledgement).shift_count == 0
+        assert read_status().pending
+
+        run_cerise(
+            "line", "acknowledge", "--cluster", cluster.path, "--site", 12, "--reason", "fire"
+        )
+
+        wait_until(lambda: not read_status().pending)
+        entry = read_status().changes[-1]
+    assert (entry.action, entry.operator, entry.site_index) == ("acknowledge", "op0", 12)
+    assert entry.reason == "fire"
+    assert read_reserved_kw(cluster, start) == 0
+    with create_client(cluster, TokenRole.OPERATOR, 1) as rival:
+        assert "fire" not in repr(rival.list_lines())
 
 
 def test_closure_and_quota_refuse_new_shifts(cluster: LocalCluster) -> None:

@@ -65,6 +65,7 @@ class ScriptedRegion:
         chunks=(),
         directives=(),
         changes=(),
+        hints=(),
     ):
         """Apply one batch, and return the results of its changes."""
         payload = view_bytes(join_records(requests, REQUEST_DTYPE))
@@ -77,6 +78,7 @@ class ScriptedRegion:
             directives,
             changes,
             payload,
+            dict(hints),
         )
         if batch.count_operations() > self.machine.store.free_row_count:
             self._snapshotter.start_snapshot(0, batch.count_operations())
@@ -121,13 +123,14 @@ class ScriptedRegion:
         cell = self.machine.lines.read_cells(direction, interval, interval + 1)[0]
         return int(cell["booked_kw"] + cell["held_kw"])
 
-    def create_chunk(self, receiver):
+    def create_chunk(self, receiver, max_message_count=2**32):
         """Return the next messages that `receiver` lacks."""
         streams = self.machine.streams
         start, end, received_sequence = streams.get_positions(receiver.index)
         first_sequence = max(start, receiver.machine.streams.get_positions(self.index)[2])
         messages, running_hash = b"", 0
         if first_sequence < end and streams.load_messages(receiver.index, first_sequence, self):
+            end = min(end, first_sequence + max_message_count)
             messages, running_hash = streams.read_messages(receiver.index, first_sequence, end)
         epochs = streams.get_epochs(receiver.index)[::-1]
         return Chunk(
@@ -152,9 +155,13 @@ class ScriptedGrid:
             ScriptedRegion(self, index) for index in range(len(self.alliance.topology.regions))
         ]
 
-    def create_request(self, destination, power_kw, start_interval=START_INTERVAL + 2, **options):
+    def create_request(
+        self, destination, power_kw, start_interval=START_INTERVAL + 2, interval_count=1, **options
+    ):
         self.time_ms += 1
-        return create_request(self.time_ms, destination, power_kw, start_interval, **options)
+        return create_request(
+            self.time_ms, destination, power_kw, start_interval, interval_count, **options
+        )
 
     def exchange_messages(self, excluded=()):
         """Deliver messages between all regions but `excluded`, until none is left."""
@@ -169,12 +176,27 @@ class ScriptedGrid:
                     if receiver is not sender:
                         sender.send_to(receiver)
 
+    def log_hints(self, receiver):
+        """Commit the current free capacity of all lines in the log of `receiver`."""
+        hints = {}
+        for region in self.regions:
+            lines = region.machine.lines
+            for direction, free_kw in zip(
+                lines.initial_limits_kw, lines.compute_free_kw(), strict=True
+            ):
+                hints[direction] = free_kw.astype("<i4").tobytes()
+        receiver.commit(hints=hints)
+
+    def decide(self, source, request, kind=Kind.RESERVE):
+        """Return the answer to `request` once every message is delivered."""
+        source.submit(request, kind)
+        self.exchange_messages()
+        return source.get_last_answer(request)
+
     def book_shift(self, source, destination, power_kw, **options):
         """Return the request of a new accepted shift."""
         request = self.create_request(destination.index, power_kw, **options)
-        source.submit(request)
-        self.exchange_messages()
-        assert source.get_last_answer(request)["status"] == Status.ACCEPTED
+        assert self.decide(source, request)["status"] == Status.ACCEPTED
         return request
 
     def count_open_shifts(self):

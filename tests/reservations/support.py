@@ -13,6 +13,7 @@ import numpy as np
 
 from cerise.config.alliance import Alliance, Node, Role
 from cerise.config.reservations import ReservationSettings
+from cerise.config.sharing import SharingSettings
 from cerise.config.topology import Line, Operator, Region, Topology
 from cerise.protocol.codes import SITE_INDEX_BITS, Kind
 from cerise.protocol.records import (
@@ -31,7 +32,9 @@ _id_counter = itertools.count(1)
 _change_ids = map(str, itertools.count())
 
 
-def create_alliance(lines=CHAIN, limit_kw=400_000, replica_count=3, revision=1, **settings):
+def create_alliance(
+    lines=CHAIN, limit_kw=400_000, replica_count=3, revision=1, sharing=None, **settings
+):
     """Return a manifest without keys, with two gateways in each region."""
     region_count = 1 + max(map(max, lines))
     topology = Topology(
@@ -39,6 +42,7 @@ def create_alliance(lines=CHAIN, limit_kw=400_000, replica_count=3, revision=1, 
         tuple(Line(f"line{index}", ends, (limit_kw, limit_kw)) for index, ends in enumerate(lines)),
         (Operator("operator"),),
         reservations=ReservationSettings(**settings),
+        sharing=sharing or SharingSettings(),
     )
     gateways = tuple(
         Node(f"gateway{region}-{index}", Role.GATEWAY, region, index, "", 0, 0, 0, 0)
@@ -49,7 +53,16 @@ def create_alliance(lines=CHAIN, limit_kw=400_000, replica_count=3, revision=1, 
 
 
 def create_request(
-    time_ms, destination, power_kw, start_interval, interval_count=1, operator_index=0, id_low=None
+    time_ms,
+    destination,
+    power_kw,
+    start_interval,
+    interval_count=1,
+    operator_index=0,
+    id_low=None,
+    alternatives=(),
+    replaces=None,
+    **fields,
 ):
     """Return one RESERVE record with a new ID."""
     request = np.zeros(1, REQUEST_DTYPE)
@@ -61,7 +74,11 @@ def create_request(
     request["power_kw"] = power_kw
     request["start_interval"] = start_interval
     request["interval_count"] = interval_count
-    return request
+    request["alternative_count"] = len(alternatives)
+    request["alternative_destinations"][0, : len(alternatives)] = alternatives
+    if replaces is not None:
+        request[["replaced_id_high", "replaced_id_low"]] = replaces[["id_high", "id_low"]]
+    return change_fields(request, **fields)
 
 
 def create_change(change_type, direction=CENTRAL_TO_SOUTH, **fields):

@@ -3,8 +3,16 @@
 import pytest
 
 from cerise.errors import InputError
-from cerise.protocol.codes import INTERVAL_MS, Flag, Kind, Reason, Status
-from cerise.protocol.control import ChangeResult, Excess, SetClosed, SetLimit, SetQuota
+from cerise.protocol.codes import INTERVAL_MS, SITE_INDEX_BITS, Flag, Kind, Reason, Status
+from cerise.protocol.control import (
+    AcknowledgeSite,
+    ChangeResult,
+    Excess,
+    SetClosed,
+    SetLimit,
+    SetQuota,
+)
+from cerise.reservations import validation
 from cerise.reservations.lines import MAX_CHANGE_COUNT
 from cerise.reservations.validation import check_change
 from tests.reservations.scripted import START_INTERVAL, ScriptedGrid
@@ -199,3 +207,15 @@ def test_superseded_changes_make_room_before_retention_ends(grid):
     start = START_INTERVAL + 290
     assert central.submit(grid.create_request(SOUTH, 11, start))["reason"] == Reason.CAPACITY
     grid.book_shift(central, south, 10, start_interval=start)
+
+
+def test_acknowledgements_of_one_operator_do_not_fill_the_audit_trail(grid, monkeypatch):
+    monkeypatch.setattr(validation, "MAX_CHANGE_COUNT", 2)
+    monkeypatch.setattr(validation, "MAX_ACKNOWLEDGEMENT_COUNT", 3)
+    lines = grid.regions[1].machine.lines
+    grid.regions[1].commit(changes=[create_change(AcknowledgeSite, site_key=1) for _ in range(3)])
+
+    check_change(create_change(SetLimit, limit_kw=1), lines)
+    check_change(create_change(AcknowledgeSite, site_key=1 << SITE_INDEX_BITS), lines)
+    with pytest.raises(InputError, match="3 acknowledgements"):
+        check_change(create_change(AcknowledgeSite, site_key=2), lines)

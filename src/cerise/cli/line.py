@@ -1,5 +1,6 @@
 """`cerise line`."""
 
+import asyncio
 import getpass
 import math
 import sys
@@ -20,13 +21,26 @@ from cerise.cli.client_options import (
     window_options,
 )
 from cerise.cli.common import format_table, print_result
-from cerise.client import ClosureChange, LimitChange, LimitConfirmation, QuotaChange
+from cerise.client import (
+    AsyncClient,
+    ClosureChange,
+    LimitChange,
+    LimitConfirmation,
+    QuotaChange,
+    SiteAcknowledgement,
+)
 from cerise.config.units import format_power, parse_power_kw
 from cerise.errors import CeriseError, UnavailableError
 from cerise.identity.principal import TokenRole
 from cerise.protocol.changes import LineChange
 from cerise.protocol.codes import INTERVAL_SECONDS
-from cerise.protocol.lines import LineChangeResult, LineListing, LineStatus, select_directions
+from cerise.protocol.lines import (
+    LineChangeEntry,
+    LineChangeResult,
+    LineListing,
+    LineStatus,
+    select_directions,
+)
 
 _READ_ROLES = (TokenRole.OPERATOR, TokenRole.SITE, TokenRole.VIEWER)
 _MAX_PRINTED_EXCESS_COUNT = 12
@@ -90,6 +104,10 @@ def _format_listing(listing: LineListing) -> str:
     return "\n".join([format_table(header, rows), *hints])
 
 
+def _format_subject(entry: LineChangeEntry) -> str | None:
+    return entry.operator if entry.site_index is None else f"{entry.operator}/{entry.site_index}"
+
+
 def _format_status(status: LineStatus) -> str:
     intervals = [
         (
@@ -113,7 +131,9 @@ def _format_status(status: LineStatus) -> str:
         changes = [
             (
                 format_moment(each.time),
-                " ".join(filter(None, [each.action, each.operator, "(pending)" * each.pending])),
+                " ".join(
+                    filter(None, [each.action, _format_subject(each), "(pending)" * each.pending])
+                ),
                 None if each.power_kw is None else format_power(each.power_kw),
                 format_moment(each.start),
                 format_moment(each.end),
@@ -188,11 +208,14 @@ def show_line(
 
 
 def _change_options(function: Callable[..., None]) -> Callable[..., None]:
+    return _audit_options(click.argument("line")(function))
+
+
+def _audit_options(function: Callable[..., None]) -> Callable[..., None]:
     for decorator in (
         click.option("--preview", is_flag=True, help="Show the result without changing anything."),
         click.option("--reason", default="", help="Why, for the audit trail."),
         click.option("--actor", default=_get_user_name, help="Who. Default: the login name."),
-        click.argument("line"),
         access_options,
     ):
         function = decorator(function)
@@ -224,23 +247,43 @@ def _format_result(result: LineChangeResult) -> str:
     ]
     if (omitted_count := len(result.excess) - _MAX_PRINTED_EXCESS_COUNT) > 0:
         lines.append(f"  and {omitted_count} more intervals")
+    if result.shifts:
+        rows = [
+            (
+                each.id,
+                f"{each.operator}/{each.site_index}",
+                each.source,
+                each.destination,
+                format_power(each.power_kw),
+                format_moment(each.start),
+                format_moment(each.end),
+            )
+            for each in result.shifts
+        ]
+        lines.append(f"Shifts that would be revoked: {result.shift_count}")
+        lines.append(format_table(("ID", "SITE", "FROM", "TO", "POWER", "START", "END"), rows))
     return "\n".join(lines)
 
 
 def _apply_change(access: ClusterAccess, line: str, source: str | None, change: LineChange) -> None:
     directions = select_directions(access.topology, line, source)
 
-    def change_direction(direction: int, preview: bool) -> LineChangeResult:
+    def change_direction(direction: int, **fields: bool) -> LineChangeResult:
         owned = access.topology.get_direction(direction)
         region = access.topology.regions[owned.source].name
         token = access.find_token(TokenRole.CONTROL, owner_index=owned.owner_index)
-        variant = msgspec.structs.replace(change, preview=preview)
+        variant = msgspec.structs.replace(change, **fields)
         return access.run_client(token, lambda client: client.change_line(line, region, variant))
 
     # Two directions are two logs. Previewing both first makes a half-applied change rare.
     results = []
-    if change.preview or len(directions) > 1:
+    curtails = isinstance(change, LimitChange) and change.curtail
+    if change.preview or (len(directions) > 1 and not curtails):
         results = [change_direction(direction, preview=True) for direction in directions]
+    elif len(directions) > 1:
+        for direction in directions:
+            # This only checks for errors, so the owner need not look for the shifts to revoke.
+            change_direction(direction, preview=True, curtail=False)
     if not change.preview and all(result.status != "refused" for result in results):
         results = []
         for direction in directions:
@@ -329,3 +372,63 @@ def confirm_limits(access: ClusterAccess, line: str, source: str, **fields: Any)
         raise UnavailableError(f"region {source} does not have line {line} yet; repeat the command")
     confirmation = LimitConfirmation(recovery_epoch=statuses[0].recovery_epoch, **fields)
     _apply_change(access, line, source, confirmation)
+
+
+async def _preview_acknowledgement(
+    client: AsyncClient, region_index: int, change: SiteAcknowledgement
+) -> list[LineChangeResult]:
+    """Preview `change` on the region's directions. Return the results that cover a shift."""
+    topology, preview = client.alliance.topology, msgspec.structs.replace(change, preview=True)
+    results = [
+        await client.change_line(each.line_name, topology.regions[region_index].name, preview)
+        for each in topology.list_directions()
+        if each.source == region_index
+    ]
+    return [result for result in results if result.shift_count > 0]
+
+
+async def _acknowledge_routes(
+    client: AsyncClient, change: SiteAcknowledgement
+) -> tuple[list[LineChangeResult], dict[str, str]]:
+    """Apply `change` wherever the site has a revoked shift. Also return the regions' outages."""
+    names = [region.name for region in client.alliance.topology.regions]
+    previews = (_preview_acknowledgement(client, index, change) for index in range(len(names)))
+    results, errors = [], {}
+    for name, outcome in zip(
+        names, await asyncio.gather(*previews, return_exceptions=True), strict=True
+    ):
+        if isinstance(outcome, UnavailableError):
+            errors[name] = str(outcome)
+        elif isinstance(outcome, BaseException):
+            raise outcome
+        else:
+            results += [msgspec.structs.replace(each, preview=change.preview) for each in outcome]
+    for result in () if change.preview else results:
+        while (await client.change_line(result.line, result.source, change)).status == "pending":
+            pass
+    return results, errors
+
+
+@command.command("acknowledge")
+@_audit_options
+@click.option("--site", "site_index", type=int, required=True, help="The index of the site.")
+def acknowledge_for_site(access: ClusterAccess, **fields: Any) -> None:
+    """Acknowledge every revocation of a site that cannot do so itself, as its operator.
+
+    This frees the shifts' capacity, so first make sure that the site no longer runs them.
+    """
+    change = SiteAcknowledgement(**fields)
+    token = access.find_token(TokenRole.OPERATOR)
+    results, errors = access.run_client(token, lambda client: _acknowledge_routes(client, change))
+    verb = "would be acknowledged" if change.preview else "acknowledged"
+    lines = [
+        f"{each.line} from {each.source} to {each.destination}: {each.shift_count} {verb}"
+        for each in results
+    ]
+    print_result(
+        {"status": "applied", "directions": results, "unavailable_regions": errors},
+        lambda: "\n".join(lines) or f"No revocation of site {change.site_index} was found.",
+    )
+    if errors:
+        report_unavailable_regions(errors)
+        sys.exit(UnavailableError.exit_code)

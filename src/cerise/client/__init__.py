@@ -3,7 +3,13 @@
 from cerise.client.async_client import AsyncClient
 from cerise.client.blocking import Client
 from cerise.config.alliance import load_alliance
-from cerise.protocol.changes import ClosureChange, LimitChange, LimitConfirmation, QuotaChange
+from cerise.protocol.changes import (
+    ClosureChange,
+    LimitChange,
+    LimitConfirmation,
+    QuotaChange,
+    SiteAcknowledgement,
+)
 from cerise.protocol.shifts import Shift, ShiftRequest, create_shift_id
 
 __all__ = [
@@ -15,6 +21,7 @@ __all__ = [
     "QuotaChange",
     "Shift",
     "ShiftRequest",
+    "SiteAcknowledgement",
     "create_shift_id",
     "load_alliance",
 ]

@@ -9,7 +9,7 @@ from cerise.errors import AuthorizationError, InputError
 from cerise.identity.principal import Principal, TokenRole
 from cerise.protocol.changes import MAX_ACTOR_LENGTH, MAX_CHANGE_ID_LENGTH, MAX_REASON_LENGTH
 from cerise.protocol.codes import SITE_INDEX_BITS
-from cerise.protocol.control import Change, DirectionReport, ShiftFilter
+from cerise.protocol.control import AcknowledgeSite, Change, DirectionReport, ShiftFilter
 
 _ChangeT = TypeVar("_ChangeT", bound=Change)
 
@@ -43,7 +43,16 @@ def _require_ownership(principal: Principal, topology: Topology, direction: int)
 
 def authorize_change(principal: Principal, topology: Topology, change: _ChangeT) -> _ChangeT:
     """Return `change` with the authenticated holder in its `actor`, or raise."""
-    _require_ownership(principal, topology, change.direction)
+    if not isinstance(change, AcknowledgeSite):
+        _require_ownership(principal, topology, change.direction)
+    elif principal.role is TokenRole.OPERATOR:
+        site_index = change.site_key % (1 << SITE_INDEX_BITS)
+        change = replace(change, site_key=principal.operator_index << SITE_INDEX_BITS | site_index)
+    else:
+        raise AuthorizationError(
+            f"a token with role={principal.role} cannot acknowledge for a site; use the token "
+            "with role=operator of the site's operator"
+        )
     for name, text, max_length in (
         ("actor", change.actor, MAX_ACTOR_LENGTH),
         ("reason", change.reason, MAX_REASON_LENGTH),
@@ -97,6 +106,13 @@ def redact_report(
             replace(record, change=replace(record.change, change_id="", actor="", reason=""))
             for record in report.changes
             if record.pending
+        ],
+        acknowledgements=[
+            record
+            for record in report.acknowledgements
+            if principal.role is TokenRole.OPERATOR
+            and isinstance(record.change, AcknowledgeSite)
+            and record.change.site_key >> SITE_INDEX_BITS == operator_index
         ],
         quota_kw_by_operator={
             index: quota_kw

@@ -9,7 +9,7 @@ import msgspec
 from cerise.config.topology import Topology
 from cerise.errors import InputError
 from cerise.protocol import control
-from cerise.protocol.codes import INTERVAL_SECONDS, MAX_POWER_KW
+from cerise.protocol.codes import INTERVAL_SECONDS, MAX_POWER_KW, SITE_INDEX_BITS
 from cerise.protocol.shifts import MAX_INTERVAL, get_unix_seconds
 
 MAX_ACTOR_LENGTH = 128
@@ -68,7 +68,18 @@ class LimitConfirmation(_Change, frozen=True, kw_only=True, tag_field="action", 
     recovery_epoch: Annotated[int, msgspec.Meta(ge=0, le=_MAX_EPOCH)]
 
 
-LineChange = LimitChange | ClosureChange | QuotaChange | LimitConfirmation
+class SiteAcknowledgement(
+    _Change, frozen=True, kw_only=True, tag_field="action", tag="acknowledge"
+):
+    """Declare, with its operator's token, that a site has stopped its revoked shifts on the line.
+
+    It releases those whose route starts with this direction. Repeat it while it is `pending`.
+    """
+
+    site_index: Annotated[int, msgspec.Meta(ge=0, lt=1 << SITE_INDEX_BITS)]
+
+
+LineChange = LimitChange | ClosureChange | QuotaChange | LimitConfirmation | SiteAcknowledgement
 
 
 def convert_to_interval(name: str, moment: datetime | None, *, round_up: bool) -> int | None:
@@ -83,6 +94,12 @@ def encode_change(topology: Topology, direction: int, change: LineChange) -> con
     """Return the call for `change`. A range covers every interval that it touches."""
     fields: dict[str, Any] = {name: getattr(change, name) for name in _Change.__struct_fields__}
     fields["direction"] = direction
+    if isinstance(change, SiteAcknowledgement):
+        if change.site_index >> SITE_INDEX_BITS != 0:
+            raise InputError(
+                f"site_index={change.site_index} is out of range; use 0 to {2**SITE_INDEX_BITS - 1}"
+            )
+        return control.AcknowledgeSite(**fields, site_key=change.site_index)
     if isinstance(change, LimitConfirmation):
         return control.ConfirmLimits(**fields, recovery_epoch=change.recovery_epoch)
     if isinstance(change, QuotaChange):

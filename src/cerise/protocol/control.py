@@ -57,7 +57,17 @@ class ConfirmLimits(Change, frozen=True, kw_only=True):
     recovery_epoch: int
 
 
-LineChange = SetLimit | SetClosed | SetQuota | ConfirmLimits
+class AcknowledgeSite(Change, frozen=True, kw_only=True):
+    """Declare, as its operator, that a site has stopped its revoked shifts on the direction.
+
+    Those whose route starts with the direction are released. Repeat it while it is `pending`.
+    """
+
+    # The gateway replaces the operator's bits by those of the token.
+    site_key: int
+
+
+LineChange = SetLimit | SetClosed | SetQuota | ConfirmLimits | AcknowledgeSite
 
 
 class Excess(msgspec.Struct, frozen=True):
@@ -67,11 +77,27 @@ class Excess(msgspec.Struct, frozen=True):
     reserved_kw: int
 
 
+class Victim(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A shift that a curtailment would revoke."""
+
+    id_high: int
+    id_low: int
+    site_key: int
+    power_kw: int
+    start_interval: int
+    interval_count: int
+    destination: int
+    source: int
+
+
 class ChangeResult(msgspec.Struct, frozen=True):
     """`pending` means that shifts are being revoked; `refused` that `curtail` is needed."""
 
     status: Literal["applied", "pending", "refused"]
     excess: tuple[Excess, ...] = ()
+    # How many shifts a previewed curtailment would revoke, or an acknowledgement covers.
+    shift_count: int = 0
+    victims: tuple[Victim, ...] = ()
 
 
 class ChangeRecord(msgspec.Struct, frozen=True):
@@ -108,6 +134,8 @@ class DirectionReport(msgspec.Struct, frozen=True):
     # The direction takes no new shifts until a ConfirmLimits names `recovery_epoch`.
     unconfirmed: bool = False
     recovery_epoch: int = 0
+    # Apart from `changes`, in which release 0.1.0 refuses an AcknowledgeSite.
+    acknowledgements: list[ChangeRecord] = []
 
 
 class LineReport(msgspec.Struct, frozen=True):

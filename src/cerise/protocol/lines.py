@@ -9,7 +9,7 @@ from cerise.config.topology import Topology
 from cerise.errors import InputError
 from cerise.protocol import control
 from cerise.protocol.codes import SITE_INDEX_BITS, STAMP_COUNTER_BITS
-from cerise.protocol.shifts import get_interval_start
+from cerise.protocol.shifts import format_shift_id, get_interval_start
 
 
 class LineInterval(msgspec.Struct, frozen=True, gc=False):
@@ -32,7 +32,7 @@ class LineChangeEntry(msgspec.Struct, frozen=True, kw_only=True):
     """A change in the audit trail. Only the line's owner sees `actor` and `reason`."""
 
     time: datetime
-    action: Literal["set-limit", "close", "open", "set-quota", "confirm"]
+    action: Literal["set-limit", "close", "open", "set-quota", "confirm", "acknowledge"]
     actor: str
     reason: str
     pending: bool
@@ -40,6 +40,7 @@ class LineChangeEntry(msgspec.Struct, frozen=True, kw_only=True):
     operator: str | None = None
     start: datetime | None = None
     end: datetime | None = None
+    site_index: int | None = None
 
 
 class LineStatus(msgspec.Struct, frozen=True, kw_only=True):
@@ -77,6 +78,19 @@ class ExcessInterval(msgspec.Struct, frozen=True):
     reserved_kw: int
 
 
+class CurtailedShift(msgspec.Struct, frozen=True, gc=False):
+    """A shift that a lower limit would revoke."""
+
+    id: str
+    operator: str
+    site_index: int
+    source: str
+    destination: str
+    power_kw: int
+    start: datetime
+    end: datetime
+
+
 class LineChangeResult(msgspec.Struct, frozen=True):
     """`pending` means that shifts are being revoked, and `refused` that curtailment is needed."""
 
@@ -86,6 +100,10 @@ class LineChangeResult(msgspec.Struct, frozen=True):
     status: Literal["applied", "pending", "refused"]
     preview: bool
     excess: list[ExcessInterval]
+    # How many shifts a previewed curtailment would revoke, or an acknowledgement covers.
+    shift_count: int = 0
+    # The newest 10,000 of those that would be revoked.
+    shifts: list[CurtailedShift] = []
 
 
 def get_stamp_time(stamp: int) -> datetime:
@@ -149,7 +167,26 @@ def describe_result(
         for each in result.excess
     ]
     names = get_direction_names(topology, change.direction)
-    return LineChangeResult(*names, result.status, change.preview, excess)
+    shifts = [_describe_victim(topology, victim) for victim in result.victims]
+    return LineChangeResult(
+        *names, result.status, change.preview, excess, result.shift_count, shifts
+    )
+
+
+def _describe_victim(topology: Topology, victim: control.Victim) -> CurtailedShift:
+    source, destination = (
+        topology.regions[index].name if index < len(topology.regions) else f"region{index}"
+        for index in (victim.source, victim.destination)
+    )
+    return CurtailedShift(
+        format_shift_id(victim.id_high, victim.id_low),
+        *split_site_key(topology, victim.site_key),
+        source,
+        destination,
+        victim.power_kw,
+        get_interval_start(victim.start_interval),
+        get_interval_start(victim.start_interval + victim.interval_count),
+    )
 
 
 def _describe_direction(
@@ -169,6 +206,7 @@ def _describe_direction(
         for interval, (limit_kw, booked_kw, held_kw, closed) in enumerate(columns, start_interval)
     ]
     line, source, destination = get_direction_names(topology, report.direction)
+    records = sorted(report.changes + report.acknowledgements, key=lambda record: record.stamp)
     return LineStatus(
         line=line,
         source=source,
@@ -186,7 +224,7 @@ def _describe_direction(
             "{}/{}".format(*split_site_key(topology, key))
             for key in report.unacknowledged_site_keys
         ],
-        changes=[_describe_change(topology, record) for record in report.changes],
+        changes=[_describe_change(topology, record) for record in records],
     )
 
 
@@ -201,6 +239,11 @@ def _describe_change(topology: Topology, record: control.ChangeRecord) -> LineCh
     )
     if isinstance(change, control.ConfirmLimits):
         return msgspec.structs.replace(entry, action="confirm")
+    if isinstance(change, control.AcknowledgeSite):
+        operator, site_index = split_site_key(topology, change.site_key)
+        return msgspec.structs.replace(
+            entry, action="acknowledge", operator=operator, site_index=site_index
+        )
     if isinstance(change, control.SetQuota):
         operator = get_operator_name(topology, change.operator_index)
         return msgspec.structs.replace(entry, power_kw=change.quota_kw, operator=operator)

@@ -1,21 +1,14 @@
 """Serves the calls of `cerise.protocol.control` on one replica."""
 
-import msgspec
-
 from cerise.errors import InputError, UnavailableError
 from cerise.protocol import control
-from cerise.protocol.codes import HORIZON_INTERVAL_COUNT
-from cerise.reservations.kernels.layout import CLOSED_BIT, NO_QUOTA_KW, PAST_INTERVAL_COUNT
 from cerise.reservations.leader.leader import Leader
-from cerise.reservations.lines import FUTURE_INTERVAL_COUNT
-from cerise.reservations.queries.curtailed_sites import CurtailedSites
+from cerise.reservations.line_service import report_lines, serve_change
 from cerise.reservations.queries.jobs import Query, create_job
 from cerise.reservations.queries.scheduler import Caller, Reply
 from cerise.reservations.replica import Replica
 from cerise.reservations.state_machine import StateMachine
-from cerise.reservations.validation import check_change, check_range
-
-_REPORTED_CHANGE_COUNT = 100
+from cerise.reservations.validation import check_change
 
 
 def handle_call(replica: Replica, call: control.ControlCall, reply: Reply) -> None:
@@ -75,9 +68,8 @@ def get_status(replica: Replica) -> control.ReplicaStatus:
 def _serve_call(
     machine: StateMachine, leader: Leader, call: control.ControlCall, reply: Reply
 ) -> None:
-    stamp = machine.get_register("stamp")
     if isinstance(call, control.ListLines):
-        reply(_report_lines(machine, leader.curtailed_sites, call))
+        reply(report_lines(machine, leader.curtailed_sites, call))
     elif isinstance(call, Query):
         _check_rebuilt(machine, "call" if isinstance(call, control.ReadEvents) else "export")
         leader.queries.add_query(
@@ -87,11 +79,7 @@ def _serve_call(
         check_change(call, machine.lines)
         # A limit would be reported as in force although bookings yet to be restored exceed it.
         _check_rebuilt(machine, "change")
-        if call.preview:
-            reply(machine.lines.evaluate_change(call, stamp))
-        else:
-            lost = UnavailableError("the leader changed; repeat the call with the same change_id")
-            leader.submit_change(call, lambda result: reply(result or lost))
+        serve_change(machine, leader, call, reply)
 
 
 def _check_rebuilt(machine: StateMachine, action: str) -> None:
@@ -105,50 +93,3 @@ def _identify_caller(shift_filter: control.ShiftFilter) -> Caller:
     """The gateway has narrowed the filter to the caller's own shifts, or checked its line."""
     direction = shift_filter.direction if shift_filter.operator_index is None else None
     return Caller((shift_filter.operator_index, direction), shift_filter.site_key)
-
-
-def _report_lines(
-    machine: StateMachine, sites: CurtailedSites, call: control.ListLines
-) -> control.LineReport:
-    current = machine.lines.current_interval
-    start = current if call.start_interval is None else call.start_interval
-    last = current + FUTURE_INTERVAL_COUNT
-    check_range(
-        "start_interval", start, current - PAST_INTERVAL_COUNT, current + HORIZON_INTERVAL_COUNT
-    )
-    check_range("interval_count", call.interval_count, 1, last - start)
-    directions = [
-        _report_direction(machine, sites, direction, start, start + call.interval_count)
-        for direction in machine.lines.initial_limits_kw
-    ]
-    return control.LineReport(machine.get_register("log_time_ms"), start, directions)
-
-
-def _report_direction(
-    machine: StateMachine, sites: CurtailedSites, direction: int, start: int, end: int
-) -> control.DirectionReport:
-    lines = machine.lines
-    cells = lines.read_cells(direction, start, end)
-    owned_index = lines.ledger.owned_indexes[direction]
-    records = [record for record in lines.records.values() if record.change.direction == direction]
-    site_keys = []
-    if lines.ledger.cells["curtailing_kw"][owned_index].any():
-        site_keys = sites.list_site_keys(direction)
-    quotas = enumerate(lines.ledger.quota_kw[owned_index].tolist())
-    return control.DirectionReport(
-        direction=direction,
-        limit_kw=cells["limit_kw"].tolist(),
-        booked_kw=cells["booked_kw"].tolist(),
-        held_kw=cells["held_kw"].tolist(),
-        closed=(cells["closed"] & CLOSED_BIT != 0).tolist(),
-        quota_kw_by_operator={
-            operator: quota for operator, quota in quotas if quota != NO_QUOTA_KW
-        },
-        changes=[
-            msgspec.structs.replace(record, pending=bool(lines.find_excess(record)))
-            for record in records[-_REPORTED_CHANGE_COUNT:]
-        ],
-        unacknowledged_site_keys=site_keys,
-        unconfirmed=lines.is_unconfirmed(direction),
-        recovery_epoch=lines.get_recovery_epoch(),
-    )

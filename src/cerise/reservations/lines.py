@@ -6,8 +6,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cerise.config.topology import MAX_OPERATOR_COUNT
-from cerise.protocol.codes import INTERVAL_MS, NO_DIRECTION, STAMP_COUNTER_BITS
+from cerise.protocol.codes import (
+    HORIZON_INTERVAL_COUNT,
+    INTERVAL_MS,
+    NO_DIRECTION,
+    STAMP_COUNTER_BITS,
+)
 from cerise.protocol.control import (
+    AcknowledgeSite,
     ChangeRecord,
     ChangeResult,
     ConfirmLimits,
@@ -44,6 +50,8 @@ def _get_range(record: ChangeRecord) -> tuple[int, int]:
     """Return the intervals that a change covers. It never covers those that passed before it."""
     change = record.change
     first_interval = (record.stamp >> STAMP_COUNTER_BITS) // INTERVAL_MS
+    if isinstance(change, AcknowledgeSite):
+        return first_interval, first_interval + 1 + HORIZON_INTERVAL_COUNT
     if isinstance(change, SetQuota | ConfirmLimits):
         return first_interval, _UNBOUNDED_INTERVAL
     return max(
@@ -138,10 +146,15 @@ class OwnedLines:
         free_kw = cells["limit_kw"] - cells["booked_kw"] - cells["held_kw"]
         return np.where(cells["closed"], 0, free_kw.clip(0))
 
-    def compute_excess_kw(self, direction: int) -> NDArray[np.int64]:
+    def compute_excess_kw(
+        self, direction: int, previewed: ChangeRecord | None = None
+    ) -> NDArray[np.int64]:
         """Return what has yet to be selected for revocation, from the current interval on."""
-        start = self.current_interval
-        cells = self.read_cells(direction, start, start + FUTURE_INTERVAL_COUNT)
+        first = self.current_interval
+        cells = self.read_cells(direction, first, first + FUTURE_INTERVAL_COUNT)
+        if previewed is not None and isinstance(previewed.change, SetLimit):
+            start, end = (max(interval - first, 0) for interval in _get_range(previewed))
+            cells["limit_kw"][start:end] = previewed.change.limit_kw
         reserved_kw: NDArray[np.int64] = cells["booked_kw"] + cells["held_kw"]
         return reserved_kw - cells["curtailing_kw"] - cells["limit_kw"]  # type: ignore[no-any-return]
 
@@ -189,6 +202,8 @@ class OwnedLines:
 
     def _write_change(self, record: ChangeRecord) -> None:
         change = record.change
+        if isinstance(change, AcknowledgeSite):
+            return
         owned_index = self.ledger.owned_indexes[change.direction]
         if isinstance(change, SetQuota):
             quota_kw = NO_QUOTA_KW if change.quota_kw is None else change.quota_kw

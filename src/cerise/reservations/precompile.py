@@ -22,6 +22,7 @@ from cerise.reservations.kernels.source_times import move_times_to_stamps
 from cerise.reservations.records import (
     KEY_DTYPE,
     MESSAGE_DTYPE,
+    VICTIM_DTYPE,
 )
 from cerise.reservations.state_machine import StateMachine
 from cerise.reservations.store.view import select_rows, sort_current_rows
@@ -42,7 +43,8 @@ def load_kernels() -> None:
     move_times_to_stamps(rows)
     planning.add_route_hints(machine.routing.routes, np.empty((0, 0), np.int32), keys)
     planning.retain_pending(machine.store.table, 0, np.empty(0, KEY_DTYPE))
-    planning.select_victims(rows, 0, np.empty(0, np.int64))
+    for mark_victims in (planning.select_victims, planning.spare_victims):
+        mark_victims(np.empty(0, VICTIM_DTYPE), 0, np.empty(0, np.int64))
     resend_totals(machine.arrays, 0, view_records(b"", MESSAGE_DTYPE))
 
 

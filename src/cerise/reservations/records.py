@@ -25,6 +25,9 @@ MAX_PUBLIC_REVISION = 255
 # 20 bytes, with which every other record starts. With a source region, they identify a shift.
 KEY_DTYPE = np.dtype(KEY_FIELDS)
 
+# 33 bytes: a shift that curtailment considers.
+VICTIM_DTYPE = np.dtype([*BOOKING_FIELDS, ("source", "u1")])
+
 # 144 bytes: a stored shift. `kind`, `tag` and `gateway_index` are those of the request that waits.
 ROW_DTYPE = np.dtype(
     [

@@ -2,8 +2,8 @@
 
 from cerise.config.topology import MAX_OPERATOR_COUNT
 from cerise.errors import InputError
-from cerise.protocol.codes import MAX_POWER_KW, NO_DIRECTION
-from cerise.protocol.control import ConfirmLimits, LineChange, SetLimit, SetQuota
+from cerise.protocol.codes import MAX_POWER_KW, NO_DIRECTION, SITE_INDEX_BITS
+from cerise.protocol.control import AcknowledgeSite, ConfirmLimits, LineChange, SetLimit, SetQuota
 from cerise.reservations.batch import StreamFrame
 from cerise.reservations.kernels.layout import RING_LENGTH
 from cerise.reservations.lines import MAX_CHANGE_COUNT, OwnedLines
@@ -14,6 +14,7 @@ from cerise.reservations.state_machine import StateMachine
 from cerise.transport import ProtocolError
 
 MAX_TEXT_LENGTH = 500
+MAX_ACKNOWLEDGEMENT_COUNT = 2000
 _MAX_CHUNK_BYTE_COUNT = 2**13 * MESSAGE_DTYPE.itemsize
 _MAX_INTERVAL = 2**32 - 1
 
@@ -61,9 +62,23 @@ def check_change(change: LineChange, lines: OwnedLines) -> None:
         if known.change != change and not change.preview:
             raise InputError(f"change_id={change.change_id!r} names another change; use a new ID")
         return
+    # Each operator's acknowledgements have their own bound, so that they block no other change.
+    operator_indexes = [
+        record.change.site_key >> SITE_INDEX_BITS
+        for record in lines.records.values()
+        if isinstance(record.change, AcknowledgeSite)
+    ]
+    if isinstance(change, AcknowledgeSite):
+        check_range("site_key", change.site_key, 0, (MAX_OPERATOR_COUNT << SITE_INDEX_BITS) - 1)
+        if operator_indexes.count(change.site_key >> SITE_INDEX_BITS) >= MAX_ACKNOWLEDGEMENT_COUNT:
+            raise InputError(
+                f"the region holds {MAX_ACKNOWLEDGEMENT_COUNT} acknowledgements of this operator; "
+                "acknowledge with the site's token"
+            )
+        return
     # A full audit trail must not keep a direction unconfirmed.
     is_awaited = isinstance(change, ConfirmLimits) and lines.is_unconfirmed(change.direction)
-    if len(lines.records) >= MAX_CHANGE_COUNT and not is_awaited:
+    if len(lines.records) - len(operator_indexes) >= MAX_CHANGE_COUNT and not is_awaited:
         raise InputError(
             f"the region holds {MAX_CHANGE_COUNT} line changes; repeat the change once some "
             "have decided no interval for a day"

@@ -36,6 +36,8 @@ def apply_directives(state: State, kind: int, region: int, keys: Records) -> Non
     for key in keys:
         if kind == Kind.TIME_OUT:
             _time_out(state, key)
+        elif kind == Kind.ACKNOWLEDGE_REVOCATION:
+            _acknowledge(state, key)
         elif kind == Kind.CURTAIL:
             _curtail(state, region, key)
         elif kind == Kind.RESEND_AS_SOURCE:
@@ -61,6 +63,13 @@ def _time_out(state: State, key: Record) -> None:
         refuse_shift(state, shift, Reason.TIMEOUT.value)
     elif is_unacknowledged(shift) and get_end_interval(shift) <= registers.current_interval:
         complete_revocation(state, shift)
+
+
+@compile_subroutine
+def _acknowledge(state: State, key: Record) -> None:
+    row_index = load_row(state, key, state.registers[0].region)
+    if row_index >= 0 and is_unacknowledged(state.table.rows[row_index]):
+        complete_revocation(state, state.table.rows[row_index])
 
 
 @compile_subroutine

@@ -56,21 +56,39 @@ def retain_pending(table: Table, region: int, keys: Records) -> int:
     return count
 
 
+@compile_subroutine
+def _slice_window(shift: Record, first_interval: int) -> slice:
+    start = max(np.int64(shift.start_interval) - first_interval, 0)
+    return slice(start, max(get_end_interval(shift) - first_interval, 0))
+
+
 @compile_kernel
 def select_victims(
     candidates: Records, first_interval: int, excess_kw: NDArray[np.int64]
 ) -> NDArray[np.bool_]:
     """Mark, in order, each candidate that reduces `excess_kw`, and subtract its power from it."""
     is_selected = np.zeros(len(candidates), np.bool_)
-    for index in range(len(candidates)):
-        shift = candidates[index]
-        start = max(np.int64(shift.start_interval) - first_interval, 0)
-        end = max(get_end_interval(shift) - first_interval, 0)
+    for index, shift in enumerate(candidates):
+        overlap_kw = excess_kw[_slice_window(shift, first_interval)]
         # With `np.any`, loading this kernel would import SciPy's BLAS.
-        overlap_kw = excess_kw[start:end]
         for value_kw in overlap_kw:
             is_selected[index] |= value_kw > 0
-        if is_selected[index]:
-            for offset in range(len(overlap_kw)):
-                overlap_kw[offset] -= shift.power_kw
+        for offset in range(len(overlap_kw) if is_selected[index] else 0):
+            overlap_kw[offset] -= shift.power_kw
     return is_selected
+
+
+@compile_kernel
+def spare_victims(
+    victims: Records, first_interval: int, excess_kw: NDArray[np.int64]
+) -> NDArray[np.bool_]:
+    """Mark, in reverse order, each victim that fits after all, and add it back to `excess_kw`."""
+    is_spared = np.ones(len(victims), np.bool_)
+    for index in range(len(victims) - 1, -1, -1):
+        shift = victims[index]
+        overlap_kw = excess_kw[_slice_window(shift, first_interval)]
+        for value_kw in overlap_kw:
+            is_spared[index] &= value_kw + shift.power_kw <= 0
+        for offset in range(len(overlap_kw) if is_spared[index] else 0):
+            overlap_kw[offset] += shift.power_kw
+    return is_spared

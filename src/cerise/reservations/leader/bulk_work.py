@@ -5,12 +5,10 @@ They are released a few hundred at a time, so that prepares never queue behind t
 
 from collections import deque
 from collections.abc import Callable
-from dataclasses import replace
 
 import numpy as np
-from numpy.typing import NDArray
 
-from cerise.protocol.codes import HORIZON_INTERVAL_COUNT, INTERVAL_MS, Flag, Kind, Status
+from cerise.protocol.codes import Kind
 from cerise.protocol.records import (
     Records,
     copy_prefixes,
@@ -18,24 +16,18 @@ from cerise.protocol.records import (
 )
 from cerise.reservations.batch import Directive
 from cerise.reservations.host import Host
-from cerise.reservations.kernels.planning import select_victims
-from cerise.reservations.kernels.scanning import MAX_INTEGER, REFUSED_MASK, Selection
-from cerise.reservations.kernels.source_times import move_times_to_stamps
+from cerise.reservations.kernels.scanning import REFUSED_MASK, Selection
+from cerise.reservations.leader.curtailment import create_victim_scan
 from cerise.reservations.records import (
     KEY_DTYPE,
     TOTAL_MESSAGE_DTYPE,
-    join_rows,
 )
 from cerise.reservations.state_machine import StateMachine
 from cerise.reservations.store.sealed_file import MIN_KEY, Key, run_file_job
 from cerise.reservations.store.totals import convert_totals, resolve_imports
-from cerise.reservations.store.view import StoreView
 
 _KEYS_PER_DIRECTIVE = 512
-_MAX_CANDIDATE_COUNT = 200_000
 _RESCAN_SECONDS = 0.1
-# A curtailment first reads the IDs of this last span of time, and doubles it for each older one.
-_FIRST_SCAN_SPAN_MS = 2000
 
 
 def create_directives(
@@ -48,40 +40,13 @@ def create_directives(
     ]
 
 
-def _find_newest_candidates(view: StoreView) -> Records:
-    """Return the holding shifts of `view` that are not being revoked: undecided, then newest."""
-    candidates = join_rows([])
-    for rows in view.iterate_pages():
-        move_times_to_stamps(rows)
-        is_holding = np.isin(rows["status"], (Status.PENDING, Status.ACCEPTED))
-        candidates = join_rows(
-            [candidates, rows[is_holding & (rows["flags"] & Flag.CURTAILING.value == 0)]]
-        )
-        # Subtracting wraps the 0 of an undecided shift around to the highest value.
-        order = np.argsort(candidates["decided_stamp"] - np.uint64(1))[::-1]
-        candidates = candidates.take(order[:_MAX_CANDIDATE_COUNT])
-    return candidates
-
-
-def _plan_curtailment(
-    view: StoreView, log_time_ms: int, window_ms: int, excess_kw: NDArray[np.int64]
-) -> list[Directive]:
-    """Select shifts until no excess is left, reading ever older IDs only as far as necessary."""
-    oldest_ms = log_time_ms - (HORIZON_INTERVAL_COUNT + 2) * INTERVAL_MS - 2 * window_ms
-    end_ms, span_ms = MAX_INTEGER, _FIRST_SCAN_SPAN_MS
+def _plan_curtailment(scans: list[Callable[[], Records]]) -> list[Directive]:
     directives = []
-    while end_ms > max(oldest_ms, 0) and np.any(excess_kw > 0):
-        start_ms = max(min(end_ms, log_time_ms) - span_ms, 0)
-        selection = view.selection._replace(min_id_time_ms=start_ms, max_id_time_ms=end_ms)
-        candidates = _find_newest_candidates(replace(view, selection=selection))
-        victims = candidates[select_victims(candidates, log_time_ms // INTERVAL_MS, excess_kw)]
+    for scan in scans:
+        victims = scan()
         for source in np.unique(victims["source"]).tolist():
-            directives += create_directives(
-                Kind.CURTAIL, source, victims[victims["source"] == source]
-            )
-        if len(candidates) == _MAX_CANDIDATE_COUNT:
-            break
-        end_ms, span_ms = start_ms, 2 * span_ms
+            keys = victims.compress(victims["source"] == source)
+            directives += create_directives(Kind.CURTAIL, source, keys)
     return directives
 
 
@@ -121,28 +86,13 @@ class BulkWork:
         machine = self._machine
         if machine.get_register("rebuilding_mask") != 0:
             return
-        plans = []
+        scans = []
         for direction in machine.lines.initial_limits_kw:
             excess_kw = machine.lines.compute_excess_kw(direction)
-            intervals = machine.lines.current_interval + np.flatnonzero(excess_kw > 0)
-            if len(intervals) > 0:
-                selection = machine.select_retained()._replace(
-                    direction=direction,
-                    start_interval=int(intervals[0]),
-                    end_interval=int(intervals[-1]) + 1,
-                    status_mask=~REFUSED_MASK,
-                )
-                plans.append((machine.store.create_view(selection), excess_kw))
-        log_time_ms = machine.get_register("log_time_ms")
-        window_ms = 1000 * machine.configuration.admission_window_seconds
-        if plans:
-            self._start_scan(
-                lambda: [
-                    directive
-                    for view, excess_kw in plans
-                    for directive in _plan_curtailment(view, log_time_ms, window_ms, excess_kw)
-                ]
-            )
+            if scan := create_victim_scan(machine, direction, excess_kw):
+                scans.append(scan)
+        if scans:
+            self._start_scan(lambda: _plan_curtailment(scans))
 
     def _start_resend(self) -> bool:
         """Scan the next page for a peer that awaits this region's records, if one does."""

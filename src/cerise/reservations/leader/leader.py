@@ -1,7 +1,7 @@
 """Turns requests, stream messages and timers into log entries, and delivers their results."""
 
 from collections import deque
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from operator import attrgetter
 
 import numpy as np
@@ -132,7 +132,14 @@ class Leader:
             self._intake.add_requests(gateway_index, payload, now)
             self._raft.request_proposal()
 
-    def submit_change(self, change: LineChange, callback: ChangeCallback) -> None:
+    def submit_change(
+        self, change: LineChange, callback: ChangeCallback, directives: Sequence[Directive] = ()
+    ) -> None:
+        """Commit `change` and `directives` in one entry."""
+        if not self._raft.is_leader or self._raft.term != self.term:
+            callback(None)
+            return
+        self._directives += directives
         self._changes.append(change)
         self._change_callbacks.append(callback)
         self._raft.request_proposal()

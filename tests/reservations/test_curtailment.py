@@ -1,0 +1,59 @@
+"""Which shifts a lower limit revokes."""
+
+import random
+from collections import Counter
+
+import pytest
+
+from cerise.protocol.codes import Status
+from cerise.protocol.control import SetLimit
+from cerise.reservations.leader import curtailment
+from tests.reservations.scripted import START_INTERVAL, ScriptedGrid
+from tests.reservations.support import create_change
+
+
+def curtail_line(region, limit_kw):
+    region.commit(changes=[create_change(SetLimit, limit_kw=limit_kw, curtail=True)])
+    region.run_bulk_work()
+
+
+@pytest.mark.parametrize("gap_ms", [0, 50_000])
+def test_newer_shifts_stay_if_they_fit_once_an_older_one_is_revoked(gap_ms):
+    grid = ScriptedGrid(limit_kw=1_200_000)
+    _, central, south = grid.regions
+    shifts = []
+    for power_kw in (1_100_000, 30_000, 30_000, 30_000):
+        shifts.append(grid.book_shift(central, south, power_kw))
+        grid.time_ms += gap_ms
+
+    curtail_line(central, 1_000_000)
+
+    assert list(map(central.get_status, shifts)) == [Status.REVOKED] + [Status.ACCEPTED] * 3
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_remaining_shifts_fit_and_no_revoked_one_would(seed, monkeypatch):
+    monkeypatch.setattr(curtailment, "_MAX_SPAN_ROW_COUNT", 5)
+    generator, grid = random.Random(seed), ScriptedGrid()
+    _, central, south = grid.regions
+    shifts = []
+    for _ in range(30):
+        start, count = START_INTERVAL + generator.randint(3, 8), generator.randint(1, 4)
+        power_kw = generator.choice([1, 7, 30, 200])
+        request = grid.book_shift(
+            central, south, power_kw, start_interval=start, interval_count=count
+        )
+        shifts.append((request, dict.fromkeys(range(start, start + count), power_kw)))
+        grid.time_ms += generator.choice([0, 0, 500, 20_000])
+    limit_kw = generator.randrange(200)
+
+    curtail_line(central, limit_kw)
+
+    kept_kw, revoked = Counter(), []
+    for request, load_kw in shifts:
+        if central.get_status(request) == Status.ACCEPTED:
+            kept_kw.update(load_kw)
+        else:
+            revoked.append(Counter(load_kw))
+    assert revoked and max(kept_kw.values()) <= limit_kw
+    assert all(max((kept_kw + load_kw).values()) > limit_kw for load_kw in revoked)
