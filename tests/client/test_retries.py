@@ -30,6 +30,7 @@ ACCEPTED = {"status": Status.ACCEPTED, "reason": 0}
 UNKNOWN = {"status": Status.UNKNOWN, "reason": 0}
 OVERLOADED = {"reason": Reason.OVERLOADED}
 REVOKED = {"status": Status.REVOKED, "reason": Reason.CURTAILED, "flags": Flag.UNACKNOWLEDGED}
+REPLACED = REVOKED | {"reason": Reason.REPLACED}
 
 
 @pytest.fixture(scope="module")
@@ -69,6 +70,15 @@ class ScriptedConnection:
             self._stream.write(encode_frame(SiteFrame.GOAWAY))
             answer = encode_frame(SiteFrame.ANSWERS, self._create_answer(request, ACCEPTED))
             asyncio.get_running_loop().call_later(0.3, self._stream.write, answer)
+        elif step == "accept late":
+            answer = encode_frame(SiteFrame.ANSWERS, self._create_answer(request, ACCEPTED))
+            asyncio.get_running_loop().call_later(0.3, self._stream.write, answer)
+        elif step in ("replace and accept", "replace and time out"):
+            revocation = self._create_answer(request[48:] + request[16:32], REPLACED)
+            self._stream.write(encode_frame(SiteFrame.REVOCATIONS, revocation))
+            answer = self._create_answer(request[:32], ACCEPTED if "accept" in step else UNKNOWN)
+            frames = encode_frame(SiteFrame.ANSWERS, answer)
+            asyncio.get_running_loop().call_later(0.3, self._stream.write, frames)
         elif step == "accept and revoke":
             self._stream.write(
                 encode_frame(SiteFrame.REVOCATIONS, self._create_answer(request, REVOKED) * 2)
@@ -208,9 +218,64 @@ def test_revocation_is_acknowledged_only_after_the_callback_succeeds(cluster: Lo
     assert calls == [shift.id] * 2
 
 
+def test_cancellation_wins_over_a_later_acceptance(cluster: LocalCluster) -> None:
+    async def use(client: AsyncClient, received: list[bytes]) -> list[Shift]:
+        request = create_request()
+        reservation = asyncio.create_task(client.request_shift(request))
+        while not received:
+            await asyncio.sleep(0.01)
+        return [await client.cancel_shift(request.id, "north"), await reservation]
+
+    shifts = run_script(cluster, ["accept late", {"status": Status.CANCELLED}], use)
+
+    assert [shift.status for shift in shifts] == ["cancelled"] * 2
+
+
+@pytest.mark.parametrize("step", ["replace and accept", "replace and time out"])
+def test_replaced_shift_is_acknowledged_only_once_the_site_knows(
+    cluster: LocalCluster, step: str
+) -> None:
+    replaced_id, callback_ids = create_request().id, []
+
+    async def use(client: AsyncClient, received: list[bytes]) -> Shift:
+        await client.request_shift(create_request())
+        client.timeout_seconds = 0.1
+        shift = await client.request_shift(
+            msgspec.structs.replace(create_request(), replaces=replaced_id)
+        )
+        assert len(received) == 2
+        while len(received) < 3:
+            await asyncio.sleep(0.01)
+        assert received[2][:16] == received[1][48:]
+        assert wire.REQUEST_RECORD.unpack(received[2])[6] == Kind.ACKNOWLEDGE_REVOCATION
+        return shift
+
+    shift = run_script(
+        cluster,
+        [ACCEPTED, step, REPLACED],
+        use,
+        on_revocation=lambda each: callback_ids.append(each.id),
+    )
+
+    assert (shift.status, callback_ids) == (
+        ("accepted", []) if "accept" in step else ("unknown", [replaced_id])
+    )
+
+
 @pytest.mark.parametrize(
     "fields",
-    [{"power_kw": 0}, {"power_kw": 1.5}, {"start": datetime(2030, 1, 1)}, {"destination": "mars"}],
+    [
+        {"power_kw": 0},
+        {"power_kw": 1.5},
+        {"start": datetime(2030, 1, 1)},
+        {"destination": "mars"},
+        {"destination": []},
+        {"destination": ["south", "south"]},
+        {"min_power_kw": 2},
+        {"min_power_kw": 0},
+        {"latest_start": datetime(2020, 1, 1, tzinfo=UTC)},
+        {"replaces": "0" * 32},
+    ],
 )
 def test_malformed_request_fails_before_its_batch_is_sent(
     cluster: LocalCluster, fields: dict[str, Any]

@@ -76,7 +76,7 @@ def test_relative_start_is_unchanged_by_a_retry_in_the_next_interval(
         patch.setattr(time, "time_ns", lambda: (interval_start + 299) * 10**9)
         shift = NewShift(**create_body(start=start))
 
-    assert shift.compute_start_seconds() == interval_start + expected_start
+    assert shift.parse_time(shift.start) == interval_start + expected_start
 
 
 def test_batch_keeps_its_order_and_a_malformed_one_books_nothing(cluster: LocalCluster) -> None:

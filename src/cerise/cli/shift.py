@@ -13,10 +13,11 @@ from cerise.cli.client_options import (
     format_moment,
     parse_moment,
     parse_window,
+    report_unavailable_regions,
     window_options,
 )
-from cerise.cli.common import format_option, print_result
-from cerise.client import Shift, ShiftRequest, create_shift_id
+from cerise.cli.common import format_option, format_table, print_result
+from cerise.client import AsyncClient, Shift, ShiftRequest, create_shift_id
 from cerise.config.units import format_power, parse_power_kw
 from cerise.errors import InputError, UnavailableError
 from cerise.identity.principal import TokenRole
@@ -29,7 +30,7 @@ _source_option = click.option(
 
 @click.group("shift")
 def command() -> None:
-    """Request, look up, cancel and export load shifts.
+    """Request, list, look up, cancel and export load shifts.
 
     Exit codes: 0 done, 2 invalid or not found, 3 refused, 4 no final answer, 5 unauthorized.
     """
@@ -49,8 +50,12 @@ def format_shift(shift: Shift) -> str:
     return "\n".join(f"{name:<7} {text}" for name, text in fields.items() if text)
 
 
-def _print_and_exit(shift: Shift, successful_statuses: Collection[str]) -> None:
+def _print_shift(shift: Shift) -> Shift:
     print_result(shift, lambda: format_shift(shift))
+    return shift
+
+
+def _exit_for_status(shift: Shift, successful_statuses: Collection[str]) -> None:
     if shift.status in successful_statuses:
         return
     if shift.status == "forgotten" or shift.reason == "not_found":
@@ -62,18 +67,32 @@ def _print_and_exit(shift: Shift, successful_statuses: Collection[str]) -> None:
 @command.command("request")
 @access_options
 @click.option("--from", "source", required=True, help="The region that the load leaves.")
-@click.option("--to", "destination", required=True, help="The region that takes the load.")
+@click.option(
+    "--to",
+    "destinations",
+    required=True,
+    multiple=True,
+    help="The region that takes the load. Repeat it for up to four, in order of preference.",
+)
 @click.option("--power", required=True, help="Power with a unit, such as 300MW.")
+@click.option("--min-power", help="Grant the most that fits between this and --power.")
 @window_options
+@click.option(
+    "--latest-start", help="Take the earliest start that fits, from --start to this time."
+)
+@click.option("--replaces", metavar="ID", help="Change this shift, which stands on a refusal.")
 @click.option("--id", "shift_id", help="Version 7 UUID. Repeating it returns the recorded state.")
 def request_shift(
     access: ClusterAccess,
     source: str,
-    destination: str,
+    destinations: tuple[str, ...],
     power: str,
+    min_power: str | None,
     start: str | None,
     end: str | None,
     duration: str | None,
+    latest_start: str | None,
+    replaces: str | None,
     shift_id: str | None,
 ) -> None:
     """Reserve tie-line capacity for a shift.
@@ -89,19 +108,54 @@ def request_shift(
         raise InputError("the window has no end; pass --duration or --end")
     request = ShiftRequest(
         source=source,
-        destination=destination,
+        destination=destinations,
         power_kw=parse_power_kw(power),
         start=start_time,
         end=end_time,
         id=shift_id,
+        min_power_kw=None if min_power is None else parse_power_kw(min_power),
+        latest_start=parse_window(latest_start, None, None, id_time_seconds)[0],
+        replaces=replaces,
     )
+
+    async def request_and_print(client: AsyncClient) -> Shift:
+        # The client acknowledges a replaced shift after this, so the user learns the answer first.
+        shift = _print_shift(await client.request_shift(request))
+        sys.stdout.flush()
+        return shift
+
     token = access.find_token(TokenRole.SITE)
     try:
-        shift = access.run_client(token, lambda client: client.request_shift(request))
+        shift = access.run_client(token, request_and_print)
     except KeyboardInterrupt:
         print(f"shift {request.id} may have been accepted; see `cerise shift get`", file=sys.stderr)
         raise
-    _print_and_exit(shift, ["accepted"])
+    _exit_for_status(shift, ["accepted"])
+
+
+@command.command("list")
+@access_options
+@click.option("--from", "source", help="Only this source region.")
+def list_shifts(access: ClusterAccess, source: str | None) -> None:
+    """List the site's unfinished shifts: accepted, undecided, or revoked and unacknowledged."""
+    token = access.find_token(TokenRole.SITE)
+    listing = access.run_client(token, lambda client: client.list_shifts(source))
+    header = ["ID", "STATUS", "FROM", "TO", "POWER", "START", "END"]
+    rows = (
+        [
+            *(shift.id, shift.status, shift.source, shift.destination),
+            *(
+                format_power(shift.power_kw or 0),
+                format_moment(shift.start),
+                format_moment(shift.end),
+            ),
+        ]
+        for shift in listing.shifts
+    )
+    print_result(listing, lambda: format_table(header, list(rows)))
+    if listing.unavailable_regions:
+        report_unavailable_regions(listing.unavailable_regions)
+        sys.exit(UnavailableError.exit_code)
 
 
 @command.command("get")
@@ -112,7 +166,9 @@ def get_shift(access: ClusterAccess, source: str | None, shift_id: str) -> None:
     """Show the current state of one of the site's shifts."""
     token = access.find_token(TokenRole.SITE)
     shift = access.run_client(token, lambda client: client.get_shift(shift_id, source))
-    _print_and_exit(shift, ["accepted", "refused", "cancelling", "cancelled", "revoked"])
+    _exit_for_status(
+        _print_shift(shift), ["accepted", "refused", "cancelling", "cancelled", "revoked"]
+    )
 
 
 @command.command("cancel")
@@ -123,7 +179,7 @@ def cancel_shift(access: ClusterAccess, source: str | None, shift_id: str) -> No
     """Cancel one of the site's shifts, or acknowledge its revocation, and free its capacity."""
     token = access.find_token(TokenRole.SITE)
     shift = access.run_client(token, lambda client: client.cancel_shift(shift_id, source))
-    _print_and_exit(shift, ["refused", "cancelled", "revoked"])
+    _exit_for_status(_print_shift(shift), ["refused", "cancelled", "revoked"])
 
 
 @command.command("new-id")

@@ -1,7 +1,8 @@
 """The asyncio client."""
 
 import asyncio
-from collections.abc import AsyncIterator, Callable, Iterable, Sequence
+import itertools
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
 from datetime import datetime
 from pathlib import Path
 from typing import Self, TypeVar
@@ -10,7 +11,7 @@ import msgspec
 
 from cerise.client.channel import RegionChannel
 from cerise.client.manifest import ManifestTracker
-from cerise.client.revocations import RevocationCallback, RevocationHandler
+from cerise.client.revocations import RevocationCallback, RevocationHandler, ShiftKey
 from cerise.concurrency import cancel_tasks
 from cerise.config.alliance import Alliance, Role
 from cerise.errors import AuthorizationError, InputError, UnavailableError
@@ -22,10 +23,13 @@ from cerise.protocol.health import RegionHealth
 from cerise.protocol.shifts import (
     RequestFields,
     Shift,
+    ShiftListing,
     ShiftRequest,
     encode_reference,
-    get_unix_seconds,
+    format_shift_id,
+    parse_shift_id,
 )
+from cerise.protocol.wire import ROW_RECORD
 
 DEFAULT_TIMEOUT_SECONDS = 5.0
 _BATCH_SIZE = 500
@@ -75,9 +79,7 @@ class AsyncClient:
         self._tracker = ManifestTracker(alliance, self._handle_revision, on_manifest)
         self._loop: asyncio.AbstractEventLoop | None = None
         self._channels: dict[int, RegionChannel] = {}
-        self._revocations = RevocationHandler(
-            on_revocation, lambda shift: self.acknowledge_revocation(shift.id, shift.source)
-        )
+        self._revocations = RevocationHandler(on_revocation, self._acknowledge_shifts)
 
     @property
     def alliance(self) -> Alliance:
@@ -93,7 +95,7 @@ class AsyncClient:
 
     async def close(self) -> None:
         """Close the connections. Unacknowledged revocations go to the site's next client."""
-        await self._revocations.cancel_tasks()
+        await self._revocations.close(self.timeout_seconds)
         while self._channels:
             self._channels.popitem()[1].close()
 
@@ -117,16 +119,57 @@ class AsyncClient:
         """Return each request's own decision, in order.
 
         A malformed value raises InputError before anything is sent. A request that its region
-        finds invalid is returned as `rejected`.
+        finds invalid is returned as `rejected`. A replaced shift is acknowledged after the return.
         """
-        encoded = []
-        for request in requests:
-            window = get_unix_seconds("start", request.start), get_unix_seconds("end", request.end)
-            fields = self._tracker.codec.encode_reservation(
-                request.id, request.destination, request.power_kw, window
+        codec = self._tracker.codec
+        encoded = [
+            (codec.get_region_index(each.source), codec.encode_request(each)) for each in requests
+        ]
+        regions = self.alliance.topology.regions
+        replaced_keys = {
+            index: (
+                regions[encoded[index][0]].name,
+                format_shift_id(*parse_shift_id(each.replaces)),
             )
-            encoded.append((self._tracker.codec.get_region_index(request.source), fields))
-        return await self._resolve_requests(encoded)
+            for index, each in enumerate(requests)
+            if each.replaces is not None
+        }
+        if not replaced_keys:
+            return await self._resolve_requests(encoded)
+        keys = set(replaced_keys.values())
+        await self._revocations.wait_for_replacements(self.timeout_seconds, keys)
+        with self._revocations.expect_replacements(keys):
+            shifts = await self._resolve_requests(encoded)
+            for index, key in replaced_keys.items():
+                if shifts[index].status == "accepted":
+                    self._revocations.confirm_replacement(key, shifts[index])
+        return shifts
+
+    async def list_shifts(self, source: str | None = None) -> ShiftListing:
+        """Return the token's unfinished shifts that hold capacity, from `source` or any region."""
+
+        async def list_region(region_index: int) -> list[Shift]:
+            shifts = []
+            page = control.ShiftPage(b"", b"", has_more=True)
+            while page.has_more:
+                page = await self._get_channel(region_index).call(
+                    control.ListShifts(cursor=page.next_cursor),
+                    control.ShiftPage,
+                    self.timeout_seconds,
+                )
+                shifts += self._tracker.codec.decode_answers(page.rows, ROW_RECORD)
+            return shifts
+
+        await self._revocations.wait_for_replacements(self.timeout_seconds)
+        shifts: list[Shift] = []
+        call_number = self._revocations.endings.start_call()
+        try:
+            results, errors = await self._gather_regions(self._select_regions(source), list_region)
+            shifts += itertools.chain.from_iterable(results.values())
+            shifts.sort(key=lambda shift: (shift.start, shift.id))
+        finally:
+            self._revocations.endings.finish_call(call_number, shifts)
+        return ShiftListing(shifts, errors)
 
     async def get_shift(self, shift_id: str, source: str | None = None) -> Shift:
         """Return the shift's current state. Without `source`, every region is asked."""
@@ -279,12 +322,23 @@ class AsyncClient:
             batches = iter([indexes[start : start + _BATCH_SIZE] for start in starts])
             worker_count = min(len(starts), _CONCURRENT_BATCH_COUNT)
             workers += [resolve_batches(region_index, batches) for _ in range(worker_count)]
-        # A revocation may be acknowledged before this call returns, so it replaces the acceptance.
-        with self._revocations.observe_revocations() as revoked:
+        ordered_shifts: list[Shift] = []
+        call_number = self._revocations.endings.start_call()
+        try:
             await (workers[0] if len(workers) == 1 else asyncio.gather(*workers))
-        results = [shifts[index] for index in range(len(requests))]
-        return (
-            [revoked.get((each.source, each.id), each) for each in results] if revoked else results
+            ordered_shifts += map(shifts.__getitem__, range(len(requests)))
+        finally:
+            self._revocations.endings.finish_call(call_number, ordered_shifts)
+        return ordered_shifts
+
+    async def _acknowledge_shifts(self, keys: Sequence[ShiftKey]) -> list[Shift]:
+        get_region_index = self._tracker.codec.get_region_index
+        kind = Kind.ACKNOWLEDGE_REVOCATION
+        return await self._resolve_requests(
+            [
+                (get_region_index(source or ""), encode_reference(kind, shift_id))
+                for source, shift_id in keys
+            ]
         )
 
     async def _resolve_reference(self, kind: Kind, shift_id: str, source: str | None) -> Shift:
@@ -322,16 +376,20 @@ class AsyncClient:
         calls: dict[int, control.ListLines] | dict[int, control.ReadEvents],
         result_type: type[_Result],
     ) -> tuple[dict[int, _Result], dict[str, str]]:
-        """Return the results by region index and the outages by name. Raise if none answers."""
-        outcomes = await asyncio.gather(
-            *(
-                self._get_channel(index).call(call, result_type, self.timeout_seconds)
-                for index, call in calls.items()
+        return await self._gather_regions(
+            list(calls),
+            lambda index: self._get_channel(index).call(
+                calls[index], result_type, self.timeout_seconds
             ),
-            return_exceptions=True,
         )
+
+    async def _gather_regions(
+        self, region_indexes: Sequence[int], fetch: Callable[[int], Awaitable[_Result]]
+    ) -> tuple[dict[int, _Result], dict[str, str]]:
+        """Return the results by region index and the outages by name. Raise if none answers."""
+        outcomes = await asyncio.gather(*map(fetch, region_indexes), return_exceptions=True)
         results, errors = {}, {}
-        for index, outcome in zip(calls, outcomes, strict=True):
+        for index, outcome in zip(region_indexes, outcomes, strict=True):
             if isinstance(outcome, UnavailableError):
                 errors[self.alliance.topology.regions[index].name] = str(outcome)
             elif isinstance(outcome, BaseException):

@@ -85,6 +85,7 @@ class Client:
 
     request_shift = _create_blocking_method(AsyncClient.request_shift)
     request_shifts = _create_blocking_method(AsyncClient.request_shifts)
+    list_shifts = _create_blocking_method(AsyncClient.list_shifts)
     get_shift = _create_blocking_method(AsyncClient.get_shift)
     cancel_shift = _create_blocking_method(AsyncClient.cancel_shift)
     acknowledge_revocation = _create_blocking_method(AsyncClient.acknowledge_revocation)

@@ -175,8 +175,8 @@ class RegionChannel:
 
     def handle_frame(self, link: Link, kind: int, payload: bytes) -> None:
         if kind == SiteFrame.REVOCATIONS:
-            for fields in wire.ANSWER_RECORD.iter_unpack(payload):
-                self._handle_revocation(self._tracker.codec.decode_answer(Answer(*fields)))
+            for shift in self._tracker.codec.decode_answers(payload):
+                self._handle_revocation(shift)
         elif kind == SiteFrame.WELCOME:
             welcome = msgspec.json.decode(payload, type=wire.Welcome)
             if welcome.manifest_revision > self._tracker.alliance.revision:

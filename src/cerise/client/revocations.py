@@ -1,10 +1,12 @@
-"""Delivers pushed revocations to a site's callback, and acknowledges them afterwards."""
+"""Tells a site of the end of its shifts, and acknowledges once it knows."""
 
 import asyncio
 import contextlib
 import inspect
+import itertools
 import logging
-from collections.abc import Awaitable, Callable, Coroutine, Iterator
+from collections import Counter, OrderedDict
+from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterator, Sequence
 from typing import Any
 
 from cerise.concurrency import cancel_tasks
@@ -12,46 +14,131 @@ from cerise.errors import AuthorizationError
 from cerise.protocol.shifts import Shift
 
 RevocationCallback = Callable[[Shift], Awaitable[None] | None]
+# The source region and the ID.
+ShiftKey = tuple[str | None, str]
 
 _RETRY_SECONDS = 1.0
+_BATCH_SIZE = 500
+_MAX_KNOWN_COUNT = 16_384
+_ENDED_STATUSES = frozenset(("cancelling", "cancelled", "revoked"))
 _logger = logging.getLogger("cerise.client")
 
 
+class EndingTracker:
+    """Makes a shift's ending win over an older answer that reaches its caller later.
+
+    The capacity may be free by then, so `accepted` would start a load that has none.
+    """
+
+    def __init__(self) -> None:
+        self._numbers = itertools.count()
+        self._call_numbers: OrderedDict[int, None] = OrderedDict()
+        # Each is kept until the calls that were in progress at its arrival have ended.
+        self._endings: OrderedDict[ShiftKey, tuple[int, Shift]] = OrderedDict()
+
+    def start_call(self) -> int:
+        """Return the number to pass to `finish_call`."""
+        number = next(self._numbers)
+        self._call_numbers[number] = None
+        return number
+
+    def finish_call(self, number: int, shifts: list[Shift]) -> None:
+        """Replace the outdated ones of the call's `shifts`, and record the ended ones."""
+        del self._call_numbers[number]
+        for index, shift in enumerate(shifts):
+            if shift.status in _ENDED_STATUSES:
+                self.record_ending(shift)
+            elif self._endings and shift.status in ("accepted", "unknown"):
+                _, shifts[index] = self._endings.get((shift.source, shift.id), (0, shift))
+        oldest_number = next(iter(self._call_numbers), float("inf"))
+        while self._endings and next(iter(self._endings.values()))[0] < oldest_number:
+            self._endings.popitem(last=False)
+
+    def record_ending(self, shift: Shift) -> None:
+        if self._call_numbers:
+            self._endings.setdefault((shift.source, shift.id), (next(self._numbers), shift))
+
+
 class RevocationHandler:
-    """Runs one task for each revocation until it is acknowledged."""
+    """Acknowledges a revocation after the callback, and a replacement after its answer.
+
+    `acknowledge(keys)` sends the acknowledgements and returns their answers.
+    """
 
     def __init__(
-        self, callback: RevocationCallback | None, acknowledge: Callable[[Shift], Awaitable[Shift]]
+        self,
+        callback: RevocationCallback | None,
+        acknowledge: Callable[[Sequence[ShiftKey]], Awaitable[list[Shift]]],
     ) -> None:
         self.callback = callback
+        self.endings = EndingTracker()
         self._acknowledge = acknowledge
         self._tasks: dict[object, asyncio.Task[None]] = {}
-        self._observers: dict[object, dict[tuple[str | None, str], Shift]] = {}
-
-    @contextlib.contextmanager
-    def observe_revocations(self) -> Iterator[dict[tuple[str | None, str], Shift]]:
-        """Yield a dictionary that collects the revocations that arrive, by source and ID."""
-        key = object()
-        self._observers[key] = {}
-        try:
-            yield self._observers[key]
-        finally:
-            del self._observers[key]
+        # The latest shifts whose end the site knows. Both connections push each revocation.
+        self._known_keys: OrderedDict[ShiftKey, None] = OrderedDict()
+        self._unacknowledged_by_source: dict[str | None, dict[ShiftKey, None]] = {}
+        # The shifts that calls in progress would replace, and their withheld revocations.
+        self._replacement_counts: Counter[ShiftKey] = Counter()
+        self._withheld: dict[ShiftKey, Shift] = {}
+        # For each replaced and unacknowledged shift, its successor and an event set afterwards.
+        self._successors: dict[ShiftKey, tuple[ShiftKey, asyncio.Event]] = {}
 
     def handle_revocation(self, shift: Shift) -> None:
         """Process a pushed revocation, which may be a repetition."""
-        for revocations in self._observers.values():
-            revocations[shift.source, shift.id] = shift
-        if (callback := self.callback) is not None:
-            self.start_task((shift.source, shift.id), lambda: self._settle_shift(callback, shift))
+        key = (shift.source, shift.id)
+        self.endings.record_ending(shift)
+        if key in self._known_keys:
+            self._queue_acknowledgement(key)
+        elif shift.reason == "replaced" and key in self._replacement_counts:
+            self._withheld[key] = shift
+        elif (callback := self.callback) is not None:
+            self.start_task(key, lambda: self._notify_site(callback, shift))
+
+    @contextlib.contextmanager
+    def expect_replacements(self, keys: Collection[ShiftKey]) -> Iterator[None]:
+        """Keep the replacement of these shifts from the callback while a caller awaits it."""
+        self._replacement_counts.update(keys)
+        try:
+            yield
+        finally:
+            for key in keys:
+                self._replacement_counts[key] -= 1
+                if not self._replacement_counts[key]:
+                    del self._replacement_counts[key]
+                    if shift := self._withheld.pop(key, None):
+                        self.handle_revocation(shift)
+
+    def confirm_replacement(self, key: ShiftKey, successor: Shift) -> None:
+        """Acknowledge the shift `key` in the background. The caller is about to get `successor`."""
+        self.endings.record_ending(Shift(key[1], "revoked", "replaced", source=key[0]))
+        self._successors.setdefault(key, ((successor.source, successor.id), asyncio.Event()))
+        self._queue_acknowledgement(key)
+
+    async def wait_for_replacements(
+        self, timeout_seconds: float, successor_keys: Collection[ShiftKey] | None = None
+    ) -> None:
+        """Wait until the shifts that `successor_keys` (default: any) replaced are acknowledged."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout_seconds):
+                for key, (successor_key, event) in list(self._successors.items()):
+                    if not event.is_set() and (
+                        successor_keys is None or successor_key in successor_keys
+                    ):
+                        # An earlier event loop may have ended before it was sent.
+                        self._queue_acknowledgement(key)
+                        await event.wait()
 
     def start_task(self, key: object, run: Callable[[], Coroutine[Any, Any, None]]) -> None:
-        """Run a background task until `cancel_tasks`, unless one with the same `key` is running."""
-        if key not in self._tasks:
+        """Run a background task until `close`, unless one with the same `key` is running."""
+        if key not in self._tasks or self._tasks[key].done():
             self._tasks[key] = asyncio.create_task(self._run_task(key, run))
 
-    async def cancel_tasks(self) -> None:
+    async def close(self, timeout_seconds: float) -> None:
+        """Acknowledge the replaced shifts, and cancel everything else."""
         self.callback = None
+        await self.wait_for_replacements(timeout_seconds)
+        for _, shift_id in self._successors:
+            _logger.warning("the replaced shift %s may still hold capacity; cancel it", shift_id)
         await cancel_tasks(list(self._tasks.values()))
 
     async def _run_task(self, key: object, run: Callable[[], Coroutine[Any, Any, None]]) -> None:
@@ -62,7 +149,7 @@ class RevocationHandler:
         finally:
             del self._tasks[key]
 
-    async def _settle_shift(self, callback: RevocationCallback, shift: Shift) -> None:
+    async def _notify_site(self, callback: RevocationCallback, shift: Shift) -> None:
         while True:
             try:
                 result = callback(shift)
@@ -72,8 +159,24 @@ class RevocationHandler:
             except Exception:
                 _logger.exception("on_revocation failed for shift %s; calling it again", shift.id)
                 await asyncio.sleep(_RETRY_SECONDS)
-        while True:
-            answer = await self._acknowledge(shift)
-            if answer.status not in ("unknown", "rejected") or answer.reason == "not_found":
-                return
-            await asyncio.sleep(_RETRY_SECONDS)
+        self._queue_acknowledgement((shift.source, shift.id))
+
+    def _queue_acknowledgement(self, key: ShiftKey) -> None:
+        self._known_keys[key] = None
+        if len(self._known_keys) > _MAX_KNOWN_COUNT:
+            self._known_keys.popitem(last=False)
+        keys = self._unacknowledged_by_source.setdefault(key[0], {})
+        keys[key] = None
+        self.start_task(key[0], lambda: self._send_acknowledgements(keys))
+
+    async def _send_acknowledgements(self, keys: dict[ShiftKey, None]) -> None:
+        while batch := list(itertools.islice(keys, _BATCH_SIZE)):
+            for key, answer in zip(batch, await self._acknowledge(batch), strict=True):
+                if answer.reason == "unauthorized":
+                    raise AuthorizationError(answer.detail)
+                if answer.status not in ("unknown", "rejected") or answer.reason == "not_found":
+                    del keys[key]
+                    if key in self._successors:
+                        self._successors.pop(key)[1].set()
+            if not keys.keys().isdisjoint(batch):
+                await asyncio.sleep(_RETRY_SECONDS)

@@ -2,6 +2,7 @@
 
 import functools
 import os
+import struct
 import time
 import uuid
 from collections.abc import Sequence
@@ -17,6 +18,7 @@ from cerise.errors import InputError
 from cerise.protocol.codes import (
     HORIZON_INTERVAL_COUNT,
     INTERVAL_SECONDS,
+    MAX_DESTINATION_COUNT,
     MAX_POWER_KW,
     NO_DIRECTION,
     Defect,
@@ -24,18 +26,32 @@ from cerise.protocol.codes import (
     Reason,
     Status,
 )
-from cerise.protocol.wire import REQUEST_RECORD, Answer, SiteFrame
+from cerise.protocol.wire import (
+    ANSWER_RECORD,
+    FLEXIBLE_REQUEST_RECORD,
+    REQUEST_RECORD,
+    Answer,
+    SiteFrame,
+)
 
 ShiftStatus = Literal[
     "accepted", "refused", "cancelling", "cancelled", "revoked", "rejected", "unknown", "forgotten"
 ]
-# id_high, id_low, power_kw, start_interval, interval_count, kind, destination
-RequestFields = tuple[int, int, int, int, int, int, int]
+# max_delay_intervals, min_power_kw, alternative_count, alternative_destinations, replaced_id_high,
+# replaced_id_low
+_OptionFields = tuple[int, int, int, bytes, int, int]
+# id_high, id_low, power_kw, start_interval, interval_count, kind, destination, options
+RequestFields = tuple[int, int, int, int, int, int, int, _OptionFields | None]
+_NO_OPTIONS: _OptionFields = (0, 0, 0, b"", 0, 0)
+_ID_HALVES = struct.Struct(">QQ")
+_RESERVE = Kind.RESERVE.value
 
 # The last interval that `datetime` can represent, less the longest window.
 MAX_INTERVAL = 253_402_300_800 // INTERVAL_SECONDS - 2**16 - 1
 _HORIZON_HOURS = HORIZON_INTERVAL_COUNT * INTERVAL_SECONDS // 3600
 _STATUS_NAMES = {status.value: cast(ShiftStatus, status.name.lower()) for status in Status}
+# Only a listing has undecided shifts.
+_STATUS_NAMES[Status.PENDING] = "unknown"
 _REASON_NAMES = {reason.value: reason.name.lower() for reason in Reason if reason}
 _LINE_REASONS = frozenset(
     (Reason.CAPACITY, Reason.CONTENDED, Reason.QUOTA, Reason.LINE_CLOSED, Reason.LINE_UNCONFIRMED)
@@ -51,11 +67,22 @@ _DEFECT_DETAILS = {
     Defect.EMPTY_WINDOW: "the window is empty; end it after its start",
     Defect.PAST_WINDOW: "the window starts in the past; start in the current interval or later",
     Defect.DISTANT_WINDOW: f"the window ends too far ahead; end within {_HORIZON_HOURS} hours",
+    Defect.MIN_POWER: "the minimum power exceeds the power; lower the minimum",
+    Defect.LATEST_START: "the latest start is before the start; use a later time",
+    Defect.DESTINATIONS: f"name 1 to {MAX_DESTINATION_COUNT} destinations, and each only once",
+    Defect.REPLACED_UNKNOWN: "the shift to replace is unknown for this site and source",
+    Defect.REPLACED_FINISHED: "the shift to replace has finished; request a new shift",
+    Defect.REPLACED_NOT_ACCEPTED: "the shift to replace is not accepted; request a new shift",
 }
 _REASON_DETAILS = {
     Reason.REGION_UNREACHABLE: "a region on every route is unreachable; try later with a new id",
     Reason.TIMEOUT: "a region on the route did not vote in time; try again with a new id",
     Reason.EXPIRED: "the id's timestamp is too old; check the clock and use a new id",
+    Reason.REPLACEMENT_PENDING: (
+        "the shift to replace is undecided, or part of another replacement; acknowledge the shift "
+        "that was replaced, and try again with a new id"
+    ),
+    Reason.REPLACED: "another shift has replaced this one; stop this one and acknowledge",
     Reason.CURTAILED: "the owner of a line lowered its limit; stop the shift and acknowledge",
     Reason.REGION_RECOVERED: "a region on the route lost its data; stop the shift and acknowledge",
     Reason.OVERLOADED: "the region is overloaded and did nothing; retry later",
@@ -79,15 +106,18 @@ def create_shift_id() -> str:
 
 
 def format_shift_id(id_high: int, id_low: int) -> str:
-    text = (id_high << 64 | id_low).to_bytes(16).hex()
+    text = _ID_HALVES.pack(id_high, id_low).hex()
     return f"{text[:8]}-{text[8:12]}-{text[12:16]}-{text[16:20]}-{text[20:]}"
 
 
 def parse_shift_id(shift_id: str) -> tuple[int, int]:
     """Return the two halves of a UUID, or raise InputError."""
     try:
+        # The usual form is parsed four times faster without the uuid module.
+        if len(shift_id) == 36 and len(digits := shift_id.replace("-", "")) == 32:
+            return _ID_HALVES.unpack(bytes.fromhex(digits))
         return divmod(uuid.UUID(shift_id.strip()).int, 1 << 64)
-    except ValueError:
+    except (ValueError, struct.error):
         raise InputError(
             f"id={shift_id[:64]!r} is not a UUID; use the id that the request returned"
         ) from None
@@ -141,17 +171,58 @@ def _check_power(name: str, power_kw: int) -> None:
         raise InputError(f"{name}={power_kw!r} is invalid; use an int from 1 to {MAX_POWER_KW}")
 
 
+def _encode_min_power(min_power_kw: int | None, power_kw: int) -> int:
+    if min_power_kw is None:
+        return 0
+    _check_power("min_power_kw", min_power_kw)
+    if min_power_kw > power_kw:
+        raise InputError(
+            f"min_power_kw={min_power_kw}, power_kw={power_kw}: {_DEFECT_DETAILS[Defect.MIN_POWER]}"
+        )
+    return min_power_kw
+
+
+def _encode_delay(start_seconds: float, latest_start_seconds: float | None) -> int:
+    """Return the whole intervals by which the load can be delayed without starting too late."""
+    if latest_start_seconds is None:
+        return 0
+    if latest_start_seconds < start_seconds:
+        raise InputError(_DEFECT_DETAILS[Defect.LATEST_START])
+    interval_count = int((latest_start_seconds - start_seconds) // INTERVAL_SECONDS)
+    if interval_count > HORIZON_INTERVAL_COUNT:
+        raise InputError(_DEFECT_DETAILS[Defect.DISTANT_WINDOW])
+    return interval_count
+
+
+def _encode_replaced_id(replaces: str | None) -> tuple[int, int]:
+    if replaces is None:
+        return 0, 0
+    halves = parse_shift_id(replaces)
+    # A zero would mean that the request replaces nothing.
+    if not halves[0]:
+        raise InputError(_DEFECT_DETAILS[Defect.REPLACED_UNKNOWN])
+    return halves
+
+
 def encode_reference(kind: Kind, shift_id: str) -> RequestFields:
     """Return the request of `kind`, other than RESERVE, for an existing shift."""
-    return (*parse_shift_id(shift_id), 0, 0, 0, kind, 0)
+    return (*parse_shift_id(shift_id), 0, 0, 0, kind, 0, None)
 
 
 def pack_requests(requests: Sequence[RequestFields], first_tag: int) -> tuple[int, bytes]:
     """Return the kind and payload of a frame of `requests`, which get consecutive tags."""
+    if any(fields[7] for fields in requests):
+        records = [
+            FLEXIBLE_REQUEST_RECORD.pack(*fields[:2], tag, *fields[2:7], *fields[7] or _NO_OPTIONS)
+            for tag, fields in enumerate(requests, first_tag)
+        ]
+        return SiteFrame.FLEXIBLE_REQUESTS, b"".join(records)
     pack = REQUEST_RECORD.pack
     records = [
-        pack(fields[0], fields[1], tag, *fields[2:])
-        for tag, fields in enumerate(requests, first_tag)
+        pack(high, low, tag, power_kw, start, count, kind, destination)
+        for tag, (high, low, power_kw, start, count, kind, destination, _) in enumerate(
+            requests, first_tag
+        )
     ]
     return SiteFrame.REQUESTS, b"".join(records)
 
@@ -163,11 +234,18 @@ class ShiftRequest(msgspec.Struct, frozen=True, kw_only=True):
     """
 
     source: str
-    destination: str
+    # One region, or up to four in order of preference.
+    destination: str | Sequence[str]
     power_kw: int
     start: datetime
     end: datetime
     id: str = msgspec.field(default_factory=create_shift_id)
+    # Grant the most that fits from this to `power_kw`.
+    min_power_kw: int | None = None
+    # Take the earliest start from `start` to this time at which the whole duration fits.
+    latest_start: datetime | None = None
+    # The ID of the site's accepted shift from the same source that this one changes.
+    replaces: str | None = None
 
 
 class Shift(msgspec.Struct, frozen=True, gc=False):
@@ -189,6 +267,13 @@ class Shift(msgspec.Struct, frozen=True, gc=False):
     free_kw: int | None = None
     # The cause and the correction, for people.
     detail: str | None = None
+
+
+class ShiftListing(msgspec.Struct, frozen=True):
+    """Shifts by start time, and the error of each region whose shifts are missing."""
+
+    shifts: list[Shift]
+    unavailable_regions: dict[str, str] = {}
 
 
 class ShiftCodec:
@@ -221,17 +306,53 @@ class ShiftCodec:
             )
         return route
 
+    def encode_request(self, request: ShiftRequest) -> RequestFields:
+        """Return the fields of `request`, or raise InputError."""
+        latest_start = request.latest_start
+        return self.encode_reservation(
+            request.id,
+            request.destination,
+            request.power_kw,
+            (get_unix_seconds("start", request.start), get_unix_seconds("end", request.end)),
+            request.min_power_kw,
+            None if latest_start is None else get_unix_seconds("latest_start", latest_start),
+            request.replaces,
+        )
+
     def encode_reservation(
-        self, shift_id: str, destination: str, power_kw: int, window: tuple[float, float]
+        self,
+        shift_id: str,
+        destination: str | Sequence[str],
+        power_kw: int,
+        window: tuple[float, float],
+        min_power_kw: int | None = None,
+        latest_start_seconds: float | None = None,
+        replaces: str | None = None,
     ) -> RequestFields:
         """Return a RESERVE request, or raise InputError for a value that the record cannot hold."""
         _check_power("power_kw", power_kw)
-        start_interval, interval_count = compute_intervals(*window)
-        if interval_count > HORIZON_INTERVAL_COUNT + 1:
+        start, count = compute_intervals(*window)
+        if count > HORIZON_INTERVAL_COUNT + 1:
             raise InputError(_DEFECT_DETAILS[Defect.DISTANT_WINDOW])
         id_high, id_low = parse_shift_id(shift_id)
-        region_index = self.get_region_index(destination)
-        return id_high, id_low, power_kw, start_interval, interval_count, Kind.RESERVE, region_index
+        if isinstance(destination, str):
+            region_index, alternatives = self.get_region_index(destination), b""
+        else:
+            region_index, alternatives = self._encode_destinations(destination)
+        options = None
+        if alternatives or (min_power_kw, latest_start_seconds, replaces) != (None, None, None):
+            options = (
+                _encode_delay(window[0], latest_start_seconds),
+                _encode_min_power(min_power_kw, power_kw),
+                len(alternatives),
+                alternatives,
+                *_encode_replaced_id(replaces),
+            )
+        return id_high, id_low, power_kw, start, count, _RESERVE, region_index, options
+
+    def decode_answers(self, records: bytes, layout: struct.Struct = ANSWER_RECORD) -> list[Shift]:
+        """Return the shifts in `records`, each of which `layout` unpacks to an Answer."""
+        return [self.decode_answer(Answer(*fields)) for fields in layout.iter_unpack(records)]
 
     def decode_answer(self, answer: Answer) -> Shift:
         """Return the shift that `answer` describes."""
@@ -262,6 +383,12 @@ class ShiftCodec:
             free_kw,
             detail,
         )
+
+    def _encode_destinations(self, names: Sequence[str]) -> tuple[int, bytes]:
+        if not 0 < len(set(names)) == len(names) <= MAX_DESTINATION_COUNT:
+            raise InputError(_DEFECT_DETAILS[Defect.DESTINATIONS])
+        indexes = bytes(map(self.get_region_index, names))
+        return indexes[0], indexes[1:]
 
     def _describe_answer(self, answer: Answer) -> str | None:
         if answer.status == Status.ACCEPTED:

@@ -26,6 +26,8 @@ REQUEST_RECORD = struct.Struct("<QQIIIHBB")
 FLEXIBLE_REQUEST_RECORD = struct.Struct("<QQIIIHBB6xhIB3sQQ")
 # The fields of Answer, in the layout of `records.ANSWER_DTYPE`.
 ANSWER_RECORD = struct.Struct("<QQIIIHBBIxB10sBBBBIIxxBB")
+# The answer in a row of a page, which has the layout of `records.SHIFT_DTYPE`.
+ROW_RECORD = struct.Struct(ANSWER_RECORD.format + "16x")
 # The tag, reason, status, flags and defect of an ANSWER_RECORD.
 ANSWER_VERDICT = struct.Struct("<32xIxB10xBxB11xBx")
 # The ID as bytes, the site key and the flags of an ANSWER_RECORD.

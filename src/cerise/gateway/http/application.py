@@ -4,6 +4,7 @@ import msgspec
 
 from cerise.gateway.http.lines import LineEndpoints
 from cerise.gateway.http.openapi import create_openapi_document
+from cerise.gateway.http.revocations import RevocationEndpoints
 from cerise.gateway.http.rounds import RoundEndpoints
 from cerise.gateway.http.shifts import ShiftEndpoints
 from cerise.gateway.services import GatewayServices
@@ -18,6 +19,7 @@ def create_application(
     """Return the API. Only /openapi.json needs no token."""
     endpoints = [
         *ShiftEndpoints(services).list_endpoints(),
+        *RevocationEndpoints(services).list_endpoints(),
         *LineEndpoints(services).list_endpoints(),
         *rounds.list_endpoints(),
     ]

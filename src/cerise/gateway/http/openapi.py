@@ -11,12 +11,14 @@ import msgspec
 
 from cerise.identity.principal import Principal
 from cerise.transport.http.messages import (
+    EVENT_STREAM_CONTENT_TYPE,
     PROBLEM_CONTENT_TYPE,
     PendingResponse,
     Problem,
     Request,
     Response,
     Route,
+    StreamingResponse,
 )
 
 ApiRequest = Request[Principal]
@@ -32,7 +34,7 @@ class Endpoint:
     method: str
     path: str
     handle: Callable[[ApiRequest], Response | PendingResponse | None]
-    # `bytes` stands for a file.
+    # `bytes` stands for a file, and StreamingResponse for server-sent events.
     response_type: Any
     body_type: Any = None
     query_type: type[msgspec.Struct] | None = None
@@ -93,7 +95,9 @@ def _describe_operation(
         schema = schema.get("anyOf", [schema])[0]
         parameters.append({"name": query_field.name, "in": "query", "schema": schema})
     result: dict[str, Any] = {BINARY_CONTENT_TYPE: {}}
-    if endpoint.response_type is not bytes:
+    if endpoint.response_type is StreamingResponse:
+        result = {EVENT_STREAM_CONTENT_TYPE: {}}
+    elif endpoint.response_type is not bytes:
         result = {"application/json": {"schema": get_schema(endpoint.response_type)}}
     problem = {PROBLEM_CONTENT_TYPE: {"schema": get_schema(Problem)}}
     summary, _, description = (inspect.getdoc(endpoint.handle) or "").partition("\n\n")

@@ -1,5 +1,7 @@
-"""The shift endpoints. They run without a task, on the dispatcher's callbacks."""
+"""The shift endpoints. Requests run without a task, on the dispatcher's callbacks."""
 
+import asyncio
+import functools
 import time
 from collections.abc import Callable
 from typing import Annotated
@@ -15,24 +17,28 @@ from cerise.gateway.services import GatewayServices, format_gateway_url
 from cerise.protocol.codes import (
     HORIZON_INTERVAL_COUNT,
     INTERVAL_SECONDS,
+    MAX_DESTINATION_COUNT,
     MAX_POWER_KW,
     Defect,
     Kind,
     Reason,
     Status,
 )
+from cerise.protocol.control import ListShifts, ShiftPage
 from cerise.protocol.shifts import (
     RequestFields,
     Shift,
     encode_reference,
+    pack_requests,
     parse_id_time_seconds,
     parse_start_seconds,
 )
-from cerise.protocol.wire import ANSWER_RECORD, REQUEST_RECORD, Answer
+from cerise.protocol.wire import ANSWER_RECORD, REQUEST_SIZES, ROW_RECORD, Answer
 from cerise.transport.http.messages import HttpError, Response, create_problem_response
 
 MAX_BATCH_SIZE = 1000
 _MAX_SHIFT_BYTES = 1024
+_DECODED_ROWS_PER_STEP = 256
 _ShiftId = Annotated[
     str,
     msgspec.Meta(
@@ -48,6 +54,8 @@ _STATUS_CODES_BY_REASON: dict[int, int] = {
     Reason.NOT_FOUND: 404,
     Reason.OVERLOADED: 429,
 }
+# The shifts of one second mostly have the same few starts.
+_parse_start_seconds = functools.lru_cache(maxsize=4096)(parse_start_seconds)
 _encode_json = msgspec.json.Encoder().encode
 
 
@@ -56,7 +64,17 @@ class NewShift(msgspec.Struct, frozen=True, forbid_unknown_fields=True, gc=False
 
     # The gateway never chooses it: the client could not repeat a request whose response is lost.
     id: _ShiftId
-    destination: Annotated[str, msgspec.Meta(examples=["south"])]
+    destination: (
+        Annotated[str, msgspec.Meta(examples=["south"])]
+        | Annotated[
+            list[str],
+            msgspec.Meta(
+                min_length=1,
+                max_length=MAX_DESTINATION_COUNT,
+                description="In order of preference.",
+            ),
+        ]
+    )
     power_kw: Annotated[int, msgspec.Meta(ge=1, le=MAX_POWER_KW, examples=[300_000])]
     duration_seconds: Annotated[
         int, msgspec.Meta(ge=1, le=HORIZON_INTERVAL_COUNT * INTERVAL_SECONDS, examples=[900])
@@ -68,10 +86,26 @@ class NewShift(msgspec.Struct, frozen=True, forbid_unknown_fields=True, gc=False
         ),
     ] = "now"
     source: Annotated[str, msgspec.Meta(description="Must be the gateway's region.")] | None = None
+    min_power_kw: (
+        Annotated[
+            int, msgspec.Meta(ge=1, le=MAX_POWER_KW, description="The smallest acceptable grant.")
+        ]
+        | None
+    ) = None
+    latest_start: (
+        Annotated[str, msgspec.Meta(description="The start may be delayed to this.", max_length=64)]
+        | None
+    ) = None
+    replaces: (
+        Annotated[
+            str, msgspec.Meta(description="The id of an accepted shift that this one changes.")
+        ]
+        | None
+    ) = None
 
-    def compute_start_seconds(self) -> float:
-        """Return the Unix time of `start`. It uses no clock, so every retry has the same window."""
-        return parse_start_seconds(self.start, parse_id_time_seconds(self.id))
+    def parse_time(self, text: str) -> float:
+        """Return the Unix time of `text`. It uses no clock, so every retry has the same window."""
+        return _parse_start_seconds(text, parse_id_time_seconds(self.id) // 1)
 
 
 class NewShiftBatch(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -89,12 +123,14 @@ class ShiftList(msgspec.Struct, frozen=True, omit_defaults=True):
     )
 
 
-class _PageQuery(msgspec.Struct, frozen=True):
+class PageQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The position in a list of shifts."""
+
     cursor: Annotated[str, msgspec.Meta(pattern="^([0-9a-f]{2}){0,64}$")] = ""
 
 
 class ShiftEndpoints:
-    """Requests, lookups, cancellations and revocations of the token's site."""
+    """Requests, lookups, cancellations and acknowledgements of the token's site."""
 
     def __init__(self, services: GatewayServices) -> None:
         self._services = services
@@ -131,9 +167,7 @@ class ShiftEndpoints:
                 Endpoint(*reference, Shift, path_types={"id": _ShiftId}, extra_statuses=statuses)
                 for reference in references
             ),
-            Endpoint(
-                "GET", "/v1/revocations", self.list_revocations, ShiftList, query_type=_PageQuery
-            ),
+            Endpoint("GET", "/v1/shifts", self.list_shifts, ShiftList, query_type=PageQuery),
         ]
 
     def request_shift(self, request: ApiRequest) -> None:
@@ -153,24 +187,23 @@ class ShiftEndpoints:
         own status.
         """
         site_key = get_site_key(request.principal)
-        records = []
+        requests = []
         for index, shift in enumerate(request.parse_body(self._batch_decoder).shifts):
             try:
-                id_high, id_low, *fields = self._encode_shift(shift)
+                requests.append(self._encode_shift(shift))
             except InputError as error:
                 raise InputError(f"shifts[{index}]: {error}") from None
-            records.append(REQUEST_RECORD.pack(id_high, id_low, index, *fields))
         shifts: dict[int, Shift] = {}
 
         def receive_answers(payload: bytes) -> None:
             for answer_fields in ANSWER_RECORD.iter_unpack(payload):
                 answer = Answer(*answer_fields)
                 shifts[answer.tag] = self._services.codec.decode_answer(answer)
-            if len(shifts) == len(records):
-                ordered = [shifts[index] for index in range(len(records))]
+            if len(shifts) == len(requests):
+                ordered = [shifts[index] for index in range(len(requests))]
                 request.respond(Response(_encode_json(ShiftList(ordered))))
 
-        self._submit_records(Sender(site_key, receive_answers), b"".join(records))
+        self._submit_requests(Sender(site_key, receive_answers), requests)
 
     def get_shift(self, request: ApiRequest) -> None:
         """Read the current state of a shift."""
@@ -184,31 +217,38 @@ class ShiftEndpoints:
         """Confirm that the load of a revoked shift has stopped, which frees its capacity."""
         self._submit_reference(request, Kind.ACKNOWLEDGE_REVOCATION)
 
-    def list_revocations(self, request: ApiRequest) -> Response:
-        """List the site's revoked shifts that it has not acknowledged."""
-        services = self._services
-        site_key = get_site_key(request.principal)
-        cursor: bytes | None = bytes.fromhex(request.parse_query(_PageQuery).cursor)
-        records = b""
-        while cursor is not None and len(records) < MAX_BATCH_SIZE * ANSWER_RECORD.size:
-            page, cursor = services.revocations.read_page(site_key, cursor)
-            records += page
-        if not services.replicas.has_leader:
-            raise HttpError(503, "the region has no leader; retry later", _RETRY_HEADERS)
-        answers = (Answer(*fields) for fields in ANSWER_RECORD.iter_unpack(records))
-        shifts = list(map(services.codec.decode_answer, answers))
-        return Response(_encode_json(ShiftList(shifts, cursor.hex() if cursor else None)))
+    async def list_shifts(self, request: ApiRequest) -> Response:
+        """List the token's unfinished shifts from this region that hold capacity."""
+        cursor = bytes.fromhex(request.parse_query(PageQuery).cursor)
+        page = ShiftPage(b"", cursor, has_more=True)
+        shifts: list[msgspec.Raw] = []
+        step = _DECODED_ROWS_PER_STEP * ROW_RECORD.size
+        while page.has_more and len(shifts) < MAX_BATCH_SIZE:
+            call = ListShifts(cursor=page.next_cursor)
+            result = await self._services.execute_call(request.principal, call)
+            page = msgspec.msgpack.decode(result, type=ShiftPage)
+            for start in range(0, len(page.rows), step):
+                decoded = self._services.codec.decode_answers(
+                    page.rows[start : start + step], ROW_RECORD
+                )
+                shifts += (msgspec.Raw(_encode_json(shift)) for shift in decoded)
+                await asyncio.sleep(0)
+        continuation = {"next_cursor": page.next_cursor.hex()} if page.has_more else {}
+        return Response(_encode_json({"shifts": shifts, **continuation}))
 
     def _encode_shift(self, shift: NewShift) -> RequestFields:
         codec = self._services.codec
         if shift.source is not None:
             self._check_source(codec.get_region_index(shift.source))
-        start_seconds = shift.compute_start_seconds()
+        start_seconds = shift.parse_time(shift.start)
         return codec.encode_reservation(
             shift.id,
             shift.destination,
             shift.power_kw,
             (start_seconds, start_seconds + shift.duration_seconds),
+            shift.min_power_kw,
+            None if shift.latest_start is None else shift.parse_time(shift.latest_start),
+            shift.replaces,
         )
 
     def _check_source(self, region_index: int) -> None:
@@ -232,12 +272,13 @@ class ShiftEndpoints:
         def receive_answer(record: bytes) -> None:
             respond(self._create_response(Answer(*ANSWER_RECORD.unpack(record))))
 
-        self._submit_records(
-            Sender(site_key, receive_answer), REQUEST_RECORD.pack(*fields[:2], 0, *fields[2:])
-        )
+        self._submit_requests(Sender(site_key, receive_answer), [fields])
 
-    def _submit_records(self, sender: Sender, records: bytes) -> None:
-        self._services.dispatcher.submit_requests(sender, records, time.monotonic())
+    def _submit_requests(self, sender: Sender, requests: list[RequestFields]) -> None:
+        kind, records = pack_requests(requests, first_tag=0)
+        self._services.dispatcher.submit_requests(
+            sender, records, time.monotonic(), REQUEST_SIZES[kind]
+        )
         self._services.request_flush()
 
     def _create_response(self, answer: Answer) -> Response:

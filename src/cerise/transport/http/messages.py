@@ -1,6 +1,7 @@
 """Requests, responses and errors of the HTTP server."""
 
 import functools
+import math
 from collections.abc import AsyncIterator, Callable, Coroutine
 from dataclasses import dataclass
 from email.utils import formatdate
@@ -13,12 +14,23 @@ import msgspec
 from cerise.errors import AuthorizationError, CeriseError, InputError, UnavailableError
 
 PROBLEM_CONTENT_TYPE = "application/problem+json"
+EVENT_STREAM_CONTENT_TYPE = "text/event-stream"
 _MAX_QUERY_FIELD_COUNT = 32
 
 PrincipalT = TypeVar("PrincipalT")
 BodyT = TypeVar("BodyT")
 QueryT = TypeVar("QueryT")
 Headers = tuple[tuple[str, str], ...]
+
+
+def _parse_float(text: str) -> float:
+    number = float(text)
+    if math.isinf(number):
+        raise ValueError("a number is out of range")
+    return int(number) if number.is_integer() and abs(number) <= 2**53 else number
+
+
+_integer_decoder = msgspec.json.Decoder(float_hook=_parse_float)
 
 
 class Problem(msgspec.Struct, frozen=True):
@@ -77,7 +89,11 @@ class Request(msgspec.Struct, Generic[PrincipalT]):
     def parse_body(self, decoder: msgspec.json.Decoder[BodyT]) -> BodyT:
         """Decode the body as JSON, whatever its declared type, or raise InputError."""
         try:
-            return decoder.decode(self.body)
+            try:
+                return decoder.decode(self.body)
+            except msgspec.ValidationError:
+                # JSON Schema counts 5.0 as an integer, and msgspec does not.
+                return decoder.decode(msgspec.json.encode(_integer_decoder.decode(self.body)))
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
             raise InputError(f"invalid request body: {str(error)[:500]}") from None
 

@@ -1,0 +1,89 @@
+"""The endpoints that tell a site of its revoked shifts."""
+
+from collections.abc import AsyncIterator
+
+import msgspec
+
+from cerise.concurrency import ChangeSignal
+from cerise.errors import UnavailableError
+from cerise.gateway.authorization import get_site_key
+from cerise.gateway.http.openapi import ApiRequest, Endpoint
+from cerise.gateway.http.shifts import MAX_BATCH_SIZE, PageQuery, ShiftList
+from cerise.gateway.revocations import Subscription
+from cerise.gateway.services import GatewayServices
+from cerise.identity.principal import Principal
+from cerise.protocol.shifts import Shift
+from cerise.transport.http.messages import EVENT_STREAM_CONTENT_TYPE, Response, StreamingResponse
+
+_KEEPALIVE_SECONDS = 5.0
+
+
+class RevocationEndpoints:
+    """The token's site's unacknowledged revocations, as pages or as a stream."""
+
+    def __init__(self, services: GatewayServices) -> None:
+        self._services = services
+
+    def list_endpoints(self) -> list[Endpoint]:
+        return [
+            Endpoint(
+                "GET", "/v1/revocations", self.list_revocations, ShiftList, query_type=PageQuery
+            ),
+            Endpoint("GET", "/v1/revocations/stream", self.stream_revocations, StreamingResponse),
+        ]
+
+    def list_revocations(self, request: ApiRequest) -> Response:
+        """List the site's revoked shifts that it has not acknowledged."""
+        services = self._services
+        site_key = get_site_key(request.principal)
+        cursor: bytes | None = bytes.fromhex(request.parse_query(PageQuery).cursor)
+        self._require_leader()
+        shifts: list[Shift] = []
+        while cursor is not None and len(shifts) < MAX_BATCH_SIZE:
+            records, cursor = services.revocations.read_page(site_key, cursor)
+            shifts += services.codec.decode_answers(records)
+        if not shifts and not services.revocations.is_complete:
+            raise UnavailableError("the revocations are being loaded from the leader; retry later")
+        return Response(msgspec.json.encode(ShiftList(shifts, cursor.hex() if cursor else None)))
+
+    async def stream_revocations(self, request: ApiRequest) -> StreamingResponse:
+        """Stream the site's unacknowledged revocations, and then each new one.
+
+        The data of each server-sent event is a Shift, which may be repeated. An idle stream carries
+        a comment every 5 s, and ends if the gateway then has no leader.
+        """
+        get_site_key(request.principal)
+        self._require_leader()
+        return StreamingResponse(
+            self._generate_events(request.principal),
+            EVENT_STREAM_CONTENT_TYPE,
+            headers=(("cache-control", "no-store"),),
+        )
+
+    def _require_leader(self) -> None:
+        if not self._services.replicas.has_leader:
+            raise UnavailableError("the region has no leader; retry later")
+
+    async def _generate_events(self, principal: Principal) -> AsyncIterator[bytes]:
+        services, signal = self._services, ChangeSignal()
+        pages: list[bytes] = []
+
+        def take_records(records: bytes) -> bool:
+            if pages:
+                return False
+            pages.append(records)
+            signal.notify_waiters()
+            return True
+
+        subscription = Subscription(get_site_key(principal), take_records)
+        services.revocations.add_subscription(subscription)
+        try:
+            while await signal.wait_until(lambda: pages, _KEEPALIVE_SECONDS) or (
+                services.replicas.has_leader
+            ):
+                services.verifier.check_principal(principal)
+                shifts = services.codec.decode_answers(pages.pop() if pages else b"")
+                events = b"".join(b"data: %b\n\n" % msgspec.json.encode(each) for each in shifts)
+                yield events or b":\n\n"
+        finally:
+            services.revocations.remove_subscription(subscription)

@@ -1,0 +1,76 @@
+"""The gateway's copy of the revocations, and its paced delivery."""
+
+import random
+
+import numpy as np
+import pytest
+
+from cerise.gateway.revocations import RevocationRegistry, Subscription
+from cerise.protocol.codes import Flag
+from cerise.protocol.records import ANSWER_DTYPE
+
+
+def create_records(ids, site_key=1, flags=Flag.UNACKNOWLEDGED):
+    records = np.zeros(len(ids), ANSWER_DTYPE)
+    records["id_low"], records["site_key"], records["flags"] = ids, site_key, flags
+    return records.tobytes()
+
+
+class Subscriber:
+    def __init__(self, registry, site_key=1):
+        self.frames, self.is_reading = [], True
+        self.subscription = Subscription(site_key, self._take_records)
+        registry.add_subscription(self.subscription)
+
+    def list_ids(self):
+        return np.frombuffer(b"".join(self.frames), ANSWER_DTYPE)["id_low"].tolist()
+
+    def _take_records(self, records):
+        assert len(records) <= 16_384
+        if self.is_reading:
+            self.frames.append(records)
+        return self.is_reading
+
+
+def finish_delivery(registry):
+    while registry.is_busy:
+        registry.handle_tick()
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_every_open_revocation_reaches_a_slow_reader_and_a_new_connection(seed):
+    generator, registry, expected_ids = random.Random(seed), RevocationRegistry(lambda: None), set()
+    early = Subscriber(registry)
+
+    for _ in range(100):
+        # Small IDs also occur at unaligned offsets of a page.
+        ids = generator.sample(range(3000), generator.choice([1, 10, 500, 2990]))
+        is_revoked = generator.random() < 0.6
+        registry.apply_revocations(create_records(ids, flags=Flag.UNACKNOWLEDGED * is_revoked))
+        (expected_ids.update if is_revoked else expected_ids.difference_update)(ids)
+        early.is_reading = generator.random() < 0.7
+        registry.handle_tick()
+        assert registry.revocation_count == len(expected_ids)
+    early.is_reading, late = True, Subscriber(registry)
+    finish_delivery(registry)
+
+    assert set(early.list_ids()) >= expected_ids
+    assert sorted(late.list_ids()) == sorted(expected_ids)
+
+
+def test_tick_serves_few_connections_and_a_backlog_delays_no_other_site():
+    registry = RevocationRegistry(lambda: None)
+    subscribers = [Subscriber(registry, site_key) for site_key in range(100)]
+    registry.apply_revocations(create_records(range(20_000), site_key=0))
+    registry.apply_revocations(create_records(range(1, 100), site_key=range(1, 100)))
+
+    registry.handle_tick()
+    assert sum(len(each.frames) for each in subscribers) == 32
+    for _ in range(3):
+        registry.handle_tick()
+
+    assert [each.list_ids() for each in subscribers[1:]] == [[index] for index in range(1, 100)]
+    registry.clear_revocations()
+    finish_delivery(registry)
+    assert len(subscribers[0].list_ids()) < 1000
+    assert (registry.revocation_count, registry.is_complete) == (0, False)
