@@ -15,7 +15,7 @@ from cerise.learning.planner import plan_site
 from cerise.learning.privacy.eligibility import PrivacySchedule
 from cerise.learning.privacy.noise import SecureRandom
 from cerise.learning.series import TrainingHistory, convert_to_hourly
-from cerise.learning.sites import BatteryBank, ChargingDepot, DataCenterPark, Job
+from cerise.learning.sites import BatteryBank, ChargingDepot, DataCenterPark, Job, Tariff
 from cerise.learning.synthetic import generate_history
 from cerise.learning.training.gradient import compute_update
 from cerise.learning.training.optimizer import apply_update_sum, create_initial_state
@@ -39,18 +39,17 @@ def main() -> None:
     prices, *meters = map(convert_to_hourly, series_list)
     state, schedule = (
         create_initial_state(ModelLayout()),
-        PrivacySchedule(PrivacySettings(), NOW, 300),
+        PrivacySchedule(PrivacySettings(unit="site"), NOW, 300),
     )
     arguments = (state, TrainingHistory(meters, [prices]), schedule, 0, SecureRandom())
-    print_time(
-        "Private update: 643 sites, one year, about 1,750 examples", compute_update, *arguments
-    )
-    matrices = np.ones((1750, 1120), np.float32), np.ones((1120, 3950), np.float32)
-    print_time("Its limit: one matrix product of the same 15.5 GFLOP", np.matmul, *matrices)
+    print_time("Private update: 643 sites, one year", compute_update, *arguments)
+    matrices = np.ones((1250, 1120), np.float32), np.ones((1120, 8500), np.float32)
+    print_time("Its limit: one matrix product of the same 24 GFLOP", np.matmul, *matrices)
     print_time("Model step", apply_update_sum, state, compute_update(*arguments), 1)
     print_time("Compact model encoding", encode_compact_model, state)
     policy = load_policy(encode_compact_model(state))
     print_time("Tuning at a site", tune_policy, policy, meters[0])
+    tariff = Tariff(1000, 150)
     for minutes in (60, 5):
         arguments = (policy, series_list[1], series_list[0], NOW, 60 * minutes)
         print_time(f"Outlook, {minutes}-minute intervals", compute_outlook, *arguments)
@@ -58,10 +57,13 @@ def main() -> None:
         count = len(outlook.prices)
         vehicles = [Job(100, 50, index * count // 48, count * 5 // 6) for index in range(20)]
         sites = {
-            "one job": DataCenterPark([Job(3000, 500, 0, count)], 500),
-            "battery": BatteryBank(1000, 500, 500, 500),
-            "20 vehicles": ChargingDepot(vehicles, 500),
-            "200 vehicles": ChargingDepot(10 * vehicles, 5000),
+            "one job": DataCenterPark([Job(3000, 500, 0, count)], 500, tariff),
+            "one job, demand charge": DataCenterPark(
+                [Job(3000, 500, 0, count)], 500, Tariff(demand_price=10)
+            ),
+            "battery": BatteryBank(1000, 500, 500, 500, tariff),
+            "20 vehicles": ChargingDepot(vehicles, 500, tariff),
+            "200 vehicles": ChargingDepot(10 * vehicles, 5000, tariff),
         }
         for name, site in sites.items():
             print_time(f"Plan, {minutes}-minute intervals: {name}", plan_site, site, outlook)

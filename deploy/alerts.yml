@@ -76,6 +76,11 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "Rounds abort, and sites will fall back to their local policy."}
+      - alert: CeriseModelWorseThanRule
+        expr: cerise_model_loss_ratio > 1.1
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "The model forecasts the sites of {{ $labels.instance }} badly."}
       - alert: CeriseSitesOnFallback
         expr: cerise_sites{state="fallback"} > 0
         for: 30m

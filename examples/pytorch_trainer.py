@@ -8,51 +8,52 @@ Put this directory on PYTHONPATH and write `trainer.toml` in the operator's data
 
 import numpy as np
 import torch
-from torch.func import functional_call, grad, vmap
 from torch.nn import functional
 
 from cerise.learning.features import Examples
-from cerise.learning.trainer import HUBER_THRESHOLD
+from cerise.learning.model.dimensions import QUANTILE_LEVELS
+from cerise.learning.model.network import TRUNK_OUTPUT_SCALE
 
-# Per-example gradients take 6 MB each at the default model size.
-MICROBATCH_SIZE = 16
-
-
-class ForecastNetwork(torch.nn.Module):
-    """The alliance's architecture. The sizes come from the parameters passed to each call."""
-
-    def __init__(self) -> None:
-        super().__init__()
-        self.layer0, self.layer1, self.layer2 = (torch.nn.Linear(1, 1) for _ in range(3))
-
-    def forward(self, inputs: torch.Tensor) -> torch.Tensor:
-        return self.layer2(self.layer1(self.layer0(inputs).relu()).relu())
+Tensors = dict[str, torch.Tensor]
 
 
-NETWORK = ForecastNetwork()
-
-
-def compute_loss(
-    parameters: dict[str, torch.Tensor], inputs: torch.Tensor, targets: torch.Tensor
+def compute_outputs(
+    parameters: Tensors, inputs: torch.Tensor, trunk_inputs: torch.Tensor
 ) -> torch.Tensor:
-    """Change this function to train for another objective."""
-    outputs = functional_call(NETWORK, parameters, (inputs,))
-    return functional.huber_loss(outputs, targets, reduction="sum", delta=HUBER_THRESHOLD)
+    """The alliance's architecture. Sites run the same function, so do not change it."""
+
+    def apply_layer(name: str, values: torch.Tensor) -> torch.Tensor:
+        return functional.linear(values, parameters[f"{name}.weight"], parameters[f"{name}.bias"])
+
+    trunk = trunk_inputs
+    for index in range(3):
+        trunk = apply_layer(f"trunk.layer{index}", trunk).relu()
+    trunk = TRUNK_OUTPUT_SCALE * apply_layer("trunk.layer3", trunk).unflatten(-1, (24, -1))
+    inputs = torch.cat([inputs, trunk], dim=-1)
+    hidden = apply_layer("head.layer1", apply_layer("head.layer0", inputs).relu()).relu()
+    return apply_layer("head.layer2", hidden) + apply_layer("head.linear", inputs)
+
+
+def compute_loss(parameters: Tensors, examples: Examples) -> torch.Tensor:
+    """The pinball loss. Change this function to train for another objective."""
+    inputs, trunk_inputs = torch.tensor(examples.inputs), torch.tensor(examples.trunk_inputs)
+    outputs = compute_outputs(parameters, inputs, trunk_inputs)
+    errors = torch.tensor(examples.targets)[..., None] - outputs
+    losses = errors * (torch.tensor(QUANTILE_LEVELS) - (errors < 0).float())
+    return (torch.tensor(examples.weights) * losses.sum(dim=-1)).sum()
 
 
 def compute_gradient_sum(
     parameters: dict[str, np.ndarray], examples: Examples, clip_norm: float | None
 ) -> dict[str, np.ndarray]:
     """Return the sum of the examples' gradients, each clipped to `clip_norm` unless it is None."""
-    tensors = {name: torch.tensor(array) for name, array in parameters.items()}
-    inputs, targets = torch.tensor(examples.inputs), torch.tensor(examples.targets)
-    if clip_norm is None:
-        return {name: g.numpy() for name, g in grad(compute_loss)(tensors, inputs, targets).items()}
-    totals = {name: torch.zeros_like(tensor) for name, tensor in tensors.items()}
-    for batch in zip(inputs.split(MICROBATCH_SIZE), targets.split(MICROBATCH_SIZE), strict=True):
-        gradients = vmap(grad(compute_loss), in_dims=(None, 0, 0))(tensors, *batch)
-        norms = torch.stack([g.flatten(1).norm(dim=1) for g in gradients.values()]).norm(dim=0)
-        factors = clip_norm / norms.clamp(min=clip_norm)
-        for name, gradient in gradients.items():
-            totals[name] += torch.tensordot(factors, gradient, dims=1)
-    return {name: total.numpy() for name, total in totals.items()}
+    tensors = {name: torch.tensor(array, requires_grad=True) for name, array in parameters.items()}
+    totals = {name: np.zeros_like(array) for name, array in parameters.items()}
+    for index in range(len(examples.inputs)):
+        compute_loss(tensors, examples.select_rows(index, index + 1)).backward()
+        if clip_norm is not None:
+            torch.nn.utils.clip_grad_norm_(tensors.values(), clip_norm)
+        for name, tensor in tensors.items():
+            totals[name] += np.asarray(tensor.grad)
+            tensor.grad = None
+    return totals

@@ -5,8 +5,8 @@ from dataclasses import replace
 import numpy as np
 
 from cerise.config.privacy import PrivacySettings
-from cerise.learning.features import Examples
-from cerise.learning.model.layout import HORIZON_HOURS, INPUT_COUNT, ModelLayout
+from cerise.learning.features import Examples, create_examples
+from cerise.learning.model.layout import ModelLayout
 from cerise.learning.privacy.eligibility import PrivacySchedule
 from cerise.learning.series import TrainingHistory, convert_to_hourly
 from cerise.learning.synthetic import generate_history
@@ -33,12 +33,9 @@ def create_random_state(layout: ModelLayout = LAYOUT) -> ModelState:
     return replace(create_initial_state(layout), parameters=values, average_parameters=values)
 
 
-def create_random_examples(count: int) -> Examples:
-    random = np.random.default_rng(2)
-    return Examples(
-        random.standard_normal((count, INPUT_COUNT), np.float32),
-        random.standard_normal((count, HORIZON_HOURS), np.float32),
-    )
+def create_random_examples(count: int, window_count: int = 3) -> Examples:
+    positions = np.random.default_rng(2).random((count, window_count))
+    return create_examples(create_history(count).meters, positions)
 
 
 def flatten_arrays(arrays) -> np.ndarray:

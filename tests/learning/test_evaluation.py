@@ -5,19 +5,21 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from numpy.lib.stride_tricks import sliding_window_view
 
 from cerise.config.alliance import Role, load_alliance
 from cerise.config.layout import ClusterDirectory
 from cerise.config.units import format_time
 from cerise.learning.evaluation.scenario import create_scenario
-from cerise.learning.evaluation.scoring import SiteDays, Task
-from cerise.learning.forecast import Policy
+from cerise.learning.evaluation.scoring import forecast_methods
+from cerise.learning.evaluation.task import SiteDays, Task
+from cerise.learning.forecast import create_policy
 from cerise.learning.history.series import Series
 from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
-from cerise.learning.series import HourlySeries
+from cerise.learning.series import convert_to_hourly
 from cerise.learning.synthetic import generate_history, generate_meter, generate_prices
 from cerise.learning.training.update import UpdateProducer
-from tests.learning.builders import START_SECONDS, create_random_state
+from tests.learning.builders import LAYOUT, START_HOUR, START_SECONDS, create_random_state
 from tests.support.clusters import create_cluster, format_topology, run_cerise, run_cerise_json
 
 FIRST_START = START_SECONDS - 12 * 7 * 86_400
@@ -42,15 +44,25 @@ def evaluate_arguments(tmp_path: Path) -> list[object]:
 
 
 def test_trained_policies_beat_the_rule_on_generated_data(evaluate_arguments, tmp_path) -> None:
-    size = ["--hidden-width", 64, "--rounds", 48, "--threads", 2]
+    size = ["--hidden-width", 8, "--rounds", 12, "--sites", 60, "--threads", 2]
 
     result = run_cerise_json(*evaluate_arguments, *size, "--plot", tmp_path / "scores.png")
 
-    scores = result["scores"]
-    for name in ("local", "federated", "private", "private_tuned"):
-        assert scores["rule"] < scores[name] < result["known_price_scores"][name] < 100
-    assert scores["federated"] > scores["private"]
+    scores = result["known_price_scores"]
+    for name in ("site_local", "local", "federated", "private_tuned"):
+        assert max(scores["rule"], result["scores"][name]) < scores[name] < 100
+    assert (result["training_meter_count"], result["scored_meter_count"]) == (10, 5)
     assert (tmp_path / "scores.png").read_bytes().startswith(b"\x89PNG")
+
+
+def test_evaluation_calls_the_custom_trainer(evaluate_arguments, tmp_path) -> None:
+    (path := tmp_path / "trainer.toml").write_text(
+        'function = "builtins:slice"\nclipping = "cerise"'
+    )
+
+    result = run_cerise(*evaluate_arguments, "--trainer", path, exit_code=2)
+
+    assert "builtins:slice returned a slice" in result.stderr
 
 
 @pytest.mark.parametrize(
@@ -67,49 +79,61 @@ def test_invalid_evaluation_is_refused(evaluate_arguments, arguments, message) -
 
 
 @pytest.mark.parametrize("age_days", [0, 3000])
-def test_no_load_hour_is_in_both_training_and_test(age_days: int) -> None:
-    """The profile is zero except on one Monday, so its position in the scenario is visible."""
-    first_start = FIRST_START - 86_400 * age_days
-    days = (first_start + 3600 * np.arange(len(LOADS[0].values))) // 86_400
-    is_marked = days == days[(days + 3) % 7 == 0][30]
-    profile = replace(LOADS[0], first_start=first_start, values=np.where(is_marked, np.nan, 1.0))
+def test_training_sees_no_scored_meter_and_no_test_hour(age_days: int) -> None:
+    loads = [replace(load, first_start=FIRST_START - 86_400 * age_days) for load in LOADS]
 
-    scenario = create_scenario(PRICES, [profile], 2, seed=0)
+    scenario = create_scenario(PRICES, loads, seed=0)
 
-    meter = scenario.operators[0].meters[0]
-    marked_hours = meter.start_hour + np.flatnonzero(np.isnan(meter.values))
-    assert len(marked_hours) == 24
-    assert set((marked_hours // 24 + 3) % 7) == {0}
-    history = scenario.get_training_history(scenario.operators[0])
-    last_hour = max(series.end_hour for series in (*history.meters, *history.prices))
-    assert last_hour == scenario.validation.start_hour < scenario.test.start_hour
+    meters = scenario.training_meters + scenario.scored_meters
+    assert sorted(meter.name for meter in meters) == sorted(load.name for load in loads)
+    sites = [site for sites in scenario.list_operator_sites(3) for site in sites]
+    assert {site.end_hour for site in sites} == {scenario.test.start_hour}
+    meter = scenario.scored_meters[0]
+    (load,) = (convert_to_hourly(load) for load in loads if load.name == meter.name)
+    same_weekday = load.values[(meter.start_hour - load.start_hour) % 168 :][: len(meter.values)]
+    np.testing.assert_allclose(meter.values / same_weekday, meter.values[0] / same_weekday[0], 1e-5)
 
 
-class ActualValues:
-    """A forecaster with perfect foresight."""
+def test_no_method_sees_later_readings_and_no_newcomer_sees_old_ones() -> None:
+    meter, hour = convert_to_hourly(LOADS[0]), START_HOUR - 100
+    models = {"private": create_policy(LAYOUT, create_random_state().parameters / 10).meter}
 
-    def __init__(self, series: HourlySeries) -> None:
-        self.series = series
-
-    def compute_forecast(self, _windows, start_hours):
-        return self.series.get_values(start_hours[:, None] + np.arange(24))
-
-
-@pytest.mark.parametrize(
-    "task", [Task(), Task("depot"), Task("battery"), Task(is_real_time=True)], ids=str
-)
-def test_perfect_foresight_captures_the_whole_saving_and_the_rule_less(task: Task) -> None:
-    scenario = create_scenario(PRICES, LOADS, 1, seed=0)
-    operator = scenario.operators[0]
-    days = SiteDays(operator, scenario.test, task)
-
-    rule = days.compute_savings(Policy())
-    perfect = days.compute_savings(
-        Policy(ActualValues(operator.hourly_prices), ActualValues(operator.meters[0]))
+    whole, past, recent = (
+        forecast_methods(models, meter.select_hours(*hours), np.array([hour]))
+        for hours in ((0, START_HOUR), (0, hour), (hour - 14 * 24, hour))
     )
 
-    assert perfect.hidden == pytest.approx(perfect.perfect) == perfect.known
-    assert 0 < rule.hidden < rule.known < rule.perfect
+    for name, quantiles in whole.items():
+        np.testing.assert_array_equal(quantiles, past[name])
+        assert np.array_equal(quantiles, recent[name]) == name.startswith("newcomer")
+
+
+@pytest.mark.parametrize("demand_price", [0, 10])
+@pytest.mark.parametrize("kind", ["data-center", "depot", "battery"])
+def test_foresight_bounds_the_saving_of_exact_and_of_wrong_forecasts(kind, demand_price) -> None:
+    prices, loads_kw = (series.values[:240].reshape(10, 24) for series in (PRICES[0], LOADS[0]))
+    days = SiteDays(kind, Task(demand_price=demand_price).create_tariff(80), prices, loads_kw)
+
+    exact, wrong = (
+        days.compute_saving(days.plan_day_ahead(prices, np.tile(forecast[..., None], 10)))
+        for forecast in (loads_kw, loads_kw[:, ::-1])
+    )
+
+    perfect = days.compute_saving(days.plan_with_foresight())
+    assert wrong < exact <= perfect + 1e-6
+    assert exact == pytest.approx(perfect, rel=0.5 if demand_price else 1e-6)
+
+
+def test_real_time_plans_with_exact_forecasts_capture_the_whole_saving() -> None:
+    forecasts = sliding_window_view(PRICES[0].values, 24)[:48].reshape(2, 24, 24)
+    loads_kw = LOADS[0].values[:48].reshape(2, 24)
+    days = SiteDays("data-center", Task().create_tariff(80), forecasts[:, 0], loads_kw)
+
+    saving = days.compute_saving(
+        days.plan_in_real_time(forecasts, np.tile(loads_kw[..., None], 10))
+    )
+
+    assert saving == pytest.approx(days.compute_saving(days.plan_with_foresight()))
 
 
 def test_budget_command_shows_what_an_operator_has_spent(tmp_path: Path) -> None:

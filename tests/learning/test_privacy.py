@@ -24,10 +24,10 @@ from cerise.learning.privacy.budget import compute_budget
 from cerise.learning.privacy.eligibility import BLOCK_HOURS
 from cerise.learning.privacy.ledger import get_ledger_path, load_ledger
 from cerise.learning.privacy.noise import SecureRandom
-from cerise.learning.privacy.sampling import sample_private_examples
+from cerise.learning.privacy.sampling import sample_private_units
 from cerise.learning.series import TrainingHistory
 from cerise.learning.synthetic import generate_history
-from cerise.learning.trainer import compute_gradient_sum
+from cerise.learning.trainer import compute_gradient, compute_gradient_sum
 from cerise.learning.training import update as update_module
 from cerise.learning.training.gradient import CLIP_NORM, compute_update
 from cerise.learning.training.update import UpdateProducer
@@ -38,14 +38,13 @@ from tests.learning.builders import (
     create_history,
     create_random_state,
     create_schedule,
-    flatten_arrays,
 )
 from tests.support.clusters import create_cluster, format_topology
 
 KEY = bytes(range(32))
 STATE = create_random_state()
-METER_SLICE = LAYOUT.get_network_slice(Network.METER)
-METER_WEIGHT_INDEX = LAYOUT.get_weight_index(Network.METER)
+METER_SLICE = slice(LAYOUT.parameter_count)
+METER_WEIGHT_INDEX = LAYOUT.get_weight_index(Network.TRUNK)
 # With this budget every eligible unit is sampled in the single backlog round.
 FULL_SAMPLING = {"backlog_round_count": 1, "epsilon": 5.0}
 
@@ -107,8 +106,8 @@ def test_importing_older_history_does_not_move_the_blocks() -> None:
 
 def test_units_are_sampled_independently_at_the_calibrated_rate() -> None:
     schedule, meters, random = create_schedule(), create_history(50).meters, SecureRandom(KEY)
-    samples = [sample_private_examples(meters, schedule, n, random) for n in range(200)]
-    counts = [len(sample.examples.inputs) for sample in samples]
+    samples = [sample_private_units(meters, schedule, n, random) for n in range(200)]
+    counts = [len(sample.units) for sample in samples]
 
     rate = calibrate_sampling_rate(schedule.settings, 288)
     assert 200 * rate <= samples[0].expected_count <= 250 * rate
@@ -131,9 +130,16 @@ def test_one_unit_changes_one_example_and_moves_the_sum_by_the_clip_norm(
         values = meters[0].values.copy()
         values[span] = factor * np.random.default_rng(0).random(len(values[span]))
         changed = [replace(meters[0], values=values), *meters[1:]]
-        sample = sample_private_examples(changed, schedule, 0, SecureRandom(KEY))
-        parameters = LAYOUT.get_arrays(STATE.parameters, Network.METER)
-        return flatten_arrays(compute_gradient_sum(parameters, sample.examples, CLIP_NORM))
+        sample = sample_private_units(changed, schedule, 0, SecureRandom(KEY))
+        return compute_gradient(
+            LAYOUT,
+            STATE.parameters,
+            sample.units,
+            4,
+            CLIP_NORM,
+            SecureRandom(KEY),
+            compute_gradient_sum,
+        )
 
     reference = compute_sum(np.nan if np.isfinite(replacement) else 1.0)
     assert 0.5 < np.linalg.norm(compute_sum(replacement) - reference) <= 1.0001 * CLIP_NORM
@@ -155,11 +161,11 @@ def test_update_carries_noise_of_the_stated_size() -> None:
         return_constant,
     )
 
-    gradient = update[layout.get_network_slice(Network.METER)]
+    gradient = update[layout.get_network_slice(Network.TRUNK)]
     assert gradient.std() / gradient.mean() == pytest.approx(2.0 * CLIP_NORM, rel=0.04)
 
 
-def test_price_gradient_and_step_weights_do_not_depend_on_readings() -> None:
+def test_step_weights_do_not_depend_on_readings() -> None:
     history = create_history()
     emptied = [replace(meter, values=meter.values * np.nan) for meter in history.meters]
     first, second = (
@@ -276,17 +282,6 @@ def test_operator_without_a_ledger_refuses_a_manifest_with_another_schedule(
         install_manifest(path, manifest, "test")
 
     assert load_alliance(path) == alliance
-
-
-@pytest.mark.parametrize("is_public", [False, True])
-def test_only_a_public_price_enters_the_update(tmp_path: Path, is_public: bool) -> None:
-    (price,) = generate_history("a", "north", START_SECONDS, 0, 40)
-    HistoryStore(tmp_path / DIRECTORY_NAME).append_series([replace(price, is_public=is_public)])
-
-    update = start_producer(tmp_path).compute_update(STATE, 0)
-
-    update[METER_SLICE] = 0
-    assert update.any() == is_public
 
 
 def test_damaged_ledger_is_not_taken_for_an_empty_one(tmp_path: Path) -> None:

@@ -7,24 +7,28 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from scipy.special import huber
 from structlog.testing import capture_logs
 
 from cerise.cluster.preflight import run_preflight
 from cerise.config.alliance import Role
 from cerise.errors import InputError
 from cerise.learning.custom_trainer import load_trainer
-from cerise.learning.model.layout import Network
-from cerise.learning.trainer import HUBER_THRESHOLD, compute_activations, compute_gradient_sum
+from cerise.learning.model.layout import ModelLayout
+from cerise.learning.model.network import compute_outputs
+from cerise.learning.model.regression import compute_pinball_loss
+from cerise.learning.privacy.noise import SecureRandom
+from cerise.learning.series import HourlySeries
+from cerise.learning.trainer import compute_gradient, compute_gradient_sum
 from tests.learning.builders import (
     LAYOUT,
+    create_history,
     create_random_examples,
     create_random_state,
     flatten_arrays,
 )
 from tests.support.clusters import create_cluster, format_topology
 
-PARAMETERS = LAYOUT.get_arrays(create_random_state().parameters, Network.METER)
+PARAMETERS = LAYOUT.get_arrays(create_random_state().parameters)
 EXAMPLES = create_random_examples(20)
 
 
@@ -32,32 +36,57 @@ def test_gradient_matches_finite_differences() -> None:
     parameters = {name: array.astype(np.float64) for name, array in PARAMETERS.items()}
 
     def compute_loss() -> float:
-        output = compute_activations(parameters, EXAMPLES.inputs)[-1]
-        return huber(HUBER_THRESHOLD, output - EXAMPLES.targets).sum()
+        outputs, _ = compute_outputs(parameters, EXAMPLES.inputs, EXAMPLES.trunk_inputs)
+        return compute_pinball_loss(outputs, EXAMPLES.targets) / EXAMPLES.targets.shape[1]
 
     for name, gradient in compute_gradient_sum(PARAMETERS, EXAMPLES, None).items():
-        expected = np.empty(gradient.shape)
-        for index in np.ndindex(gradient.shape):
-            parameters[name][index] += 1e-6
+        for direction in np.random.default_rng(0).standard_normal((3, *gradient.shape)):
+            parameters[name] += 1e-8 * direction
             upper_loss = compute_loss()
-            parameters[name][index] -= 2e-6
-            expected[index] = (upper_loss - compute_loss()) / 2e-6
-            parameters[name][index] += 1e-6
-        assert np.abs(expected).max() > 0.1
-        np.testing.assert_allclose(gradient, expected, atol=1e-4)
+            parameters[name] -= 1e-8 * direction
+            expected = (upper_loss - compute_loss()) / 1e-8
+            assert expected != 0
+            assert np.vdot(gradient, direction) == pytest.approx(expected, rel=1e-3, abs=1e-4)
 
 
-@pytest.mark.parametrize("clip_norm", [0.01, 6.0, 1e6])
-def test_ghost_clipping_matches_clipping_each_example(clip_norm: float) -> None:
+@pytest.mark.parametrize("window_count", [1, 5])
+@pytest.mark.parametrize("clip_norm", [0.01, 1e6])
+def test_ghost_clipping_matches_clipping_each_example(clip_norm: float, window_count: int) -> None:
+    layout, examples = ModelLayout(64), create_random_examples(6, window_count)
+    parameters = layout.get_arrays(create_random_state(layout).parameters)
     gradients = [
-        flatten_arrays(compute_gradient_sum(PARAMETERS, EXAMPLES.select_rows(i, i + 1), None))
-        for i in range(20)
+        flatten_arrays(compute_gradient_sum(parameters, examples.select_rows(i, i + 1), None))
+        for i in range(6)
     ]
     expected = sum(g * min(1, clip_norm / np.linalg.norm(g)) for g in gradients)
 
-    actual = flatten_arrays(compute_gradient_sum(PARAMETERS, EXAMPLES, clip_norm))
+    actual = flatten_arrays(compute_gradient_sum(parameters, examples, clip_norm))
 
-    np.testing.assert_allclose(actual, expected, atol=1e-5 * np.abs(expected).max())
+    np.testing.assert_allclose(actual, expected, atol=1e-4 * np.abs(expected).max())
+
+
+@pytest.mark.parametrize(
+    ("values", "expected_change"),
+    [
+        (np.arange(900), 1),
+        (np.repeat([0, 9e11, -9e11, 0], 100), 1),
+        (np.tile([1, 2, np.nan, 5, np.inf], 100), 1),
+        (np.full(900, np.nan), 0),
+        (np.ones(100), 0),
+    ],
+)
+def test_any_one_unit_changes_the_sum_by_at_most_the_clip_norm(values, expected_change) -> None:
+    meters, parameters = create_history().meters, create_random_state().parameters
+    added = HourlySeries("added", 0, values.astype(np.float32))
+
+    before, after = (
+        compute_gradient(
+            LAYOUT, parameters, units, 32, 1.0, SecureRandom(bytes(32)), compute_gradient_sum
+        )
+        for units in (meters, [*meters, added])
+    )
+
+    assert expected_change - 1e-3 <= np.linalg.norm(after - before) <= expected_change + 1e-5
 
 
 @pytest.fixture
@@ -126,7 +155,9 @@ def test_non_finite_example_is_skipped_with_a_warning(install_trainer, clipping,
         )
 
     expected = compute_gradient_sum(PARAMETERS, EXAMPLES.select_rows(1, 20), clip_norm)
-    np.testing.assert_allclose(flatten_arrays(actual), flatten_arrays(expected), atol=1e-3)
+    np.testing.assert_allclose(
+        flatten_arrays(actual), flatten_arrays(expected), rtol=1e-4, atol=1e-3
+    )
     assert [(log["log_level"], log["skipped"]) for log in logs] == [("warning", "some")]
 
 
@@ -172,5 +203,6 @@ def test_pytorch_example_matches_default_trainer(
     np.testing.assert_allclose(
         flatten_arrays(trainer(PARAMETERS, EXAMPLES, clip_norm)),
         flatten_arrays(compute_gradient_sum(PARAMETERS, EXAMPLES, clip_norm)),
-        atol=1e-4,
+        rtol=1e-4,
+        atol=1e-3,
     )

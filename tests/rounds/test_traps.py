@@ -294,7 +294,7 @@ def test_withheld_round_does_not_isolate_the_victim(
         withheld = aggregator.open_manifest(await aggregator.show_manifest(ROUND, headers))
         headers = await aggregator.collect_headers(ROUND + 1, range(1, 11))
         following = aggregator.open_manifest(await aggregator.show_manifest(ROUND + 1, headers))
-        meter = aggregator.parent.state.layout.get_network_slice(Network.METER)
+        meter = aggregator.parent.state.layout.get_network_slice(Network.TRUNK)
         difference = (withheld - following)[meter]
         return float(np.corrcoef(difference, updates[VICTIM, ROUND][meter])[0, 1])
 

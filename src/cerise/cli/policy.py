@@ -1,7 +1,7 @@
 """`cerise policy`: evaluate the scheduling policy and show the privacy budget."""
 
+import importlib.util
 import os
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
@@ -12,6 +12,7 @@ import msgspec
 from cerise.cli.common import format_option, format_table, print_result
 from cerise.cli.data import add_read_options
 from cerise.cli.policy_budget import show_budget
+from cerise.cli.policy_score import score_model
 from cerise.config.privacy import PrivacySettings
 from cerise.config.units import parse_time_seconds
 from cerise.errors import InputError
@@ -24,8 +25,6 @@ if TYPE_CHECKING:
 _FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 _PLOT_SUFFIXES = (".png", ".svg", ".pdf")
 _DEFAULTS = PrivacySettings()
-# A third of an alliance's backlog rounds, which takes less than half of the time.
-DEFAULT_ROUND_COUNT = 96
 
 
 @click.group("policy")
@@ -34,6 +33,7 @@ def command() -> None:
 
 
 command.add_command(show_budget)
+command.add_command(score_model)
 
 
 def create_quantizer(layout: "ModelLayout", operator_count: int) -> "Quantizer":
@@ -54,12 +54,21 @@ def _check_plot_path(_context: click.Context, _option: click.Option, path: Path 
             f"plot={str(path)!r} must end in one of {', '.join(_PLOT_SUFFIXES)} and be in an "
             "existing directory"
         )
+    if path and importlib.util.find_spec("matplotlib") is None:
+        raise InputError('--plot needs matplotlib; run pip install ".[plot]"')
     return path
 
 
 @command.command("evaluate", context_settings={"show_default": True})
 @click.option("--prices", "prices_path", type=_FILE, required=True, help="One series per zone.")
-@click.option("--loads", "loads_path", type=_FILE, required=True, help="One series per profile.")
+@click.option(
+    "--loads",
+    "loads_paths",
+    type=_FILE,
+    required=True,
+    multiple=True,
+    help="One series per meter. Repeat it for several files.",
+)
 @click.option(
     "--plot",
     "plot_path",
@@ -74,9 +83,11 @@ def _check_plot_path(_context: click.Context, _option: click.Option, path: Path 
 @click.option(
     "--overrun-ratio",
     type=click.FloatRange(0, 100),
-    default=2.0,
-    help="Surcharge above the subscribed power, in mean prices. With 0, only prices matter.",
+    help="Surcharge above the subscribed power, in mean prices. Default: 2, or 0 with "
+    "--demand-price.",
 )
+@click.option("--demand-price", type=float, default=0.0, help="Per kW of each month's peak.")
+@click.option("--trainer", "trainer_path", type=_FILE, help="A trainer.toml for all operators.")
 @click.option("--real-time", is_flag=True, help="Plan again every interval, knowing its price.")
 @click.option("--epsilon", type=float, default=_DEFAULTS.epsilon)
 @click.option("--privacy-unit", type=click.Choice(["block", "site"]), default=_DEFAULTS.unit)
@@ -84,7 +95,7 @@ def _check_plot_path(_context: click.Context, _option: click.Option, path: Path 
     "--rounds",
     "round_count",
     type=click.IntRange(1, 100_000),
-    default=DEFAULT_ROUND_COUNT,
+    default=_DEFAULTS.backlog_round_count,
 )
 @click.option(
     "--sites", "site_count", type=click.IntRange(1, 5000), default=643, help="Per operator."
@@ -103,11 +114,13 @@ def _check_plot_path(_context: click.Context, _option: click.Option, path: Path 
 @format_option
 def evaluate_policy(
     prices_path: Path,
-    loads_path: Path,
+    loads_paths: tuple[Path, ...],
     plot_path: Path | None,
     until: str | None,
     site_kind: Any,
-    overrun_ratio: float,
+    overrun_ratio: float | None,
+    demand_price: float,
+    trainer_path: Path | None,
     real_time: bool,
     epsilon: float,
     privacy_unit: str,
@@ -118,47 +131,50 @@ def evaluate_policy(
     thread_count: int | None,
     options: ReadOptions,
 ) -> None:
-    """Train a simulated alliance on the earlier part of the data and score it on the later part.
+    """Train a simulated alliance on two thirds of the meters, and score later days of the others.
 
     A score is the percentage of the perfect-foresight saving that a policy captures.
     --series selects price zones, and --unit describes the loads.
     """
-    from threadpoolctl import threadpool_limits
-
+    from cerise.learning.custom_trainer import read_trainer_file
     from cerise.learning.evaluation import report
     from cerise.learning.evaluation.comparison import Comparison
     from cerise.learning.evaluation.inputs import read_series
     from cerise.learning.evaluation.scenario import OPERATOR_COUNT, create_scenario
-    from cerise.learning.evaluation.scoring import Task
+    from cerise.learning.evaluation.task import Task
+    from cerise.learning.evaluation.training import Simulation
     from cerise.learning.history.series import SeriesKind
     from cerise.learning.model.layout import ModelLayout
+    from cerise.learning.trainer import compute_gradient_sum
 
-    task, layout = Task(site_kind, overrun_ratio, real_time), ModelLayout(hidden_width)
+    if overrun_ratio is None:
+        overrun_ratio = 0 if demand_price else Task.overrun_ratio
+    task = Task(site_kind, overrun_ratio, real_time, demand_price)
+    layout = ModelLayout(hidden_width)
+    trainer = read_trainer_file(trainer_path) if trainer_path else compute_gradient_sum
     fields = {"unit": privacy_unit, "epsilon": epsilon, "backlog_round_count": round_count}
     try:
         privacy = msgspec.convert(fields, PrivacySettings)
     except msgspec.ValidationError as error:
         raise InputError(f"epsilon={epsilon} is out of range: {error}") from None
     until_seconds = None if until is None else int(parse_time_seconds(until))
-    prices = read_series(prices_path, SeriesKind.PRICE, replace(options, unit=None), until_seconds)
-    loads = read_series(loads_path, SeriesKind.LOAD, replace(options, series_names=()))
+    prices = read_series(
+        [prices_path], SeriesKind.PRICE, replace(options, unit=None), until_seconds
+    )
+    load_options = replace(options, series_names=())
+    loads = read_series(loads_paths, SeriesKind.LOAD, load_options)
     quantizer = create_quantizer(layout, OPERATOR_COUNT)
 
     runs = []
-    thread_count = thread_count or min(os.cpu_count() or 1, OPERATOR_COUNT)
-    # Operators already run in parallel, so BLAS threads would only contend with them.
-    with threadpool_limits(1), ThreadPoolExecutor(thread_count) as executor:
-        for seed in seeds:
-            scenario = create_scenario(prices, loads, site_count, seed)
-            comparison = Comparison(
-                scenario, layout, privacy, quantizer, seed, executor, _print_progress
-            )
-            savings = comparison.score_policies(comparison.train_policies(task), task)
-            runs.append(report.convert_to_scores(savings))
+    core_count = thread_count or min(len(os.sched_getaffinity(0)), OPERATOR_COUNT)
+    for seed in seeds:
+        scenario = create_scenario(prices, loads, seed)
+        comparison = Comparison(scenario, core_count, _print_progress)
+        simulation = Simulation(layout, quantizer, scenario.test.start_hour, seed, trainer)
+        models = comparison.train_models(simulation, privacy, site_count)
+        runs.append(report.convert_to_scores(comparison.score_models(models, [task])[0]))
     mean = report.average_scores(runs)
-    spans = {
-        name: getattr(scenario, name).format_range() for name in ("training", "validation", "test")
-    }
+    spans = {"training": scenario.training.format_range(), "test": scenario.test.format_range()}
     if plot_path:
         report.save_plot(runs, f"{prices_path.name}, {site_kind}, test {spans['test']}", plot_path)
 
@@ -168,7 +184,10 @@ def evaluate_policy(
             for name, label in report.METHOD_LABELS.items()
         ]
         table = format_table(("METHOD", "PRICES HIDDEN", "PRICES KNOWN"), rows)
-        return f"Percent of the perfect-foresight saving in {spans['test']}\n{table}"
+        return (
+            f"Percent of the perfect-foresight saving at {len(scenario.scored_meters)} unseen "
+            f"meters in {spans['test']}\n{table}"
+        )
 
     document = msgspec.structs.asdict(mean) | {
         "runs": [
@@ -176,6 +195,8 @@ def evaluate_policy(
             for seed, run in zip(seeds, runs, strict=True)
         ],
         "spans": spans,
+        "training_meter_count": len(scenario.training_meters),
+        "scored_meter_count": len(scenario.scored_meters),
         "task": task,
         "privacy": privacy,
         "parameter_count": layout.parameter_count,

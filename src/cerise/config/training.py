@@ -12,7 +12,7 @@ THRESHOLD = 10
 MAX_HOLDER_COUNT = 18
 # The widest model whose blocks the secure set's flooding noise covers in the direct layout. Fewer
 # holders have no limit. This layer cannot import `derive_noise_budget`, so a test compares the two.
-_MAX_DIRECT_WIDTH_BY_HOLDER_COUNT = {14: 4704, 15: 2506, 16: 1950, 17: 1062, 18: 849}
+_MAX_DIRECT_WIDTH_BY_HOLDER_COUNT = {14: 4707, 15: 2508, 16: 1952, 17: 1063, 18: 850}
 
 # What a running alliance may change. Only the aggregators' leader reads these, at each use.
 ADJUSTABLE_FIELDS = frozenset(

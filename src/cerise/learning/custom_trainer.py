@@ -2,6 +2,7 @@
 
 import math
 import pkgutil
+import threading
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Literal
@@ -35,8 +36,11 @@ class TrainerSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 def load_trainer(data_directory: Path) -> Trainer:
     """Return the trainer that `data_directory/trainer.toml` names, or the default trainer."""
     path = data_directory / FILE_NAME
-    if not path.exists():
-        return compute_gradient_sum
+    return read_trainer_file(path) if path.exists() else compute_gradient_sum
+
+
+def read_trainer_file(path: Path) -> Trainer:
+    """Return the trainer that the settings in `path` name."""
     try:
         settings = msgspec.toml.decode(path.read_bytes(), type=TrainerSettings)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
@@ -62,6 +66,8 @@ class CheckedTrainer:
     def __init__(self, function: Trainer, settings: TrainerSettings) -> None:
         self._function = function
         self._settings = settings
+        # Simulated operators share the function, which need not be thread-safe.
+        self._lock = threading.Lock()
 
     def __call__(
         self, parameters: NamedArrays, examples: Examples, clip_norm: float | None
@@ -107,7 +113,8 @@ class CheckedTrainer:
     def _call_function(
         self, parameters: NamedArrays, examples: Examples, clip_norm: float | None
     ) -> NamedArrays:
-        result: object = self._function(parameters, examples, clip_norm)
+        with self._lock:
+            result: object = self._function(parameters, examples, clip_norm)
         if not isinstance(result, Mapping):
             raise InputError(
                 f"{self._settings.function} returned a {type(result).__name__}; expected a mapping "

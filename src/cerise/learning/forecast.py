@@ -6,56 +6,63 @@ from typing import Protocol
 import numpy as np
 from numpy.typing import ArrayLike
 
-from cerise.learning.features import compute_features
 from cerise.learning.model.compact import decode_compact_model
-from cerise.learning.model.layout import FloatArray, ModelLayout, NamedArrays, Network
-from cerise.learning.trainer import compute_activations
+from cerise.learning.model.inputs import compute_features
+from cerise.learning.model.layout import FloatArray, ModelLayout, NamedArrays
+from cerise.learning.model.network import compute_outputs
+from cerise.learning.model.rule import compute_rule_quantiles
+from cerise.learning.model.version1 import Version1Forecaster, Version1Layout
 
 
 class Forecaster(Protocol):
-    """Forecasts 24 hours from the 168 before them."""
+    """Forecasts the quantiles of 24 hours from the 672 hours before them."""
 
-    def compute_forecast(self, windows: ArrayLike, start_hours: ArrayLike) -> FloatArray:
-        """Map (count, 168) `windows`, NaN where missing, to finite (count, 24) forecasts.
+    def compute_quantiles(self, windows: ArrayLike, start_hours: ArrayLike) -> FloatArray:
+        """Map (count, 672) `windows`, NaN where missing, to ascending (count, 24, 10) quantiles.
 
         `start_hours` is each forecast's first hour since the Unix epoch, or one for all.
         """
 
 
 @dataclass(frozen=True)
+class RuleForecaster:
+    """The rule, with the spread of its recent errors."""
+
+    def compute_quantiles(self, windows: ArrayLike, start_hours: ArrayLike) -> FloatArray:
+        return compute_rule_quantiles(windows)
+
+
+@dataclass(frozen=True)
 class NetworkForecaster:
-    """The rule plus a network's correction. Without `parameters` it is the rule."""
+    """The shared model. The rule replaces a forecast that is not finite."""
 
-    parameters: NamedArrays | None = None
+    parameters: NamedArrays
 
-    def compute_forecast(self, windows: ArrayLike, start_hours: ArrayLike) -> FloatArray:
+    def compute_quantiles(self, windows: ArrayLike, start_hours: ArrayLike) -> FloatArray:
         features = compute_features(windows, start_hours)
-        if self.parameters is None:
-            return features.baseline
         with np.errstate(all="ignore"):
-            output = compute_activations(self.parameters, features.inputs)[-1]
-            forecast = features.baseline + features.scale * output
-        return np.where(np.isfinite(forecast), forecast, features.baseline)
+            outputs, _ = compute_outputs(self.parameters, features.inputs, features.trunk_inputs)
+            quantiles = features.decode_quantiles(outputs)
+        is_invalid = ~np.isfinite(outputs).all(axis=(1, 2))
+        if is_invalid.any():
+            quantiles[is_invalid] = compute_rule_quantiles(windows)[is_invalid]
+        return quantiles
 
 
 @dataclass(frozen=True)
 class Policy:
     """The two forecasters that a planner needs. `Policy()` is the rule."""
 
-    price: Forecaster = NetworkForecaster()
-    meter: Forecaster = NetworkForecaster()
-
-
-def is_rule(forecaster: Forecaster) -> bool:
-    """Return whether `forecaster` is the rule with no correction."""
-    return isinstance(forecaster, NetworkForecaster) and forecaster.parameters is None
+    price: Forecaster = RuleForecaster()
+    meter: Forecaster = RuleForecaster()
 
 
 def create_policy(layout: ModelLayout, parameters: FloatArray) -> Policy:
-    """Return the policy of a flat parameter vector."""
-    return Policy(
-        *(NetworkForecaster(layout.get_arrays(parameters, network)) for network in Network)
+    """Return the policy of a flat parameter vector. A model forecasts only the meter."""
+    forecaster_type = (
+        Version1Forecaster if isinstance(layout, Version1Layout) else NetworkForecaster
     )
+    return Policy(meter=forecaster_type(layout.get_arrays(parameters)))
 
 
 def load_policy(compact_model: bytes | memoryview) -> Policy:

@@ -8,7 +8,12 @@ from numpy.typing import ArrayLike
 from cerise.errors import InputError
 from cerise.learning.forecast import Forecaster, Policy
 from cerise.learning.history.series import Series, Values
-from cerise.learning.model.layout import HISTORY_HOURS, HORIZON_HOURS
+from cerise.learning.model.dimensions import (
+    CONTEXT_HOURS,
+    HORIZON_HOURS,
+    MEDIAN_INDEX,
+    QUANTILE_WEIGHTS,
+)
 from cerise.learning.series import convert_to_hourly
 from cerise.learning.sites import Outlook
 
@@ -33,10 +38,10 @@ def compute_outlook(
             f"interval_seconds={interval_seconds} must divide both one hour and "
             f"start_seconds={start_seconds}"
         )
-    return Outlook(
+    return create_outlook(
         interval_seconds,
         forecast_prices(policy.price, prices, start_seconds, interval_seconds),
-        _forecast_intervals(policy.meter, meter, start_seconds, interval_seconds),
+        forecast_quantiles(policy.meter, meter, start_seconds, interval_seconds),
         {
             region: forecast_prices(policy.price, series, start_seconds, interval_seconds)
             for region, series in (remote_prices or {}).items()
@@ -44,17 +49,38 @@ def compute_outlook(
     )
 
 
+def create_outlook(
+    interval_seconds: int,
+    prices: Values,
+    load_quantiles_kw: Values,
+    remote_prices: Mapping[str, Values] | None = None,
+) -> Outlook:
+    """Return an outlook whose base load is the median of (interval, quantile) forecasts."""
+    median_kw = load_quantiles_kw[:, MEDIAN_INDEX]
+    offsets_kw = load_quantiles_kw - median_kw[:, None]
+    return Outlook(interval_seconds, prices, median_kw, remote_prices or {}, offsets_kw)
+
+
 def forecast_prices(
     forecaster: Forecaster, prices: Series, start_seconds: int, interval_seconds: int
 ) -> Values:
-    """Return one zone's prices for 24 hours. Sites with the same forecaster can share them."""
+    """Return one zone's expected prices for 24 hours."""
+    quantiles = forecast_quantiles(forecaster, prices, start_seconds, interval_seconds)
+    medians = quantiles[:, MEDIAN_INDEX]
+    # This form of the mean leaves a published price exactly as it is.
+    return np.asarray(medians + (quantiles - medians[:, None]) @ QUANTILE_WEIGHTS)
+
+
+def forecast_quantiles(
+    forecaster: Forecaster, series: Series, start_seconds: int, interval_seconds: int
+) -> Values:
+    """Return (interval, quantile) for 24 hours. Values that `series` already holds are certain."""
     end_seconds = start_seconds + 3600 * HORIZON_HOURS
-    published = prices.select_range(start_seconds, end_seconds).resample(interval_seconds)
-    return merge_published_prices(
-        _forecast_intervals(forecaster, prices, start_seconds, interval_seconds),
-        published.select_range(start_seconds, end_seconds).values,
-        interval_seconds,
-    )
+    future = series.select_range(start_seconds, end_seconds).resample(interval_seconds)
+    known = future.select_range(start_seconds, end_seconds).values
+    quantiles = _forecast_intervals(forecaster, series, start_seconds, interval_seconds)
+    medians = merge_published_prices(quantiles[MEDIAN_INDEX], known, interval_seconds)
+    return np.transpose(medians + (quantiles - quantiles[MEDIAN_INDEX]) * ~np.isfinite(known))
 
 
 def interpolate_hours(hourly: ArrayLike, offset_seconds: int, interval_seconds: int) -> Values:
@@ -86,11 +112,12 @@ def _forecast_intervals(
     forecaster: Forecaster, series: Series, start_seconds: int, interval_seconds: int
 ) -> Values:
     start_hour, offset_seconds = divmod(start_seconds, 3600)
-    first_hour = start_hour - HISTORY_HOURS
+    first_hour = start_hour - CONTEXT_HOURS
     recent = convert_to_hourly(series.select_range(3600 * first_hour, 3600 * start_hour))
-    hourly = forecaster.compute_forecast([recent.get_window(first_hour, start_hour)], start_hour)
+    window = recent.get_window(first_hour, start_hour)
+    hourly = forecaster.compute_quantiles([window], start_hour)[0].T
     # An hourly series, such as a day-ahead price, is constant within each hour.
     if series.interval_seconds < 3600:
-        return interpolate_hours(hourly[0], offset_seconds, interval_seconds)
+        return interpolate_hours(hourly, offset_seconds, interval_seconds)
     starts = offset_seconds + np.arange(0, 3600 * HORIZON_HOURS, interval_seconds)
-    return np.asarray(hourly[0, np.minimum(starts // 3600, HORIZON_HOURS - 1)], np.float64)
+    return np.asarray(hourly[:, np.minimum(starts // 3600, HORIZON_HOURS - 1)], np.float64)

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
 from cerise.learning.history.series import Series
@@ -29,17 +30,26 @@ class HourlySeries:
     def end_hour(self) -> int:
         return self.start_hour + len(self.values)
 
-    def get_values(self, hours: NDArray[np.int64]) -> FloatArray:
-        """Return the values at `hours`, an array of any shape, with NaN outside the series."""
-        indexes = hours - self.start_hour
-        is_inside = (indexes >= 0) & (indexes < len(self.values))
-        values = np.full(hours.shape, np.nan, np.float32)
-        values[is_inside] = self.values[indexes[is_inside]]
-        return values
+    def select_hours(self, start_hour: int, end_hour: int) -> "HourlySeries":
+        """Return a view of the part of the series within [start_hour, end_hour)."""
+        first = max(start_hour, self.start_hour)
+        stop = max(end_hour, first) - self.start_hour
+        return HourlySeries(self.name, first, self.values[first - self.start_hour : stop])
 
     def get_window(self, start_hour: int, end_hour: int) -> FloatArray:
         """Return the values of the hours in [start_hour, end_hour), NaN outside the series."""
-        return self.get_values(np.arange(start_hour, end_hour))
+        values = np.full(end_hour - start_hour, np.nan, np.float32)
+        part = self.select_hours(start_hour, end_hour)
+        values[part.start_hour - start_hour :][: len(part.values)] = part.values
+        return values
+
+    def get_windows(self, start_hours: NDArray[np.int64], hour_count: int) -> FloatArray:
+        """Return one row of `hour_count` values for each of `start_hours`."""
+        if len(start_hours) == 0:
+            return np.empty((0, hour_count), np.float32)
+        first_hour = int(start_hours.min())
+        values = self.get_window(first_hour, int(start_hours.max()) + hour_count)
+        return sliding_window_view(values, hour_count)[start_hours - first_hour]
 
 
 @dataclass(frozen=True)

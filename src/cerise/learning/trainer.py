@@ -1,61 +1,88 @@
-"""The network's forward pass and the default trainer, in NumPy."""
+"""The default trainer, and the sum of the gradients of a round's privacy units."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 
 import numpy as np
 
-from cerise.learning.features import Examples
-from cerise.learning.model.layout import LAYER_COUNT, FloatArray, NamedArrays
+from cerise.learning.features import Examples, create_examples
+from cerise.learning.model.dimensions import QUANTILE_LEVELS
+from cerise.learning.model.layout import FloatArray, ModelLayout, NamedArrays
+from cerise.learning.model.network import compute_layer_errors, compute_outputs
+from cerise.learning.privacy.noise import SecureRandom
+from cerise.learning.series import HourlySeries
 
-HUBER_THRESHOLD = 0.5
+# The windows over which a whole site's gradient is averaged before it is clipped.
+SITE_WINDOW_COUNT = 32
+# The windows that one call of a trainer receives, which bounds its memory.
+MAX_CALL_WINDOWS = 512
 
 Trainer = Callable[[NamedArrays, Examples, float | None], Mapping[str, FloatArray]]
-"""`trainer(parameters, examples, clip_norm)` returns the sum of the per-example gradients of one
-network, as arrays with the names and shapes of `parameters`. Unless `clip_norm` is None, each
-example's gradient is first scaled down to that L2 norm."""
+"""`trainer(parameters, examples, clip_norm)` returns the sum of the examples' gradients, as arrays
+with the names and shapes of `parameters`. Unless `clip_norm` is None, each example's gradient is
+first scaled down to that L2 norm."""
 
 
-def compute_activations(parameters: NamedArrays, inputs: FloatArray) -> list[FloatArray]:
-    """Return the input of each layer, followed by the network's output."""
-    activations = [inputs]
-    for layer in range(LAYER_COUNT):
-        output = activations[-1] @ parameters[f"layer{layer}.weight"].T
-        output += parameters[f"layer{layer}.bias"]
-        if layer < LAYER_COUNT - 1:
-            np.maximum(output, 0, out=output)
-        activations.append(output)
-    return activations
+def compute_gradient(
+    layout: ModelLayout,
+    parameters: FloatArray,
+    units: Sequence[HourlySeries],
+    window_count: int,
+    clip_norm: float | None,
+    random: SecureRandom,
+    trainer: Trainer,
+) -> FloatArray:
+    """Return the flat sum of the gradients of `units`, each over `window_count` random windows.
+
+    A unit's gradient depends on that unit alone, and its L2 norm is at most `clip_norm`.
+    """
+    arrays = layout.get_arrays(parameters)
+    for array in arrays.values():
+        array.flags.writeable = False
+    gradient = np.zeros(layout.parameter_count, np.float32)
+    batch_size = max(MAX_CALL_WINDOWS // window_count, 1)
+    for start in range(0, len(units), batch_size):
+        batch = units[start : start + batch_size]
+        positions = random.draw_uniform(len(batch) * window_count).reshape(len(batch), -1)
+        gradients = trainer(arrays, create_examples(batch, positions), clip_norm)
+        for name, total in layout.get_arrays(gradient).items():
+            total += gradients[name]
+    return gradient
 
 
 def compute_gradient_sum(
     parameters: NamedArrays, examples: Examples, clip_norm: float | None
 ) -> NamedArrays:
-    """The default `Trainer`. An example's loss is the Huber loss summed over its 24 hours.
-
-    A dense layer's per-example gradient is the outer product of its error and its input, so its
-    norm is the product of their norms and it is never materialised ("ghost clipping").
-    """
-    *layer_inputs, output = compute_activations(parameters, examples.inputs)
-    errors = [np.clip(output - examples.targets, -HUBER_THRESHOLD, HUBER_THRESHOLD)]
-    for layer in range(LAYER_COUNT - 1, 0, -1):
-        error = errors[0] @ parameters[f"layer{layer}.weight"]
-        error *= layer_inputs[layer] > 0
-        errors.insert(0, error)
+    """The default `Trainer`. The loss is the weighted sum of each hour's pinball losses."""
+    outputs, layer_inputs = compute_outputs(parameters, examples.inputs, examples.trunk_inputs)
+    output_errors = (outputs > examples.targets[..., None]) - QUANTILE_LEVELS
+    output_errors *= examples.weights[..., None]
+    errors = compute_layer_errors(parameters, layer_inputs, output_errors)
+    count = len(examples.inputs)
+    factors = np.ones(count, np.float32)
     if clip_norm is not None:
-        squared_norms = sum(
-            _sum_squares(error) * (_sum_squares(layer_input) + 1)
-            for error, layer_input in zip(errors, layer_inputs, strict=True)
-        )
-        factors = clip_norm / np.maximum(np.sqrt(squared_norms), clip_norm)
-        for error in errors:
-            error *= factors[:, None]
+        squares = [_compute_squared_norms(errors[n], layer_inputs[n], count) for n in errors]
+        factors = clip_norm / np.maximum(np.sqrt(np.sum(squares, axis=0)), clip_norm)
     gradients = {}
-    for layer, (error, layer_input) in enumerate(zip(errors, layer_inputs, strict=True)):
-        gradients[f"layer{layer}.weight"] = error.T @ layer_input
-        gradients[f"layer{layer}.bias"] = error.sum(axis=0)
+    for name, error in errors.items():
+        row_factors = np.repeat(factors, len(error) // count)
+        gradients[f"{name}.weight"] = (error * row_factors[:, None]).T @ layer_inputs[name]
+        gradients[f"{name}.bias"] = row_factors @ error
     return gradients
 
 
-def _sum_squares(rows: FloatArray) -> FloatArray:
-    squares: FloatArray = np.einsum("ij,ij->i", rows, rows)
+def _compute_squared_norms(errors: FloatArray, inputs: FloatArray, count: int) -> FloatArray:
+    """Return the squared norm of each of `count` examples' gradients of one dense layer.
+
+    A gradient `E.T @ X` has the squared norm `sum((E @ E.T) * (X @ X.T))`, so a large one is never
+    materialised ("ghost clipping": Li, Tramer, Liang and Hashimoto, ICLR 2022).
+    """
+    errors, inputs = (array.reshape(count, -1, array.shape[-1]) for array in (errors, inputs))
+    row_count, output_count, input_count = *errors.shape[1:], inputs.shape[2]
+    squares: FloatArray = np.square(np.ones(row_count, np.float32) @ errors).sum(axis=1)
+    if row_count * (output_count + input_count) < output_count * input_count:
+        products = (errors @ errors.swapaxes(1, 2)) * (inputs @ inputs.swapaxes(1, 2))
+        # The margin covers the rounding error where the rows' gradients cancel each other.
+        squares += products.sum(axis=(1, 2)) + 1e-5 * np.abs(products).sum(axis=(1, 2))
+    else:
+        squares += np.square(errors.swapaxes(1, 2) @ inputs).sum(axis=(1, 2))
     return squares

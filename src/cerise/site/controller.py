@@ -17,6 +17,8 @@ from cerise.config.alliance import Alliance, Role
 from cerise.errors import AuthorizationError, InputError
 from cerise.identity.principal import TokenRole, read_unverified_principal
 from cerise.learning import sites
+from cerise.learning.model.dimensions import QUANTILE_COUNT
+from cerise.learning.outlook import create_outlook
 from cerise.protocol.codes import HORIZON_INTERVAL_COUNT, INTERVAL_SECONDS
 from cerise.site.billing import compute_current_tariff, record_home_energy
 from cerise.site.bookings import Bookings
@@ -273,14 +275,14 @@ class Site:
         """Return the forecasts. No new shift is possible in the first `home_count` intervals."""
         interval_seconds = self.settings.interval_seconds
         starts = np.arange(start, start + HORIZON_SECONDS, interval_seconds)
-        base_load_kw = np.zeros(len(starts))
+        base_load_kw = np.zeros((len(starts), QUANTILE_COUNT))
         prices = self._prices.compute_forecasts(selection.model, start)
         if self.settings.overrun_price or self.settings.demand_price:
             base_load_kw = sum(
                 self._meter.compute_forecasts(selection.model, start).values(), base_load_kw
             )
         if self.region not in prices:
-            return sites.Outlook(interval_seconds, np.zeros(len(starts)), base_load_kw)
+            return create_outlook(interval_seconds, np.zeros(len(starts)), base_load_kw)
         now = self.follower.guard.get_time_seconds()
         first_start = max(now - now % INTERVAL_SECONDS, start + home_count * interval_seconds)
         last_start = now + HORIZON_INTERVAL_COUNT * INTERVAL_SECONDS - interval_seconds
@@ -290,7 +292,7 @@ class Site:
             for region in prices
             if self.settings.movable_kw and region in self._view.list_destinations(self.region)
         }
-        return sites.Outlook(interval_seconds, prices[self.region], base_load_kw, remote_prices)
+        return create_outlook(interval_seconds, prices[self.region], base_load_kw, remote_prices)
 
     async def _handle_revocation(self, shift: Shift) -> None:
         start = self.decided_until

@@ -1,77 +1,82 @@
-"""Forecasts from a site's own history: the published model or the rule, tuned on the site."""
+"""Forecasts from a site's own history, blended with the published model if there is one."""
 
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 
 import numpy as np
 
-from cerise.learning.forecast import Forecaster, Policy
+from cerise.learning.forecast import Forecaster, RuleForecaster
 from cerise.learning.history.series import Series, Values
-from cerise.learning.outlook import forecast_prices
+from cerise.learning.model.dimensions import CONTEXT_HOURS, HORIZON_HOURS
+from cerise.learning.outlook import forecast_prices, forecast_quantiles
 from cerise.learning.series import convert_to_hourly
-from cerise.learning.tuning import tune_forecaster
+from cerise.learning.tuning import TUNING_HOURS, SiteFit
 from cerise.site.freshness import Model
 
-# History that tuning can use: eight weeks of examples and the six weeks before them.
-HISTORY_SECONDS = 14 * 7 * 86_400
-RETUNING_SECONDS = 86_400
+HISTORY_SECONDS = 3600 * (TUNING_HOURS + CONTEXT_HOURS)
 # A series without a value in this period gives no forecast.
 MAX_SILENCE_SECONDS = 7 * 86_400
-# Sites that share a source are on the local policy or on one of a few versions.
-_MAX_CACHED_VERSION_COUNT = 5
 
 # Maps the start of the decided interval to what is known then, by region or by meter name.
 ReadHistory = Callable[[int], Mapping[str, Series]]
 
 
-@dataclass
-class _Tuning:
-    start: int
-    forecasters: dict[str, Forecaster]
-    forecast_start: int | None = None
-    forecasts: Mapping[str, Values] | None = None
+@dataclass(frozen=True)
+class _CachedFit:
+    fit: SiteFit
+    hour: int
+    delay_hours: int
+    reading_count: int
 
 
 class ForecastSource:
     """Forecasts the prices of all regions, which sites may share, or one site's meter.
 
-    A tuned copy is stored under its parent's version, so it expires with its parent.
+    The blend is made for each forecast, so it never outlives the model in it.
     """
 
     def __init__(self, read_history: ReadHistory, interval_seconds: int, *, is_meter: bool) -> None:
         self.read_history = read_history
         self._interval_seconds = interval_seconds
         self._is_meter = is_meter
-        self._tunings: dict[int | None, _Tuning] = {}
+        self._fits: dict[str, _CachedFit] = {}
+        self._forecasts: dict[str, Values] = {}
+        self._forecast_key: tuple[int, int | None] | None = None
 
     def compute_forecasts(self, model: Model | None, start: int) -> Mapping[str, Values]:
-        """Return 24 hours from `start` for each recent series. None selects the local policy."""
-        version = None if model is None else model.version
-        tuning = self._tunings.pop(version, None)
-        if tuning is None or not 0 <= start - tuning.start < RETUNING_SECONDS:
-            tuning = _Tuning(start, {})
-        self._tunings[version] = tuning
-        if len(self._tunings) > (1 if self._is_meter else _MAX_CACHED_VERSION_COUNT):
-            del self._tunings[next(iter(self._tunings))]
-        if tuning.forecasts is not None and tuning.forecast_start == start:
-            return tuning.forecasts
-        forecasts = {}
-        for name, series in self.read_history(start).items():
-            if np.isnan(series.select_range(start - MAX_SILENCE_SECONDS, start + 1).values).all():
-                continue
-            if name not in tuning.forecasters:
-                tuning.forecasters[name] = self._create_forecaster(model, series, start)
-            # Known values replace their forecasts, which suits a meter as well as a price.
-            forecasts[name] = forecast_prices(
-                tuning.forecasters[name], series, start, self._interval_seconds
-            )
-        tuning.forecast_start, tuning.forecasts = start, forecasts
-        return forecasts
+        """Return 24 hours from `start` for each recent series. None selects the local policy.
 
-    def _create_forecaster(self, model: Model | None, series: Series, start: int) -> Forecaster:
-        if model is not None and not self._is_meter:
-            # Tuning a published price network lowered its score.
-            return model.policy.price
-        policy = Policy() if model is None else model.policy
-        past = convert_to_hourly(series.select_range(start - HISTORY_SECONDS, start))
-        return tune_forecaster(policy.meter if self._is_meter else policy.price, past)
+        A price forecast has one value per interval, and a meter forecast is (interval, quantile).
+        """
+        model = model if self._is_meter else None
+        key = (start, None if model is None else model.version)
+        if key != self._forecast_key:
+            parent = RuleForecaster() if model is None else model.policy.meter
+            self._forecasts = {
+                name: self._forecast_series(name, series, parent, start)
+                for name, series in self.read_history(start).items()
+                if series.select_range(start - MAX_SILENCE_SECONDS, start + 1).count_values()
+            }
+            self._forecast_key = key
+        return self._forecasts
+
+    def _forecast_series(self, name: str, series: Series, parent: Forecaster, start: int) -> Values:
+        blend = self._update_fit(name, series, start // 3600).create_blend(parent)
+        forecast = forecast_quantiles if self._is_meter else forecast_prices
+        return forecast(blend, series, start, self._interval_seconds)
+
+    def _update_fit(self, name: str, series: Series, hour: int) -> SiteFit:
+        """Fit again daily, after an import of more than a day, and when the delay changes."""
+        past = series.select_range(3600 * hour - HISTORY_SECONDS, 3600 * hour)
+        history = convert_to_hourly(past.resample(3600).trim_missing())
+        delay_hours, reading_count = hour - history.end_hour, int(np.isfinite(history.values).sum())
+        cached = self._fits.get(name)
+        if (
+            cached is None
+            or cached.delay_hours != delay_hours
+            or not 0 <= hour - cached.hour < HORIZON_HOURS
+            or abs(reading_count - cached.reading_count) > HORIZON_HOURS
+        ):
+            cached = _CachedFit(SiteFit(history, delay_hours), hour, delay_hours, reading_count)
+            self._fits[name] = cached
+        return cached.fit

@@ -16,12 +16,13 @@ from cerise.learning.synthetic import generate_meter, generate_prices
 from cerise.rounds.distribution.protocol import MAX_MODEL_AGE_ROUNDS
 from cerise.rounds.schedule import create_schedule
 from cerise.site.controller import Decision, Setpoint, Site
-from cerise.site.forecasts import HISTORY_SECONDS, ForecastSource
+from cerise.site.forecasts import ForecastSource
 from cerise.site.settings import Job, SiteSettings
 from cerise.site.view import AllianceView
 from cerise.site.workload import ENERGY_TOLERANCE
 
 DAY_SECONDS = 86_400
+HISTORY_SECONDS = 42 * DAY_SECONDS
 
 
 @dataclass(frozen=True)

@@ -9,7 +9,6 @@ import msgspec
 import pytest
 
 from cerise.errors import UnavailableError
-from cerise.learning.history.series import SeriesKind
 from cerise.learning.history.store import HistoryStore
 from cerise.learning.synthetic import generate_history
 from cerise.rounds.aggregator import admission
@@ -134,19 +133,18 @@ def test_only_the_operator_without_history_reports_it() -> None:
     settings = msgspec.structs.replace(SETTINGS, trainer="policy")
     with simulate_alliance(0, 3, 10, settings) as alliance:
         newcomer, *others = alliance.operators
-        history = generate_history("op", "north", alliance.manifest.start_time_seconds, 1, 10)
-        prices = [series for series in history if series.kind is SeriesKind.PRICE]
+        history = generate_history("op", "north", alliance.manifest.start_time_seconds, 1, 20)
         for operator in others:
-            HistoryStore(operator.directory / "history").append_series(prices)
+            HistoryStore(operator.directory / "history").append_series(history)
 
         alliance.simulation.run_until(lambda: alliance.get_phase() == "endorsing")
 
         for operator in alliance.operators:
             with operator.loop.enter_loop():
                 status = alliance.status_callback_by_name[operator.name]()
-            expected = ["price", "meter"] if operator is newcomer else ["meter"]
+            expected = ["trunk", "head"] if operator is newcomer else []
             assert status["networks_without_data"] == expected
-        (warning,) = [line for line in alliance.log_lines if "price, meter" in line]
+        (warning,) = [line for line in alliance.log_lines if "trunk, head" in line]
         assert newcomer.name in warning and "cerise data import" in warning
         # To the aggregators it is a contributor like the others.
         summary = alliance.get_leader_state().active.summary

@@ -1,7 +1,8 @@
-"""Reading of the evaluation's two files."""
+"""Reading of the evaluation's files."""
 
 import math
 from collections import defaultdict
+from collections.abc import Sequence
 from dataclasses import replace
 from pathlib import Path
 
@@ -17,23 +18,23 @@ _FINEST_INTERVAL_SECONDS = 300
 
 
 def read_series(
-    path: Path, kind: SeriesKind, options: ReadOptions, until_seconds: int | None = None
+    paths: Sequence[Path], kind: SeriesKind, options: ReadOptions, until_seconds: int | None = None
 ) -> list[Series]:
-    """Return the file's series of `kind`, one per name. A series without a unit counts as one."""
+    """Return the files' series of `kind`, one per name. A series without a unit counts as one."""
     parts_by_name: dict[str, list[Series]] = defaultdict(list)
-    for series in stream_file(path, options):
+    for series in (each for path in paths for each in stream_file(path, options)):
         if series.kind is kind:
             parts_by_name[series.name].append(convert_to_rate(series))
         elif series.kind is SeriesKind.UNKNOWN:
             parts_by_name[series.name].append(series)
     if not parts_by_name:
         raise InputError(
-            f"{path}: the file has no {kind} series; `cerise data inspect` lists what it holds"
+            f"{paths[0]}: the file has no {kind} series; `cerise data inspect` lists what it holds"
         )
     merged = (_merge_parts(parts, until_seconds) for parts in parts_by_name.values())
     series_list = [series for series in merged if len(series.values)]
     if not series_list:
-        raise InputError(f"{path}: the file has no {kind} before --until; pass a later time")
+        raise InputError(f"{paths[0]}: the file has no {kind} before --until; pass a later time")
     return series_list
 
 

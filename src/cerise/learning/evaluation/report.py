@@ -11,18 +11,17 @@ from cerise.learning.evaluation.scoring import Savings, compute_score
 
 METHOD_LABELS = {
     "rule": "The rule",
-    "site_local": "The rule, tuned at the site",
+    "site_local": "A site alone",
     "local": "One operator alone",
-    "local_tuned": "One operator alone, tuned at the site",
+    "local_tuned": "One operator alone, blended at the site",
     "federated": "Federated",
-    "federated_tuned": "Federated, tuned at the site",
+    "federated_tuned": "Federated, blended at the site",
     "private": "Federated and private",
-    "private_tuned": "Federated and private, tuned at the site",
-    "newcomer_rule": "Newcomer: the rule",
-    "newcomer_local": "Newcomer: alone",
-    "newcomer_public_prices": "Newcomer: alone, with all past prices",
-    "newcomer_federated": "Newcomer: federated",
-    "newcomer_private": "Newcomer: federated and private",
+    "private_tuned": "Federated and private, blended at the site",
+    "newcomer_rule": "14-day-old site: the rule",
+    "newcomer_local": "14-day-old site: alone",
+    "newcomer_federated": "14-day-old site: federated",
+    "newcomer_private": "14-day-old site: federated and private",
 }
 
 

@@ -1,56 +1,31 @@
-"""The score: the share of the perfect-foresight saving over an even schedule that is captured."""
+"""The savings of every method at one site that no model was trained on."""
 
-import math
-from collections.abc import Sequence
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
-from typing import Literal
 
 import numpy as np
 from numpy.typing import NDArray
 
-from cerise.errors import InputError
-from cerise.learning.evaluation.scenario import PEAK_KW, SCORED_SITES_PER_OPERATOR, Operator, Span
-from cerise.learning.forecast import Forecaster, Policy, is_rule
-from cerise.learning.history.series import Values
-from cerise.learning.model.layout import HISTORY_HOURS, HORIZON_HOURS
-from cerise.learning.outlook import interpolate_hours, merge_published_prices
-from cerise.learning.planner import plan_site
-from cerise.learning.series import HourlySeries
-from cerise.learning.sites import BatteryBank, ChargingDepot, DataCenterPark, Job, Outlook, Tariff
-from cerise.learning.tuning import tune_forecaster
+from cerise.learning.evaluation.scenario import Span
+from cerise.learning.evaluation.task import SiteDays, Task
+from cerise.learning.features import cut_windows
+from cerise.learning.forecast import Forecaster, RuleForecaster, load_policy
+from cerise.learning.history.series import Series, Values
+from cerise.learning.model.dimensions import HORIZON_HOURS, QUANTILE_WEIGHTS, WEEK_HOURS
+from cerise.learning.model.layout import FloatArray
+from cerise.learning.outlook import interpolate_hours
+from cerise.learning.series import HourlySeries, convert_to_hourly
+from cerise.learning.tuning import SiteFit
 
-SiteKind = Literal["data-center", "depot", "battery"]
-
-POWER_CAP_KW = 0.5 * PEAK_KW
-DAILY_ENERGY_KWH = 6 * POWER_CAP_KW
-BATTERY_KWH = 2 * POWER_CAP_KW
-# Each vehicle group's arrival and departure, in hours from the start of the plan.
-VEHICLE_WINDOWS = ((0, 12), (4, 18), (10, 24))
-
-
-@dataclass(frozen=True)
-class Task:
-    """What every site schedules each day.
-
-    `overrun_ratio` is the surcharge above the subscribed power, as a multiple of the zone's mean
-    price. With `is_real_time` the plan is revised every interval, once that interval's price is
-    out; otherwise it is fixed a day ahead.
-    """
-
-    site_kind: SiteKind = "data-center"
-    overrun_ratio: float = 2.0
-    is_real_time: bool = False
-
-    def __post_init__(self) -> None:
-        if self.is_real_time and self.site_kind != "data-center":
-            raise InputError(f"--real-time scores data centers only, not {self.site_kind!r}")
-        if not math.isfinite(self.overrun_ratio):
-            raise InputError(f"overrun_ratio={self.overrun_ratio} must be a finite number")
+NEWCOMER_HISTORY_HOURS = 14 * 24
+# A real site fits daily. With a long history this period gives nearly the same result.
+_REFIT_DAY_COUNT = 7
 
 
 @dataclass(frozen=True)
 class Savings:
-    """Savings over the even schedule, summed over site-days, with prices hidden and known."""
+    """Savings over the even schedule, with prices hidden, prices known, and everything known."""
 
     hidden: float
     known: float
@@ -67,146 +42,92 @@ def compute_score(saving: float, perfect_saving: float) -> float:
     return 100 * saving / perfect_saving if perfect_saving > 1e-6 else 0.0
 
 
-class SiteDays:
-    """One operator's scored sites on each day of `span`. Plans start at staggered hours."""
+class Zone:
+    """A zone's prices in the `test` span, and a site's own forecast of them from each hour."""
 
-    def __init__(self, operator: Operator, span: Span, task: Task) -> None:
-        self._operator, self._span, self._task = operator, span, task
-        self._meters = operator.meters[:SCORED_SITES_PER_OPERATOR]
-        prices = operator.prices.resample(max(300, operator.prices.interval_seconds))
-        self._interval_seconds = prices.interval_seconds
-        self._intervals_per_hour = 3600 // prices.interval_seconds
-        earlier = Span(0, span.start_hour).cut_series(operator.hourly_prices).values
-        mean_price = abs(float(np.nanmean(earlier)))
-        self._tariff = Tariff(PEAK_KW, min(task.overrun_ratio * mean_price, 1e6))
+    def __init__(self, prices: Series, test: Span) -> None:
+        self.test, self.interval_seconds = test, prices.interval_seconds
+        self._prices = prices.select_range(3600 * test.start_hour, 3600 * test.end_hour).values
+        hourly = convert_to_hourly(prices)
+        self.mean_price = float(np.nanmean(hourly.select_hours(0, test.start_hour).values))
+        forecasts = []
+        for hours in np.arange(test.start_hour, test.end_hour).reshape(-1, WEEK_HOURS):
+            blend = SiteFit(hourly.select_hours(0, hours[0])).create_blend(RuleForecaster())
+            forecasts.append(blend.compute_quantiles(cut_windows(hourly, hours)[0], hours))
+        self._forecasts = np.concatenate(forecasts) @ QUANTILE_WEIGHTS
 
-        days = np.arange(span.start_hour, span.end_hour - 2 * HORIZON_HOURS + 1, 24)
-        site_indexes = np.repeat(np.arange(len(self._meters)), len(days))
-        hours = np.tile(days, len(self._meters)) + 24 * site_indexes // len(self._meters)
-        actual_prices = np.stack(
-            [prices.select_range(3600 * h, 3600 * (h + HORIZON_HOURS)).values for h in hours]
-        )
-        loads = np.stack(
-            [
-                self._meters[index].get_window(hour, hour + HORIZON_HOURS)
-                for index, hour in zip(site_indexes, hours, strict=True)
-            ]
-        )
-        is_complete = np.isfinite(actual_prices).all(axis=1) & np.isfinite(loads).all(axis=1)
-        self._site_indexes, self._hours = site_indexes[is_complete], hours[is_complete]
-        self._prices = actual_prices[is_complete]
-        self._loads = interpolate_hours(loads[is_complete], 0, self._interval_seconds)
-        self._even_cost = self._compute_cost(self._create_even_schedule())
-        self._perfect_saving = self._compute_saving(self._plan_days(self._prices, self._loads))
+    def get_actual_prices(self, hours: NDArray[np.int64]) -> Values:
+        count = 3600 // self.interval_seconds
+        first_indexes = count * (hours[:, None] - self.test.start_hour)
+        return np.asarray(self._prices[first_indexes + np.arange(count * HORIZON_HOURS)])
 
-    def __len__(self) -> int:
-        return len(self._hours)
+    def get_forecasts(self, hours: NDArray[np.int64]) -> Values:
+        hourly = self._forecasts[hours - self.test.start_hour]
+        return interpolate_hours(hourly, 0, self.interval_seconds)
 
-    def compute_savings(self, policy: Policy, is_tuned: bool = False) -> Savings:
-        """With `is_tuned`, each site tunes `policy` every week on its history up to then."""
-        loads = np.empty((len(self), HORIZON_HOURS))
-        for index, meter in enumerate(self._meters):
-            rows = self._site_indexes == index
-            forecasters = self._list_forecasters(policy.meter, meter, is_tuned)
-            loads[rows] = self._forecast_hours(forecasters, meter, self._hours[rows])
-        loads = interpolate_hours(loads, 0, self._interval_seconds)
-        forecasters = self._list_forecasters(
-            policy.price, self._operator.hourly_prices, is_tuned and is_rule(policy.price)
-        )
-        if self._task.is_real_time:
-            hidden_kw = self._run_in_real_time(forecasters, loads)
-        else:
-            hourly = self._forecast_hours(forecasters, self._operator.hourly_prices, self._hours)
-            hidden_kw = self._plan_days(interpolate_hours(hourly, 0, self._interval_seconds), loads)
-        return Savings(
-            self._compute_saving(hidden_kw),
-            self._compute_saving(self._plan_days(self._prices, loads)),
-            self._perfect_saving,
-        )
 
-    def _list_forecasters(
-        self, parent: Forecaster, series: HourlySeries, is_tuned: bool
-    ) -> list[Forecaster]:
-        """Return the forecaster of each week of the span."""
-        return [
-            tune_forecaster(parent, Span(0, hour).cut_series(series)) if is_tuned else parent
-            for hour in range(self._span.start_hour, self._span.end_hour, HISTORY_HOURS)
-        ]
+def score_site(
+    models: Mapping[str, bytes], tasks: Sequence[Task], index: int, meter: HourlySeries, zone: Zone
+) -> list[dict[str, Savings]]:
+    """Return each task's savings by method, or no method if the site has no complete day.
 
-    def _forecast_hours(
-        self, forecasters: Sequence[Forecaster], series: HourlySeries, hours: NDArray[np.int64]
-    ) -> Values:
-        windows = series.get_values(hours[:, None] + np.arange(-HISTORY_HOURS, 0))
-        weeks = (hours - self._span.start_hour) // HISTORY_HOURS
-        forecast = np.empty((len(hours), HORIZON_HOURS))
-        for forecaster in {id(forecaster): forecaster for forecaster in forecasters}.values():
-            rows = np.array([other is forecaster for other in forecasters])[weeks]
-            if rows.any():
-                forecast[rows] = forecaster.compute_forecast(windows[rows], hours[rows])
-        return forecast
+    `models` holds inference files by method. `index` seeds the hour at which plans start.
+    """
+    first_hour = np.random.default_rng(index).integers(24)
+    last_hour = zone.test.end_hour - 2 * HORIZON_HOURS
+    hours = np.arange(zone.test.start_hour, last_hour + 1, 24) + first_hour
+    loads_kw, prices = cut_windows(meter, hours)[1], zone.get_actual_prices(hours)
+    is_complete = np.isfinite(prices).all(axis=1) & np.isfinite(loads_kw).all(axis=1)
+    results: list[dict[str, Savings]] = [{} for _ in tasks]
+    if not is_complete.any():
+        return results
+    hours, prices = hours[is_complete], prices[is_complete]
+    actual_kw = interpolate_hours(loads_kw[is_complete], 0, zone.interval_seconds)
+    forecasters = {name: load_policy(data).meter for name, data in models.items()}
+    forecasts = forecast_methods(forecasters, meter, hours)
+    for task, result in zip(tasks, results, strict=True):
+        # Real time needs a plan for every interval, so it scores only every 24th day of a site.
+        rows = slice(index % min(len(hours), 24), None, 24) if task.is_real_time else slice(None)
+        tariff = task.create_tariff(zone.mean_price)
+        days = SiteDays(task.site_kind, tariff, prices[rows], actual_kw[rows])
+        perfect_saving = days.compute_saving(days.plan_with_foresight())
+        plan, forecast_hours = days.plan_day_ahead, hours
+        if task.is_real_time:
+            plan, forecast_hours = days.plan_in_real_time, hours[rows, None] + np.arange(24)
+        price_forecasts = zone.get_forecasts(forecast_hours)
+        for name, hourly in forecasts.items():
+            quantiles = interpolate_hours(hourly[rows].swapaxes(1, 2), 0, zone.interval_seconds)
+            quantiles = quantiles.swapaxes(1, 2)
+            result[name] = Savings(
+                days.compute_saving(plan(price_forecasts, quantiles)),
+                days.compute_saving(days.plan_day_ahead(prices[rows], quantiles)),
+                perfect_saving,
+            )
+    return results
 
-    def _run_in_real_time(self, forecasters: Sequence[Forecaster], loads: Values) -> Values:
-        """Run only the first interval of each plan. The price forecast is renewed hourly."""
-        power_kw = np.zeros_like(self._prices)
-        remaining_kw = np.full(len(self), DAILY_ENERGY_KWH * self._intervals_per_hour)
-        interval_count = power_kw.shape[1]
-        for index in range(interval_count):
-            hour, offset = divmod(index, self._intervals_per_hour)
-            if offset == 0:
-                series = self._operator.hourly_prices
-                hourly = self._forecast_hours(forecasters, series, self._hours + hour)
-                expected = interpolate_hours(hourly, 0, self._interval_seconds)
-            forecast = expected[:, offset : offset + interval_count - index]
-            published = np.full(forecast.shape, np.nan)
-            published[:, 0] = self._prices[:, index]
-            prices = merge_published_prices(forecast, published, self._interval_seconds)
-            for row, total_kw in enumerate(remaining_kw):
-                energy_kwh = max(total_kw / self._intervals_per_hour, 0)
-                site = self._create_park(energy_kwh, interval_count - index)
-                outlook = Outlook(self._interval_seconds, prices[row], loads[row, index:])
-                power_kw[row, index] = plan_site(site, outlook).power_kw[0]
-            remaining_kw -= power_kw[:, index]
-        return power_kw
 
-    def _create_park(self, energy_kwh: float, interval_count: int) -> DataCenterPark:
-        job = Job(energy_kwh, POWER_CAP_KW, 0, interval_count)
-        return DataCenterPark([job], POWER_CAP_KW, self._tariff)
+def forecast_methods(
+    models: Mapping[str, Forecaster], meter: HourlySeries, hours: NDArray[np.int64]
+) -> dict[str, FloatArray]:
+    """Return each method's quantiles from each of `hours`, given only the readings before it."""
+    forecasts: dict[str, list[FloatArray]] = defaultdict(list)
+    windows, rule = cut_windows(meter, hours)[0], RuleForecaster()
 
-    def _plan_days(self, prices: Values, loads: Values) -> Values:
-        site: BatteryBank | ChargingDepot | DataCenterPark
-        if self._task.site_kind == "data-center":
-            site = self._create_park(DAILY_ENERGY_KWH, prices.shape[1])
-        elif self._task.site_kind == "battery":
-            half_kwh = BATTERY_KWH / 2
-            site = BatteryBank(BATTERY_KWH, POWER_CAP_KW, half_kwh, half_kwh, self._tariff)
-        else:
-            site = ChargingDepot(self._list_vehicles(), POWER_CAP_KW, self._tariff, 1.0)
-        power_kw = np.empty_like(prices)
-        for row, price_row, load_row in zip(power_kw, prices, loads, strict=True):
-            row[:] = plan_site(site, Outlook(self._interval_seconds, price_row, load_row)).power_kw
-        return power_kw
+    def add_forecasts(name: str, forecaster: Forecaster, rows: slice = slice(None)) -> None:
+        forecasts[name].append(forecaster.compute_quantiles(windows[rows], hours[rows]))
 
-    def _list_vehicles(self) -> list[Job]:
-        energy_kwh, count = DAILY_ENERGY_KWH / len(VEHICLE_WINDOWS), self._intervals_per_hour
-        return [
-            Job(energy_kwh, POWER_CAP_KW / 2, count * arrival, count * departure)
-            for arrival, departure in VEHICLE_WINDOWS
-        ]
+    for name, forecaster in {"rule": rule, **models}.items():
+        add_forecasts(name, forecaster)
+    for row in range(0, len(hours), _REFIT_DAY_COUNT):
+        fit, rows = SiteFit(meter.select_hours(0, hours[row])), slice(row, row + _REFIT_DAY_COUNT)
+        add_forecasts("site_local", fit.create_blend(rule), rows)
+        for name, model in models.items():
+            add_forecasts(f"{name}_tuned", fit.create_blend(model), rows)
 
-    def _create_even_schedule(self) -> Values:
-        """Each job's energy spread evenly over its window. A battery stays idle."""
-        power_kw = np.zeros(HORIZON_HOURS * self._intervals_per_hour)
-        if self._task.site_kind == "data-center":
-            power_kw += DAILY_ENERGY_KWH / HORIZON_HOURS
-        elif self._task.site_kind == "depot":
-            for job in self._list_vehicles():
-                window = power_kw[job.release_index : job.deadline_index]
-                window += job.energy_kwh * self._intervals_per_hour / len(window)
-        return power_kw
-
-    def _compute_cost(self, power_kw: Values) -> float:
-        rates = self._tariff.compute_cost_rate(self._prices, self._loads, power_kw)
-        return float(rates.sum()) / self._intervals_per_hour
-
-    def _compute_saving(self, power_kw: Values) -> float:
-        return self._even_cost - self._compute_cost(power_kw)
+    windows[:, :-NEWCOMER_HISTORY_HOURS] = np.nan
+    add_forecasts("newcomer_rule", rule)
+    for row, hour in enumerate(hours):
+        fit = SiteFit(meter.select_hours(hour - NEWCOMER_HISTORY_HOURS, hour))
+        for name, model in {**models, "local": rule}.items():
+            add_forecasts(f"newcomer_{name}", fit.create_blend(model), slice(row, row + 1))
+    return {name: np.concatenate(parts) for name, parts in forecasts.items()}

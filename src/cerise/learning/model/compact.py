@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from cerise.learning.model.layout import FloatArray, ModelLayout, Network
+from cerise.learning.model.layout import FloatArray, ModelLayout
 from cerise.learning.model.tensor_file import TensorFormat
 from cerise.learning.training.optimizer import ModelState
 
@@ -23,11 +23,7 @@ _FORMAT = TensorFormat("cerise-inference", _list_tensors)
 
 
 def _list_matrices(layout: ModelLayout, parameters: FloatArray) -> list[FloatArray]:
-    return [
-        np.atleast_2d(array)
-        for network in Network
-        for array in layout.get_arrays(parameters, network).values()
-    ]
+    return [np.atleast_2d(array) for array in layout.get_arrays(parameters).values()]
 
 
 def encode_compact_model(state: ModelState) -> bytes:

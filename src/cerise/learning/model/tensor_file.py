@@ -12,8 +12,10 @@ import msgspec
 
 from cerise.errors import InputError, StorageError
 from cerise.learning.model.layout import ModelLayout
+from cerise.learning.model.version1 import Version1Layout
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
+_LAYOUT_TYPE_BY_VERSION = {"1": Version1Layout, str(FORMAT_VERSION): ModelLayout}
 _LENGTH = struct.Struct("<Q")
 _MAX_HEADER_BYTES = 65_536
 _ITEM_SIZES = {"I64": 8, "F32": 4, "I8": 1}
@@ -41,7 +43,8 @@ class TensorFormat:
 
     def encode_header(self, layout: ModelLayout) -> tuple[bytes, int]:
         """Return the bytes before the tensor data, and the size of the whole file."""
-        metadata = _Metadata(self._name, str(FORMAT_VERSION), str(layout.hidden_width))
+        version = 1 if isinstance(layout, Version1Layout) else FORMAT_VERSION
+        metadata = _Metadata(self._name, str(version), str(layout.hidden_width))
         document: dict[str, object] = {"__metadata__": metadata}
         offset = 0
         for name, dtype, shape in self._list_tensors(layout):
@@ -58,12 +61,13 @@ class TensorFormat:
             length = min(_LENGTH.unpack_from(data)[0], _MAX_HEADER_BYTES)
             text = data[_LENGTH.size : _LENGTH.size + length]
             metadata = msgspec.json.decode(text, type=_Header).metadata
-            if (metadata.format, metadata.format_version) != (self._name, str(FORMAT_VERSION)):
+            layout_type = _LAYOUT_TYPE_BY_VERSION.get(metadata.format_version)
+            if metadata.format != self._name or layout_type is None:
                 raise StorageError(
                     f"format={metadata.format!r} version {metadata.format_version!r} is not "
                     f"supported here; this release reads {self._name!r} version {FORMAT_VERSION}"
                 )
-            layout = ModelLayout(int(metadata.hidden_width))
+            layout = layout_type(int(metadata.hidden_width))
         except (struct.error, msgspec.DecodeError, InputError, ValueError) as error:
             raise StorageError(f"the data is not a {self._name} file: {error}") from None
         header, size = self.encode_header(layout)

@@ -1,19 +1,19 @@
-"""A tariff's expected cost. A quantile of the base load stands for the outcomes nearest to it."""
+"""A tariff's expected cost, given the quantiles of the base load."""
 
 from dataclasses import dataclass
 
 import numpy as np
 
 from cerise.learning.history.series import Values
-from cerise.learning.model.dimensions import MEDIAN_INDEX, QUANTILE_LEVELS
+from cerise.learning.model.dimensions import MEDIAN_INDEX, QUANTILE_WEIGHTS
 from cerise.learning.planning.program import Indexes, LinearProgram
 from cerise.learning.sites import Tariff
 
 # The probability of the outcomes that the 0, 1, ... highest quantiles stand for.
-_TAIL_PROBABILITIES = np.r_[0, 1 - (QUANTILE_LEVELS[1:] + QUANTILE_LEVELS[:-1])[::-1] / 2, 1]
+_TAIL_PROBABILITIES = np.append(0, QUANTILE_WEIGHTS[::-1].cumsum())
 HOME_SEGMENT_COUNT = len(_TAIL_PROBABILITIES)
 # Forecast errors persist, so this many hours above the planned peak raise the billed peak once.
-PEAK_EVENT_HOURS = 3.0
+PEAK_EVENT_HOURS = 5.0
 
 
 @dataclass(frozen=True)

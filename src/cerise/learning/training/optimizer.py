@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from cerise.errors import InputError
 from cerise.learning.model.layout import FloatArray, ModelLayout, Network, create_initial_parameters
 from cerise.learning.model.tensor_file import TensorFormat
+from cerise.learning.model.version1 import Version1Layout
 
 _VECTOR_NAMES = ("weights", "average", "first_moment", "second_moment")
 # Blocks of this many coordinates keep the temporaries of a step in the processor's cache.
@@ -36,11 +37,9 @@ class StepSettings:
     weight_decay: float
 
 
-# An operator has few price series, and rounds never end. Without weight decay the price network
-# memorises them and falls below the rule within 16 days (journal/policy-training.md).
 STEP_SETTINGS = {
-    Network.PRICE: StepSettings(learning_rate=1e-4, weight_decay=20.0),
-    Network.METER: StepSettings(learning_rate=1e-3, weight_decay=0.0),
+    Network.TRUNK: StepSettings(learning_rate=5e-5, weight_decay=0.0),
+    Network.HEAD: StepSettings(learning_rate=5e-3, weight_decay=0.0),
 }
 
 
@@ -155,8 +154,13 @@ def encode_state(state: ModelState) -> bytes:
 
 
 def decode_state(data: bytes | memoryview) -> ModelState:
-    """Return a state whose arrays are views of `data`."""
+    """Return a state whose arrays are views of `data`.
+
+    A version 1 file holds a network that is no longer trained, so it stands for the initial state.
+    """
     layout, offset = _FORMAT.decode_header(data)
+    if isinstance(layout, Version1Layout):
+        return create_initial_state(ModelLayout(layout.hidden_width))
     step_counts = np.frombuffer(data, "<i8", len(Network), offset)
     vectors = np.frombuffer(data, "<f4", offset=offset + step_counts.nbytes)
     return ModelState(layout, tuple(step_counts.tolist()), *vectors.reshape(len(_VECTOR_NAMES), -1))

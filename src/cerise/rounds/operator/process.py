@@ -18,6 +18,7 @@ from cerise.rounds.links import AggregatorLinks
 from cerise.rounds.operator import participation
 from cerise.rounds.operator.mirror import LogMirror
 from cerise.rounds.operator.models import ModelCache
+from cerise.rounds.operator.quality_monitor import monitor_model_quality
 from cerise.rounds.operator.restart_rule import RestartRule
 from cerise.rounds.operator.services import OperatorServices, RoundSession
 from cerise.rounds.operator.signing_record import SigningRecord
@@ -82,6 +83,9 @@ class Operator:
                 self._model_server.run(),
                 services.mirror.follow_log(),
                 services.models.follow_models(self._model_server.publish_model),
+                monitor_model_quality(
+                    services.models, self._context.data_directory, self._context.registry
+                ),
                 self._exchange_key_messages(),
                 self._exchange_attestations(),
                 self._follow_rounds(),

@@ -1,0 +1,65 @@
+"""How well a model forecasts the sites in a history store.
+
+The result depends on their readings and has no noise, so it must stay with their operator.
+"""
+
+import math
+import statistics
+from pathlib import Path
+
+import msgspec
+
+from cerise.learning.forecast import load_policy
+from cerise.learning.history.series import SeriesKind
+from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
+from cerise.learning.model.dimensions import CONTEXT_HOURS
+from cerise.learning.series import convert_to_hourly
+from cerise.learning.tuning import TUNING_HOURS, SiteFit
+
+
+class SiteQuality(msgspec.Struct, frozen=True):
+    """Pinball losses over a site's last 28 days, divided by the rule's. Lower is better."""
+
+    name: str
+    model_loss_ratio: float
+    regression_loss_ratio: float
+
+
+class ModelQuality(msgspec.Struct, frozen=True):
+    """Ratios are medians. At `improved_site_count` sites the model beats rule and regression."""
+
+    site_count: int
+    improved_site_count: int
+    model_loss_ratio: float
+    regression_loss_ratio: float
+    sites: list[SiteQuality]
+
+
+def measure_quality(
+    data_directory: Path,
+    compact_model: bytes,
+    max_site_count: int | None = None,
+    history_hours: int = TUNING_HOURS,
+) -> ModelQuality | None:
+    """Score the inference file `compact_model`. Returns None if no site has 8 days of readings."""
+    model = load_policy(compact_model).meter
+    store = HistoryStore(data_directory / DIRECTORY_NAME)
+    summaries = store.list_series(SeriesKind.LOAD)
+    if summaries and max_site_count:
+        summaries = summaries[:: math.ceil(len(summaries) / max_site_count)]
+    sites = []
+    for summary in summaries:
+        start = max(summary.first_start, summary.end - 3600 * (history_hours + CONTEXT_HOURS))
+        fit = SiteFit(convert_to_hourly(store.read_series(summary.name, start=start)))
+        if fit.rule_loss > 0:
+            losses = (fit.compute_loss(model), fit.regression_loss)
+            sites.append(SiteQuality(summary.name, *(loss / fit.rule_loss for loss in losses)))
+    if not sites:
+        return None
+    return ModelQuality(
+        len(sites),
+        sum(site.model_loss_ratio < min(site.regression_loss_ratio, 1) for site in sites),
+        statistics.median(site.model_loss_ratio for site in sites),
+        statistics.median(site.regression_loss_ratio for site in sites),
+        sites,
+    )
