@@ -1,0 +1,45 @@
+# A silent gateway
+
+## Problem
+A machine that is cut off or loses power sends no reset, so its sites waited 0.7 s before they moved. In
+ten trials on 18 machines, each silent machine made 705 to 4,505 decisions late, by up to 1.3 s. A timeout
+of 0.25 s still left 1,530 (both figures are from the design review).
+
+An acceptance takes 40 to 100 ms, so the second copy must leave within 100 ms, on a connection that is
+already open.
+
+## How a client detects silence
+
+| Option | Outcome |
+| --- | --- |
+| Repeat when a decision takes 70 ms | Sends 38% of healthy requests twice (design figure), and more as the region slows |
+| A heartbeat on every connection | Considered. One every 40 ms on 18,000 connections is 450,000 writes a second |
+| A receipt for every frame | Considered. One more write for every request |
+| The client sends PING when a request is slow | Considered. A read and a write for each slow request, and a round trip of the budget |
+| **A receipt once a connection has waited 50 ms** | Chosen. Nothing for a fast request, and at most 20 writes a second for a connection with slow ones |
+
+The client repeats after 80 ms plus its shortest round trip, which leaves 30 ms for jitter. Receipts are
+opt-in, so a client of 0.1.0 sees no new frame.
+
+A gateway withholds receipts while its leader is silent. It cannot tell an election from being cut off
+with its sites still reaching it, and only in the second case would waiting be wrong. The cost is one
+more copy of the requests that are open during an election.
+
+## Rules that a second copy needs
+- **A rejection speaks for one copy.** The request is uncertain while any other copy is unanswered or was
+  lost. If every copy is rejected, it is certain again, so overload does not turn into `unknown`.
+- **Repeats are limited,** to a burst of five and then one in 2 s for a site and region. A stalled gateway
+  looks silent, and would otherwise hand all its load to the next.
+- **Two copies displace each other,** because an undecided shift remembers one waiting request. The
+  displaced gateway asked again after 5 ms, up to 37 times. It now waits 10, 20 and then 40 ms, which is at
+  most five repeats. Not asking again was considered: the other gateway may be the dead one.
+
+## Handshakes
+The standby opens 50 ms after the first connection, whether or not that is ready, so a command gets past
+a silent gateway too. After a failure it is replaced 1 to 5 s later, at random, so that the surviving
+gateways do not get all handshakes at the moment of their highest load.
+
+## A wrong guess
+I expected a failover to cost at most the timeout plus one decision. The first simulation gave 159 ms for
+a busy site with decisions of 40 ms: a request can be almost decided when the last frame arrives, and the
+silence counts from that frame. Its repeat then usually finds the decision recorded.
