@@ -82,6 +82,8 @@ class ScriptedRegion:
         )
         if batch.count_operations() > self.machine.store.free_row_count:
             self._snapshotter.start_snapshot(0, batch.count_operations())
+        if not self.grid.has_time_steps:
+            self.machine.registers["log_time_ms"] = self.grid.time_ms
         results = self.machine.apply_batch(batch, self.grid.time_ms)
         outputs = self.machine.outputs
         for gateway_index in range(2):
@@ -151,6 +153,8 @@ class ScriptedGrid:
     def __init__(self, **options):
         self.alliance = create_alliance(**options)
         self.time_ms = START_INTERVAL * INTERVAL_MS
+        # Otherwise a change of `time_ms` stands for a time in which the regions kept committing.
+        self.has_time_steps = False
         self.regions = [
             ScriptedRegion(self, index) for index in range(len(self.alliance.topology.regions))
         ]

@@ -28,7 +28,13 @@ def test_followers_get_one_frame_for_each_tick_even_if_their_leader_is_silent(si
     north = grid.regions[NORTH]
     inbox.add_frame(1, StreamFrame(1, grid.regions[CENTRAL].create_chunk(north), None), 0.0)
     channel = PeerChannel(
-        north.machine, host, inbox, peer=CENTRAL, replica_count=3, term=1, timeout_seconds=0.15
+        north.machine,
+        host,
+        inbox,
+        peer=CENTRAL,
+        replica_count=3,
+        term=1,
+        settings=grid.alliance.topology.reservations,
     )
 
     for _ in range(3):

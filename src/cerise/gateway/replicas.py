@@ -9,6 +9,7 @@ import msgspec
 from cerise.config.alliance import Alliance, Role
 from cerise.errors import UnavailableError
 from cerise.gateway.dispatcher import Dispatcher
+from cerise.gateway.region_clock import RegionClock
 from cerise.gateway.revocations import RevocationRegistry
 from cerise.identity.tls import get_node_identity
 from cerise.protocol.control import ControlCall, GetStatus, ReplicaStatus
@@ -38,6 +39,7 @@ class ReplicaGroup:
         self._revocations = revocations
         self._leader: Connection | None = None
         self._leader_term = (-1, -1)
+        self.clock = RegionClock()
         self._call_deadlines: set[asyncio.Timeout] = set()
         self._leadership_decoder = msgspec.msgpack.Decoder(Leadership)
         router = Router()
@@ -137,6 +139,7 @@ class ReplicaGroup:
 
     def _handle_leadership(self, connection: Connection, _kind: int, payload: bytes) -> None:
         leadership = self._leadership_decoder.decode(payload)
+        self.clock.record_time(leadership.time_ms)
         term = (leadership.epoch, leadership.term)
         if not leadership.is_leader:
             self._drop_leader(connection)

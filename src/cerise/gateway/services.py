@@ -13,7 +13,7 @@ from cerise.gateway.dispatcher import Dispatcher
 from cerise.gateway.replicas import ReplicaGroup
 from cerise.gateway.revocations import RevocationRegistry
 from cerise.identity.principal import Principal, TokenRole
-from cerise.identity.tokens import TokenVerifier
+from cerise.identity.tokens import ExpiredTokenError, TokenVerifier
 from cerise.protocol.control import Change, ControlCall, GetStatus, LineReport, ListLines
 from cerise.protocol.health import RegionHealth
 from cerise.protocol.shifts import ShiftCodec
@@ -45,7 +45,6 @@ class GatewayServices:
         topology = context.alliance.topology
         self.region_index = context.node.region_index
         self.region_name = topology.regions[self.region_index].name
-        self.verifier = TokenVerifier(context.alliance)
         self.codec = ShiftCodec(topology)
         context.on_alliance_change(self._update_alliance)
         self.dispatcher = Dispatcher(
@@ -54,6 +53,7 @@ class GatewayServices:
         self.revocations = RevocationRegistry(request_tick)
         self.replicas = ReplicaGroup(context, self.dispatcher, self.revocations)
         self.request_flush = request_flush
+        self.verifier = TokenVerifier(context.alliance, self.replicas.clock.get_time_seconds)
         self.site_connection_count = 0
         # Closed binary connections by FailureCode.
         self.failure_counts: Counter[str] = Counter()
@@ -61,8 +61,16 @@ class GatewayServices:
         self._callers: dict[tuple[int, TokenRole], list[int]] = defaultdict(list)
 
     def authenticate_token(self, token: bytes) -> Principal:
-        """Return the principal of `token`, or raise AuthorizationError."""
-        return self.verifier.verify(token.decode("latin-1").strip())
+        """Return the principal of `token`, or raise AuthorizationError or UnavailableError."""
+        try:
+            return self.verifier.verify(token.decode("latin-1").strip())
+        except ExpiredTokenError:
+            if self.replicas.clock.is_known:
+                raise
+            raise UnavailableError(
+                "the token has expired by this gateway's clock, which no replica has confirmed; "
+                "retry later"
+            ) from None
 
     async def execute_call(self, principal: Principal, call: ControlCall) -> bytes:
         """Authorize `call` and return its result in MessagePack."""

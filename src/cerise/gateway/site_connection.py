@@ -6,7 +6,7 @@ import time
 import msgspec
 
 from cerise.config.alliance import read_manifest
-from cerise.errors import AuthorizationError, CeriseError, InputError
+from cerise.errors import AuthorizationError, CeriseError, InputError, UnavailableError
 from cerise.gateway.authorization import get_site_key
 from cerise.gateway.request_frame import Sender
 from cerise.gateway.revocations import Subscription
@@ -88,6 +88,8 @@ class SiteConnection:
             self._fail_connection(error.code, str(error))
         except AuthorizationError as error:
             self._fail_connection(FailureCode.UNAUTHORIZED, str(error))
+        except UnavailableError as error:
+            self._fail_connection(FailureCode.UNAVAILABLE, str(error))
         else:
             for record_size, payloads in payloads_by_size:
                 # A failed write may have closed the connection.

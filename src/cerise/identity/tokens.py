@@ -2,6 +2,7 @@
 
 import secrets
 import time
+from collections.abc import Callable
 
 import jwt
 import msgspec
@@ -70,10 +71,17 @@ def issue_token(
     return token
 
 
+class ExpiredTokenError(AuthorizationError):
+    """By the verifier's clock, the token has expired."""
+
+
 class TokenVerifier:
     """Checks tokens against the manifest. Pass `update_alliance` to `on_alliance_change`."""
 
-    def __init__(self, alliance: Alliance) -> None:
+    def __init__(
+        self, alliance: Alliance, get_time_seconds: Callable[[], float] | None = None
+    ) -> None:
+        self._get_time_seconds = get_time_seconds
         self._principal_by_token: dict[str, Principal] = {}
         self.update_alliance(alliance)
 
@@ -104,8 +112,8 @@ class TokenVerifier:
 
     def check_principal(self, principal: Principal) -> None:
         """Raise AuthorizationError if a principal that `verify` returned is no longer valid."""
-        if time.time() >= principal.expiry_seconds:
-            raise AuthorizationError(
+        if (self._get_time_seconds or time.time)() >= principal.expiry_seconds:
+            raise ExpiredTokenError(
                 f"the token expired at {format_time(principal.expiry_seconds)}; "
                 "get a new one with `cerise token issue`"
             )

@@ -39,3 +39,5 @@ class Leadership(msgspec.Struct, frozen=True, array_like=True):
     epoch: int
     term: int
     is_leader: bool
+    # The region's time, or 0 while the sender does not know it.
+    time_ms: int = 0

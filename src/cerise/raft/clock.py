@@ -8,6 +8,8 @@ from collections.abc import Sequence
 from typing import Literal, NamedTuple
 
 ClockState = Literal["synchronized", "provisional", "unknown", "ahead"]
+# In these states, a decision by log time could be wrong.
+UNUSABLE_CLOCK_STATES = ("unknown", "ahead")
 
 # Two clocks agree if they differ by at most this.
 AGREEMENT_MS = 10_000

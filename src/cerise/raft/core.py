@@ -156,6 +156,17 @@ class RaftCore:
             self.follower.send_response()
         return self._election_deadline
 
+    def is_failing_over(self, now: float) -> bool:
+        """Whether this member hears no leader, and could vote for another."""
+        state, follower = self.state, self.follower
+        if self.leader is not None or state.is_recovering:
+            return False
+        return (
+            follower is None
+            or self.leader_slot is None
+            or now - follower.contact_time > state.options.election_timeout_seconds / 2
+        )
+
     def is_stop_pending(self) -> bool:
         """Whether a stopping member should stay until an absent member is fenced."""
         if self.leader is not None:

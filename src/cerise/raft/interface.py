@@ -54,6 +54,9 @@ class RaftHandle(Protocol):
 
     def get_clock_state(self) -> ClockState: ...
 
+    def is_failing_over(self) -> bool:
+        """Whether this member hears no leader, and could vote for another."""
+
     def request_proposal(self) -> None:
         """Have `Application.take_proposal` called as soon as the log can take another entry."""
 

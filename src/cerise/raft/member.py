@@ -110,6 +110,9 @@ class RaftMember:
         state = self.state
         return state.clock.get_state(state.now, state.wall_time_ms, state.log.last_time_ms)
 
+    def is_failing_over(self) -> bool:
+        return self.core.is_failing_over(self._host.get_monotonic_seconds())
+
     def request_proposal(self) -> None:
         if not self._is_proposal_requested:
             self._is_proposal_requested = True

@@ -23,7 +23,7 @@ def create_driver(context: NodeContext, router: Router) -> RaftDriver:
         start_exit_threads()
         nodes = context.alliance.list_nodes(Role.REPLICA, context.node.region_index)
         options = replace(
-            RaftOptions(confirms_own_clock=True),
+            RaftOptions(),
             heartbeat_seconds=settings.heartbeat_ms / 1000,
             election_timeout_seconds=settings.election_timeout_ms / 1000,
         )

@@ -11,6 +11,7 @@ from cerise.protocol.control import LineChange
 from cerise.protocol.records import (
     REQUEST_DTYPE,
 )
+from cerise.raft.clock import ClockReading
 from cerise.reservations import version_2
 from cerise.reservations.records import (
     KEY_DTYPE,
@@ -24,6 +25,8 @@ _MIN_READABLE_FORMAT = 2
 STREAM_FRAME_KIND = 34
 # One record can change a shift, the shift that it replaces, and a partner of each.
 _OPERATIONS_PER_RECORD = 4
+# In place of a StreamFrame, from a follower: its region is about to elect a leader.
+FAILOVER_NOTICE = b""
 
 
 class Configuration(msgspec.Struct, frozen=True, array_like=True):
@@ -86,6 +89,8 @@ class StreamFrame(msgspec.Struct, frozen=True, array_like=True, gc=False):
     chunk: Chunk
     # A routing hint: by direction, the free kW in each ring position as little-endian int32.
     free_kw: dict[int, bytes] | None = None
+    # Sent with each hint.
+    clock: ClockReading | None = None
 
 
 class Directive(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -2,6 +2,7 @@
 
 from cerise.errors import InputError, UnavailableError
 from cerise.protocol import control
+from cerise.raft.clock import UNUSABLE_CLOCK_STATES
 from cerise.reservations.leader.leader import Leader
 from cerise.reservations.line_service import report_lines, serve_change
 from cerise.reservations.queries.jobs import Query, create_job
@@ -76,6 +77,10 @@ def _serve_call(
             _identify_caller(call.filter), lambda: create_job(machine, call), reply
         )
     elif isinstance(call, control.LineChange):
+        if leader.clock_state in UNUSABLE_CLOCK_STATES:
+            raise UnavailableError(
+                f"the region's time is {leader.clock_state}; see `cerise node status`"
+            )
         check_change(call, machine.lines)
         # A limit would be reported as in force although bookings yet to be restored exceed it.
         _check_rebuilt(machine, "change")

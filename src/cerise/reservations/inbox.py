@@ -23,6 +23,9 @@ class Inbox:
         self.leadership = (-1, -1)
         self.leader_slot = -1
         self.last_contact_seconds = float("-inf")
+        # When each of the peer's replicas last sent a failover notice, and when this one did.
+        self.notice_seconds_by_slot: dict[int, float] = {}
+        self.own_notice_seconds = float("-inf")
 
     def add_frame(self, slot: int, frame: StreamFrame, now_seconds: float) -> None:
         chunk = frame.chunk

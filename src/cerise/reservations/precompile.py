@@ -42,7 +42,13 @@ def load_kernels() -> None:
     revoke_undecided_shifts(machine.arrays, rows)
     move_times_to_stamps(rows)
     planning.add_route_hints(machine.routing.routes, np.empty((0, 0), np.int32), keys)
-    planning.retain_pending(machine.store.table, 0, np.empty(0, KEY_DTYPE))
+    planning.find_awaited_regions(
+        machine.store.table,
+        machine.routing.importers,
+        0,
+        np.empty(0, KEY_DTYPE),
+        np.empty(0, np.int64),
+    )
     for mark_victims in (planning.select_victims, planning.spare_victims):
         mark_victims(np.empty(0, VICTIM_DTYPE), 0, np.empty(0, np.int64))
     resend_totals(machine.arrays, 0, view_records(b"", MESSAGE_DTYPE))

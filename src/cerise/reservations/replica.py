@@ -12,15 +12,25 @@ from collections.abc import Sequence
 import msgspec
 
 from cerise.config.alliance import Alliance, Role
+from cerise.protocol.codes import Reason, Status
 from cerise.protocol.records import (
     REQUEST_DTYPE,
+    create_answers,
+    view_bytes,
+    view_records,
 )
 from cerise.protocol.replica_wire import MAX_REQUESTS_PER_FRAME, FrameKind, Leadership
+from cerise.raft.clock import UNUSABLE_CLOCK_STATES
 from cerise.raft.interface import Entry, RaftHandle, Snapshot
-from cerise.reservations.batch import decode_batch, decode_stream_frame, encode_message
+from cerise.reservations.batch import (
+    FAILOVER_NOTICE,
+    decode_batch,
+    decode_stream_frame,
+    encode_message,
+)
 from cerise.reservations.host import Host
 from cerise.reservations.inbox import Inbox
-from cerise.reservations.leader.leader import Leader
+from cerise.reservations.leader.leader import TICK_SECONDS, Leader
 from cerise.reservations.snapshots import restore_machine
 from cerise.reservations.snapshotter import Snapshotter
 from cerise.reservations.state_machine import StateMachine
@@ -51,11 +61,24 @@ class Replica:
                 f"a request frame of {len(payload)} bytes is not 1 to {MAX_REQUESTS_PER_FRAME} "
                 f"records of {REQUEST_DTYPE.itemsize} bytes"
             )
-        if self.leader is not None:
+        if self.leader is None:
+            return
+        if self.leader.clock_state in UNUSABLE_CLOCK_STATES:
+            requests = view_records(payload, REQUEST_DTYPE)
+            answers = create_answers(
+                requests, self.machine.region, Status.REJECTED, Reason.NO_LEADER
+            )
+            self.host.send_to_gateway(gateway_index, FrameKind.ANSWERS, view_bytes(answers))
+        else:
             self.leader.cold_requests.add_requests(gateway_index, payload)
 
     def handle_stream_frame(self, peer: int, slot: int, payload: bytes) -> None:
         """Take a frame whose sender's certificate names the replica `slot` of the region `peer`."""
+        now = self.host.get_monotonic_seconds()
+        inbox = self._inboxes[peer]
+        if payload == FAILOVER_NOTICE:
+            inbox.notice_seconds_by_slot[slot] = now
+            return
         try:
             frame = decode_stream_frame(payload)
         except msgspec.DecodeError as error:
@@ -64,12 +87,13 @@ class Replica:
         if peer >= len(streams.epochs):
             return
         check_stream_frame(frame, peer, self.machine)
-        now = self.host.get_monotonic_seconds()
-        inbox = self._inboxes[peer]
         inbox.add_frame(slot, frame, now)
         inbox.drop_before(streams.get_epochs(peer), streams.get_positions(peer)[2])
         if self.leader is not None:
             self.leader.handle_stream_frame(frame, now)
+        elif self.raft.is_failing_over() and now - inbox.own_notice_seconds >= TICK_SECONDS:
+            inbox.own_notice_seconds = now
+            self.host.send_to_peer(peer, slot, FAILOVER_NOTICE)
 
     def take_proposal(self) -> bytes | None:
         return None if self.leader is None else self.leader.take_proposal()
@@ -144,7 +168,8 @@ class Replica:
         return [node.index for node in self.alliance.list_nodes(Role.GATEWAY, self.machine.region)]
 
     def _announce_leadership(self, gateway_index: int) -> None:
-        leadership = Leadership(self.raft.epoch, self.raft.term, self.leader is not None)
+        time_ms = self.raft.clock.get_time_ms(self.host.get_monotonic_seconds())
+        leadership = Leadership(self.raft.epoch, self.raft.term, self.leader is not None, time_ms)
         self.host.send_to_gateway(gateway_index, FrameKind.LEADERSHIP, encode_message(leadership))
 
     def _end_leadership(self) -> None:

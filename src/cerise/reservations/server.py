@@ -15,6 +15,7 @@ from cerise.errors import AuthorizationError, CeriseError, InputError, Unavailab
 from cerise.identity.tls import get_node_identity
 from cerise.protocol.control import ControlCall
 from cerise.protocol.replica_wire import CONTROL_CALL_METHOD, FrameKind
+from cerise.raft.clock import UNUSABLE_CLOCK_STATES
 from cerise.raft.node import create_driver
 from cerise.reservations.allocator import retain_freed_memory
 from cerise.reservations.batch import STREAM_FRAME_KIND, encode_message
@@ -174,8 +175,10 @@ class ReplicaServer:
             self._context.stop_event.set()
 
     def _is_ready(self) -> bool:
-        """Return whether the replica has joined its group and knows the leader."""
+        """Return whether the replica has joined its group and knows the leader and the time."""
         raft = self._replica.raft
+        if raft.get_clock_state() in UNUSABLE_CLOCK_STATES:
+            return False
         is_configured = self._replica.machine.configuration.revision >= 0
         return is_configured and raft.leader_slot is not None and not raft.is_recovering
 

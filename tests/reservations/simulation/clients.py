@@ -186,7 +186,7 @@ class Gateway:
     def _finish_request(self, answer):
         status = Status(answer["status"])
         self._grid.history.shifts[int(answer["id_low"])].last_status = status
-        is_retryable = answer["reason"] in (Reason.OVERLOADED, Reason.REBUILDING)
+        is_retryable = answer["reason"] in (Reason.OVERLOADED, Reason.REBUILDING, Reason.NO_LEADER)
         if status not in (Status.PENDING, Status.CANCELLING) and not is_retryable:
             del self.unanswered[int(answer["tag"])]
 

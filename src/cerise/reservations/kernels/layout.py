@@ -53,6 +53,9 @@ REGISTERS_DTYPE = np.dtype(
         ("first_shared_interval", "<i8"),
         ("operator_share_percent", "<i8"),
         ("site_share_percent", "<i8"),
+        # Deletion ignores this much of log time, which passed in steps, until the second register.
+        ("deletion_lag_ms", "<i8"),
+        ("deletion_lag_end_ms", "<i8"),
     ]
 )
 

@@ -44,15 +44,20 @@ def add_route_hints(
 
 
 @compile_loop_kernel
-def retain_pending(table: Table, region: int, keys: Records) -> int:
-    """Move the keys of the shifts that are still PENDING to the front, and return their count."""
+def find_awaited_regions(
+    table: Table, importers: NDArray[np.uint8], region: int, keys: Records, masks: NDArray[np.int64]
+) -> int:
+    """Set a bit in `masks` for each region whose vote a key's shift awaits. Count the bits."""
     count = 0
     for key_index in range(len(keys)):
         prefetch_slot(table, keys, key_index)
         row_index = find_live_row(table, keys[key_index], region)
         if row_index >= 0 and table.rows[row_index].status == Status.PENDING:
-            keys[count] = keys[key_index]
-            count += 1
+            shift = table.rows[row_index]
+            for hop in range(count_hops(shift.route)):
+                if shift.awaited_mask >> hop & 1:
+                    masks[key_index] |= 1 << importers[shift.route[hop]]
+                    count += 1
     return count
 
 

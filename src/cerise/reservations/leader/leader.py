@@ -34,6 +34,7 @@ from cerise.reservations.leader.bulk_work import BulkWork, create_directives
 from cerise.reservations.leader.cold_requests import ColdRequests
 from cerise.reservations.leader.intake import Intake
 from cerise.reservations.leader.peer_channel import PeerChannel
+from cerise.reservations.leader.peer_clocks import PeerClocks
 from cerise.reservations.leader.revocations import Revocations
 from cerise.reservations.leader.stored_rows import ColdItems, RowReader
 from cerise.reservations.leader.timeouts import Timeouts
@@ -69,9 +70,10 @@ class Leader:
         self._host = host
         self._inboxes = inboxes
         settings = alliance.topology.reservations
-        self._timeout_seconds = settings.prepare_timeout_ms / 1000
         self._intake = Intake(host, settings.max_wait_seconds)
-        self._timeouts = Timeouts(machine, self._timeout_seconds, host.get_monotonic_seconds())
+        self._timeouts = Timeouts(
+            machine, settings.prepare_timeout_ms / 1000, host.get_monotonic_seconds()
+        )
         self._bulk_work = BulkWork(machine, host)
         self._revocations = Revocations(machine, host)
         self._reader = reader = RowReader(machine, host)
@@ -91,6 +93,8 @@ class Leader:
         self.queries = QueryScheduler(host)
         self.curtailed_sites = CurtailedSites(machine, host)
         self._directives: list[Directive] = []
+        self._peer_clocks = PeerClocks()
+        self.clock_state = raft.get_clock_state()
         self._changes: list[LineChange] = []
         self._change_callbacks: deque[ChangeCallback] = deque()
         self._remote_free_kw = np.full((NO_DIRECTION, RING_LENGTH), MAX_POWER_KW, np.int32)
@@ -154,11 +158,15 @@ class Leader:
         for direction, free_kw in (frame.free_kw or {}).items():
             self._remote_free_kw[direction] = np.frombuffer(free_kw, "<i4")
             self._unlogged_hints[direction] = free_kw
+        if frame.clock is not None:
+            self._peer_clocks.record_reading(frame.chunk.sender, frame.clock, now)
         if frame.chunk.messages:
             self._raft.request_proposal()
 
     def take_proposal(self) -> bytes | None:
         """Close the open batch."""
+        if self.clock_state == "unknown":
+            return None
         include_empty, self._is_periodic_entry_due = self._is_periodic_entry_due, False
         # Without storage the streams stall, so the peers refuse the shifts that need this region.
         channels = self.channels.values() if self._has_storage() else ()
@@ -240,7 +248,7 @@ class Leader:
             channel.handle_tick(now)
         self._update_reachability(now)
         # A hold ends at the last tick before its timeout, since the refusal must still commit.
-        self._time_out_shifts(self._timeouts.take_expired_keys(now + TICK_SECONDS))
+        self._time_out_shifts(self._timeouts.take_expired_keys(now + TICK_SECONDS, self.channels))
         if not (self._directives or self._cold_directives.queues):
             self._time_out_shifts(self._revocations.take_ended_rows())
             if directive := self._bulk_work.take_directive(now):
@@ -249,7 +257,9 @@ class Leader:
         self.cold_requests.handle_tick()
         if now >= self._next_hint_seconds:
             self._next_hint_seconds = now + _HINT_SECONDS
-            self._send_hints()
+            self._peer_clocks.confirm_clock(self._raft.clock, self.channels, now)
+            self.clock_state = self._raft.get_clock_state()
+            self._send_hints(now)
         if now >= self._next_periodic_entry_seconds:
             self._next_periodic_entry_seconds = now + _PERIODIC_ENTRY_SECONDS
             self._is_periodic_entry_due = True
@@ -273,12 +283,13 @@ class Leader:
         mask |= -1 << len(self._alliance.topology.regions)
         self._unreachable_mask = mask & ((1 << len(self._epochs)) - 1)
 
-    def _send_hints(self) -> None:
+    def _send_hints(self, now: float) -> None:
         lines = self._machine.lines
         tables = (free_kw.astype("<i4").tobytes() for free_kw in lines.compute_free_kw())
         hint = dict(zip(lines.initial_limits_kw, tables, strict=True))
+        reading = self._raft.clock.get_reading(now)
         for channel in self.channels.values():
-            channel.send_hint(hint)
+            channel.send_hint(hint, reading)
 
     def _update_channels(self) -> None:
         """Have a channel to each region that both the log and the manifest know, for its epochs."""
@@ -297,7 +308,7 @@ class Leader:
                     peer=peer,
                     replica_count=region.replica_count,
                     term=self.term,
-                    timeout_seconds=self._timeout_seconds,
+                    settings=self._alliance.topology.reservations,
                 )
 
     def _send_records(self, gateway_index: int, kind: FrameKind, records: Records) -> None:

@@ -4,6 +4,8 @@ from collections import defaultdict
 
 from msgspec.structs import replace
 
+from cerise.config.reservations import ReservationSettings
+from cerise.raft.clock import ClockReading
 from cerise.reservations.batch import Chunk, StreamFrame, encode_message
 from cerise.reservations.host import Host
 from cerise.reservations.inbox import Inbox
@@ -15,6 +17,10 @@ from cerise.reservations.state_machine import StateMachine
 _HEARTBEAT_SECONDS = 0.02
 # After this silence the peer may have a new leader, so each tick sends to all of its replicas.
 _LEADER_SILENCE_SECONDS = 0.05
+# A peer that acknowledged a message this recently is slow, as under packet loss, and not cut off.
+_RECENT_PROGRESS_SECONDS = 0.09
+# What a refusal needs of the deadline to commit and reach the site.
+_REFUSAL_SECONDS = 0.025
 # These two bound the time that one entry, or one burst of sends, can block the loop.
 _MAX_CHUNK_MESSAGE_COUNT = 4096
 _MAX_BURST_MESSAGE_COUNT = 4 * _MAX_CHUNK_MESSAGE_COUNT
@@ -38,7 +44,7 @@ class PeerChannel:
         peer: int,
         replica_count: int,
         term: int,
-        timeout_seconds: float,
+        settings: ReservationSettings,
     ) -> None:
         self._streams = machine.streams
         self._region = machine.region
@@ -47,7 +53,8 @@ class PeerChannel:
         self._peer = peer
         self._slots = range(replica_count)
         self._term = term
-        self._timeout_seconds = timeout_seconds
+        self._timeout_seconds = settings.prepare_timeout_ms / 1000
+        self._slow_timeout_seconds = settings.deadline_ms / 1000 - _REFUSAL_SECONDS
         self.epochs = self._streams.get_epochs(peer)
         self._acknowledged_sequence, _, self._proposed_sequence = self._streams.get_positions(peer)
         self._sent_sequences: dict[int, int] = defaultdict(int)
@@ -64,12 +71,21 @@ class PeerChannel:
 
     def is_reachable(self, now: float) -> bool:
         """Return whether a prepare sent now can be expected to get its vote in time."""
+        silence_seconds = now - max(self._inbox.last_contact_seconds, self._start_seconds)
         return (
-            now - max(self._inbox.last_contact_seconds, self._start_seconds) < self._timeout_seconds
+            (silence_seconds < self._timeout_seconds or self._is_failing_over(now))
             and now - self._progress_seconds < 3 * self._timeout_seconds
             and self._peer not in self._streams.halted_regions
             and self.backlog_count < _MAX_BACKLOG_MESSAGE_COUNT
         )
+
+    def get_vote_timeout_seconds(self, now: float) -> float:
+        """Return how long a shift may await the peer's vote, by what is now known of the peer."""
+        if self._is_failing_over(now):
+            return 3 * self._timeout_seconds
+        if now - self._progress_seconds < _RECENT_PROGRESS_SECONDS:
+            return self._slow_timeout_seconds
+        return self._timeout_seconds
 
     def handle_frame(self, chunk: Chunk, now: float) -> None:
         """Note the acknowledgement of a frame that the inbox has taken."""
@@ -98,9 +114,9 @@ class PeerChannel:
         if self._inbox.leader_slot >= 0:
             self._send_outbox(self._inbox.leader_slot, now, is_heartbeat_due=False)
 
-    def send_hint(self, free_kw: dict[int, bytes]) -> None:
+    def send_hint(self, free_kw: dict[int, bytes], clock: ClockReading) -> None:
         if self._inbox.leader_slot >= 0:
-            self._send_chunk(self._inbox.leader_slot, 0, _NO_MESSAGES, 0, free_kw)
+            self._send_chunk(self._inbox.leader_slot, 0, _NO_MESSAGES, 0, free_kw, clock)
 
     def handle_tick(self, now: float) -> None:
         next_sequence = self._streams.get_positions(self._peer)[1]
@@ -144,6 +160,12 @@ class PeerChannel:
             return replace(self._inbox.latest_chunk, messages=_NO_MESSAGES)
         return None
 
+    def _is_failing_over(self, now: float) -> bool:
+        """Return whether most of the peer's replicas have just been without a leader."""
+        notice_times = self._inbox.notice_seconds_by_slot.values()
+        recent_count = sum(now - seconds < self._timeout_seconds for seconds in notice_times)
+        return 2 * recent_count > len(self._slots)
+
     def _send_outbox(self, slot: int, now: float, is_heartbeat_due: bool) -> None:
         start = max(self._sent_sequences[slot], self._acknowledged_sequence)
         end = self._streams.get_positions(self._peer)[1]
@@ -170,6 +192,7 @@ class PeerChannel:
         messages: memoryview,
         running_hash: int,
         free_kw: dict[int, bytes] | None = None,
+        clock: ClockReading | None = None,
     ) -> bool:
         trimmed_sequence, _, received_sequence = self._streams.get_positions(self._peer)
         chunk = Chunk(
@@ -182,5 +205,5 @@ class PeerChannel:
             messages,
         )
         return self._host.send_to_peer(
-            self._peer, slot, encode_message(StreamFrame(self._term, chunk, free_kw))
+            self._peer, slot, encode_message(StreamFrame(self._term, chunk, free_kw, clock))
         )

@@ -1,6 +1,7 @@
 """Times out holds, and revocations whose intervals have passed, on the monotonic clock."""
 
 from collections import deque
+from collections.abc import Mapping
 
 import numpy as np
 
@@ -9,7 +10,8 @@ from cerise.protocol.records import (
     copy_prefixes,
     view_bytes,
 )
-from cerise.reservations.kernels.planning import retain_pending
+from cerise.reservations.kernels.planning import find_awaited_regions
+from cerise.reservations.leader.peer_channel import PeerChannel
 from cerise.reservations.records import (
     KEY_DTYPE,
 )
@@ -17,7 +19,7 @@ from cerise.reservations.state_machine import StateMachine
 
 
 class Timeouts:
-    """A queue of shift keys by deadline. A key stays queued after its shift is decided."""
+    """A queue of shift keys by arrival. A key stays queued after its shift is decided."""
 
     def __init__(self, machine: StateMachine, timeout_seconds: float, now: float) -> None:
         self._machine = machine
@@ -28,18 +30,37 @@ class Timeouts:
         self.add_holds(copy_prefixes(inherited, KEY_DTYPE), now)
 
     def add_holds(self, keys: Records, arrival_seconds: float) -> None:
-        self._holds.append((arrival_seconds + self._timeout_seconds, bytes(view_bytes(keys))))
+        self._holds.append((arrival_seconds, bytes(view_bytes(keys))))
 
-    def take_expired_keys(self, now: float) -> Records:
-        """Return the keys for a Kind.TIME_OUT directive."""
+    def take_expired_keys(self, now: float, channels: Mapping[int, PeerChannel]) -> Records:
+        """Return the keys for a Kind.TIME_OUT directive.
+
+        A shift that is due stays queued while every region that it awaits has a longer timeout.
+        """
         machine = self._machine
-        expired = bytearray()
-        while self._holds and self._holds[0][0] <= now:
-            expired += self._holds.popleft()[1]
-        if expired:
-            keys = np.frombuffer(expired, KEY_DTYPE)
-            return keys[: retain_pending(machine.store.table, machine.region, keys)]
-        return np.empty(0, KEY_DTYPE)
+        due = []
+        while self._holds and self._holds[0][0] + self._timeout_seconds <= now:
+            due.append(self._holds.popleft())
+        if not due:
+            return np.empty(0, KEY_DTYPE)
+        keys = np.frombuffer(bytearray().join(part for _, part in due), KEY_DTYPE)
+        awaited_masks = np.zeros(len(keys), np.int64)
+        if not find_awaited_regions(
+            machine.store.table, machine.routing.importers, machine.region, keys, awaited_masks
+        ):
+            return keys[:0]
+        arrivals = np.repeat(
+            [seconds for seconds, _ in due], [len(part) // KEY_DTYPE.itemsize for _, part in due]
+        )
+        is_expired = np.zeros(len(keys), np.bool_)
+        for peer in range(len(machine.streams.epochs)):
+            channel = channels.get(peer)
+            timeout_seconds = channel.get_vote_timeout_seconds(now) if channel else 0.0
+            is_expired |= (awaited_masks >> peer & 1 != 0) & (arrivals + timeout_seconds <= now)
+        is_waiting = (awaited_masks != 0) & ~is_expired
+        for seconds in sorted(set(arrivals[is_waiting].tolist()), reverse=True):
+            self._holds.appendleft((seconds, keys[is_waiting & (arrivals == seconds)].tobytes()))
+        return keys[is_expired]
 
     def find_waiting_keys(self, region_mask: int) -> Records:
         """Return the keys of the shifts that await the vote of a region in `region_mask`."""

@@ -1,0 +1,101 @@
+"""Real nodes whose wall clocks are set to wrong times."""
+
+import os
+import shutil
+import time
+from unittest import mock
+
+import pytest
+
+from cerise.bench.faults.hooks import STARTUP_DIRECTORY, Switch, map_switches
+from cerise.cluster import local
+from cerise.config.units import format_time
+from tests.cluster.shifts import TWO_REGIONS, create_client, request_shift
+from tests.support.clusters import create_cluster, format_topology, run_cerise, wait_until
+
+REPLICAS = [f"north-replica-{index}" for index in range(3)]
+DAY_SECONDS = 86_400
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    path = create_cluster(tmp_path_factory.mktemp("cluster"), format_topology(TWO_REGIONS)).path
+    with (
+        mock.patch.dict(os.environ, PYTHONPATH=str(STARTUP_DIRECTORY)),
+        local.LocalCluster(path, may_fork=False) as running,
+    ):
+        running.start()
+        yield running
+
+
+def set_clocks(cluster, names, offset_seconds):
+    for name in names:
+        map_switches(cluster.get_node_directory(name).path)[Switch.CLOCK_OFFSET_SECONDS] = (
+            offset_seconds
+        )
+
+
+def wait_for_action(cluster, clock_state):
+    def get_action():
+        status = cluster.get_node_status(REPLICAS[0])
+        return status.get("has_leader") and status["clock"] == clock_state and status["action"]
+
+    return wait_until(get_action)
+
+
+def test_region_serves_with_two_replicas_and_its_gateway_far_ahead(cluster):
+    with create_client(cluster.path) as client:
+        shift = request_shift(client)
+    set_clocks(cluster, REPLICAS[:2], 10 * DAY_SECONDS)
+    set_clocks(cluster, ["north-gateway-0"], 4000 * DAY_SECONDS)
+    assert "confirm-time" in wait_for_action(cluster, "provisional")
+    metrics = cluster.fetch_admin_page(REPLICAS[0], "/metrics").decode()
+    error_seconds = float(metrics.split("\ncerise_raft_clock_error_seconds ")[1].split()[0])
+    assert error_seconds == pytest.approx(10 * DAY_SECONDS, abs=5)
+
+    with create_client(cluster.path) as client:
+        assert request_shift(client).status == "accepted"
+        assert client.get_shift(shift.id, source="north").status == "accepted"
+    set_clocks(cluster, [*REPLICAS, "north-gateway-0"], 0)
+
+
+def test_region_is_rebuilt_after_an_operator_confirmed_a_wrong_time(cluster, monkeypatch):
+    monkeypatch.setattr(local, "_ACTION_TIMEOUT_SECONDS", 2.0)
+    node_path = cluster.get_node_directory(REPLICAS[0]).path
+    with create_client(cluster.path) as client:
+        shift = request_shift(client)
+    cluster.kill_node(*REPLICAS)
+    set_clocks(cluster, REPLICAS, 10 * DAY_SECONDS)
+    with pytest.raises(local.ActionRequiredError, match="confirm-time"):
+        cluster.start()
+    monkeypatch.undo()
+    assert (
+        "correct the clocks"
+        in run_cerise("node", "confirm-time", node_path, "now", exit_code=2).stderr
+    )
+    wrong_seconds = time.time() + 10 * DAY_SECONDS
+    run_cerise("node", "confirm-time", node_path, format_time(wrong_seconds))
+    wait_until(lambda: cluster.get_node_status(REPLICAS[0])["log_time_ms"] > 1000 * wrong_seconds)
+    set_clocks(cluster, REPLICAS, 0)
+    assert "--discard-log" in wait_for_action(cluster, "ahead")
+    assert not cluster.get_node_status(REPLICAS[0])["ready"]
+
+    cluster.kill_node(*REPLICAS)
+    run_cerise("node", "force-recover", node_path, "--discard-log", "--confirm")
+    for name in REPLICAS[1:]:
+        shutil.rmtree(cluster.get_node_directory(name).data_directory)
+    cluster.start()
+    with create_client(cluster.path) as client:
+        assert client.get_shift(shift.id, source="north").status == "accepted"
+        run_cerise(
+            "line",
+            "confirm",
+            "north-south",
+            "--cluster",
+            cluster.path,
+            "--from",
+            "north",
+            "--timeout",
+            "30s",
+        )
+        assert request_shift(client).status == "accepted"

@@ -1,0 +1,67 @@
+"""A participant that is slow or changes its leader refuses no shift that fits."""
+
+import pytest
+
+from cerise.protocol.codes import Status
+from tests.reservations.simulation.grid import SimulatedGrid
+from tests.reservations.support import CENTRAL, NORTH, SOUTH
+
+
+def request_around_fault(grid, inject_fault):
+    shifts = []
+    for step in range(50):
+        if step == 10:
+            inject_fault()
+        shifts.append(grid.request_shift(NORTH, SOUTH, 1))
+        grid.simulation.run_for(0.005)
+    grid.simulation.run_for(0.5)
+    return {shift.last_status for shift in shifts[10:]}, max(
+        shift.answer_seconds for shift in shifts
+    )
+
+
+@pytest.mark.parametrize("region", [NORTH, CENTRAL, SOUTH])
+def test_silent_leader_makes_no_decision_late(region):
+    grid = SimulatedGrid(region)
+    statuses, max_seconds = request_around_fault(grid, grid.groups[region].get_leader().pause)
+
+    assert statuses == {Status.ACCEPTED}
+    assert max_seconds < 0.16
+
+
+@pytest.mark.parametrize("region", [CENTRAL, SOUTH])
+def test_slow_election_refuses_nothing(region):
+    grid = SimulatedGrid(region)
+
+    def silence_leader():
+        grid.groups[region].get_leader().crash(is_power_loss=True)
+        for node in grid.groups[region].nodes:
+            node.sync_seconds = 0.03
+
+    statuses, max_seconds = request_around_fault(grid, silence_leader)
+
+    assert statuses == {Status.ACCEPTED}
+    assert max_seconds > 0.2
+
+
+def test_participant_without_a_majority_is_refused_in_time():
+    grid = SimulatedGrid(0)
+    leader = grid.groups[SOUTH].get_leader()
+
+    def silence_two_replicas():
+        leader.pause()
+        grid.groups[SOUTH].nodes[leader.slot - 1].pause()
+
+    statuses, max_seconds = request_around_fault(grid, silence_two_replicas)
+
+    assert statuses == {Status.REFUSED}
+    assert max_seconds < 0.185
+
+
+def test_votes_that_keep_arriving_may_use_the_deadline():
+    grid = SimulatedGrid(0)
+    grid.simulation.network.remote_latency_seconds = 0.075
+    statuses, max_seconds = request_around_fault(grid, lambda: None)
+
+    assert statuses == {Status.ACCEPTED}
+    assert 0.15 < max_seconds < 0.185
