@@ -8,8 +8,10 @@ import pytest
 from cerise.client.export import ExportQuery, create_shift_table
 from cerise.config.topology_file import load_topology
 from cerise.protocol.codes import NO_DIRECTION, STAMP_COUNTER_BITS, Status
-from cerise.protocol.records import SHIFT_DTYPE
+from cerise.protocol.control import ShiftPage
+from cerise.protocol.records import SHIFT_DTYPE, TERMS_DTYPE
 from cerise.protocol.shifts import ShiftCodec, create_shift_id, parse_shift_id
+from cerise.protocol.terms import ShiftTerms, decode_terms
 
 START = datetime(2030, 1, 1, 14, tzinfo=UTC)
 
@@ -69,3 +71,21 @@ def test_table_spells_ids_as_the_client_does() -> None:
     assert table["id"].to_pylist() == shift_ids
     assert table["end"][0].as_py() == get_time(60)
     assert table["ended_at"].null_count == table["reason"].null_count == 50
+
+
+def test_terms_are_null_except_for_a_flexible_request() -> None:
+    topology, replaced_id = load_topology(None), create_shift_id()
+    terms = np.zeros(3, TERMS_DTYPE)
+    interval = START.timestamp() // 300
+    terms[2] = (*parse_shift_id(replaced_id), 80_000, 5, interval, interval + 2, (2, 1, 255, 255))
+    rows = create_page(Status.REFUSED, 0, None) + create_page(Status.ACCEPTED, 0, None) * 2
+    page = ShiftPage(rows, b"", False, terms.tobytes())
+
+    plain, flexible = ExportQuery().create_table(ShiftCodec(topology), page).to_pylist()
+
+    names = (topology.regions[2].name, topology.regions[1].name)
+    expected = (replaced_id, 80_000, 5, START, get_time(10))
+    assert list(plain.values())[-6:] == [None] * 6
+    assert list(flexible.values())[-6:] == [*expected, " ".join(names)]
+    assert decode_terms(topology, page.terms, 1) is None
+    assert decode_terms(topology, page.terms, 2) == ShiftTerms(*expected, names)

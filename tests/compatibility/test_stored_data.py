@@ -18,6 +18,7 @@ from cerise.protocol import wire
 from cerise.protocol.codes import INTERVAL_SECONDS
 from cerise.protocol.shifts import ShiftCodec
 from cerise.raft.inspection import inspect_storage
+from cerise.reservations.kernels.scanning import Selection
 from cerise.reservations.replica import Replica
 from cerise.rounds.aggregator.chunk_store import ChunkStore
 from cerise.rounds.certificates import verify_model_certificate
@@ -28,7 +29,7 @@ from cerise.rounds.roster import create_roster
 from cerise.runtime.lock import check_data_owner
 from cerise.site.state import load_state
 from tests.compatibility.support import ARCHIVE_PATHS, Fixture
-from tests.reservations.exports import read_export
+from tests.reservations.exports import check_totals, read_export, read_totals
 
 SHIFT_FIELDS = ("id", "status", "reason", "source", "destination", "power_kw", "start", "end")
 
@@ -90,6 +91,15 @@ def test_source_replica_has_every_shift_and_line_change(stored: Fixture) -> None
     cells = lines.read_cells(0, interval, interval + 4)
     assert cells["limit_kw"].tolist() == [300_000] * 4
     assert cells["booked_kw"].tolist() == [200_000] * 3 + [0]
+
+
+@pytest.mark.parametrize("region_index", range(2))
+def test_settlement_totals_start_from_the_stored_shifts(stored: Fixture, region_index: int) -> None:
+    machine = stored.open_replica(region_index).machine
+
+    check_totals(machine)
+    assert read_totals(machine, direction=0)
+    assert machine.store.file_set.find_deleted_zone(Selection()) is None
 
 
 def test_destination_replica_has_the_accepted_shifts(stored: Fixture) -> None:

@@ -197,8 +197,8 @@ def test_export_says_who_reserved_a_line_and_how_much_energy(
         (local.id, "op1", "central-south", "60000"),
     ]
     assert [list(row.values()) for row in summary] == [
-        ["op0", "north", "south", 2, 10.0],
-        ["op1", "central", "south", 1, 6.0],
+        ["op0", "north", "south", 2, 10.0, 4.0],
+        ["op1", "central", "south", 1, 6.0, 0.0],
     ]
     table = pyarrow.parquet.read_table(tmp_path / "a.parquet").to_pylist()
     assert sorted((row["status"], row["energy_mwh"]) for row in table) == [

@@ -204,6 +204,7 @@ def print_new_id() -> None:
 @window_options
 @click.option("--summary", is_flag=True, help="MWh by operator and region pair.")
 @click.option("--include-refused", is_flag=True, help="Also export retained refusals.")
+@click.option("--since", help="Only what was decided or ended from this time on.")
 def export_shifts(
     access: ClusterAccess,
     output_path: Path | None,
@@ -215,6 +216,7 @@ def export_shifts(
     duration: str | None,
     summary: bool,
     include_refused: bool,
+    since: str | None,
 ) -> None:
     """Export shifts, or their energy for settlement.
 
@@ -232,5 +234,6 @@ def export_shifts(
         end=end_time,
         moment=None if moment is None else parse_moment(moment),
         include_refused=include_refused,
+        since=None if since is None else parse_moment(since),
     )
     run_export(access, query, line, source, output_path, summary)

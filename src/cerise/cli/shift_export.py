@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import os
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, BinaryIO, NamedTuple
@@ -15,10 +15,12 @@ import pyarrow.parquet
 
 from cerise.cli.client_options import ClusterAccess
 from cerise.cli.common import is_json_selected, print_result
-from cerise.client import export
+from cerise.client import AsyncClient, export
 from cerise.client.export import ExportQuery
+from cerise.client.settlement import SUMMARY_SCHEMA, EnergySummary
 from cerise.errors import InputError
 from cerise.identity.principal import TokenRole
+from cerise.protocol.control import ShiftPage
 from cerise.protocol.lines import select_directions
 from cerise.protocol.shifts import ShiftCodec
 
@@ -49,25 +51,40 @@ def _plan_scans(access: ClusterAccess, line: str | None, source: str | None) -> 
 
 
 async def _run_scans(
-    access: ClusterAccess, query: ExportQuery, scans: list[_Scan], consume: Callable[[bytes], None]
+    access: ClusterAccess,
+    scans: list[_Scan],
+    run_scan: Callable[[AsyncClient, str, int | None], Awaitable[None]],
 ) -> None:
-    """Scan the regions concurrently, and pass each page to `consume` on one thread."""
-    loop = asyncio.get_running_loop()
+    """Call `run_scan(client, region, direction)` for each scan, the regions concurrently."""
 
     async def scan_region(region_index: int) -> None:
-        region = access.topology.regions[region_index].name
-        previous: asyncio.Future[None] | None = None
         for scan in (each for each in scans if each.region_index == region_index):
             async with access.create_client(scan.token) as client:
-                async for page in client.scan_shifts(region, query.create_filter(scan.direction)):
-                    if previous is not None:
-                        await previous
-                    previous = loop.run_in_executor(executor, consume, page)
+                await run_scan(client, access.topology.regions[region_index].name, scan.direction)
+
+    await asyncio.gather(*map(scan_region, {scan.region_index for scan in scans}))
+
+
+async def _scan_pages(
+    access: ClusterAccess,
+    query: ExportQuery,
+    scans: list[_Scan],
+    consume: Callable[[ShiftPage], None],
+) -> None:
+    """Pass each page to `consume` on one thread, while the next ones arrive."""
+    loop = asyncio.get_running_loop()
+
+    async def run_scan(client: AsyncClient, region: str, direction: int | None) -> None:
+        previous: asyncio.Future[None] | None = None
+        async for page in client.scan_pages(region, query.create_filter(direction)):
+            if previous is not None:
+                await previous
+            previous = loop.run_in_executor(executor, consume, page)
         if previous is not None:
             await previous
 
     with ThreadPoolExecutor(1) as executor:
-        await asyncio.gather(*map(scan_region, {scan.region_index for scan in scans}))
+        await _run_scans(access, scans, run_scan)
 
 
 @contextlib.contextmanager
@@ -130,21 +147,23 @@ def run_export(
     """Write the shifts that match `query`, or their summary. Memory use is a few pages."""
     if output_path is not None and output_path.suffix.lower() not in _SUFFIXES:
         raise InputError(f"--output={output_path} has an unknown suffix; use .csv or .parquet")
-    if is_summary and (query.moment is not None or query.include_refused):
-        raise InputError("--summary excludes --at and --include-refused; pass --start and --end")
+    if is_summary and (query.moment is not None or query.include_refused or query.since):
+        raise InputError(
+            "--summary excludes --at, --since and --include-refused; pass --start and --end"
+        )
     scans = _plan_scans(access, line, source)
     codec = ShiftCodec(access.topology)
-    summary = export.EnergySummary()
-    schema = export.SUMMARY_SCHEMA if is_summary else export.SHIFT_SCHEMA
-    with _open_writer(output_path, schema) as write_table:
+    with _open_writer(
+        output_path, SUMMARY_SCHEMA if is_summary else export.SHIFT_SCHEMA
+    ) as write_table:
 
-        def consume_page(page: bytes) -> None:
-            rows, energy_mwh = query.select_rows(page)
-            if is_summary:
-                summary.add_rows(rows, energy_mwh)
-            elif len(rows):
-                write_table(export.create_shift_table(codec, rows, energy_mwh))
+        def consume_page(page: ShiftPage) -> None:
+            if len(table := query.create_table(codec, page)) > 0:
+                write_table(table)
 
-        asyncio.run(_run_scans(access, query, scans, consume_page))
         if is_summary:
+            summary = EnergySummary(query)
+            asyncio.run(_run_scans(access, scans, summary.add_region))
             write_table(summary.create_table(access.topology))
+        else:
+            asyncio.run(_scan_pages(access, query, scans, consume_page))

@@ -250,13 +250,33 @@ class AsyncClient:
         self, region: str, shift_filter: control.ShiftFilter
     ) -> AsyncIterator[bytes]:
         """Yield pages of the region's stored `records.SHIFT_DTYPE` rows that the token may read."""
+        async for page in self.scan_pages(region, shift_filter):
+            yield page.rows
+
+    async def scan_pages(
+        self, region: str, shift_filter: control.ShiftFilter
+    ) -> AsyncIterator[control.ShiftPage]:
+        """Like `scan_shifts`, with the terms of each page's rows."""
         channel = self._get_channel(self._tracker.codec.get_region_index(region))
         page = control.ShiftPage(b"", b"", has_more=True)
         while page.has_more:
             call = control.ScanShifts(filter=shift_filter, cursor=page.next_cursor)
             page = await channel.call(call, control.ShiftPage, self.timeout_seconds)
             if page.rows:
-                yield page.rows
+                yield page
+
+    async def read_totals(
+        self, region: str, shift_filter: control.ShiftFilter
+    ) -> list[control.RouteTotal]:
+        """Return the region's settlement totals that the token may read. Routes may repeat."""
+        channel = self._get_channel(self._tracker.codec.get_region_index(region))
+        totals, call = [], control.ReadTotals(filter=shift_filter)
+        while True:
+            page = await channel.call(call, control.TotalsPage, self.timeout_seconds)
+            totals += page.totals
+            if page.next_interval is None:
+                return totals
+            call = control.ReadTotals(filter=shift_filter, cursor=page.next_interval)
 
     async def get_health(self, region: str) -> RegionHealth:
         """Return the state of the region's replicas, and the counters of one of its gateways."""

@@ -1,15 +1,16 @@
-"""Converts stored shifts to Arrow tables and settlement totals, without Python per row."""
+"""Converts stored shifts to Arrow tables, without Python per row."""
 
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from datetime import datetime
 from enum import IntEnum
+from functools import partial
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from cerise.config.routes import MAX_ROUTE_LENGTH
 from cerise.config.topology import MAX_OPERATOR_COUNT, MAX_REGION_COUNT, Topology
 from cerise.protocol.changes import convert_to_interval
 from cerise.protocol.codes import (
@@ -20,12 +21,13 @@ from cerise.protocol.codes import (
     Reason,
     Status,
 )
-from cerise.protocol.control import ShiftFilter
+from cerise.protocol.control import KW_MS_PER_MWH, ShiftFilter, ShiftPage
+from cerise.protocol.events import get_start_stamps
 from cerise.protocol.lines import get_operator_name
-from cerise.protocol.records import SHIFT_DTYPE, Records
+from cerise.protocol.records import SHIFT_DTYPE, TERMS_DTYPE, Records
 from cerise.protocol.shifts import ShiftCodec, get_unix_seconds
+from cerise.protocol.terms import list_destinations
 
-_KW_MS_PER_MWH = 1000 * 3_600_000
 _NEVER_MS = 2**62
 _HEX_PAIRS = np.frombuffer(bytes(range(256)).hex().encode(), np.uint16)
 _UUID_GROUPS = ((0, 8), (8, 12), (12, 16), (16, 20), (20, 32))
@@ -47,18 +49,14 @@ SHIFT_SCHEMA = pa.schema(
         "decided_at": pa.timestamp("ms", "UTC"),
         "ended_at": pa.timestamp("ms", "UTC"),
         "energy_mwh": pa.float64(),
+        "replaces": pa.string(),
+        "requested_power_kw": pa.int64(),
+        "min_power_kw": pa.int64(),
+        "earliest_start": pa.timestamp("s", "UTC"),
+        "latest_start": pa.timestamp("s", "UTC"),
+        "destinations": _NAME,
     },
     metadata={"cerise_export_version": "1"},
-)
-SUMMARY_SCHEMA = pa.schema(
-    {
-        "operator": pa.string(),
-        "source": pa.string(),
-        "destination": pa.string(),
-        "shift_count": pa.int64(),
-        "energy_mwh": pa.float64(),
-    },
-    metadata=SHIFT_SCHEMA.metadata,
 )
 
 
@@ -74,6 +72,8 @@ class ExportQuery:
     end: datetime | None = None
     moment: datetime | None = None
     include_refused: bool = False
+    # Only the shifts that were decided or ended at or after this time.
+    since: datetime | None = None
 
     def create_filter(self, direction: int | None) -> ShiftFilter:
         """Return the conditions that a replica can apply."""
@@ -86,30 +86,57 @@ class ExportQuery:
             start_interval=start_interval,
             end_interval=end_interval,
             include_refused=self.include_refused,
+            after_stamp=get_start_stamps(1, None, self.since)[0] or None,
         )
 
     def select_rows(self, page: bytes) -> tuple[Records, NDArray[np.float64]]:
         """Return the selected rows of a page from `scan_shifts`, and the MWh of each."""
         rows = np.frombuffer(page, SHIFT_DTYPE)
-        decided_ms, ended_ms = (
-            _get_times_ms(rows["decided_stamp"]),
-            _get_times_ms(rows["ended_stamp"]),
+        is_selected, energy_mwh = self._measure_rows(rows)
+        return rows.compress(is_selected), energy_mwh[is_selected]
+
+    def create_table(self, codec: ShiftCodec, page: ShiftPage) -> pa.Table:
+        """Return the selected rows of a page from `scan_pages`, with SHIFT_SCHEMA."""
+        rows = np.frombuffer(page.rows, SHIFT_DTYPE)
+        is_selected, energy_mwh = self._measure_rows(rows)
+        terms = np.frombuffer(page.terms, TERMS_DTYPE).compress(is_selected) if page.terms else None
+        return create_shift_table(codec, rows.compress(is_selected), energy_mwh[is_selected], terms)
+
+    def measure_cancelled(self, rows: Records) -> NDArray[np.float64]:
+        """Return the MWh that each of the accepted `rows` lost by its site's cancellation."""
+        start_ms, end_ms, window_end_ms = _get_spans_ms(rows)
+        is_cancelled = np.isin(rows["status"], (Status.CANCELLING, Status.CANCELLED))
+        return (
+            self._measure_energy(rows, np.maximum(start_ms, end_ms), window_end_ms) * is_cancelled
         )
-        window_start_ms = rows["start_interval"].astype(np.int64) * INTERVAL_MS
-        window_end_ms = window_start_ms + rows["interval_count"].astype(np.int64) * INTERVAL_MS
-        start_ms = np.maximum(window_start_ms, decided_ms)
-        end_ms = np.minimum(window_end_ms, np.where(ended_ms > 0, ended_ms, _NEVER_MS))
+
+    def _measure_rows(self, rows: Records) -> tuple[NDArray[np.bool_], NDArray[np.float64]]:
+        start_ms, end_ms, _ = _get_spans_ms(rows)
         is_refused = rows["status"] == Status.REFUSED
-        was_accepted = (decided_ms > 0) & ~is_refused
+        was_accepted = (rows["decided_stamp"] > 0) & ~is_refused
         is_selected = was_accepted | (is_refused & self.include_refused)
         if self.moment is not None:
             moment_ms = _convert_to_ms(self.moment, 0)
             is_selected = was_accepted & (start_ms <= moment_ms) & (moment_ms < end_ms)
-        duration_ms = end_ms.clip(max=_convert_to_ms(self.end, _NEVER_MS)) - start_ms.clip(
-            min=_convert_to_ms(self.start, 0)
-        )
-        energy_mwh = duration_ms.clip(min=0) * was_accepted * rows["power_kw"] / _KW_MS_PER_MWH
-        return rows.compress(is_selected), energy_mwh[is_selected]
+        return is_selected, self._measure_energy(rows, start_ms, end_ms) * was_accepted
+
+    def _measure_energy(
+        self, rows: Records, start_ms: NDArray[np.int64], end_ms: NDArray[np.int64]
+    ) -> NDArray[np.float64]:
+        start_ms = start_ms.clip(min=_convert_to_ms(self.start, 0))
+        end_ms = end_ms.clip(max=_convert_to_ms(self.end, _NEVER_MS))
+        energy_kw_ms: NDArray[np.int64] = (end_ms - start_ms).clip(min=0) * rows["power_kw"]
+        return energy_kw_ms / KW_MS_PER_MWH
+
+
+def _get_spans_ms(rows: Records) -> tuple[NDArray[np.int64], ...]:
+    """Return when each shift's reservation starts and ends, and when its window ends."""
+    ended_ms = _get_times_ms(rows["ended_stamp"])
+    window_start_ms = rows["start_interval"].astype(np.int64) * INTERVAL_MS
+    window_end_ms = window_start_ms + rows["interval_count"].astype(np.int64) * INTERVAL_MS
+    start_ms = np.maximum(window_start_ms, _get_times_ms(rows["decided_stamp"]))
+    end_ms = np.minimum(window_end_ms, np.where(ended_ms > 0, ended_ms, _NEVER_MS))
+    return start_ms, end_ms, window_end_ms
 
 
 def _convert_to_ms(moment: datetime | None, default_ms: int) -> int:
@@ -120,7 +147,7 @@ def _get_times_ms(stamps: NDArray[np.uint64]) -> NDArray[np.int64]:
     return (stamps >> STAMP_COUNTER_BITS).astype(np.int64)
 
 
-def _list_region_names(topology: Topology) -> list[str]:
+def list_region_names(topology: Topology) -> list[str]:
     names = [region.name for region in topology.regions]
     return names + [f"region{index}" for index in range(len(names), MAX_REGION_COUNT)]
 
@@ -153,20 +180,41 @@ def format_shift_ids(id_high: NDArray[np.uint64], id_low: NDArray[np.uint64]) ->
     return pa.StringArray.from_buffers(len(halves), pa.py_buffer(offsets), pa.py_buffer(text))
 
 
-def _create_routes(codec: ShiftCodec, rows: Records) -> pa.Array:
-    buffers = [None, pa.py_buffer(np.ascontiguousarray(rows["route"]))]
-    routes = pc.dictionary_encode(
-        pa.Array.from_buffers(pa.binary(MAX_ROUTE_LENGTH), len(rows), buffers)
+def _create_name_lists(
+    indexes: NDArray[np.uint8], list_names: Callable[[bytes], Iterable[str]]
+) -> pa.Array:
+    """Return the names of each row of `indexes`, separated by spaces."""
+    buffers = [None, pa.py_buffer(np.ascontiguousarray(indexes))]
+    lists = pc.dictionary_encode(
+        pa.Array.from_buffers(pa.binary(indexes.shape[1]), len(indexes), buffers)
     )
-    names = [" ".join(codec.get_route(route)) for route in routes.dictionary.to_pylist()]
-    return _create_names(routes.indices.to_numpy(), names)
+    names = [" ".join(list_names(each)) for each in lists.dictionary.to_pylist()]
+    return _create_names(lists.indices.to_numpy(), names)
+
+
+def _create_terms_columns(topology: Topology, terms: Records) -> list[pa.Array]:
+    def hide_values(column: pa.Array, is_null: NDArray[np.bool_]) -> pa.Array:
+        return column.take(pa.array(np.arange(len(terms)), mask=is_null))
+
+    replaced_ids = format_shift_ids(terms["replaced_id_high"], terms["replaced_id_low"])
+    starts = (terms[f"{name}_start_interval"].astype(np.int64) for name in ("earliest", "latest"))
+    columns = [
+        hide_values(replaced_ids, terms["replaced_id_high"] == 0),
+        *(
+            pa.array(terms[name].astype(np.int64))
+            for name in ("requested_power_kw", "min_power_kw")
+        ),
+        *(pa.array(each * INTERVAL_SECONDS, pa.timestamp("s", "UTC")) for each in starts),
+        _create_name_lists(terms["destinations"], partial(list_destinations, topology)),
+    ]
+    return [hide_values(column, terms["requested_power_kw"] == 0) for column in columns]
 
 
 def create_shift_table(
-    codec: ShiftCodec, rows: Records, energy_mwh: NDArray[np.float64]
+    codec: ShiftCodec, rows: Records, energy_mwh: NDArray[np.float64], terms: Records | None = None
 ) -> pa.Table:
     """Return `rows` with SHIFT_SCHEMA."""
-    region_names = _list_region_names(codec.topology)
+    region_names = list_region_names(codec.topology)
     start_seconds = rows["start_interval"].astype(np.int64) * INTERVAL_SECONDS
     times_ms = [_get_times_ms(rows[name]) for name in ("decided_stamp", "ended_stamp")]
     columns = [
@@ -175,7 +223,7 @@ def create_shift_table(
         (rows["site_key"] & (1 << SITE_INDEX_BITS) - 1).astype(np.int32),
         _create_names(rows["source"], region_names),
         _create_names(rows["destination"], region_names),
-        _create_routes(codec, rows),
+        _create_name_lists(rows["route"], codec.get_route),
         rows["power_kw"].astype(np.int64),
         start_seconds,
         start_seconds + rows["interval_count"].astype(np.int64) * INTERVAL_SECONDS,
@@ -184,6 +232,9 @@ def create_shift_table(
         *(pa.array(each, pa.timestamp("ms", "UTC"), mask=each == 0) for each in times_ms),
         energy_mwh,
     ]
+    if terms is not None:
+        columns += _create_terms_columns(codec.topology, terms)
+    columns += [pa.nulls(len(rows), each) for each in SHIFT_SCHEMA.types[len(columns) :]]
     return pa.Table.from_arrays(columns, schema=SHIFT_SCHEMA)
 
 
@@ -201,33 +252,3 @@ def format_timestamps(table: pa.Table) -> pa.Table:
             column = pa.DictionaryArray.from_arrays(values.indices, text)
             table = table.set_column(index, field.name, column)
     return table
-
-
-class EnergySummary:
-    """Shift counts and MWh by operator, source and destination."""
-
-    _SHAPE = (MAX_OPERATOR_COUNT, MAX_REGION_COUNT, MAX_REGION_COUNT)
-
-    def __init__(self) -> None:
-        self._counts = np.zeros(np.prod(self._SHAPE), np.int64)
-        self._energy_mwh = np.zeros(len(self._counts))
-
-    def add_rows(self, rows: Records, energy_mwh: NDArray[np.float64]) -> None:
-        indexes = (rows["site_key"] >> SITE_INDEX_BITS, rows["source"], rows["destination"])
-        keys = np.ravel_multi_index(indexes, self._SHAPE)
-        self._counts += np.bincount(keys, minlength=len(self._counts))
-        self._energy_mwh += np.bincount(keys, energy_mwh, len(self._counts))
-
-    def create_table(self, topology: Topology) -> pa.Table:
-        """Return the groups that have a shift, with SUMMARY_SCHEMA. Energy is rounded to 1 Wh."""
-        keys = np.flatnonzero(self._counts)
-        operators, sources, destinations = np.unravel_index(keys, self._SHAPE)
-        region_names = pa.array(_list_region_names(topology))
-        columns = [
-            pa.array(_list_operator_names(topology)).take(operators),
-            region_names.take(sources),
-            region_names.take(destinations),
-            self._counts[keys],
-            self._energy_mwh[keys].round(6),
-        ]
-        return pa.Table.from_arrays(columns, schema=SUMMARY_SCHEMA)

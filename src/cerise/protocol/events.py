@@ -14,6 +14,7 @@ from cerise.protocol.codes import STAMP_COUNTER_BITS
 from cerise.protocol.control import EventPage
 from cerise.protocol.lines import get_stamp_time, split_site_key
 from cerise.protocol.shifts import Shift, ShiftCodec, get_unix_seconds
+from cerise.protocol.terms import ShiftTerms, decode_terms
 from cerise.protocol.wire import ANSWER_RECORD, Answer
 
 _CURSOR_PREFIX = "v1"
@@ -33,6 +34,7 @@ class ShiftEvent(msgspec.Struct, frozen=True, gc=False):
     operator: str
     site_index: int
     shift: Shift
+    terms: ShiftTerms | None = None
 
 
 class EventBatch(msgspec.Struct, frozen=True):
@@ -97,7 +99,8 @@ def merge_pages(
         operator, site_index = split_site_key(codec.topology, answer.site_key)
         shift = codec.decode_answer(answer)
         time = _get_event_time(pages[region_index], row_index, stamp)
-        events.append(ShiftEvent(time, format_cursor(stamps), operator, site_index, shift))
+        terms = decode_terms(codec.topology, pages[region_index].terms, row_index)
+        events.append(ShiftEvent(time, format_cursor(stamps), operator, site_index, shift, terms))
     for region_index, page in pages.items():
         if not unread_counts[region_index]:
             stamps[region_index] = max(stamps[region_index], page.next_cursor)

@@ -1,8 +1,10 @@
 """Several regions of real replicas in the simulator, with the checks that hold for any run."""
 
+import contextlib
 from collections import Counter
 from functools import partial
 from operator import attrgetter
+from unittest import mock
 
 import numpy as np
 
@@ -10,6 +12,8 @@ from cerise.protocol.codes import INTERVAL_MS, Kind, Status
 from cerise.reservations.records import (
     join_rows,
 )
+from cerise.reservations.store.sealed_file import SealedFile, UnreadableFileError
+from tests.reservations.exports import check_totals
 from tests.reservations.simulation.clients import ControlRoom, Gateway, History, SiteShift
 from tests.reservations.simulation.nodes import SimulatedReplica
 from tests.reservations.simulation.settlement import SettlementChecker
@@ -119,6 +123,7 @@ class SimulatedGrid:
             return (
                 not any(gateway.unanswered for gateways in self.gateways for gateway in gateways)
                 and not self.control_room.calls
+                and not any(_has_damaged_file(x) for x in self.simulation.nodes if x.is_corrupted)
                 and not any(
                     machine.get_register(name)
                     for machine in machines
@@ -171,7 +176,17 @@ class SimulatedGrid:
         self._settlement.check_exports(self.list_newest_machines())
 
 
+def _has_damaged_file(node):
+    """Read the node's files without telling it of damage, which it must find by itself."""
+    storage = mock.Mock(get_path=node.application.host.files.get_path, damaged_names=set())
+    for file in node.application.machine.store.file_set.files:
+        with contextlib.suppress(UnreadableFileError):
+            SealedFile(storage, file.info).verify_pages(1, file.info.page_count)
+    return bool(storage.damaged_names)
+
+
 def _check_replica(machine, expected_ids, expected_kw):
+    check_totals(machine)
     rows = join_rows(list(machine.store.create_view(machine.select_retained()).iterate_pages()))
     actual_ids = set(rows["id_low"][rows["status"] == Status.ACCEPTED].tolist())
     assert actual_ids == expected_ids, (

@@ -75,6 +75,7 @@ class SimulatedReplica(Replica):
         host = SimulatedHost(grid, region, node)
         super().__init__(grid.alliance, region, node.raft, host)
         host.replica = self
+        node.raft.snapshot_store.request_repair = host.files.damaged_names.add
         self._grid = grid
         self._node = node
 

@@ -6,6 +6,7 @@ from unittest.mock import patch
 from cerise.protocol.codes import Kind
 from cerise.reservations import streams
 from cerise.reservations.store import shift_store
+from cerise.reservations.store.kernels.pages import PAGE_SIZE
 from tests.reservations.simulation.grid import SimulatedGrid
 from tests.reservations.support import CHAIN, TRIANGLE, shrink_store
 from tests.simulation.faults import RandomFaults
@@ -78,8 +79,25 @@ def _recover_another_region(grid, first_disks):
     return Counter(second_recovery=1)
 
 
+def _damage_page(grid, counts):
+    """Flip a bit in a sealed file of a running replica, whose group has no other damage."""
+    node = grid.generator.choice(grid.simulation.nodes)
+    if not node.is_running or any(x.is_corrupted or x.has_lost_data for x in node.group.nodes):
+        return
+    if files := node.application.machine.store.file_set.files:
+        file = grid.generator.choice(files)
+        offset = grid.generator.randrange(PAGE_SIZE, file.info.page_count * PAGE_SIZE)
+        node.application.host.files.flip_bit(file.name, offset)
+        node.is_corrupted = True
+        counts["damaged_page"] += 1
+
+
 def _run_with_faults(grid):
     faults = RandomFaults(grid.simulation, mean_gap_seconds=grid.generator.choice([0.04, 0.15]))
+    for _ in range(grid.generator.randrange(3)):
+        grid.simulation.call_later(
+            grid.generator.uniform(0.4, _FAULT_SECONDS), _damage_page, grid, faults.counts
+        )
     faults.run(_FAULT_SECONDS)
     faults.heal()
     return faults.counts

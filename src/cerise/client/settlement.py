@@ -1,0 +1,103 @@
+"""The settlement summary of a period, from the regions' totals."""
+
+import math
+from collections import defaultdict
+from dataclasses import replace
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+
+from cerise.client.async_client import AsyncClient
+from cerise.client.export import SHIFT_SCHEMA, ExportQuery, list_region_names
+from cerise.config.topology import Topology
+from cerise.errors import InputError
+from cerise.protocol.changes import convert_to_interval
+from cerise.protocol.codes import SITE_INDEX_BITS
+from cerise.protocol.lines import get_operator_name
+from cerise.protocol.shifts import get_interval_start
+
+SUMMARY_SCHEMA = pa.schema(
+    {
+        "operator": pa.string(),
+        "source": pa.string(),
+        "destination": pa.string(),
+        "shift_count": pa.int64(),
+        "energy_mwh": pa.float64(),
+        "cancelled_mwh": pa.float64(),
+    },
+    metadata=SHIFT_SCHEMA.metadata,
+)
+
+
+class EnergySummary:
+    """Shift counts and MWh by operator, source and destination."""
+
+    def __init__(self, query: ExportQuery) -> None:
+        self._query = query
+        # The (shift_count, energy_mwh, cancelled_mwh) that add up to each row.
+        self._parts: dict[tuple[int, int, int], list[tuple[int, float, float]]] = defaultdict(list)
+
+    async def add_region(self, client: AsyncClient, region: str, direction: int | None) -> None:
+        """Add the region's own shifts, or those on its `direction`, that the client may read.
+
+        Totals cover whole intervals. An interval that the period cuts needs its shifts.
+        """
+        query = self._query
+        outer = query.create_filter(direction)
+        inner = msgspec.structs.replace(
+            outer,
+            start_interval=convert_to_interval("start", query.start, round_up=True),
+            end_interval=convert_to_interval("end", query.end, round_up=False),
+        )
+        totals = await client.read_totals(region, outer)
+        for total in totals:
+            key = (total.operator_index, total.source, total.destination)
+            self._parts[key].append((total.shift_count, 0, 0))
+        for total in totals if inner == outer else await client.read_totals(region, inner):
+            key = (total.operator_index, total.source, total.destination)
+            self._parts[key].append((0, total.energy_mwh, total.cancelled_mwh))
+        cut_intervals = {
+            outer.start_interval if outer.start_interval != inner.start_interval else None,
+            inner.end_interval if outer.end_interval != inner.end_interval else None,
+        }
+        for interval in filter(None, cut_intervals):
+            await self._add_cut_interval(client, region, direction, interval)
+
+    async def _add_cut_interval(
+        self, client: AsyncClient, region: str, direction: int | None, interval: int
+    ) -> None:
+        start, end = get_interval_start(interval), get_interval_start(interval + 1)
+        query = self._query
+        query = replace(
+            query, start=max(start, query.start or start), end=min(end, query.end or end)
+        )
+        try:
+            async for page in client.scan_shifts(region, query.create_filter(direction)):
+                rows, energy_mwh = query.select_rows(page)
+                operators = rows["site_key"].astype(int) >> SITE_INDEX_BITS
+                packed = (operators << 8 | rows["source"]) << 8 | rows["destination"]
+                keys, indexes = np.unique(packed, return_inverse=True)
+                sums = (
+                    np.bincount(indexes, x) for x in (energy_mwh, query.measure_cancelled(rows))
+                )
+                for key, reserved_mwh, cancelled_mwh in zip(keys.tolist(), *sums, strict=True):
+                    group = (key >> 16, key >> 8 & 0xFF, key & 0xFF)
+                    self._parts[group].append((0, reserved_mwh, cancelled_mwh))
+        except InputError as error:
+            raise InputError(
+                f"the period cuts the 5-minute interval from {start.isoformat()}: {error}"
+            ) from None
+
+    def create_table(self, topology: Topology) -> pa.Table:
+        """Return the groups that have a shift, with SUMMARY_SCHEMA. Energy is rounded to 1 Wh."""
+        region_names, rows = list_region_names(topology), []
+        for (operator_index, *regions), parts in sorted(self._parts.items()):
+            shift_count, *energies_mwh = map(math.fsum, zip(*parts, strict=True))
+            names = (
+                get_operator_name(topology, operator_index),
+                *(region_names[x] for x in regions),
+            )
+            values = (*names, int(shift_count), *(round(each, 6) for each in energies_mwh))
+            rows.append(dict(zip(SUMMARY_SCHEMA.names, values, strict=True)))
+        return pa.Table.from_pylist(rows, SUMMARY_SCHEMA)

@@ -1,0 +1,88 @@
+"""A damaged sealed file is replaced with another replica's content, without a restart."""
+
+import pytest
+
+from cerise.protocol.codes import Kind, Status
+from cerise.reservations.store.kernels.pages import PAGE_SIZE
+from tests.reservations.simulation.grid import SimulatedGrid
+from tests.reservations.support import NORTH, SOUTH, shrink_store
+
+
+def run_load(grid, request_count):
+    for index in range(request_count):
+        shifts = list(grid.history.shifts.values())
+        if index % 3 == 2:
+            grid.submit(grid.generator.choice(shifts), Kind.CANCEL)
+        else:
+            grid.request_shift(NORTH, SOUTH, 500_000 if index % 5 == 0 else 1)
+        grid.simulation.run_for(0.03)
+
+
+@pytest.mark.parametrize("is_footer", [False, True])
+@pytest.mark.parametrize("category", ["accepted", "refused", "overlay", "totals"])
+@shrink_store()
+def test_leader_repairs_its_files_under_load(category, is_footer):
+    grid = SimulatedGrid(0, snapshot_interval_seconds=0.4)
+    run_load(grid, 50)
+    # A footer is read at a start, whose replay must not need the file. The next test covers that.
+    grid.simulation.run_for(2 * is_footer)
+    leader = grid.groups[NORTH].get_leader()
+    replica, storage = leader.application, leader.application.host.files
+    files = replica.machine.store.file_set.list_files(category)
+    for file in files:
+        storage.flip_bit(file.name, (file.info.footer_page if is_footer else 1) * PAGE_SIZE)
+    if is_footer:
+        leader.crash()
+        leader.start()
+        replica = leader.application
+
+    run_load(grid, 20)
+    grid.simulation.run_until(lambda: not any(file.name in leader.files for file in files))
+
+    assert files and leader.application is replica and leader.failure is None
+    assert leader.raft.get_status().installed_snapshot_count == 0
+    grid.check_final_state()
+
+
+@shrink_store()
+def test_replica_whose_replay_needs_a_damaged_file_exits_once_and_takes_a_snapshot():
+    grid = SimulatedGrid(0, snapshot_interval_seconds=0.4)
+    shift = grid.request_shift(NORTH, SOUTH, 1)
+    follower = next(node for node in grid.groups[NORTH].nodes if not node.raft.is_leader)
+    replica = follower.application
+    grid.simulation.run_until(lambda: replica.machine.get_register("accepted_count"))
+    replica._snapshotter.start_snapshot(replica.applied_index, 0)
+    grid.submit(shift, Kind.CANCEL)
+    grid.simulation.run_for(0.3)
+    (file,) = replica.machine.store.file_set.list_files("accepted")
+    replica.host.files.flip_bit(file.name, PAGE_SIZE)
+    follower.is_corrupted = True
+
+    follower.crash()
+    follower.start()
+    grid.simulation.run_for(3)
+
+    assert file.name in str(follower.failure)
+    grid.check_final_state()
+
+
+@shrink_store()
+def test_wiped_replica_recovers_although_each_other_has_a_damaged_file():
+    grid = SimulatedGrid(1, snapshot_interval_seconds=0.4)
+    run_load(grid, 50)
+    grid.simulation.run_for(2)
+    group = grid.groups[NORTH]
+    leader = group.get_leader()
+    follower, wiped = (node for node in group.nodes if node is not leader)
+    for node, category in ((leader, "accepted"), (follower, "refused")):
+        for file in node.application.machine.store.file_set.list_files(category):
+            node.application.host.files.flip_bit(file.name, PAGE_SIZE)
+
+    wiped.wipe_disk()
+    wiped.start()
+    grid.simulation.run_for(5)
+
+    grid.check_final_state()
+    assert {Status.ACCEPTED, Status.REFUSED} <= {
+        x.last_status for x in grid.history.shifts.values()
+    }
