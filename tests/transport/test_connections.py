@@ -15,9 +15,18 @@ from msgspec.structs import replace
 from cerise.config.alliance import LOOPBACK_HOST
 from cerise.errors import AuthorizationError, CeriseError, InputError, UnavailableError
 from cerise.identity.tls import NodeTls, create_site_context, get_node_identity
-from cerise.transport import Connection, Limits, Link, Listener, Router, open_connection
+from cerise.transport import (
+    Connection,
+    Limits,
+    Link,
+    Listener,
+    Router,
+    open_connection,
+    redundant_link,
+)
 from cerise.transport import listener as listener_module
 from cerise.transport.frames import ProtocolError
+from cerise.transport.sockets import PathStatistics
 from tests.support.clusters import create_cluster
 
 ECHO_KIND = 1
@@ -265,3 +274,47 @@ async def test_handshake_times_out(nodes: Nodes) -> None:
     assert await reader.read() == b""
     writer.close()
     listener.close()
+
+
+def test_redundant_link_sends_twice_only_while_packets_are_lost(
+    nodes: Nodes, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(redundant_link, "_LOSS_WINDOW_SECONDS", 0.5)
+    echoes: list[bytes] = []
+    router = Router()
+    router.add_frame_handler(ECHO_KIND, lambda _connection, _kind, payload: echoes.append(payload))
+
+    async def send_frame(link: redundant_link.RedundantLink, payload: bytes = b"") -> None:
+        assert link.send(ECHO_KIND, payload)
+        await asyncio.sleep(0.01)
+
+    async def count_copies(link: redundant_link.RedundantLink, payload: bytes) -> int:
+        await send_frame(link, payload)
+        for each in (link.primary, *link.spares):
+            await each.call(0, b"", timeout_seconds=TIMEOUT_SECONDS)
+        return echoes.count(payload)
+
+    async def run_test() -> None:
+        listener = nodes.start_listener()
+        context = nodes.client_tls.peer_client
+        link = redundant_link.RedundantLink(
+            lambda: Link(LOOPBACK_HOST, listener.port, nodes.server, lambda: context, router)
+        )
+        connection = await link.primary.wait_connected(TIMEOUT_SECONDS)
+        assert await count_copies(link, b"healthy") == 1
+        assert connection.read_path_statistics().segment_bytes >= 536
+
+        with monkeypatch.context() as patch:
+            patch.setattr(
+                Connection, "read_path_statistics", lambda _: PathStatistics(100, len(echoes))
+            )
+            while sum(spare.is_connected for spare in link.spares) < 4:
+                await send_frame(link, bytes(1000))
+            assert await count_copies(link, b"lossy") == 2
+        while link.spares:
+            await send_frame(link)
+        assert await count_copies(link, b"healed") == 1
+        link.close()
+        listener.close()
+
+    uvloop.run(asyncio.wait_for(run_test(), TIMEOUT_SECONDS))

@@ -154,6 +154,9 @@ class Replica:
         if self.leader is not None:
             self.leader.send_revocations(gateway_index)
 
+    def get_peer_leader_slot(self, peer: int) -> int:
+        return self._inboxes[peer].leader_slot
+
     def handle_peer_connected(self, peer: int, slot: int) -> None:
         """Send again what a previous connection to that replica may have lost."""
         if self.leader is not None and peer in self.leader.channels:

@@ -10,7 +10,7 @@ from typing import get_args
 
 import msgspec
 
-from cerise.config.alliance import Alliance, Role
+from cerise.config.alliance import Alliance, Node, Role
 from cerise.errors import AuthorizationError, CeriseError, InputError, UnavailableError
 from cerise.identity.tls import get_node_identity
 from cerise.protocol.control import ControlCall
@@ -30,6 +30,7 @@ from cerise.reservations.store.precompile import load_store_kernels
 from cerise.reservations.store.repair import serve_fetch
 from cerise.runtime.context import NodeContext
 from cerise.transport import Connection, Link, Listener, Router
+from cerise.transport.redundant_link import RedundantLink
 
 _MAX_PEER_BUFFER_BYTE_COUNT = 4 << 20
 _MAX_CALL_BYTE_COUNT = 64 << 10
@@ -62,7 +63,7 @@ class ReplicaServer:
             for name in get_args(JobQueue)
         }
         self._gateways: dict[int, Connection] = {}
-        self._peer_links: dict[tuple[int, int], Link] = {}
+        self._peer_links: dict[tuple[int, int], RedundantLink] = {}
         self._member_links: dict[int, Link] = {}
         self._stage_histograms = create_stage_histograms(context.registry)
         self._call_count = 0
@@ -93,7 +94,9 @@ class ReplicaServer:
             await self._driver.run_until(context.stop_event)
         finally:
             listener.close()
-            for link in (*self._peer_links.values(), *self._member_links.values()):
+            for peer_link in self._peer_links.values():
+                peer_link.close()
+            for link in self._member_links.values():
                 link.close()
             for executor in self._executors.values():
                 executor.shutdown(wait=False, cancel_futures=True)
@@ -124,9 +127,10 @@ class ReplicaServer:
 
     def send_to_peer(self, region: int, slot: int, payload: bytes) -> bool:
         link = self._peer_links[region, slot]
-        return link.buffered_byte_count < _MAX_PEER_BUFFER_BYTE_COUNT and link.send(
-            STREAM_FRAME_KIND, payload
-        )
+        if link.primary.buffered_byte_count >= _MAX_PEER_BUFFER_BYTE_COUNT:
+            return False
+        is_leader = slot == self._replica.get_peer_leader_slot(region)
+        return (link if is_leader else link.primary).send(STREAM_FRAME_KIND, payload)
 
     def call_member(
         self, attempt: int, request: bytes, handle_result: Callable[[bytes | None], None]
@@ -140,8 +144,7 @@ class ReplicaServer:
             node = others[attempt % len(others)]
             host, port = context.get_address(node)
             if (link := self._member_links.get(node.index)) is None:
-                identity = get_node_identity(context.alliance, node)
-                link = Link(host, port, identity, lambda: context.tls.peer_client, Router())
+                link = self._create_link(node, Router())
                 self._member_links[node.index] = link
             link.host, link.port = host, port
             try:
@@ -194,13 +197,16 @@ class ReplicaServer:
         for node in alliance.list_nodes(Role.REPLICA):
             if node.region_index == self._region:
                 continue
-            host, port = context.get_address(node)
             link = self._peer_links.get((node.region_index, node.index))
             if link is None:
-                identity = get_node_identity(alliance, node)
-                link = Link(host, port, identity, lambda: context.tls.peer_client, router)
+                link = RedundantLink(partial(self._create_link, node, router))
                 self._peer_links[node.region_index, node.index] = link
-            link.host, link.port = host, port
+            link.primary.host, link.primary.port = context.get_address(node)
+
+    def _create_link(self, node: Node, router: Router) -> Link:
+        context = self._context
+        identity = get_node_identity(context.alliance, node)
+        return Link(*context.get_address(node), identity, lambda: context.tls.peer_client, router)
 
     def _handle_connect(self, connection: Connection) -> None:
         if connection.peer.role is Role.REPLICA:

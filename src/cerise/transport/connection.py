@@ -20,6 +20,7 @@ from cerise.transport.frames import (
     ProtocolError,
     encode_header,
 )
+from cerise.transport.sockets import PathStatistics, read_path_statistics
 from cerise.transport.tls_stream import TlsStream
 
 FrameHandler = Callable[["Connection", int, bytes], None]
@@ -126,6 +127,9 @@ class Connection:
     def buffered_byte_count(self) -> int:
         """Bytes that `send` accepted and the kernel has not."""
         return self._stream.unsent_byte_count
+
+    def read_path_statistics(self) -> PathStatistics:
+        return read_path_statistics(self._stream.socket)
 
     def send(self, kind: int, *parts: Buffer) -> bool:
         """Write one frame at once. Return False, and drop it, if the connection is closed.
