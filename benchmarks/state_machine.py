@@ -15,9 +15,9 @@ from cerise.protocol.records import (
     REQUEST_DTYPE,
     view_bytes,
 )
-from cerise.reservations.batch import FORMAT_VERSION, Batch, Chunk, Configuration
 from cerise.reservations.precompile import load_kernels
-from cerise.reservations.state_machine import StateMachine
+from cerise.reservations.state.batch import FORMAT_VERSION, Batch, Chunk, Configuration
+from cerise.reservations.state.state_machine import StateMachine
 
 START_INTERVAL = 6_000_000
 ROUTES = [((), ((0,),), ((0, 2),)), (((1,),), (), ((2,),)), (((3, 1),), ((3,),), ())]

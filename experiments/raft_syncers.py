@@ -9,9 +9,9 @@ import os
 import socket
 import struct
 
-from cerise.raft.directory import write_fully
-from cerise.raft.ring_syncer import RingSyncer
-from cerise.raft.syncer import SyncCallback, ThreadSyncer
+from cerise.raft.storage.directory import write_fully
+from cerise.raft.storage.ring_syncer import RingSyncer
+from cerise.raft.storage.syncer import SyncCallback, ThreadSyncer
 
 _libc = ctypes.CDLL(None, use_errno=True)
 

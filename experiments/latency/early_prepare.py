@@ -10,12 +10,12 @@ from collections import deque
 from alternation import replace_attribute
 from msgspec.structs import replace
 
+from cerise.raft.core.messages import MAX_ENTRY_BYTES
+from cerise.raft.driver.member import RaftMember
 from cerise.raft.interface import Entry
-from cerise.raft.member import RaftMember
-from cerise.raft.messages import MAX_ENTRY_BYTES
-from cerise.reservations.leader.leader import Leader
+from cerise.reservations.leader.leader import RegionLeader
 from cerise.reservations.leader.peer_channel import PeerChannel
-from cerise.reservations.state_machine import StateMachine
+from cerise.reservations.state.state_machine import StateMachine
 
 
 def _list_next_sequences(machine):
@@ -42,7 +42,7 @@ def send_prepares_early() -> None:
         RaftMember._apply_committed_entries,
         PeerChannel.__init__,
     )
-    send_records = Leader._send_records
+    send_records = RegionLeader._send_records
     # (log index, sequences after the requests, answers) of each applied, uncommitted entry.
     uncommitted = deque()
     request_sequences, answers = [], None
@@ -106,7 +106,7 @@ def send_prepares_early() -> None:
 
     StateMachine.apply_batch = apply_requests_first
     PeerChannel.__init__ = create_limited_channel
-    Leader._send_records = defer_records
-    Leader.send_stream_messages = update_channels
+    RegionLeader._send_records = defer_records
+    RegionLeader.send_stream_messages = update_channels
     RaftMember._apply_committed_entries = release_committed_entries
     replace_attribute(RaftMember, "run_step", run_step_and_apply_proposal)

@@ -38,9 +38,9 @@ def _time_calls(owner, method_name, name, min_seconds=0.0):
 
 
 def probe_replica(is_alternating: bool) -> None:
-    from cerise.raft.member import RaftMember
-    from cerise.reservations.server import ReplicaServer
-    from cerise.reservations.snapshotter import Snapshotter
+    from cerise.raft.driver.member import RaftMember
+    from cerise.reservations.node.server import ReplicaServer
+    from cerise.reservations.state.snapshotter import Snapshotter
 
     finish_write = RaftMember._finish_write
     next_sample_seconds = 0.0

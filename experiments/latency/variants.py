@@ -8,13 +8,13 @@ from concurrent.futures import thread
 from alternation import replace_attribute
 from early_prepare import send_prepares_early
 
-from cerise.raft import segmented_log
-from cerise.raft.leader import Leader
-from cerise.raft.member import RaftMember
-from cerise.reservations import state_machine
+from cerise.raft.core.leader import Leader
+from cerise.raft.driver.member import RaftMember
+from cerise.raft.storage import segmented_log
 from cerise.reservations.leader import peer_channel
 from cerise.reservations.precompile import load_kernels
-from cerise.reservations.snapshotter import Snapshotter
+from cerise.reservations.state import state_machine
+from cerise.reservations.state.snapshotter import Snapshotter
 from cerise.reservations.store import shift_store
 
 _LAZY_FOLLOWER_SECONDS = 0.008

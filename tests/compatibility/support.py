@@ -9,12 +9,12 @@ from unittest import mock
 
 from cerise.config.alliance import Alliance, load_alliance
 from cerise.config.layout import ClusterDirectory, NodeDirectory
-from cerise.raft.directory import MemberDirectory
+from cerise.raft.core.timing import RaftOptions
+from cerise.raft.driver.member import RaftMember
 from cerise.raft.interface import Application, Entry
-from cerise.raft.member import RaftMember
-from cerise.raft.segmented_log import SegmentedLog
-from cerise.raft.timing import RaftOptions
-from cerise.reservations.replica import Replica
+from cerise.raft.storage.directory import MemberDirectory
+from cerise.raft.storage.segmented_log import SegmentedLog
+from cerise.reservations.node.replica import Replica
 from cerise.reservations.store.directory import DirectoryStorage
 from cerise.rounds.log.application import RoundLog
 from cerise.site.directory import SiteDirectory

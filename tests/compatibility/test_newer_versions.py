@@ -15,13 +15,13 @@ from cerise.config.alliance import load_revocations
 from cerise.errors import CeriseError
 from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
 from cerise.learning.privacy.ledger import load_ledger
-from cerise.raft import backup as raft_backup
-from cerise.raft import segments
-from cerise.raft.directory import MemberDirectory
-from cerise.raft.log import LogWrite
-from cerise.raft.messages import Record
-from cerise.raft.segment_format import encode_frame, seal_frame
-from cerise.raft.snapshots import SnapshotStore
+from cerise.raft.core.log import LogWrite
+from cerise.raft.core.messages import Record
+from cerise.raft.storage import backup as raft_backup
+from cerise.raft.storage import segments
+from cerise.raft.storage.directory import MemberDirectory
+from cerise.raft.storage.segment_format import encode_frame, seal_frame
+from cerise.raft.storage.snapshots import SnapshotStore
 from cerise.reservations.store.sealed_file import FORMAT_VERSION, encode_header
 from cerise.rounds.operator.signing_record import SigningRecord
 from cerise.runtime.lock import check_data_owner

@@ -17,9 +17,9 @@ from cerise.learning.training.optimizer import decode_state
 from cerise.protocol import wire
 from cerise.protocol.codes import INTERVAL_SECONDS
 from cerise.protocol.shifts import ShiftCodec
-from cerise.raft.inspection import inspect_storage
+from cerise.raft.storage.inspection import inspect_storage
 from cerise.reservations.kernels.scanning import Selection
-from cerise.reservations.replica import Replica
+from cerise.reservations.node.replica import Replica
 from cerise.rounds.aggregator.chunk_store import ChunkStore
 from cerise.rounds.certificates import verify_model_certificate
 from cerise.rounds.keys import EpochCertificate

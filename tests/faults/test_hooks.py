@@ -12,8 +12,8 @@ from cerise.bench.faults.hooks import STARTUP_DIRECTORY, Switch, map_switches
 PROGRAM = """
 import asyncio, sys, time
 from pathlib import Path
-from cerise.raft.directory import MemberDirectory
-from cerise.raft.ring_syncer import create_syncer
+from cerise.raft.storage.directory import MemberDirectory
+from cerise.raft.storage.ring_syncer import create_syncer
 
 async def write_log():
     written, syncer = asyncio.Event(), create_syncer()

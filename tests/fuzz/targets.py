@@ -18,8 +18,9 @@ import numpy as np
 from cerise.crypto import CiphertextError, DecryptionError, KeyShare, PublicKey, UpdateFormat
 from cerise.crypto.serialization import add_checksum, encode_record
 from cerise.errors import CeriseError, InputError, StorageError
-from cerise.raft import log, messages, segment_format, snapshots
-from cerise.reservations import batch
+from cerise.raft.core import log, messages
+from cerise.raft.storage import segment_format, snapshots
+from cerise.reservations.state import batch
 from cerise.rounds import certificates, protocol
 from cerise.rounds.keys import EpochCertificate, KeyGenerationError
 from cerise.rounds.keys.messages import EpochStatement, KeyRequest, decode_message
@@ -64,9 +65,9 @@ def create_transport_frame_target() -> Target:
     return Target(parse, [example], (frames.ProtocolError,))
 
 
-def _create_manifest() -> messages.Manifest:
+def _create_snapshot_metadata() -> messages.SnapshotMetadata:
     file = messages.FileInfo("state", 10, 7)
-    return messages.Manifest(
+    return messages.SnapshotMetadata(
         epoch=1, position=messages.LogPosition(5, 2, 1000, ((0, 1),)), files=(file,)
     )
 
@@ -80,7 +81,9 @@ def create_raft_message_target() -> Target:
     examples = [
         messages.Append(1, 2, 0, 3, 0, 4, 2, 4, 0, [messages.Record(2, 1000, b"entry")]),
         messages.VoteRequest(1, 2, 0, 3, True, False, 4, 2, 0),
-        messages.SnapshotOffer(1, 2, 0, 3, messages.LogPosition(), *_create_manifest().files),
+        messages.SnapshotOffer(
+            1, 2, 0, 3, messages.LogPosition(), *_create_snapshot_metadata().files
+        ),
         messages.ChunkResponse(1, 2, 0, 3, "state", 0, b"data"),
     ]
     encoded = list(map(messages.encode_message, examples))
@@ -108,10 +111,10 @@ def create_raft_segment_target() -> Target:
 
 def create_raft_manifest_target() -> Target:
     def parse(data: bytes) -> None:
-        snapshots.decode_manifest(data)
+        snapshots.decode_metadata(data)
         _assert_checksum(data[16:])
 
-    return Target(parse, [snapshots.encode_manifest(_create_manifest())], (StorageError,))
+    return Target(parse, [snapshots.encode_metadata(_create_snapshot_metadata())], (StorageError,))
 
 
 def create_reservation_entry_target() -> Target:

@@ -8,15 +8,15 @@ from typing import Any
 
 import pytest
 
-from cerise.raft import election, fencing, quorum, resumption
-from cerise.raft.clock import LogClock
-from cerise.raft.core import RaftCore
-from cerise.raft.election import Campaign
-from cerise.raft.follower import Follower
-from cerise.raft.leader import Leader
-from cerise.raft.log import RaftLog
-from cerise.raft.reads import ReadQueue
-from cerise.raft.state import MemberState
+from cerise.raft.core import election, fencing, quorum, resumption
+from cerise.raft.core.clock import LogClock
+from cerise.raft.core.core import RaftCore
+from cerise.raft.core.election import Campaign
+from cerise.raft.core.follower import Follower
+from cerise.raft.core.leader import Leader
+from cerise.raft.core.log import RaftLog
+from cerise.raft.core.reads import ReadQueue
+from cerise.raft.core.state import MemberState
 
 Bug = Callable[[pytest.MonkeyPatch], None]
 

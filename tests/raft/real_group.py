@@ -9,9 +9,9 @@ import msgspec
 
 from cerise.config.alliance import LOOPBACK_HOST, Role
 from cerise.identity.tls import NodeTls, get_node_identity
-from cerise.raft.driver import RaftDriver, RaftPeer, initialize_storage
+from cerise.raft.core.timing import RaftOptions
+from cerise.raft.driver.driver import RaftDriver, RaftPeer, initialize_storage
 from cerise.raft.interface import Entry, Snapshot
-from cerise.raft.timing import RaftOptions
 from cerise.transport import Listener, Router
 from tests.raft.ledger import chain_digest
 from tests.support.clusters import create_cluster, format_topology

@@ -4,8 +4,8 @@ import dataclasses
 import functools
 from collections import Counter
 
-from cerise.raft.messages import CHUNK_BYTES
-from cerise.raft.timing import WIDE_AREA_OPTIONS, RaftOptions
+from cerise.raft.core.messages import CHUNK_BYTES
+from cerise.raft.core.timing import WIDE_AREA_OPTIONS, RaftOptions
 from tests.raft.ledger import Ledger, chain_digest
 from tests.simulation.events import InvariantError
 from tests.simulation.faults import RandomFaults

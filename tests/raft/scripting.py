@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from cerise.raft.messages import VoteRequest, VoteResponse
+from cerise.raft.core.messages import VoteRequest, VoteResponse
 from tests.raft.scenario import Scenario
 from tests.simulation.network import Packet
 from tests.simulation.node import SimulatedNode

@@ -7,11 +7,11 @@ from concurrent.futures import Future
 from pathlib import Path
 from typing import Any
 
-from cerise.raft.directory import MemberDirectory, write_fully
-from cerise.raft.log import HardState, LogWrite
-from cerise.raft.messages import DiskState, Record
-from cerise.raft.segmented_log import SegmentedLog
-from cerise.raft.syncer import SyncCallback
+from cerise.raft.core.log import HardState, LogWrite
+from cerise.raft.core.messages import DiskState, Record
+from cerise.raft.storage.directory import MemberDirectory, write_fully
+from cerise.raft.storage.segmented_log import SegmentedLog
+from cerise.raft.storage.syncer import SyncCallback
 
 HARD_STATE = HardState(term=9, vote=(1, 7), disk_state=DiskState.ESTABLISHED)
 

@@ -4,8 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from cerise.errors import StorageError
-from cerise.raft.messages import CHUNK_BYTES, AppendResponse
-from cerise.raft.timing import WIDE_AREA_OPTIONS
+from cerise.raft.core.messages import CHUNK_BYTES, AppendResponse
+from cerise.raft.core.timing import WIDE_AREA_OPTIONS
 from tests.raft.scenario import Scenario
 
 member_counts = pytest.mark.parametrize("member_count", [3, 5])
@@ -115,7 +115,7 @@ def test_snapshots_bound_the_log_and_the_files() -> None:
     scenario.run_for(0.1)
     for node in scenario.nodes:
         assert len(node.disk.image.writes) < 30 < len(scenario.group.checker.entries) / 10
-        # The manifest, the data file and the three files that the ledger retains.
+        # The metadata, the data file and the three files that the ledger retains.
         assert len(node.files) == 5
 
 

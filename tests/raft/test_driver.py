@@ -11,11 +11,11 @@ import pytest
 import uvloop
 
 from cerise.errors import InputError, StorageError
-from cerise.raft import messages
-from cerise.raft.backup import create_backup, restore_backup, verify_backup
-from cerise.raft.force_recovery import force_recover
-from cerise.raft.segment_format import HEADER_BYTES
-from cerise.raft.segments import list_segment_paths
+from cerise.raft.core import messages
+from cerise.raft.storage.backup import create_backup, restore_backup, verify_backup
+from cerise.raft.storage.force_recovery import force_recover
+from cerise.raft.storage.segment_format import HEADER_BYTES
+from cerise.raft.storage.segments import list_segment_paths
 from cerise.transport import open_connection
 from tests.raft.real_group import RealGroup
 from tests.raft.storage import flip_bit

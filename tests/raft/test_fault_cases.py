@@ -4,8 +4,8 @@ import dataclasses
 
 import pytest
 
-from cerise.raft.messages import Append, VoteRequest
-from cerise.raft.snapshots import MANIFEST_NAME
+from cerise.raft.core.messages import Append, VoteRequest
+from cerise.raft.storage.snapshots import METADATA_NAME
 from tests.raft import planted_bugs
 from tests.raft.scenario import Scenario
 from tests.simulation.events import InvariantError
@@ -35,7 +35,7 @@ def test_entry_is_not_committed_before_a_majority_synced_it(member_count: int) -
 
 
 @pytest.mark.parametrize("seed", range(3))
-@pytest.mark.parametrize("target", ["log", "manifest", "data", "application file"])
+@pytest.mark.parametrize("target", ["log", "metadata", "data", "application file"])
 def test_damaged_minority_is_repaired_from_a_peer(target: str, seed: int) -> None:
     scenario = Scenario(seed, snapshot_interval=10)
     scenario.start_load()
@@ -50,7 +50,7 @@ def test_damaged_minority_is_repaired_from_a_peer(target: str, seed: int) -> Non
     if target == "log":
         damaged.corrupt_log()
     else:
-        prefix = {"manifest": MANIFEST_NAME, "data": "raft-data"}.get(target, "ledger")
+        prefix = {"metadata": METADATA_NAME, "data": "raft-data"}.get(target, "ledger")
         damaged.corrupt_file(next(name for name in damaged.files if name.startswith(prefix)))
     damaged.start()
     lagging.start()

@@ -8,9 +8,9 @@ import dataclasses
 import pytest
 
 from cerise.errors import UnavailableError
-from cerise.raft.fencing import find_fenced_slot
-from cerise.raft.messages import FENCED_NONCE, Append, AppendResponse, VoteResponse
-from cerise.raft.resumption import vouch_for_members
+from cerise.raft.core.fencing import find_fenced_slot
+from cerise.raft.core.messages import FENCED_NONCE, Append, AppendResponse, VoteResponse
+from cerise.raft.core.resumption import vouch_for_members
 from tests.raft import planted_bugs
 from tests.raft.fencing_scenario import EAGER_FENCING_OPTIONS, run_random_scenario
 from tests.raft.scenario import NO_SNAPSHOTS, Scenario

@@ -8,13 +8,14 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from cerise.errors import InputError, StorageError
-from cerise.raft import messages, snapshots
-from cerise.raft.log import HardState, LogWrite
-from cerise.raft.messages import FileInfo, LogPosition, Manifest, Record
-from cerise.raft.segment_format import decode_frame, encode_frame, seal_frame
+from cerise.raft.core import messages
+from cerise.raft.core.log import HardState, LogWrite
+from cerise.raft.core.messages import FileInfo, LogPosition, Record, SnapshotMetadata
+from cerise.raft.storage import snapshots
+from cerise.raft.storage.segment_format import decode_frame, encode_frame, seal_frame
 
 SALT = b"saltsalt"
-MANIFEST = Manifest(0, LogPosition(5, 2, 99, ((0, 7),)), (FileInfo("raft-data-5", 3, 7),))
+METADATA = SnapshotMetadata(0, LogPosition(5, 2, 99, ((0, 7),)), (FileInfo("raft-data-5", 3, 7),))
 
 quick = settings(max_examples=100, deadline=None, derandomize=True)
 counts = st.integers(0, 2**63 - 1)
@@ -36,7 +37,7 @@ valid_messages = st.one_of(
     st.builds(messages.AppendResponse, *headers, *(counts,) * 3, st.booleans(), counts, conflicts),
     st.builds(messages.VoteRequest, *headers, st.booleans(), st.booleans(), *(counts,) * 3),
     st.builds(
-        messages.SnapshotOffer, *headers, st.just(MANIFEST.position), st.just(*MANIFEST.files)
+        messages.SnapshotOffer, *headers, st.just(METADATA.position), st.just(*METADATA.files)
     ),
     st.builds(messages.ChunkResponse, *headers, st.just("a.b"), counts, st.binary(max_size=9)),
 )
@@ -92,27 +93,27 @@ def test_frame_round_trips_and_any_changed_byte_is_detected(
     assert decode_frame(bytes(frame[: offset % len(frame)]), 0, SALT) is None
 
 
-def test_any_changed_or_missing_manifest_byte_is_damage_and_not_a_newer_version() -> None:
-    data = snapshots.encode_manifest(MANIFEST)
-    assert snapshots.decode_manifest(data) == MANIFEST
+def test_any_changed_or_missing_metadata_byte_is_damage_and_not_a_newer_version() -> None:
+    data = snapshots.encode_metadata(METADATA)
+    assert snapshots.decode_metadata(data) == METADATA
     for offset in range(len(data)):
         for damaged in (change_byte(data, offset, 2), data[:offset]):
             with pytest.raises(StorageError) as raised:
-                snapshots.decode_manifest(damaged)
+                snapshots.decode_metadata(damaged)
             assert not isinstance(raised.value, snapshots.UnsupportedVersionError)
 
 
-def test_newer_manifest_version_is_refused(monkeypatch: pytest.MonkeyPatch) -> None:
+def test_newer_metadata_version_is_refused(monkeypatch: pytest.MonkeyPatch) -> None:
     with monkeypatch.context() as patch:
         patch.setattr(snapshots, "_VERSION", 3)
-        data = snapshots.encode_manifest(MANIFEST)
+        data = snapshots.encode_metadata(METADATA)
     with pytest.raises(snapshots.UnsupportedVersionError, match="upgrade this node"):
-        snapshots.decode_manifest(data)
+        snapshots.decode_metadata(data)
 
 
 def test_invalid_body_with_a_valid_checksum_is_damage() -> None:
     with pytest.raises(StorageError, match="is invalid"):
-        snapshots.decode_manifest(snapshots.encode_manifest(MANIFEST)[:16] + bytes(4))
+        snapshots.decode_metadata(snapshots.encode_metadata(METADATA)[:16] + bytes(4))
     frame = encode_frame(LogWrite(HardState()))[:-1]
     seal_frame(frame, SALT, 0)
     with pytest.raises(StorageError, match="is invalid"):

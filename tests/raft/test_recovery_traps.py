@@ -7,7 +7,7 @@ from collections.abc import Callable
 
 import pytest
 
-from cerise.raft.messages import Append, VoteRequest, VoteResponse
+from cerise.raft.core.messages import Append, VoteRequest, VoteResponse
 from tests.raft import planted_bugs
 from tests.raft.scenario import Scenario
 from tests.raft.scripting import (

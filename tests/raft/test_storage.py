@@ -10,10 +10,10 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from cerise.errors import StorageError
-from cerise.raft import segment_format, segmented_log, segments
-from cerise.raft.messages import Record
-from cerise.raft.segment_format import HEADER_BYTES
-from cerise.raft.snapshots import UnsupportedVersionError
+from cerise.raft.core.messages import Record
+from cerise.raft.storage import segment_format, segmented_log, segments
+from cerise.raft.storage.segment_format import HEADER_BYTES
+from cerise.raft.storage.snapshots import UnsupportedVersionError
 from tests.raft.storage import HARD_STATE, SynchronousLog, flip_bit, overwrite_bytes
 
 SEGMENT_BYTES = 2 * HEADER_BYTES

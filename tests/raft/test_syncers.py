@@ -12,8 +12,8 @@ from pathlib import Path
 import pytest
 import uvloop
 
-from cerise.raft import ring_syncer
-from cerise.raft.syncer import Syncer, ThreadSyncer
+from cerise.raft.storage import ring_syncer
+from cerise.raft.storage.syncer import Syncer, ThreadSyncer
 
 syncers = pytest.mark.parametrize("create_syncer", [ring_syncer.create_syncer, ThreadSyncer])
 
@@ -71,7 +71,7 @@ def test_thread_is_used_without_io_uring(monkeypatch: pytest.MonkeyPatch) -> Non
 def test_exit_threads_hold_no_descriptor_and_leave_the_process_intact() -> None:
     script = """
 import ctypes, os, signal
-from cerise.raft.exit_order import start_exit_threads
+from cerise.raft.driver.exit_order import start_exit_threads
 cpus = os.sched_getaffinity(0)
 start_exit_threads()
 def count_descriptors(task):

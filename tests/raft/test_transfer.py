@@ -1,6 +1,6 @@
 """Snapshot transfers of many files, and of a file that the application repairs."""
 
-from cerise.raft.messages import CHUNK_BYTES, encode_message
+from cerise.raft.core.messages import CHUNK_BYTES, encode_message
 from tests.raft.scenario import Scenario
 
 

@@ -19,7 +19,7 @@ from cerise.protocol.codes import SITE_INDEX_BITS, Kind
 from cerise.protocol.records import (
     REQUEST_DTYPE,
 )
-from cerise.reservations import streams
+from cerise.reservations.state import streams
 from cerise.reservations.store import compaction, retention, row_files, shift_store, totals, view
 from cerise.reservations.store.directory import DirectoryStorage
 

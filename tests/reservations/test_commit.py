@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from cerise.protocol.codes import INTERVAL_MS, NO_DIRECTION, Defect, Flag, Kind, Reason, Status
-from cerise.reservations.batch import create_configuration
+from cerise.reservations.state.batch import create_configuration
 from tests.reservations.scripted import START_INTERVAL, ScriptedGrid
 from tests.reservations.support import (
     CENTRAL,

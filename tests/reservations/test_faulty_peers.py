@@ -6,8 +6,8 @@ import pytest
 from cerise.protocol.codes import INTERVAL_MS, NO_DIRECTION, Kind, Reason, Status
 from cerise.protocol.control import SetLimit
 from cerise.protocol.records import view_bytes
-from cerise.reservations.batch import Chunk
 from cerise.reservations.records import MESSAGE_DTYPE, OUTCOME_MESSAGE_DTYPE
+from cerise.reservations.state.batch import Chunk
 from tests.reservations.recovery import force_recovery, resend_records
 from tests.reservations.scripted import START_INTERVAL, ScriptedGrid
 from tests.reservations.support import (

@@ -2,9 +2,9 @@
 
 import pytest
 
-from cerise.reservations.batch import StreamFrame, decode_stream_frame
-from cerise.reservations.inbox import Inbox
 from cerise.reservations.leader.peer_channel import PeerChannel
+from cerise.reservations.node.inbox import Inbox
+from cerise.reservations.state.batch import StreamFrame, decode_stream_frame
 from tests.reservations.scripted import ScriptedGrid
 from tests.reservations.support import CENTRAL, NORTH
 

@@ -30,9 +30,9 @@ from cerise.protocol.records import (
 )
 from cerise.protocol.replica_wire import CONTROL_CALL_METHOD, FrameKind
 from cerise.protocol.shifts import create_shift_id, parse_shift_id
-from cerise.raft import messages
-from cerise.reservations.batch import STREAM_FRAME_KIND, Chunk, StreamFrame, encode_message
+from cerise.raft.core import messages
 from cerise.reservations.kernels.layout import RING_LENGTH
+from cerise.reservations.state.batch import STREAM_FRAME_KIND, Chunk, StreamFrame, encode_message
 from cerise.runtime.gossip import Update, publish_update
 from cerise.transport import Connection, Router, open_connection
 from tests.support.clusters import create_cluster, format_topology, wait_until

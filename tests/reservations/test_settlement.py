@@ -8,8 +8,8 @@ from cerise.protocol.codes import INTERVAL_MS, Kind, Status
 from cerise.protocol.control import ReadEvents, ScanShifts, ShiftFilter
 from cerise.protocol.records import SHIFT_DTYPE
 from cerise.protocol.shifts import get_interval_start
-from cerise.reservations.batch import create_configuration
 from cerise.reservations.queries.jobs import create_job
+from cerise.reservations.state.batch import create_configuration
 from tests.reservations.exports import check_totals, read_totals
 from tests.reservations.recovery import force_recovery, resend_records
 from tests.reservations.scripted import START_INTERVAL, ScriptedGrid

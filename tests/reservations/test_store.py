@@ -12,11 +12,11 @@ from msgspec.structs import replace
 from cerise.errors import CeriseError, StorageError
 from cerise.protocol.codes import INTERVAL_MS, Kind, Reason, Status
 from cerise.protocol.records import SHIFT_DTYPE, join_records
-from cerise.reservations.batch import create_configuration, decode_batch, encode_message
 from cerise.reservations.queries import events
 from cerise.reservations.records import (
     join_rows,
 )
+from cerise.reservations.state.batch import create_configuration, decode_batch, encode_message
 from cerise.reservations.store.directory import DirectoryStorage
 from cerise.reservations.store.kernels.pages import PAGE_SIZE
 from tests.reservations.scripted import ScriptedGrid

@@ -4,9 +4,9 @@ import errno
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
+from cerise.raft.core.log import HardState, LogWrite, RaftLog, take_records
+from cerise.raft.core.messages import Record
 from cerise.raft.host import StoredLog
-from cerise.raft.log import HardState, LogWrite, RaftLog, take_records
-from cerise.raft.messages import Record
 
 
 class SimulatedCrash(BaseException):

@@ -3,8 +3,8 @@
 from collections import Counter
 from collections.abc import Callable, Collection
 
-from cerise.raft.member import RaftMember
-from cerise.raft.resumption import list_resumable_nonces, vouch_for_members
+from cerise.raft.core.resumption import list_resumable_nonces, vouch_for_members
+from cerise.raft.driver.member import RaftMember
 from tests.simulation.disk import DiskImage
 from tests.simulation.node import SimulatedNode
 from tests.simulation.simulation import Group, Simulation

@@ -8,10 +8,10 @@ from concurrent.futures import Future
 from typing import TYPE_CHECKING, Any
 
 from cerise.errors import StorageError
-from cerise.raft.force_recovery import create_forced_state
-from cerise.raft.log import HardState, LogWrite
-from cerise.raft.member import RaftMember
-from cerise.raft.messages import BaseMessage, DiskState, Message
+from cerise.raft.core.log import HardState, LogWrite
+from cerise.raft.core.messages import BaseMessage, DiskState, Message
+from cerise.raft.driver.member import RaftMember
+from cerise.raft.storage.force_recovery import create_forced_state
 from tests.simulation.checker import CheckedApplication
 from tests.simulation.disk import DiskImage, SimulatedCrash, SimulatedDisk
 
@@ -29,7 +29,7 @@ class ConnectionReset:
 
 
 class SimulatedNode:
-    """Implements `Host`. Timers and background work end with the process that started them.
+    """Implements `MemberHost`. Timers and background work end with the process that started them.
 
     Messages other than Raft's go to `application.handle_message(source_name, message)`. An optional
     `application.handle_disconnect(source_name)` learns of reset connections.

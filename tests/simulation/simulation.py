@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from typing import Any
 
-from cerise.raft.timing import RaftOptions
+from cerise.raft.core.timing import RaftOptions
 from tests.simulation.checker import SafetyChecker
 from tests.simulation.events import EventQueue
 from tests.simulation.network import Endpoint, MessageHandler, Network

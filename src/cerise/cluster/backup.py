@@ -12,7 +12,7 @@ import msgspec
 from cerise.config.layout import NodeDirectory
 from cerise.errors import InputError, StorageError
 from cerise.files import write_file_atomically
-from cerise.raft import backup as raft_backup
+from cerise.raft.storage import backup as raft_backup
 from cerise.runtime.copying import copy_file, create_directory_atomically
 from cerise.runtime.lock import check_data_owner, lock_node_directory
 from cerise.versioning import decode_versioned_json

@@ -12,9 +12,14 @@ from cerise.config.alliance import Node, Role
 from cerise.config.layout import NodeDirectory
 from cerise.errors import AuthorizationError, InputError, UnavailableError
 from cerise.identity.tls import get_node_identity
-from cerise.raft.force_recovery import force_recover
-from cerise.raft.inspection import StorageReport
-from cerise.raft.operator_calls import OPERATOR_CALL_METHOD, ConfirmTime, OperatorCall, Resume
+from cerise.raft.driver.operator_calls import (
+    OPERATOR_CALL_METHOD,
+    ConfirmTime,
+    OperatorCall,
+    Resume,
+)
+from cerise.raft.storage.force_recovery import force_recover
+from cerise.raft.storage.inspection import StorageReport
 from cerise.runtime.context import NodeContext
 from cerise.runtime.gossip import install_update, pull_update
 from cerise.runtime.lock import check_data_owner, lock_node_directory

@@ -15,7 +15,7 @@ RESERVATION_ROLES = (Role.REPLICA, Role.GATEWAY)
 TRAINING_ROLES = (Role.AGGREGATOR, Role.OPERATOR)
 RAFT_ROLES = (Role.REPLICA, Role.AGGREGATOR)
 _ENTRY_POINT_BY_ROLE = {
-    Role.REPLICA: "cerise.reservations.server:run_replica",
+    Role.REPLICA: "cerise.reservations.node.server:run_replica",
     Role.GATEWAY: "cerise.gateway.server:run_gateway",
     Role.AGGREGATOR: "cerise.rounds.aggregator:run_aggregator",
     Role.OPERATOR: "cerise.rounds.operator:run_operator",

@@ -4,8 +4,8 @@ import errno
 from collections.abc import Callable
 from typing import NamedTuple, Protocol, TypeVar
 
-from cerise.raft.log import HardState, LogWrite, RaftLog
-from cerise.raft.messages import Message, Record
+from cerise.raft.core.log import HardState, LogWrite, RaftLog
+from cerise.raft.core.messages import Message, Record
 
 ResultT = TypeVar("ResultT")
 
@@ -15,7 +15,7 @@ def is_disk_full_error(error: OSError) -> bool:
     return error.errno in (errno.ENOSPC, errno.EDQUOT)
 
 
-class Host(Protocol):
+class MemberHost(Protocol):
     """Network, clocks and scheduling. No method calls back before it returns."""
 
     def get_monotonic_seconds(self) -> float: ...

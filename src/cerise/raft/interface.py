@@ -6,7 +6,7 @@ Both sides are sans-I/O, so the socket driver and the simulator run the same app
 from collections.abc import Callable, Sequence
 from typing import NamedTuple, Protocol
 
-from cerise.raft.clock import ClockState, LogClock
+from cerise.raft.core.clock import ClockState, LogClock
 
 
 class Entry(NamedTuple):

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from cerise.raft.clock import ClockState
+from cerise.raft.core.clock import ClockState
 
 
 class MemberStatus(msgspec.Struct, frozen=True):

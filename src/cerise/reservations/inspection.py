@@ -4,11 +4,11 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from cerise.protocol.records import SHIFT_DTYPE
-from cerise.raft.directory import MemberDirectory
-from cerise.raft.snapshots import SnapshotStore
+from cerise.raft.storage.directory import MemberDirectory
+from cerise.raft.storage.snapshots import SnapshotStore
 from cerise.reservations.kernels.scanning import Selection
 from cerise.reservations.records import convert_to_public
-from cerise.reservations.snapshots import decode_image, restore_machine
+from cerise.reservations.state.snapshots import decode_image, restore_machine
 from cerise.reservations.store.directory import DirectoryStorage
 
 
@@ -16,9 +16,9 @@ def iterate_stored_shifts(raft_directory: Path) -> Iterator[bytes]:
     """Yield pages of SHIFT_DTYPE records, with the newest copy of each shift."""
     directory = MemberDirectory(raft_directory)
     store = SnapshotStore(directory)
-    if (manifest := store.read_manifest()) is not None:
+    if (metadata := store.read_metadata()) is not None:
         storage = DirectoryStorage(directory.files_directory)
-        snapshot = store.read_snapshot(manifest)
+        snapshot = store.read_snapshot(metadata)
         region, *_ = decode_image(snapshot.data).registers
         machine = restore_machine(region, snapshot, storage)
         for rows in machine.store.create_view(Selection()).iterate_pages():

@@ -24,7 +24,7 @@ from cerise.reservations.records import (
     MESSAGE_DTYPE,
     VICTIM_DTYPE,
 )
-from cerise.reservations.state_machine import StateMachine
+from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.store.view import select_rows, sort_current_rows
 
 

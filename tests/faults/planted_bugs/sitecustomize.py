@@ -5,8 +5,8 @@ import os
 import sys
 
 from cerise.bench.faults.hooks import install_hooks
-from cerise.raft import ring_syncer
-from cerise.raft.syncer import ThreadSyncer
+from cerise.raft.storage import ring_syncer
+from cerise.raft.storage.syncer import ThreadSyncer
 
 
 def _acknowledge_before_writing():

@@ -2,9 +2,9 @@
 
 import random
 
-from cerise.reservations.control_service import handle_call
 from cerise.reservations.leader.leader import TICK_SECONDS
-from cerise.reservations.replica import Replica
+from cerise.reservations.node.replica import Replica
+from cerise.reservations.queries.control_service import handle_call
 from cerise.reservations.store.repair import serve_fetch
 from tests.reservations.support import MemoryStorage
 

@@ -4,7 +4,7 @@ from collections import Counter
 from unittest.mock import patch
 
 from cerise.protocol.codes import Kind
-from cerise.reservations import streams
+from cerise.reservations.state import streams
 from cerise.reservations.store import shift_store
 from cerise.reservations.store.kernels.pages import PAGE_SIZE
 from tests.reservations.simulation.grid import SimulatedGrid

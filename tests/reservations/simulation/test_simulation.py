@@ -14,12 +14,12 @@ from cerise.protocol.records import (
     view_records,
 )
 from cerise.protocol.replica_wire import FrameKind
-from cerise.reservations import snapshotter
-from cerise.reservations.control_service import handle_call
-from cerise.reservations.leader.leader import Leader
-from cerise.reservations.lines import OwnedLines
+from cerise.reservations.leader.leader import RegionLeader
+from cerise.reservations.queries.control_service import handle_call
 from cerise.reservations.records import convert_to_public
-from cerise.reservations.state_machine import StateMachine
+from cerise.reservations.state import snapshotter
+from cerise.reservations.state.lines import OwnedLines
+from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.store.file_set import FileSet
 from cerise.reservations.store.shift_store import ShiftStore
 from tests.reservations.simulation.grid import SimulatedGrid
@@ -234,7 +234,7 @@ def test_export_is_unavailable_until_the_lost_bookings_are_rebuilt():
 
 
 def plant_acceptance_without_votes(monkeypatch):
-    deliver_results = Leader.deliver_results
+    deliver_results = RegionLeader.deliver_results
 
     def accept_holds(leader, batch, results):
         answers = convert_to_public(leader._machine.select_pending_shifts(), ANSWER_DTYPE)
@@ -242,7 +242,7 @@ def plant_acceptance_without_votes(monkeypatch):
         leader._send_records(0, FrameKind.ANSWERS, answers)
         deliver_results(leader, batch, results)
 
-    monkeypatch.setattr(Leader, "deliver_results", accept_holds)
+    monkeypatch.setattr(RegionLeader, "deliver_results", accept_holds)
 
 
 def plant_double_release(monkeypatch):
@@ -328,7 +328,7 @@ def test_followers_route_on_the_logged_reachability_only(monkeypatch):
 
 
 def test_booking_against_unconfirmed_limits_is_caught(monkeypatch):
-    monkeypatch.setattr("cerise.reservations.lines.UNCONFIRMED_BIT", 0)
+    monkeypatch.setattr("cerise.reservations.state.lines.UNCONFIRMED_BIT", 0)
 
     with pytest.raises(AssertionError, match="overloaded"):
         for seed in range(9, 400, 10):

@@ -21,7 +21,7 @@ from cerise.config.alliance import LOOPBACK_HOST, Alliance, Node, Role
 from cerise.config.topology_file import load_topology
 from cerise.config.training import TrainingSettings
 from cerise.identity.tls import PeerIdentity, get_node_identity
-from cerise.raft.timing import WIDE_AREA_OPTIONS
+from cerise.raft.core.timing import WIDE_AREA_OPTIONS
 from cerise.rounds.log.application import RoundLog
 from cerise.rounds.log.state import LogState
 from cerise.transport.frames import CALL_KIND

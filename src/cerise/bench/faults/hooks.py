@@ -17,7 +17,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from cerise.raft.ring_syncer import RingSyncer
+from cerise.raft.storage.ring_syncer import RingSyncer
 
 STARTUP_DIRECTORY = Path(__file__).with_name("startup")
 

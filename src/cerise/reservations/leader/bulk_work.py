@@ -14,15 +14,15 @@ from cerise.protocol.records import (
     copy_prefixes,
     view_bytes,
 )
-from cerise.reservations.batch import Directive
-from cerise.reservations.host import Host
 from cerise.reservations.kernels.scanning import REFUSED_MASK, Selection
 from cerise.reservations.leader.curtailment import create_victim_scan
+from cerise.reservations.node.host import ReplicaHost
 from cerise.reservations.records import (
     KEY_DTYPE,
     TOTAL_MESSAGE_DTYPE,
 )
-from cerise.reservations.state_machine import StateMachine
+from cerise.reservations.state.batch import Directive
+from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.store.sealed_file import MIN_KEY, Key, run_file_job
 from cerise.reservations.store.totals import convert_totals, resolve_imports
 
@@ -53,7 +53,7 @@ def _plan_curtailment(scans: list[Callable[[], Records]]) -> list[Directive]:
 class BulkWork:
     """Runs one scan at a time, and only when the previous one's directives are used up."""
 
-    def __init__(self, machine: StateMachine, host: Host) -> None:
+    def __init__(self, machine: StateMachine, host: ReplicaHost) -> None:
         self._machine = machine
         self._host = host
         self._directives: deque[Directive] = deque()

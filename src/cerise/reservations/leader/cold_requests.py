@@ -14,10 +14,10 @@ from cerise.protocol.codes import Kind, Reason, Status
 from cerise.protocol.records import REQUEST_DTYPE, Records, create_answers, view_bytes, view_records
 from cerise.protocol.replica_wire import FrameKind
 from cerise.raft.interface import RaftHandle
-from cerise.reservations.host import Host
 from cerise.reservations.kernels import residency
 from cerise.reservations.leader.stored_rows import RowReader
-from cerise.reservations.state_machine import StateMachine
+from cerise.reservations.node.host import ReplicaHost
+from cerise.reservations.state.state_machine import StateMachine
 
 _REQUEST_SIZE = REQUEST_DTYPE.itemsize
 _MAX_WAITING_COUNT = 4096
@@ -83,7 +83,7 @@ class ColdRequests:
         self,
         machine: StateMachine,
         raft: RaftHandle,
-        host: Host,
+        host: ReplicaHost,
         reader: RowReader,
         submit_requests: Callable[[int, bytes], None],
         max_wait_seconds: float,

@@ -12,7 +12,7 @@ from cerise.reservations.kernels.planning import select_victims, spare_victims
 from cerise.reservations.kernels.scanning import MAX_INTEGER, REFUSED_MASK
 from cerise.reservations.kernels.source_times import move_times_to_stamps
 from cerise.reservations.records import VICTIM_DTYPE, join_rows
-from cerise.reservations.state_machine import StateMachine
+from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.store.view import StoreView
 
 # The scan first reads the IDs of this last span of time, and doubles it for each older one.

@@ -5,7 +5,7 @@ from collections import deque
 from cerise.protocol.records import (
     REQUEST_DTYPE,
 )
-from cerise.reservations.host import Host
+from cerise.reservations.node.host import ReplicaHost
 
 _RECORD_SIZE = REQUEST_DTYPE.itemsize
 _GATEWAY_INDEX_OFFSET = REQUEST_DTYPE.fields["gateway_index"][1]  # type: ignore[index]
@@ -17,7 +17,7 @@ _MAX_UNAPPLIED_BYTE_COUNT = 2**17 * _RECORD_SIZE
 class Intake:
     """Tracks requests from their arrival until their entry is applied."""
 
-    def __init__(self, host: Host, max_delay_seconds: float) -> None:
+    def __init__(self, host: ReplicaHost, max_delay_seconds: float) -> None:
         self._host = host
         self._max_delay_seconds = max_delay_seconds
         # (arrival time of the oldest request, requests). Each becomes one entry.

@@ -18,16 +18,6 @@ from cerise.protocol.records import (
 )
 from cerise.protocol.replica_wire import MAX_REQUESTS_PER_FRAME, FrameKind
 from cerise.raft.interface import RaftHandle
-from cerise.reservations.batch import (
-    FORMAT_VERSION,
-    Batch,
-    Directive,
-    StreamFrame,
-    create_configuration,
-    encode_message,
-)
-from cerise.reservations.host import Host
-from cerise.reservations.inbox import Inbox
 from cerise.reservations.kernels.layout import RING_LENGTH
 from cerise.reservations.kernels.planning import add_route_hints
 from cerise.reservations.leader.bulk_work import BulkWork, create_directives
@@ -38,9 +28,19 @@ from cerise.reservations.leader.peer_clocks import PeerClocks
 from cerise.reservations.leader.revocations import Revocations
 from cerise.reservations.leader.stored_rows import ColdItems, RowReader
 from cerise.reservations.leader.timeouts import Timeouts
+from cerise.reservations.node.host import ReplicaHost
+from cerise.reservations.node.inbox import Inbox
 from cerise.reservations.queries.curtailed_sites import CurtailedSites
 from cerise.reservations.queries.scheduler import QueryScheduler
-from cerise.reservations.state_machine import StateMachine
+from cerise.reservations.state.batch import (
+    FORMAT_VERSION,
+    Batch,
+    Directive,
+    StreamFrame,
+    create_configuration,
+    encode_message,
+)
+from cerise.reservations.state.state_machine import StateMachine
 
 TICK_SECONDS = 0.01
 _HINT_SECONDS = 0.1
@@ -53,14 +53,14 @@ _MAX_FROZEN_TABLE_COUNT = 4
 ChangeCallback = Callable[[ChangeResult | None], None]
 
 
-class Leader:
+class RegionLeader:
     """Exists while the replica leads. Every entry that is applied meanwhile is its own."""
 
     def __init__(
         self,
         machine: StateMachine,
         raft: RaftHandle,
-        host: Host,
+        host: ReplicaHost,
         alliance: Alliance,
         inboxes: Mapping[int, Inbox],
     ) -> None:

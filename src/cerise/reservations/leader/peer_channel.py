@@ -5,14 +5,14 @@ from collections import defaultdict
 from msgspec.structs import replace
 
 from cerise.config.reservations import ReservationSettings
-from cerise.raft.clock import ClockReading
-from cerise.reservations.batch import Chunk, StreamFrame, encode_message
-from cerise.reservations.host import Host
-from cerise.reservations.inbox import Inbox
+from cerise.raft.core.clock import ClockReading
+from cerise.reservations.node.host import ReplicaHost
+from cerise.reservations.node.inbox import Inbox
 from cerise.reservations.records import (
     MESSAGE_DTYPE,
 )
-from cerise.reservations.state_machine import StateMachine
+from cerise.reservations.state.batch import Chunk, StreamFrame, encode_message
+from cerise.reservations.state.state_machine import StateMachine
 
 _HEARTBEAT_SECONDS = 0.02
 # After this silence the peer may have a new leader, so each tick sends to all of its replicas.
@@ -38,7 +38,7 @@ class PeerChannel:
     def __init__(
         self,
         machine: StateMachine,
-        host: Host,
+        host: ReplicaHost,
         inbox: Inbox,
         *,
         peer: int,

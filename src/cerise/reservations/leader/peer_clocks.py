@@ -2,7 +2,7 @@
 
 from collections.abc import Collection
 
-from cerise.raft.clock import ClockReading, LogClock
+from cerise.raft.core.clock import ClockReading, LogClock
 
 _READING_LIFETIME_SECONDS = 1.0
 

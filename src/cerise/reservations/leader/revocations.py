@@ -5,11 +5,11 @@ import numpy as np
 from cerise.protocol.codes import Flag, Status
 from cerise.protocol.records import ANSWER_DTYPE, Records, view_bytes
 from cerise.protocol.replica_wire import FrameKind
-from cerise.reservations.host import Host
 from cerise.reservations.kernels.residency import refresh_rows
 from cerise.reservations.kernels.scanning import Selection
+from cerise.reservations.node.host import ReplicaHost
 from cerise.reservations.records import ROW_DTYPE, convert_to_public
-from cerise.reservations.state_machine import StateMachine
+from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.store.sealed_file import MIN_KEY, Key, UnreadableFileError
 from cerise.reservations.store.view import StoreView
 
@@ -27,7 +27,7 @@ def _read_page(view: StoreView, start_key: Key) -> tuple[Records, Key | None]:
 class _Scan:
     """One pass over the region's own unacknowledged revocations, in key order."""
 
-    def __init__(self, machine: StateMachine, host: Host, selection: Selection) -> None:
+    def __init__(self, machine: StateMachine, host: ReplicaHost, selection: Selection) -> None:
         self._machine = machine
         self._host = host
         self._selection = selection._replace(source=machine.region, status_mask=1 << Status.REVOKED)
@@ -68,7 +68,7 @@ class _Scan:
 class Revocations:
     """Sends them to gateways that lack them, and finds those whose intervals have passed."""
 
-    def __init__(self, machine: StateMachine, host: Host) -> None:
+    def __init__(self, machine: StateMachine, host: ReplicaHost) -> None:
         self._machine = machine
         self._host = host
         self._replay: _Scan | None = None

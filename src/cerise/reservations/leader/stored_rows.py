@@ -10,11 +10,11 @@ import numpy as np
 
 from cerise.protocol.codes import Kind
 from cerise.protocol.records import Records, view_bytes, view_records
-from cerise.reservations.batch import Chunk, Directive
-from cerise.reservations.host import Host
 from cerise.reservations.kernels.residency import find_cold_keys, find_cold_messages
+from cerise.reservations.node.host import ReplicaHost
 from cerise.reservations.records import KEY_DTYPE, MESSAGE_DTYPE, ROW_DTYPE
-from cerise.reservations.state_machine import StateMachine
+from cerise.reservations.state.batch import Chunk, Directive
+from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.store.file_set import Catalog
 from cerise.reservations.store.sealed_file import UnreadableFileError
 
@@ -36,7 +36,7 @@ def _fill_rows(catalog: Catalog, rows: Records) -> bool:
 class RowReader:
     """Collects the rows for the leader's next entry."""
 
-    def __init__(self, machine: StateMachine, host: Host) -> None:
+    def __init__(self, machine: StateMachine, host: ReplicaHost) -> None:
         self._machine = machine
         self._host = host
         self._scratch_rows = np.empty(0, ROW_DTYPE)

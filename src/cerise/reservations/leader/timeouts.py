@@ -15,7 +15,7 @@ from cerise.reservations.leader.peer_channel import PeerChannel
 from cerise.reservations.records import (
     KEY_DTYPE,
 )
-from cerise.reservations.state_machine import StateMachine
+from cerise.reservations.state.state_machine import StateMachine
 
 
 class Timeouts:

@@ -4,9 +4,9 @@ import numpy as np
 
 from cerise.protocol.codes import Flag
 from cerise.protocol.records import Records
-from cerise.reservations.host import Host
 from cerise.reservations.kernels.scanning import Selection
-from cerise.reservations.state_machine import StateMachine
+from cerise.reservations.node.host import ReplicaHost
+from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.store.sealed_file import run_file_job
 
 # Scans of sealed open shifts take at most this share of a thread's time for each direction.
@@ -20,7 +20,7 @@ def _find_site_keys(rows: Records) -> set[int]:
 class CurtailedSites:
     """Exact while all open shifts are in the live table. Otherwise partly from the last scan."""
 
-    def __init__(self, machine: StateMachine, host: Host) -> None:
+    def __init__(self, machine: StateMachine, host: ReplicaHost) -> None:
         self._machine = machine
         self._host = host
         self._scanned_site_keys: dict[int, set[int]] = {}

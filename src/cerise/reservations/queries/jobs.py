@@ -13,14 +13,14 @@ from cerise.protocol.codes import INTERVAL_SECONDS, STAMP_COUNTER_BITS
 from cerise.protocol.records import SHIFT_DTYPE, view_bytes
 from cerise.reservations.kernels.scanning import ANY, MAX_INTEGER, REFUSED_MASK, Selection
 from cerise.reservations.kernels.source_times import move_times_to_stamps
+from cerise.reservations.node.validation import check_range
 from cerise.reservations.queries.events import read_events
 from cerise.reservations.queries.scheduler import Job
 from cerise.reservations.queries.settlement import read_totals_page
 from cerise.reservations.records import convert_to_public, encode_terms
-from cerise.reservations.state_machine import StateMachine
+from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.store.sealed_file import MIN_KEY, Key
 from cerise.reservations.store.view import StoreView
-from cerise.reservations.validation import check_range
 
 Query = control.ScanShifts | control.ReadEvents | control.ReadTotals
 

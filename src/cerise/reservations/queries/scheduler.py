@@ -7,7 +7,7 @@ from typing import NamedTuple
 import msgspec
 
 from cerise.errors import CeriseError, InputError, UnavailableError
-from cerise.reservations.host import THREAD_COUNTS, Host
+from cerise.reservations.node.host import THREAD_COUNTS, ReplicaHost
 
 Result = msgspec.Struct | CeriseError
 Reply = Callable[[Result], None]
@@ -41,7 +41,7 @@ def _run_job(job: Job) -> Result:
 class QueryScheduler:
     """Runs one query of a tenant at a time, round-robin. Every query reads a bounded amount."""
 
-    def __init__(self, host: Host) -> None:
+    def __init__(self, host: ReplicaHost) -> None:
         self._host = host
         # Both levels are in the order of service, and hold nothing empty.
         self._queues: dict[object, dict[int | None, deque[_Query]]] = defaultdict(dict)

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from cerise.protocol.records import Records
-from cerise.reservations.host import Host
+from cerise.reservations.node.host import ReplicaHost
 from cerise.reservations.records import MESSAGE_DTYPE
 from cerise.reservations.store.kernels.pages import create_columns, encode_pages
 from cerise.reservations.store.kernels.zones import Zone
@@ -38,7 +38,7 @@ class OutboxSegment:
             self.file = writer.files[-1]
         return self.file
 
-    def start_loading(self, host: Host) -> None:
+    def start_loading(self, host: ReplicaHost) -> None:
         file = self.file
         if self.content is not None or self.is_loading or file is None:
             return

@@ -16,10 +16,10 @@ import structlog
 
 from cerise.protocol.codes import Status
 from cerise.protocol.records import Records, view_bytes
-from cerise.reservations.host import Host
 from cerise.reservations.kernels.scanning import MAX_INTEGER, REFUSED_MASK, Selection
+from cerise.reservations.node.host import ReplicaHost
 from cerise.reservations.records import ROW_DTYPE
-from cerise.reservations.state_machine import StateMachine
+from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.store.file_set import Catalog, FileChange
 from cerise.reservations.store.kernels.totals import TOTAL_DTYPE, select_totals
 from cerise.reservations.store.kernels.zones import Zone, merge_zones
@@ -64,7 +64,7 @@ def _is_recovering(machine: StateMachine) -> bool:
 
 
 def serve_fetch(
-    machine: StateMachine, host: Host, request: bytes, reply: Callable[[bytes | None], None]
+    machine: StateMachine, host: ReplicaHost, request: bytes, reply: Callable[[bytes | None], None]
 ) -> None:
     """Answer a FetchRecords with a RecordPage, or with None if this replica cannot."""
     call = msgspec.msgpack.decode(request, type=FetchRecords)
@@ -122,7 +122,7 @@ class Repairer:
     """Repairs one file at a time. A failed attempt is repeated, with the next replica."""
 
     def __init__(
-        self, machine: StateMachine, host: Host, adopt_change: Callable[[FileChange], None]
+        self, machine: StateMachine, host: ReplicaHost, adopt_change: Callable[[FileChange], None]
     ) -> None:
         self._machine = machine
         self._host = host

@@ -18,8 +18,8 @@ import numpy as np
 from cerise.errors import CeriseError, StorageError, UnavailableError
 from cerise.protocol.records import Records, view_bytes
 from cerise.raft.host import is_disk_full_error
-from cerise.reservations.host import FileStorage, Payload, Result
 from cerise.reservations.kernels.scanning import Selection
+from cerise.reservations.node.host import FileStorage, Payload, Result
 from cerise.reservations.records import ROW_DTYPE
 from cerise.reservations.store.kernels import groups, pages
 from cerise.reservations.store.kernels.pages import Words

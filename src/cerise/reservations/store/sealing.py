@@ -4,8 +4,8 @@ from collections.abc import Iterator, Sequence
 
 from cerise.protocol.codes import Status
 from cerise.protocol.records import Records
-from cerise.reservations.host import FileStorage
 from cerise.reservations.kernels.scanning import REFUSED_MASK, Selection
+from cerise.reservations.node.host import FileStorage
 from cerise.reservations.store.file_set import FileChange, FileSet
 from cerise.reservations.store.retention import (
     StoreTimes,

@@ -13,9 +13,10 @@ import numpy as np
 from cerise.errors import StorageError
 from cerise.protocol.codes import HORIZON_INTERVAL_COUNT, INTERVAL_MS, STAMP_COUNTER_BITS, Status
 from cerise.protocol.records import SHIFT_DTYPE, Records
-from cerise.reservations.host import FileStorage
 from cerise.reservations.kernels.scanning import MAX_INTEGER, REFUSED_MASK, Selection
-from cerise.reservations.state_machine import StateMachine
+from cerise.reservations.node.host import FileStorage
+from cerise.reservations.state.state_machine import StateMachine
+from cerise.reservations.state.version_2 import convert_rows, verify_rows
 from cerise.reservations.store.file_set import Catalog, FileSet
 from cerise.reservations.store.kernels.zones import Zone
 from cerise.reservations.store.retention import add_deleted_zones, create_past_zone
@@ -30,7 +31,6 @@ from cerise.reservations.store.sealed_file import (
 )
 from cerise.reservations.store.totals import add_totals, compute_totals, encode_totals
 from cerise.reservations.store.view import StoreView
-from cerise.reservations.version_2 import convert_rows, verify_rows
 
 _BLOCK_ROW_COUNT = 65_536
 _FILE_TOTAL_COUNT = 2**20

@@ -7,7 +7,7 @@ from typing import Any, TypeVarTuple
 
 from cerise.concurrency import Result
 from cerise.errors import UnavailableError
-from cerise.raft.timing import WIDE_AREA_OPTIONS
+from cerise.raft.core.timing import WIDE_AREA_OPTIONS
 
 STALL_SECONDS = WIDE_AREA_OPTIONS.disk_stall_seconds
 Arguments = TypeVarTuple("Arguments")

@@ -9,7 +9,7 @@ from prometheus_client import Gauge
 from cerise.concurrency import limit_worker_threads, run_until_first
 from cerise.crypto.precompile import compile_kernels
 from cerise.errors import InputError
-from cerise.raft.node import create_driver
+from cerise.raft.driver.node import create_driver
 from cerise.rounds import protocol
 from cerise.rounds.aggregator.admission import admit_contribution
 from cerise.rounds.aggregator.authorization import (

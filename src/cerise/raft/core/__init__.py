@@ -1,0 +1,1 @@
+"""The Raft protocol, without I/O."""

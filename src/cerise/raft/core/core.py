@@ -1,0 +1,311 @@
+"""The Raft state machine of one member: roles, terms and timers. It performs no I/O."""
+
+from msgspec.structs import replace
+
+from cerise.errors import StorageError
+from cerise.raft.core import election
+from cerise.raft.core.election import Campaign
+from cerise.raft.core.follower import Follower
+from cerise.raft.core.leader import Leader
+from cerise.raft.core.log import HardState
+from cerise.raft.core.messages import (
+    Append,
+    AppendResponse,
+    Message,
+    NonceSuperseded,
+    SnapshotOffer,
+    TimeoutNow,
+    VoteRequest,
+    VoteResponse,
+)
+from cerise.raft.core.quorum import Victory
+from cerise.raft.core.resumption import list_resumable_nonces
+from cerise.raft.core.state import MemberState
+from cerise.raft.core.timing import LEADER_LEASE_FRACTION
+
+_FIRST_ATTEMPT_JITTER = 0.2
+_RETRY_JITTER = 1.0
+_RESUMPTION_ATTEMPT_COUNT = 10
+
+
+class RaftCore:
+    """Consumes messages and time, and fills `state.outbox` and `state.log`.
+
+    After any input, the caller calls `advance`, sends the outbox, and writes the hard state and the
+    unwritten entries. It reports finished writes through `state`, then calls `advance` again.
+    """
+
+    def __init__(self, state: MemberState) -> None:
+        self.state = state
+        self.leader: Leader | None = None
+        self.follower: Follower | None = None
+        self.campaign: Campaign | None = None
+        self.leader_slot: int | None = None
+        # False while stopping or while the disk is stalled.
+        self.is_eligible = True
+        self.election_count = 0
+        self._pending_vote: tuple[int, VoteResponse] | None = None
+        # Pre-votes started, and terms entered, since a leader was last heard.
+        self._attempt_count = 0
+        self._leaderless_term_count = 0
+        self._leader_nonce = 0
+        # Nonce and last contact time of a leader that timed out and may only have stalled.
+        self._silent_leader: tuple[int, float] | None = None
+        self._restart_election_timer()
+
+    def handle_message(self, message: Message) -> bool:
+        """Process a validated message. Return False if it is obsolete and must be ignored."""
+        state = self.state
+        if message.epoch != state.hard_state.epoch and not self._adopt_epoch(message.epoch):
+            return False
+        if type(message) is NonceSuperseded:
+            if message.superseded_nonce == state.nonce:
+                self._abandon_role()
+                self._pending_vote = None
+                state.begin_recovery()
+            return False
+        if message.nonce in state.log.superseded_nonces and type(message) is not Append:
+            state.outbox.append((message.slot, NonceSuperseded(*state.get_header(), message.nonce)))
+            return False
+        contact = state.contact_by_slot[message.slot]
+        contact.contact_time, contact.nonce = state.now, message.nonce
+        if self._silent_leader is not None and self._silent_leader[0] == message.nonce:
+            state.detector.record_false_alarm(state.now, state.now - self._silent_leader[1])
+            self._silent_leader = None
+        if message.term > state.hard_state.term:
+            self._abandon_role()
+            self._leaderless_term_count += 1
+            state.hard_state = replace(state.hard_state, term=message.term, vote=None)
+        is_current = message.term == state.hard_state.term
+
+        if type(message) is AppendResponse:
+            if is_current and self.leader is not None:
+                self.leader.handle_response(message)
+        elif type(message) is Append:
+            if is_current:
+                self._follow_leader(message).handle_append(message)
+            else:
+                # Any message with the newer term makes the deposed leader step down.
+                self._refuse_vote(message.slot, message.nonce)
+        elif type(message) is VoteRequest:
+            if not is_current:
+                self._refuse_vote(message.slot, message.nonce)
+            elif message.is_pre_vote:
+                self._handle_pre_vote_request(message)
+            else:
+                self._handle_vote_request(message)
+        elif type(message) is VoteResponse:
+            contact.disk_state = message.disk_state
+            if self.campaign is not None:
+                self.campaign.handle_response(message)
+        elif type(message) is SnapshotOffer:
+            if is_current:
+                self._follow_leader(message)
+        elif type(message) is TimeoutNow and is_current and self.is_eligible:
+            self._start_campaign(is_pre_vote=False, nonce_by_slot={})
+        return is_current
+
+    def handle_disconnect(self, slot: int) -> None:
+        """React to a reset connection, which usually means that the peer's process has ended."""
+        self.state.contact_by_slot[slot].record_disconnect(self.state.now)
+        if self.leader is not None:
+            self.leader.handle_disconnect(slot)
+        elif slot == self.leader_slot:
+            self.leader_slot = None
+            self._election_deadline = self.state.now
+
+    def handle_local_stall(self, duration_seconds: float) -> None:
+        """Discount a time in which this process did not run, so its peers only seemed silent."""
+        state = self.state
+        state.detector.record_stall(state.now, duration_seconds)
+        if self.leader is not None:
+            self.leader.extend_deadlines(duration_seconds)
+        else:
+            grace_seconds = min(duration_seconds, state.options.election_timeout_seconds)
+            self._election_deadline = max(self._election_deadline, state.now + grace_seconds)
+
+    def check_timeouts(self) -> None:
+        """Run check-quorum, or start a pre-vote after the election timeout."""
+        state = self.state
+        if self.leader is not None:
+            if self.leader.may_continue():
+                self.leader.check_members()
+            else:
+                self.step_down()
+        elif state.now >= self._election_deadline:
+            # Another attempt cannot succeed before the previous vote is on disk.
+            if self.is_eligible and state.is_hard_state_durable:
+                self._start_campaign(is_pre_vote=True, nonce_by_slot={})
+            else:
+                self.leader_slot = None
+                self._restart_election_timer()
+
+    def advance(self) -> float:
+        """Produce the messages that the inputs so far permit. Return the next timer deadline."""
+        state = self.state
+        if self._pending_vote is not None and state.is_hard_state_durable:
+            state.outbox.append(self._pending_vote)
+            self._pending_vote = None
+            self._restart_election_timer()
+        while self.campaign is not None and (victory := self.campaign.get_victory()):
+            self._finish_campaign(self.campaign, victory)
+        if self.leader is not None:
+            self.leader.advance_commit_index()
+            return self.leader.send_appends()
+        if self.follower is not None:
+            self.follower.send_response()
+        return self._election_deadline
+
+    def is_failing_over(self, now: float) -> bool:
+        """Whether this member hears no leader, and could vote for another."""
+        state, follower = self.state, self.follower
+        if self.leader is not None or state.is_recovering:
+            return False
+        return (
+            follower is None
+            or self.leader_slot is None
+            or now - follower.contact_time > state.options.election_timeout_seconds / 2
+        )
+
+    def is_stop_pending(self) -> bool:
+        """Whether a stopping member should stay until an absent member is fenced."""
+        if self.leader is not None:
+            return self.leader.is_fence_pending
+        follower = self.follower
+        return follower is not None and self.leader_slot is not None and follower.is_fence_pending
+
+    def needs_resumption(self) -> bool:
+        """Whether elections keep failing although `vouch_for_members` would let one succeed."""
+        return self._attempt_count >= _RESUMPTION_ATTEMPT_COUNT and bool(
+            list_resumable_nonces(self.state)
+        )
+
+    def step_down(self) -> None:
+        self._abandon_role()
+        self._restart_election_timer()
+
+    def _adopt_epoch(self, epoch: int) -> bool:
+        state = self.state
+        if epoch < state.hard_state.epoch:
+            return False
+        if state.log.last_index > 0:
+            raise StorageError(
+                f"this log is from epoch={state.hard_state.epoch}, but a forced recovery moved the "
+                f"group to epoch={epoch}; move the data directory aside and restart to rejoin"
+            )
+        self._abandon_role()
+        self._pending_vote = None
+        state.hard_state = HardState(epoch=epoch)
+        return True
+
+    def _abandon_role(self) -> None:
+        if self.leader is not None:
+            self._restart_election_timer()
+        self.leader = self.follower = self.campaign = self.leader_slot = None
+
+    def _follow_leader(self, message: Append | SnapshotOffer) -> Follower:
+        state = self.state
+        follower = self.follower
+        if follower is None:
+            if self.leader is not None:
+                raise RuntimeError(
+                    f"slots {state.slot} and {message.slot} lead term {message.term}"
+                )
+            follower = self.follower = Follower(state, message.slot)
+            self._leader_nonce = message.nonce
+            state.vouched_nonces = ()
+        elif state.now - follower.contact_time > state.options.election_timeout_seconds / 2:
+            state.detector.record_stall(state.now, state.now - follower.contact_time)
+        follower.contact_time = state.now
+        self.leader_slot = message.slot
+        self.campaign = None
+        self._attempt_count = self._leaderless_term_count = 0
+        self._restart_election_timer()
+        return follower
+
+    def _has_live_leader(self) -> bool:
+        if self.leader is not None:
+            return True
+        state = self.state
+        lease_seconds = LEADER_LEASE_FRACTION * state.options.election_timeout_seconds
+        return (
+            self.follower is not None
+            and self.leader_slot is not None
+            and state.now - self.follower.contact_time < lease_seconds
+        )
+
+    def _handle_pre_vote_request(self, request: VoteRequest) -> None:
+        state = self.state
+        is_granted = not self._has_live_leader()
+        if is_granted:
+            if state.nonce in request.vouched_nonces:
+                state.vouched_nonces = request.vouched_nonces
+            is_granted = election.is_log_current(state, request)
+            campaign = self.campaign
+            # Ranks apply only to the first attempt: in a partial partition the best-ranked member
+            # may be unable to win, and must not block the others for ever.
+            if campaign is not None and campaign.is_pre_vote and self._attempt_count == 1:
+                if election.outranks_candidate(state, request):
+                    is_granted = False
+                    campaign.send_request(request.slot)
+                else:
+                    self.campaign = None
+            elif not is_granted and self._attempt_count == 0 and campaign is None:
+                self._election_deadline = state.now
+        response = election.create_vote_response(state, True, is_granted, request.nonce)
+        state.outbox.append((request.slot, response))
+
+    def _handle_vote_request(self, request: VoteRequest) -> None:
+        state = self.state
+        if not election.may_grant_vote(state, request):
+            return
+        if state.hard_state.vote is None:
+            state.hard_state = replace(state.hard_state, vote=(request.slot, request.nonce))
+        self.campaign = None
+        self._restart_election_timer()
+        response = election.create_vote_response(state, False, True, request.nonce)
+        self._pending_vote = request.slot, response
+
+    def _refuse_vote(self, slot: int, nonce: int) -> None:
+        response = election.create_vote_response(self.state, True, False, nonce)
+        self.state.outbox.append((slot, response))
+
+    def _start_campaign(self, is_pre_vote: bool, nonce_by_slot: dict[int, int]) -> None:
+        if is_pre_vote:
+            self._attempt_count += 1
+            if self.follower is not None and self.leader_slot is not None:
+                self._silent_leader = self._leader_nonce, self.follower.contact_time
+            self.leader_slot = None
+        else:
+            self._abandon_role()
+            self._leaderless_term_count += 1
+            self.election_count += 1
+        self.campaign = Campaign(self.state, is_pre_vote, nonce_by_slot)
+        self._restart_election_timer()
+
+    def _finish_campaign(self, campaign: Campaign, victory: Victory) -> None:
+        state = self.state
+        votes = campaign.granted_by_slot
+        if campaign.is_pre_vote:
+            self._start_campaign(False, {slot: vote.nonce for slot, vote in votes.items()})
+            return
+        if state.is_recovering:
+            state.finish_recovery()
+        self.campaign = None
+        state.vouched_nonces = ()
+        self.leader = Leader(state, victory, votes)
+        self.leader_slot = state.slot
+        self._attempt_count = self._leaderless_term_count = 0
+
+    def _restart_election_timer(self) -> None:
+        state = self.state
+        timeout_seconds = state.detector.get_timeout_seconds(state.now)
+        if self._leaderless_term_count > 1:
+            timeout_seconds = min(
+                timeout_seconds * 1.5 ** min(self._leaderless_term_count - 1, 16),
+                state.options.max_election_timeout_seconds,
+            )
+        jitter = _RETRY_JITTER if self._attempt_count else _FIRST_ATTEMPT_JITTER
+        self._election_deadline = state.now + timeout_seconds * (
+            1 + jitter * state.random_source.random()
+        )

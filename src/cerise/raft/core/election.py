@@ -1,0 +1,107 @@
+"""Pre-vote and voting, as a voter and as a candidate."""
+
+from msgspec.structs import replace
+
+from cerise.raft.core.fencing import find_fenced_slot
+from cerise.raft.core.messages import VoteRequest, VoteResponse
+from cerise.raft.core.quorum import Victory, tally_votes
+from cerise.raft.core.state import MemberState
+
+
+def create_vote_response(
+    state: MemberState, is_pre_vote: bool, is_granted: bool, candidate_nonce: int
+) -> VoteResponse:
+    # An operator may resume the group with the fenced member.
+    fenced_slot = None if state.vouched_nonces else find_fenced_slot(state)
+    if fenced_slot is None and not is_pre_vote:
+        state.unfenced_vote_term = state.hard_state.term
+    return VoteResponse(
+        *state.get_header(),
+        is_pre_vote,
+        is_granted,
+        candidate_nonce,
+        state.is_recovering,
+        state.hard_state.disk_state,
+        state.wall_time_ms,
+        state.clock.get_time_ms(state.now),
+        fenced_slot,
+    )
+
+
+def is_log_current(state: MemberState, request: VoteRequest) -> bool:
+    """Whether the candidate's log is at least as up to date as this member's."""
+    return (request.last_term, request.last_index) >= (state.log.last_term, state.log.last_index)
+
+
+def outranks_candidate(state: MemberState, request: VoteRequest) -> bool:
+    """Order simultaneous pre-candidates totally, so that only one of them starts an election."""
+    own_rank = state.log.last_term, state.log.last_index, not state.is_recovering, -state.slot
+    return own_rank > (
+        request.last_term,
+        request.last_index,
+        not request.is_recovering,
+        -request.slot,
+    )
+
+
+def may_grant_vote(state: MemberState, request: VoteRequest) -> bool:
+    """Whether this member may vote for `request`, whose term must be the current one."""
+    if state.hard_state.vote is not None:
+        if state.hard_state.vote != (request.slot, request.nonce):
+            return False
+    elif state.recovery_term == request.term:
+        return False
+    # A request that names the current nonce was sent after this member's last restart.
+    if state.is_recovering and request.voter_nonce != state.nonce:
+        return False
+    return is_log_current(state, request)
+
+
+class Campaign:
+    """One pre-vote or one election of this member. Construction sends the requests."""
+
+    def __init__(self, state: MemberState, is_pre_vote: bool, nonce_by_slot: dict[int, int]):
+        self._state = state
+        self.is_pre_vote = is_pre_vote
+        self._nonce_by_slot = nonce_by_slot
+        if not is_pre_vote:
+            state.hard_state = replace(
+                state.hard_state, term=state.hard_state.term + 1, vote=(state.slot, state.nonce)
+            )
+        self.granted_by_slot = {
+            state.slot: create_vote_response(state, is_pre_vote, True, state.nonce)
+        }
+        for slot in state.peer_slots:
+            self.send_request(slot)
+
+    def send_request(self, slot: int) -> None:
+        state = self._state
+        request = VoteRequest(
+            *state.get_header(),
+            self.is_pre_vote,
+            state.is_recovering,
+            state.log.last_index,
+            state.log.last_term,
+            self._nonce_by_slot.get(slot, 0),
+            state.vouched_nonces,
+        )
+        state.outbox.append((slot, request))
+
+    def handle_response(self, response: VoteResponse) -> None:
+        state = self._state
+        if (
+            response.is_granted
+            and response.is_pre_vote == self.is_pre_vote
+            and response.candidate_nonce == state.nonce
+            and (self.is_pre_vote or response.term == state.hard_state.term)
+        ):
+            self.granted_by_slot[response.slot] = response
+
+    def get_victory(self) -> Victory | None:
+        state = self._state
+        # The requests leave before the candidate's own vote is durable; the win must wait for it.
+        if not self.is_pre_vote and not state.is_hard_state_durable:
+            return None
+        return tally_votes(
+            self.granted_by_slot, state.slot, state.member_count, state.log, state.vouched_nonces
+        )

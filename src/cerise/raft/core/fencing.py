@@ -1,0 +1,49 @@
+"""Fences an absent member of a group of three, so that either of the other two can restart.
+
+A fence is an entry that admits `FENCED_NONCE` for a slot. Once it is committed, every commit needs
+both other members, including the commit that readmits the slot. So either of them, unless it has
+restarted, holds every committed entry, and its vote alone proves a candidate's log complete.
+"""
+
+from cerise.raft.core.messages import FENCED_NONCE
+from cerise.raft.core.state import MemberState
+
+# With five members, a majority does not need any particular one of the other four.
+FENCING_MEMBER_COUNT = 3
+# A member counts as absent after this many election timeouts without an answer.
+ABSENCE_TIMEOUT_FACTOR = 3
+# A follower hears nothing of a former leader's return, so an old reset proves nothing.
+_RESET_LIFETIME_SECONDS = 5.0
+
+
+def find_fenced_slot(state: MemberState) -> int | None:
+    """Return the fenced slot if its fence proves that this member has every committed entry."""
+    log = state.log
+    # A winner of the member's last vote may have readmitted the slot without the member's log.
+    if state.is_recovering or log.last_term < state.unfenced_vote_term:
+        return None
+    for slot in state.peer_slots:
+        if is_fence_committed(state, slot):
+            return slot
+    return None
+
+
+def is_fence_committed(state: MemberState, slot: int) -> bool:
+    log = state.log
+    return (
+        log.is_admitted(slot, FENCED_NONCE)
+        and log.admission_by_slot[slot].log_index <= state.commit_index
+    )
+
+
+def is_fence_due(state: MemberState, slot: int, silence_seconds: float) -> bool:
+    """Whether to fence an absent member although neither of the others plans to stop.
+
+    A fenced member cannot replace another that fails before it is readmitted. That costs nothing if
+    its process has ended, since it returns recovering. One that is only silent gets much longer.
+    """
+    peer, options = state.contact_by_slot[slot], state.options
+    reset_age_seconds = state.now - peer.reset_time
+    return silence_seconds >= options.fence_after_silence_seconds or (
+        peer.reset_time >= peer.contact_time and reset_age_seconds < _RESET_LIFETIME_SECONDS
+    )

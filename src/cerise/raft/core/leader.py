@@ -1,0 +1,422 @@
+"""The sending side of replication, for one term: pipelining, commitment, reads and transfer."""
+
+from collections import deque
+from collections.abc import Mapping, Sequence
+
+from cerise.raft.core import fencing
+from cerise.raft.core.log import get_record_size, take_records
+from cerise.raft.core.messages import (
+    FENCED_NONCE,
+    Append,
+    AppendResponse,
+    NonceSuperseded,
+    Record,
+    TimeoutNow,
+    VoteResponse,
+)
+from cerise.raft.core.quorum import Victory, compute_majority_value
+from cerise.raft.core.state import MemberState
+
+# Stepping down is needed only for liveness, so check-quorum waits longer than followers do.
+_QUORUM_TIMEOUT_FACTOR = 3
+# Whatever its window, a follower may catch up this many times as fast as the log grows.
+_CATCH_UP_RATE_FACTOR = 2
+_CLOCK_CHECK_SECONDS = 0.1
+
+
+class Progress:
+    """What the leader knows about one follower."""
+
+    def __init__(self, slot: int, next_index: int, now: float) -> None:
+        self.slot = slot
+        self.nonce = 0
+        # Whether this incarnation has finished recovery and the log admits its nonce.
+        self.is_voter = False
+        self.is_fit_to_lead = False
+        self.steal_percent: int | None = None
+        self.match_index = 0
+        self.next_index = next_index
+        self.generation = 0
+        # Until a probe succeeds, only empty appends are sent.
+        self.is_probing = False
+        self.needs_snapshot = False
+        # From a probe until the last entry has been sent.
+        self.is_catching_up = False
+        # What may be sent beyond `catch_up_window_bytes`, because the log has grown meanwhile.
+        self.credit_bytes = 0
+        # (last index, size) of each message whose entries are not yet acknowledged.
+        self.inflight: deque[tuple[int, int]] = deque()
+        self.inflight_bytes = 0
+        self.send_time = -1.0
+        self.sent_commit_index = 0
+        self.sent_read_sequence = 0
+        self.read_sequence = 0
+        self.contact_time = now
+
+    def rewind(self, next_index: int) -> None:
+        """Abandon what is in flight and probe at `next_index`."""
+        self.next_index = next_index
+        self.generation += 1
+        self.is_probing = self.is_catching_up = True
+        self.needs_snapshot = False
+        self.inflight.clear()
+        self.inflight_bytes = self.credit_bytes = 0
+
+
+class Leader:
+    """Created by a won election. Appends the term's first entry."""
+
+    def __init__(
+        self, state: MemberState, victory: Victory, votes: Mapping[int, VoteResponse]
+    ) -> None:
+        self._state = state
+        self.first_index = state.log.last_index + 1
+        self.progress_by_slot = {
+            slot: Progress(slot, self.first_index, state.now) for slot in state.peer_slots
+        }
+        self._followers = list(self.progress_by_slot.values())
+        for vote in votes.values():
+            state.clock.record_wall_time(state.now, vote.slot, vote.wall_time_ms)
+            if state.clock.get_time_ms(state.now) == 0:
+                state.clock.follow_clock(state.now, vote.clock_time_ms, 0)
+        self._check_clock()
+        self.is_fence_pending = any(
+            state.log.is_admitted(slot, FENCED_NONCE) for slot in state.peer_slots
+        )
+        # Check-quorum waits for these voters even while they catch up.
+        self._founding_nonces = {nonce for _, nonce in victory.admitted_nonces}
+        self._start_time = self._quorum_time = state.now
+        self.read_sequence = 0
+        self._resignation_deadline: float | None = None
+        self._is_transfer_sent = False
+        # A transfer waits until the deadline for one of these to acknowledge the last entry.
+        self._preferred_successors: list[Progress] = []
+        self._preference_deadline: float | None = None
+        self.append_entry(b"", victory.admitted_nonces, bool(victory.admitted_nonces))
+
+    def append_entry(
+        self, payload: bytes, nonces: tuple[tuple[int, int], ...] = (), is_unanimous: bool = False
+    ) -> None:
+        state = self._state
+        time_ms = max(state.log.last_time_ms, state.clock.get_time_ms(state.now))
+        record = Record(state.hard_state.term, time_ms, payload, nonces, is_unanimous)
+        state.log.append(record)
+        for progress in self._followers:
+            if progress.is_catching_up and not progress.is_probing:
+                progress.credit_bytes += _CATCH_UP_RATE_FACTOR * get_record_size(record)
+
+    def handle_response(self, message: AppendResponse) -> None:
+        state = self._state
+        log = state.log
+        progress = self.progress_by_slot[message.slot]
+        if message.nonce != progress.nonce:
+            if progress.nonce:
+                progress.rewind(log.last_index + 1)
+            progress.nonce = message.nonce
+            progress.match_index = progress.read_sequence = 0
+            progress.is_voter = False
+        if not progress.is_voter:
+            self._admit_member(progress, message)
+        progress.contact_time = state.now
+        progress.is_fit_to_lead = message.is_fit_to_lead
+        progress.steal_percent = message.steal_percent
+        state.clock.record_wall_time(state.now, message.slot, message.wall_time_ms)
+        progress.read_sequence = max(progress.read_sequence, message.read_sequence)
+        if progress.match_index < message.match_index <= log.last_index:
+            progress.match_index = message.match_index
+            progress.next_index = max(progress.next_index, message.match_index + 1)
+            while progress.inflight and progress.inflight[0][0] <= message.match_index:
+                progress.inflight_bytes -= progress.inflight.popleft()[1]
+        if message.generation != progress.generation:
+            return
+        if message.conflict is None:
+            if not progress.needs_snapshot or progress.match_index >= log.base.log_index:
+                progress.is_probing = progress.needs_snapshot = False
+        elif not progress.needs_snapshot:
+            match_index = max(progress.match_index, log.find_possible_match(*message.conflict))
+            progress.rewind(max(0, match_index) + 1)
+            progress.send_time = -1.0
+
+    def handle_disconnect(self, slot: int) -> None:
+        """Stop sending entries to `slot` until it answers again."""
+        self.progress_by_slot[slot].rewind(self._state.log.last_index + 1)
+
+    def advance_commit_index(self) -> None:
+        state = self._state
+        match_indexes = [state.log.durable_index]
+        for progress in self._followers:
+            match_indexes.append(progress.match_index if progress.is_voter else 0)
+        majority_index = compute_majority_value(match_indexes)
+        state.replicated_index = min(match_indexes)
+        # Entries of earlier terms commit only together with one of this term.
+        if majority_index >= self.first_index:
+            state.advance_commit_index(majority_index)
+
+    def get_confirmed_read_sequence(self) -> int:
+        """Return the latest `read_sequence` after which a majority still followed this leader."""
+        sequences = [p.read_sequence if p.is_voter else 0 for p in self._followers]
+        return compute_majority_value([*sequences, self.read_sequence])
+
+    def send_appends(self) -> float:
+        """Send new entries and due heartbeats. Return the time at which to call again."""
+        state = self._state
+        log = state.log
+        options = state.options
+        deadline = state.now + options.heartbeat_seconds
+        for progress in self._followers:
+            if progress.next_index <= log.base.log_index:
+                progress.rewind(log.base.log_index + 1)
+                progress.needs_snapshot = True
+            while log.first_cached_index <= progress.next_index <= log.last_index and (
+                self.has_window(progress)
+            ):
+                max_bytes = self.get_max_message_bytes(progress)
+                self._send_append(progress, *log.get_records(progress.next_index, max_bytes))
+            if progress.next_index > log.last_index and not progress.is_probing:
+                progress.is_catching_up = False
+            interval_seconds = options.heartbeat_seconds
+            if not progress.is_probing and progress.sent_commit_index < state.commit_index:
+                interval_seconds = options.commit_delay_seconds
+            if (
+                state.now >= progress.send_time + interval_seconds
+                or progress.sent_read_sequence < self.read_sequence
+            ):
+                self._send_append(progress, [], 0)
+                interval_seconds = options.heartbeat_seconds
+            deadline = min(deadline, progress.send_time + interval_seconds)
+        if self._resignation_deadline is not None and not self._is_transfer_sent:
+            self._continue_transfer()
+        return deadline
+
+    def check_idle(self) -> bool:
+        """Advance the commit index. Return True if it stayed, and there is nothing to send."""
+        state = self._state
+        last_index = state.log.last_index
+        commit_index = state.commit_index
+        self.advance_commit_index()
+        for progress in self._followers:
+            if progress.send_time < 0 or (
+                progress.next_index <= last_index and not progress.is_probing
+            ):
+                return False
+        return state.commit_index == commit_index and self._resignation_deadline is None
+
+    def has_capacity(self) -> bool:
+        """Whether every entry so far is on its way to a majority, so that another can follow."""
+        last_index = self._state.log.last_index
+        current_count = 1
+        for progress in self._followers:
+            if progress.next_index > last_index and progress.is_voter and not progress.is_probing:
+                current_count += 1
+        return self._resignation_deadline is None and 2 * current_count > self._state.member_count
+
+    def has_window(self, progress: Progress) -> bool:
+        options = self._state.options
+        if progress.is_probing or progress.inflight_bytes >= options.max_inflight_bytes:
+            return False
+        return (
+            not (progress.inflight and self._is_throttled(progress))
+            or progress.credit_bytes >= options.catch_up_window_bytes
+        )
+
+    def get_max_message_bytes(self, progress: Progress) -> int:
+        options = self._state.options
+        if self._is_throttled(progress):
+            window_bytes = max(options.catch_up_window_bytes, progress.credit_bytes)
+            return min(options.max_message_bytes, window_bytes)
+        return options.max_message_bytes
+
+    def send_stored_records(
+        self, progress: Progress, first_index: int, records: Sequence[Record]
+    ) -> None:
+        """Send entries that were read back from storage, unless they are no longer next."""
+        if first_index == progress.next_index > self._state.log.base.log_index and self.has_window(
+            progress
+        ):
+            self._send_append(
+                progress, *take_records(records, self.get_max_message_bytes(progress))
+            )
+
+    def may_continue(self) -> bool:
+        """Check-quorum: whether a majority of non-recovering members has answered recently."""
+        state = self._state
+        if self._resignation_deadline is not None and state.now > self._resignation_deadline:
+            return False
+        contact_times = sorted(
+            (
+                p.contact_time
+                for p in self._followers
+                if p.is_voter or p.nonce in self._founding_nonces
+            ),
+            reverse=True,
+        )
+        required_count = state.member_count // 2
+        if required_count == 0:
+            return True
+        if len(contact_times) >= required_count:
+            self._quorum_time = max(self._quorum_time, contact_times[required_count - 1])
+        return state.now - self._quorum_time < self._get_quorum_timeout_seconds()
+
+    def check_members(self) -> None:
+        """Compare the members' clocks and fence an absent member. Call it at each timer."""
+        if self._state.now >= self._clock_check_time:
+            self._check_clock()
+        if self._state.member_count == fencing.FENCING_MEMBER_COUNT:
+            self._fence_absent_member()
+
+    def extend_deadlines(self, duration_seconds: float) -> None:
+        """Discount a time in which this process did not run and could not receive."""
+        self._quorum_time = min(self._state.now, self._quorum_time + duration_seconds)
+
+    def resign(self) -> None:
+        """Stop taking proposals, and hand over to a follower or else step down after a timeout."""
+        if self._resignation_deadline is None:
+            self._resignation_deadline = self._state.now + self._get_quorum_timeout_seconds()
+            self._preferred_successors = self._list_faster_successors()
+
+    def has_better_successor(self) -> bool:
+        """Whether a follower would serve better. With every disk nearly full, none would."""
+        if self._state.is_fit_to_lead:
+            return bool(self._list_faster_successors())
+        return bool(self._list_fit_successors())
+
+    def _list_faster_successors(self) -> list[Progress]:
+        """Return the followers to which this leader should hand over because of steal time."""
+        state, options = self._state, self._state.options
+        if (
+            state.steal_percent is None
+            or options.handover_steal_percent is None
+            or state.steal_percent < options.handover_steal_percent
+            or state.now - self._start_time < options.steal_handover_delay_seconds
+        ):
+            return []
+        return [
+            progress
+            for progress in self._list_fit_successors()
+            if progress.steal_percent is not None
+            and 2 * progress.steal_percent < state.steal_percent
+            and progress.match_index >= state.commit_index
+        ]
+
+    def _list_fit_successors(self) -> list[Progress]:
+        """Return the live followers that are up to date and could serve as leader."""
+        state = self._state
+        return [
+            progress
+            for progress in self._followers
+            if progress.is_voter
+            and progress.is_fit_to_lead
+            and not progress.is_probing
+            and progress.next_index > state.commit_index
+            and state.now - progress.contact_time < state.options.election_timeout_seconds
+        ]
+
+    def _is_throttled(self, progress: Progress) -> bool:
+        """Whether the follower is catching up while a majority commits without it."""
+        if not progress.is_catching_up:
+            return False
+        state = self._state
+        current_count = sum(
+            other.is_voter
+            and not other.is_catching_up
+            and state.now - other.contact_time < state.options.election_timeout_seconds
+            for other in self._followers
+        )
+        return current_count >= state.member_count // 2
+
+    def _continue_transfer(self) -> None:
+        state = self._state
+        if state.commit_index < state.log.last_index:
+            return
+        # The wait starts at the last commit, which can itself take longer than a heartbeat.
+        if self._preference_deadline is None:
+            self._preference_deadline = state.now + state.options.heartbeat_seconds
+        successors = [
+            progress
+            for progress in self._list_fit_successors() or self._followers
+            if progress.is_voter
+            and not progress.is_probing
+            and progress.match_index == state.log.last_index
+        ]
+        preferred = [progress for progress in successors if progress in self._preferred_successors]
+        if preferred or (self._preferred_successors and state.now < self._preference_deadline):
+            successors = preferred
+        if successors:
+            self._is_transfer_sent = True
+            successor = max(successors, key=lambda progress: progress.contact_time)
+            state.outbox.append((successor.slot, TimeoutNow(*state.get_header())))
+
+    def _get_quorum_timeout_seconds(self) -> float:
+        return _QUORUM_TIMEOUT_FACTOR * self._state.detector.get_timeout_seconds(self._state.now)
+
+    def _check_clock(self) -> None:
+        state, clock = self._state, self._state.clock
+        self._clock_check_time = state.now + _CLOCK_CHECK_SECONDS
+        clock.record_wall_time(state.now, state.slot, state.wall_time_ms)
+        clock.compare_wall_clocks(state.now, state.log.last_time_ms)
+        if state.options.confirms_own_clock:
+            clock.confirm_by_readings(state.now, [clock.get_reading(state.now)])
+
+    def _admit_member(self, progress: Progress, message: AppendResponse) -> None:
+        """Take the next step by which a follower becomes a voter."""
+        state = self._state
+        if state.log.is_admitted(message.slot, message.nonce):
+            progress.is_voter = not message.is_recovering
+        elif not message.is_recovering:
+            # It would count before its Rejoin is committed, and so could bypass a fence.
+            state.outbox.append((message.slot, NonceSuperseded(*state.get_header(), message.nonce)))
+        else:
+            # A member that holds its fence can no longer recover by an earlier Rejoin. The fence
+            # also stays while the third member depends on it.
+            fence_index = state.log.fence_index_by_slot.get(message.slot)
+            if fence_index is None or (
+                message.match_index >= fence_index and any(p.is_voter for p in self._followers)
+            ):
+                self.append_entry(b"", ((message.slot, message.nonce),))
+
+    def _fence_absent_member(self) -> None:
+        state = self._state
+        absent, present = self._followers
+        if absent.contact_time > present.contact_time:
+            absent, present = present, absent
+        absence_time = state.now - (
+            fencing.ABSENCE_TIMEOUT_FACTOR * state.options.election_timeout_seconds
+        )
+        if state.log.is_admitted(absent.slot, FENCED_NONCE):
+            self.is_fence_pending = not fencing.is_fence_committed(state, absent.slot)
+            return
+        self.is_fence_pending = (
+            present.is_voter and absent.contact_time < absence_time < present.contact_time
+        )
+        if self.is_fence_pending and (
+            not (state.is_fit_to_lead and present.is_fit_to_lead)
+            or fencing.is_fence_due(state, absent.slot, state.now - absent.contact_time)
+        ):
+            absent.is_voter = False
+            self.append_entry(b"", ((absent.slot, FENCED_NONCE),))
+
+    def _send_append(self, progress: Progress, records: list[Record], size: int) -> None:
+        state = self._state
+        previous_index = progress.next_index - 1
+        message = Append(
+            *state.get_header(),
+            progress.generation,
+            previous_index,
+            state.log.get_term(previous_index) or 0,
+            state.commit_index,
+            self.read_sequence,
+            records,
+            state.replicated_index,
+            state.clock.get_time_ms(state.now),
+            state.clock.step_count,
+            self.is_fence_pending,
+        )
+        state.outbox.append((progress.slot, message))
+        progress.send_time = state.now
+        progress.sent_commit_index = state.commit_index
+        progress.sent_read_sequence = self.read_sequence
+        if records:
+            progress.next_index += len(records)
+            progress.inflight.append((progress.next_index - 1, size))
+            progress.inflight_bytes += size
+            progress.credit_bytes = max(0, progress.credit_bytes - size)

@@ -1,0 +1,23 @@
+"""What a member has last heard of each other member."""
+
+import math
+from dataclasses import dataclass
+
+from cerise.raft.core.messages import DiskState
+
+# A connection that closes after a longer silence has timed out, and its peer may still run.
+_MAX_SILENCE_BEFORE_RESET_SECONDS = 1.0
+
+
+@dataclass(slots=True)
+class PeerContact:
+    contact_time: float = -math.inf
+    # When the peer's process was seen to end.
+    reset_time: float = -math.inf
+    nonce: int = 0
+    # From the peer's last answer to a vote request.
+    disk_state: DiskState = DiskState.UNVERIFIED
+
+    def record_disconnect(self, now: float) -> None:
+        if now - self.contact_time < _MAX_SILENCE_BEFORE_RESET_SECONDS:
+            self.reset_time = now

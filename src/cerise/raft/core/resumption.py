@@ -1,0 +1,35 @@
+"""Lets an operator resume a group whose running members have restarted while others are down.
+
+The members cannot tell whether their disks are old copies. The operator vouches that they are not,
+and that the absent members are stopped. Their votes then count as in plain Raft.
+"""
+
+from cerise.errors import UnavailableError
+from cerise.raft.core.messages import DiskState
+from cerise.raft.core.state import MemberState
+
+
+def list_resumable_nonces(state: MemberState) -> list[int]:
+    """Return the nonces of the members in contact whose disks are established, if a majority."""
+    # Leaderless members exchange pre-votes at least this often.
+    max_silence_seconds = 2 * state.options.max_election_timeout_seconds
+    nonces = [
+        peer.nonce
+        for peer in state.contact_by_slot.values()
+        if peer.disk_state is DiskState.ESTABLISHED
+        and peer.contact_time > max(peer.reset_time, state.now - max_silence_seconds)
+    ]
+    if state.hard_state.disk_state is DiskState.ESTABLISHED:
+        nonces.append(state.nonce)
+    return nonces if 2 * len(nonces) > state.member_count else []
+
+
+def vouch_for_members(state: MemberState) -> None:
+    """Vouch for the incarnations in contact. The next pre-vote tells them."""
+    nonces = list_resumable_nonces(state)
+    if not nonces:
+        raise UnavailableError(
+            f"no majority of the {state.member_count} members is running with a disk that was not "
+            "wiped, damaged or restored; start more members, or see `cerise node force-recover`"
+        )
+    state.vouched_nonces = tuple(nonces)

@@ -1,0 +1,83 @@
+"""The state that a member's follower, election and leader logic share."""
+
+import random
+
+from msgspec.structs import replace
+
+from cerise.raft.core.clock import LogClock
+from cerise.raft.core.log import HardState, RaftLog
+from cerise.raft.core.messages import DiskState, Message
+from cerise.raft.core.peers import PeerContact
+from cerise.raft.core.timing import FailureDetector, RaftOptions
+
+
+class MemberState:
+    """One incarnation of a slot. Its owner sets `now` and `wall_time_ms` before every step."""
+
+    def __init__(
+        self,
+        slot: int,
+        member_count: int,
+        options: RaftOptions,
+        hard_state: HardState,
+        log: RaftLog,
+        random_source: random.Random,
+        now: float,
+    ) -> None:
+        self.slot = slot
+        self.member_count = member_count
+        self.peer_slots = [other for other in range(member_count) if other != slot]
+        self.options = options
+        self.log = log
+        self.random_source = random_source
+        self.detector = FailureDetector(options)
+        self.clock = LogClock(member_count)
+        self.contact_by_slot = {other: PeerContact() for other in self.peer_slots}
+        # The last term in which this member's vote named no fenced slot.
+        self.unfenced_vote_term = 0
+        # Set by `cerise node resume`, until there is a leader.
+        self.vouched_nonces: tuple[int, ...] = ()
+        self.now = now
+        self.wall_time_ms = 0
+        self.hard_state = hard_state
+        self.durable_hard_state = hard_state
+        self.commit_index = log.base.log_index
+        self.is_fit_to_lead = True
+        self.steal_percent: int | None = None
+        # The last entry that every member is known to hold.
+        self.replicated_index = 0
+        # (destination slot, message) pairs that may be sent at once.
+        self.outbox: list[tuple[int, Message]] = []
+        self.begin_recovery()
+
+    @property
+    def is_hard_state_durable(self) -> bool:
+        return self.hard_state is self.durable_hard_state
+
+    def get_header(self) -> tuple[int, int, int, int]:
+        """Return the fields with which every message starts."""
+        return self.hard_state.epoch, self.hard_state.term, self.slot, self.nonce
+
+    def get_clock_error_ms(self) -> int:
+        """Return how far the wall clock is ahead of the time that the next entry would get."""
+        log_time_ms = max(self.clock.get_time_ms(self.now), self.log.last_time_ms)
+        return self.wall_time_ms - log_time_ms if log_time_ms else 0
+
+    def begin_recovery(self) -> None:
+        """Become a new incarnation, which assumes that the disk may be an old copy."""
+        self.nonce = self.random_source.randrange(1, 2**63)
+        self.is_recovering = True
+        self.recovery_term = -1
+
+    def finish_recovery(self) -> None:
+        self.is_recovering = False
+        # An earlier incarnation may have voted in this term.
+        self.recovery_term = self.hard_state.term
+        if self.hard_state.disk_state is DiskState.UNVERIFIED:
+            self.hard_state = replace(self.hard_state, disk_state=DiskState.ESTABLISHED)
+
+    def advance_commit_index(self, commit_index: int) -> None:
+        if commit_index > self.commit_index:
+            self.commit_index = commit_index
+            if self.hard_state.disk_state is DiskState.FORCED and not self.is_recovering:
+                self.hard_state = replace(self.hard_state, disk_state=DiskState.ESTABLISHED)

@@ -1,0 +1,1 @@
+"""Runs the core with its application, storage and connections."""

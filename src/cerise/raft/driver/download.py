@@ -1,0 +1,174 @@
+"""The receiving side of a snapshot transfer: requests chunks and stores them in order."""
+
+import zlib
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+
+import structlog
+
+from cerise.errors import StorageError
+from cerise.raft.core.messages import (
+    ChunkRequest,
+    ChunkResponse,
+    FileInfo,
+    SnapshotMetadata,
+    SnapshotOffer,
+)
+from cerise.raft.core.state import MemberState
+from cerise.raft.host import MemberHost, ResultT
+from cerise.raft.storage.snapshots import SnapshotStore
+
+_MAX_REQUESTED_CHUNK_COUNT = 8
+_MAX_UNWRITTEN_CHUNK_COUNT = 32
+_MAX_CHUNKS_PER_WRITE = 8
+# New entries and answers queue behind the chunks on the leader's link. The window shrinks when a
+# chunk takes this share of a heartbeat interval longer than the fastest one did.
+_MAX_QUEUEING_SHARE = 0.3
+
+_logger = structlog.get_logger(__name__)
+
+
+@dataclass(slots=True)
+class _Chunk:
+    file: FileInfo
+    index: int
+    request_time: float
+    data: bytes | None = None
+
+
+class Download:
+    """Fetches the metadata of an offered snapshot, and then its files that are not stored here."""
+
+    def __init__(
+        self,
+        state: MemberState,
+        host: MemberHost,
+        store: SnapshotStore,
+        wake: Callable[[], None],
+        offer: SnapshotOffer,
+    ) -> None:
+        self._state = state
+        self._host = host
+        self._store = store
+        self._wake = wake
+        # Complete downloads survive a newer offer, which usually names most of them again.
+        self.complete_files: set[FileInfo] = set()
+        self._mismatched_file: FileInfo | None = None
+        self._is_writing = self._has_failed = False
+        self._next_chunk_index = 0
+        self._window_chunk_count = 1
+        self._progress_time = state.now
+        self._start_offer(offer)
+
+    @property
+    def is_complete(self) -> bool:
+        return not (self._missing_files or self._chunks or self._is_writing or self._has_failed)
+
+    def accept_offer(self, offer: SnapshotOffer) -> None:
+        if (self._has_failed or offer.metadata_file != self.offer.metadata_file) and (
+            not self._is_writing
+        ):
+            self._start_offer(offer)
+
+    def handle_chunk(self, message: ChunkResponse) -> None:
+        now = self._state.now
+        for chunk in self._chunks:
+            if (chunk.file.name, chunk.index) != (message.file_name, message.chunk_index):
+                continue
+            chunk.data, self._progress_time = message.data, now
+            if chunk.index + 1 < chunk.file.chunk_count:
+                self._adjust_window(now - chunk.request_time)
+            return
+
+    def advance(self, leader_slot: int) -> None:
+        """Store what has arrived in order, and keep the window of requests full."""
+        state = self._state
+        if self._has_failed:
+            return
+        requested = [chunk for chunk in self._chunks if chunk.data is None]
+        if state.now - self._progress_time > state.options.transfer_retry_seconds:
+            self._progress_time = state.now
+            for chunk in requested:
+                self._request_chunk(leader_slot, chunk)
+        room = min(
+            self._window_chunk_count - len(requested),
+            _MAX_UNWRITTEN_CHUNK_COUNT - len(self._chunks),
+        )
+        while self._missing_files and room > 0:
+            chunk = _Chunk(self._missing_files[0], self._next_chunk_index, state.now)
+            self._chunks.append(chunk)
+            self._request_chunk(leader_slot, chunk)
+            self._next_chunk_index, room = chunk.index + 1, room - 1
+            if self._next_chunk_index == chunk.file.chunk_count:
+                self._missing_files.popleft()
+                self._next_chunk_index = 0
+        if not self._is_writing:
+            self._write_chunks()
+
+    def _start_offer(self, offer: SnapshotOffer) -> None:
+        self.offer = offer
+        self.metadata: SnapshotMetadata | None = None
+        self._missing_files = deque([offer.metadata_file])
+        self._chunks: deque[_Chunk] = deque()
+        self._next_chunk_index = self._checksum = 0
+        self._has_failed = False
+        self._min_response_seconds = float("inf")
+
+    def _adjust_window(self, response_seconds: float) -> None:
+        self._min_response_seconds = min(self._min_response_seconds, response_seconds)
+        limit_seconds = _MAX_QUEUEING_SHARE * self._state.options.heartbeat_seconds
+        step = 1 if response_seconds - self._min_response_seconds < limit_seconds else -1
+        count = self._window_chunk_count + step
+        self._window_chunk_count = min(max(count, 1), _MAX_REQUESTED_CHUNK_COUNT)
+
+    def _request_chunk(self, leader_slot: int, chunk: _Chunk) -> None:
+        is_suspect = chunk.file == self._mismatched_file
+        if is_suspect:
+            self._mismatched_file = None
+        request = ChunkRequest(*self._state.get_header(), chunk.file.name, chunk.index, is_suspect)
+        self._state.outbox.append((leader_slot, request))
+
+    def _write_chunks(self) -> None:
+        if not self._chunks or self._chunks[0].data is None:
+            return
+        first, parts = self._chunks[0], list[bytes]()
+        count = min(_MAX_CHUNKS_PER_WRITE, first.file.chunk_count - first.index)
+        while len(parts) < count and self._chunks and self._chunks[0].data is not None:
+            parts.append(self._chunks.popleft().data or b"")
+        self._run_job(
+            partial(self._store.write_downloaded_chunks, first.file, first.index, parts),
+            partial(self._finish_write, first.file, first.index + len(parts)),
+        )
+
+    def _finish_write(self, file: FileInfo, end_index: int, chunk_checksums: bytes) -> None:
+        self._checksum = zlib.crc32(chunk_checksums, self._checksum)
+        if end_index < file.chunk_count:
+            return
+        checksum, self._checksum = self._checksum, 0
+        if checksum != file.checksum:
+            _logger.warning("a downloaded snapshot file fails its checksum", name=file.name)
+            self._missing_files.append(file)
+            self._mismatched_file = self._mismatched_file or file
+        elif file == self.offer.metadata_file:
+            read_metadata = partial(self._store.plan_download, file, self.complete_files)
+            self._run_job(read_metadata, self._start_files)
+        else:
+            self.complete_files.add(file)
+
+    def _start_files(self, plan: tuple[SnapshotMetadata, set[FileInfo], deque[FileInfo]]) -> None:
+        self.metadata, self.complete_files, self._missing_files = plan
+
+    def _run_job(self, job: Callable[[], ResultT], callback: Callable[[ResultT], None]) -> None:
+        def finish_job(get_result: Callable[[], ResultT]) -> None:
+            self._is_writing = False
+            try:
+                callback(get_result())
+            except (OSError, StorageError) as error:
+                _logger.warning("cannot store a snapshot chunk", reason=str(error))
+                self._has_failed = True
+            self._wake()
+
+        self._is_writing = True
+        self._host.run_in_background(job, finish_job)

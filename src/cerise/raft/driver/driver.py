@@ -1,0 +1,256 @@
+"""Runs a member on an asyncio event loop, with real files and mutual TLS connections."""
+
+import asyncio
+import contextlib
+import math
+import random
+import ssl
+import time
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+import structlog
+
+from cerise.errors import InputError
+from cerise.identity.tls import PeerIdentity
+from cerise.raft.core.log import HardState
+from cerise.raft.core.messages import DiskState, Message, decode_message, encode_message
+from cerise.raft.core.timing import RaftOptions
+from cerise.raft.driver.member import RaftMember
+from cerise.raft.driver.scheduler import LoopScheduler
+from cerise.raft.host import ResultT
+from cerise.raft.interface import Application
+from cerise.raft.storage import ring_syncer
+from cerise.raft.storage.directory import MemberDirectory
+from cerise.raft.storage.segmented_log import SegmentedLog
+from cerise.raft.storage.segments import append_hard_state, replay_segments
+from cerise.raft.storage.syncer import Syncer
+from cerise.transport import Connection, Limits, Link, ProtocolError, Router
+
+# The frame kind is the version of the message encoding.
+_FRAME_KIND = 1
+_RESERVED_FRAME_KINDS = range(2, 32)
+_MAX_QUEUED_BYTES = 32 << 20
+_LINK_LIMITS = Limits(idle_timeout_seconds=5.0)
+_STOP_POLL_SECONDS = 0.002
+# A stopping leader waits this many election timeouts for its successor.
+_STOP_TIMEOUT_FACTOR = 8
+_STATUS_POLL_SECONDS = 0.25
+
+_logger = structlog.get_logger(__name__)
+
+
+class RaftPeer(NamedTuple):
+    host: str
+    port: int
+    identity: PeerIdentity
+
+
+def initialize_storage(path: Path) -> None:
+    """Create the disk of a new group's member, unless `path` already holds a log."""
+    directory = MemberDirectory(path)
+    directory.acquire()
+    try:
+        if not any(frames for _, frames in replay_segments(directory.log_directory)):
+            append_hard_state(directory.log_directory, HardState(disk_state=DiskState.ESTABLISHED))
+    finally:
+        directory.release()
+
+
+class RaftDriver:
+    """Implements `MemberHost`. Construct it in the running loop, which loads the storage.
+
+    `peers` has one item for each slot, including this member's. `router` belongs to the node's
+    listener. Two members share one connection, so that TCP's acknowledgements travel with Raft's.
+    The lower slot opens it and marks it as Raft's with an empty frame.
+    """
+
+    def __init__(
+        self,
+        *,
+        path: Path,
+        slot: int,
+        peers: Sequence[RaftPeer],
+        get_tls_context: Callable[[], ssl.SSLContext],
+        router: Router,
+        options: RaftOptions,
+        has_free_disk: Callable[[], bool] = lambda: True,
+        get_steal_percent: Callable[[], int | None] = lambda: None,
+        create_syncer: Callable[[], Syncer] = ring_syncer.create_syncer,
+    ) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._peers = {other: peer for other, peer in enumerate(peers) if other != slot}
+        self._slot_by_identity = {peer.identity: other for other, peer in self._peers.items()}
+        self._get_tls_context = get_tls_context
+        self._options = options
+        self.has_free_disk = has_free_disk
+        self.get_steal_percent = get_steal_percent
+        self._links: dict[int, Link] = {}
+        self._connections: dict[int, Connection] = {}
+        self._timer: asyncio.TimerHandle | None = None
+        self._is_started = self._is_closed = False
+        self._outcome: asyncio.Future[None] = self._loop.create_future()
+        # A long snapshot must not delay the preparation of the next log segment.
+        self._scheduler = LoopScheduler("raft-snapshots", self._outcome)
+        self._log_scheduler = LoopScheduler("raft-segments", self._outcome)
+        self._run_guarded = self._scheduler.run_guarded
+        self._directory = MemberDirectory(path)
+        self._directory.acquire()
+        self.files_directory = self._directory.files_directory
+        self._log = SegmentedLog(self._directory, create_syncer(), self._log_scheduler)
+        try:
+            self.member = RaftMember(
+                slot, len(peers), options, self, self._log, self._directory, random.SystemRandom()
+            )
+        except BaseException:
+            self.close()
+            raise
+        self._register_handlers(router)
+
+    def start(self, application: Application) -> None:
+        """Restore the stored snapshot into `application`, and connect to the other members."""
+        self.member.start(application)
+        self._is_started = True
+        router = Router()
+        self._register_handlers(router)
+        router.add_connect_handler(self._greet_peer)
+        for slot, peer in self._peers.items():
+            if slot > self.member.state.slot:
+                self._links[slot] = Link(*peer, self._get_tls_context, router, _LINK_LIMITS)
+
+    def set_peer_address(self, slot: int, host: str, port: int) -> None:
+        """Use a new address for `slot` from the next connection attempt on."""
+        if slot in self._links:
+            self._links[slot].host, self._links[slot].port = host, port
+
+    async def run_until(self, stop_event: asyncio.Event) -> None:
+        """Serve until `stop_event`, hand over leadership and close. Raise the member's failure."""
+        serve_task = asyncio.create_task(self._serve(stop_event))
+        try:
+            await asyncio.wait([serve_task, self._outcome], return_when=asyncio.FIRST_COMPLETED)
+            (self._outcome if self._outcome.done() else serve_task).result()
+        finally:
+            serve_task.cancel()
+            self.close()
+
+    def close(self) -> None:
+        """Stop at once, as a crash would."""
+        if self._is_closed:
+            return
+        self._is_closed = True
+        if not self._outcome.done():
+            self._outcome.set_result(None)
+        for link in self._links.values():
+            link.close()
+        for connection in self._connections.values():
+            connection.close()
+        self._log.close()
+        self._scheduler.close()
+        self._log_scheduler.close()
+        self._directory.release()
+
+    get_monotonic_seconds = staticmethod(time.monotonic)
+
+    def get_wall_time_ms(self) -> int:
+        return time.time_ns() // 1_000_000
+
+    def send_message(self, slot: int, message: Message) -> None:
+        connection = self._connections.get(slot)
+        if connection is not None and connection.buffered_byte_count < _MAX_QUEUED_BYTES:
+            connection.send(_FRAME_KIND, encode_message(message))
+
+    def schedule_step(self) -> None:
+        self._loop.call_soon(self._run_guarded, self.member.run_step)
+
+    def set_timer(self, deadline_seconds: float) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+        # uvloop rounds a delay to milliseconds, and a timer that fires early would spin.
+        delay_seconds = math.ceil(1000 * (deadline_seconds - time.monotonic())) / 1000
+        self._timer = self._loop.call_later(
+            delay_seconds, self._run_guarded, self.member.handle_timer
+        )
+
+    def run_in_background(
+        self, function: Callable[[], ResultT], callback: Callable[[Callable[[], ResultT]], None]
+    ) -> None:
+        self._scheduler.run_in_background(function, callback)
+
+    async def _serve(self, stop_event: asyncio.Event) -> None:
+        member = self.member
+        logged_status = None
+        while not stop_event.is_set():
+            status = member.get_status()
+            summary = status.term, status.leader_slot, status.is_recovering, status.is_disk_stalled
+            if summary != logged_status:
+                logged_status = summary
+                _logger.info(
+                    "raft state changed",
+                    term=status.term,
+                    leader_slot=status.leader_slot,
+                    is_recovering=status.is_recovering,
+                    is_disk_stalled=status.is_disk_stalled,
+                )
+                if not status.is_recovering:
+                    self.run_in_background(self._directory.delete_quarantine, lambda _: None)
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(stop_event.wait(), _STATUS_POLL_SECONDS)
+        own_slot = member.state.slot
+        was_leader = member.core.leader is not None
+        member.begin_stop()
+        deadline = time.monotonic() + _STOP_TIMEOUT_FACTOR * self._options.election_timeout_seconds
+        # The successor may need this member's vote. Without a connected majority there is none.
+        while (
+            (
+                member.core.is_stop_pending()
+                or (was_leader and member.leader_slot in (own_slot, None))
+            )
+            and len(self._connections) >= len(self._peers) / 2 > 0
+            and time.monotonic() < deadline
+        ):
+            await asyncio.sleep(_STOP_POLL_SECONDS)
+
+    def _register_handlers(self, router: Router) -> None:
+        router.add_frame_handler(_FRAME_KIND, self._handle_frame)
+        router.add_frame_handler(_RESERVED_FRAME_KINDS, _refuse_newer_version)
+        router.add_close_handler(self._handle_close)
+
+    def _greet_peer(self, connection: Connection) -> None:
+        self._adopt_connection(connection)
+        connection.send(_FRAME_KIND)
+
+    def _adopt_connection(self, connection: Connection) -> None:
+        slot = self._slot_by_identity.get(connection.peer)
+        if slot is None:
+            raise ProtocolError(f"{connection.peer} is not a member of this group")
+        previous = self._connections.get(slot)
+        self._connections[slot] = connection
+        if previous is not None and previous is not connection:
+            previous.close("replaced by a new connection")
+
+    def _handle_frame(self, connection: Connection, _kind: int, payload: bytes) -> None:
+        if not payload:
+            self._adopt_connection(connection)
+            return
+        try:
+            message = decode_message(payload)
+        except InputError as error:
+            raise ProtocolError(str(error)) from None
+        if self._connections.get(message.slot) is not connection:
+            raise ProtocolError(f"{connection.peer} is not connected as slot={message.slot}")
+        if self._is_started:
+            self._run_guarded(self.member.handle_message, message)
+
+    def _handle_close(self, connection: Connection) -> None:
+        slot = self._slot_by_identity.get(connection.peer)
+        if slot is not None and self._connections.get(slot) is connection:
+            del self._connections[slot]
+            if self._is_started:
+                self._run_guarded(self.member.handle_disconnect, slot)
+
+
+def _refuse_newer_version(_connection: Connection, kind: int, _payload: bytes) -> None:
+    raise ProtocolError(
+        f"Raft message version={kind} is newer than version {_FRAME_KIND}; upgrade this node"
+    )

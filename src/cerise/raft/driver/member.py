@@ -1,0 +1,410 @@
+"""One member of a group: joins the core to its application, its storage and its host."""
+
+import random
+from collections.abc import Callable
+from functools import partial
+
+from cerise.errors import StorageError
+from cerise.raft.core.clock import ClockState, LogClock
+from cerise.raft.core.core import RaftCore
+from cerise.raft.core.leader import Leader
+from cerise.raft.core.log import HardState, LogWrite
+from cerise.raft.core.messages import (
+    MAX_ENTRY_BYTES,
+    AppendResponse,
+    ChunkRequest,
+    ChunkResponse,
+    Message,
+    Record,
+    SnapshotOffer,
+)
+from cerise.raft.core.reads import ReadQueue
+from cerise.raft.core.state import MemberState
+from cerise.raft.core.timing import RaftOptions
+from cerise.raft.driver.entry_reader import EntryReader
+from cerise.raft.driver.snapshot_manager import SnapshotManager
+from cerise.raft.host import FileStore, LogStore, MemberHost
+from cerise.raft.interface import Application, Entry, Snapshot
+from cerise.raft.status import MemberStatus
+from cerise.raft.storage.snapshots import SnapshotStore
+from cerise.raft.storage.startup import StoredState, discard_state, load_state
+
+# One step applies at most about this much, so that a long replay does not starve heartbeats.
+_MAX_APPLY_BYTES = 48 << 10
+_SNAPSHOT_MESSAGE_TYPES = (SnapshotOffer, ChunkRequest, ChunkResponse)
+
+
+class RaftMember:
+    """Implements `RaftHandle`. Inputs only record what happened; `run_step` acts on all of them.
+
+    An exception from any method leaves the member unusable, and the process must stop.
+    """
+
+    def __init__(
+        self,
+        slot: int,
+        member_count: int,
+        options: RaftOptions,
+        host: MemberHost,
+        log_store: LogStore,
+        file_store: FileStore,
+        random_source: random.Random,
+    ) -> None:
+        self._slot = slot
+        self._member_count = member_count
+        self._options = options
+        self._host = host
+        self._log_store = log_store
+        self.snapshot_store = SnapshotStore(file_store)
+        self._random_source = random_source
+        # The application sees these three change only together with its notification.
+        self.is_leader = False
+        self.leader_slot: int | None = None
+        self.term = 0
+        self._is_step_scheduled = True
+        self._timer_deadline = float("inf")
+        self._is_timer_due = False
+        self._is_stopping = False
+        self._is_disk_stalled = False
+        self._is_proposal_requested = False
+        self._write_start_time: float | None = None
+        self._deferral_start_time: float | None = None
+        self._write_count = 0
+        self._write_seconds = 0.0
+        self._reads = ReadQueue()
+        self._adopt_state(load_state(log_store, self.snapshot_store, options.max_cached_bytes))
+
+    def start(self, application: Application) -> None:
+        """Restore the stored snapshot into `application` and begin to take part in the group."""
+        self._application = application
+        metadata = self._snapshots.metadata
+        if metadata is not None:
+            try:
+                self._restore_snapshot(self.snapshot_store.read_snapshot(metadata))
+            except StorageError as error:
+                hard_state = self.state.hard_state
+                self._adopt_state(
+                    discard_state(self._log_store, self.snapshot_store, hard_state, error)
+                )
+        self._read_clocks()
+        self.core.step_down()
+        self._host.schedule_step()
+
+    @property
+    def is_recovering(self) -> bool:
+        return self.state.is_recovering
+
+    @property
+    def is_deferring(self) -> bool:
+        return self._deferral_start_time is not None
+
+    @property
+    def epoch(self) -> int:
+        return self.state.hard_state.epoch
+
+    @property
+    def clock(self) -> LogClock:
+        return self.state.clock
+
+    def get_clock_state(self) -> ClockState:
+        state = self.state
+        return state.clock.get_state(state.now, state.wall_time_ms, state.log.last_time_ms)
+
+    def is_failing_over(self) -> bool:
+        return self.core.is_failing_over(self._host.get_monotonic_seconds())
+
+    def request_proposal(self) -> None:
+        if not self._is_proposal_requested:
+            self._is_proposal_requested = True
+            if self._write_start_time is None or self.state.commit_index == self._log.last_index:
+                self._wake()
+
+    def request_read(self, callback: Callable[[bool], None]) -> None:
+        self._reads.add_read(self.core.leader, self.state.commit_index, callback)
+        self._wake()
+
+    def defer_entries(self, log_index: int) -> None:
+        self.applied_index = log_index - 1
+        self._deferral_start_time = self._host.get_monotonic_seconds()
+
+    def resume_entries(self) -> None:
+        self._deferral_start_time = None
+        self._wake()
+
+    def save_snapshot(self, snapshot: Snapshot) -> None:
+        if snapshot.log_index > self.applied_index:
+            raise ValueError(
+                f"snapshot log_index={snapshot.log_index} is past applied {self.applied_index}"
+            )
+        self._snapshots.request_save(snapshot)
+        self._wake()
+
+    def get_status(self) -> MemberStatus:
+        state = self.state
+        return MemberStatus(
+            is_leader=self.is_leader,
+            leader_slot=self.leader_slot,
+            is_recovering=state.is_recovering,
+            is_disk_stalled=self._is_disk_stalled,
+            disk_state=state.hard_state.disk_state.name.lower(),
+            needs_resumption=self.core.needs_resumption(),
+            clock_state=self.get_clock_state(),
+            clock_error_seconds=state.get_clock_error_ms() / 1000,
+            epoch=self.epoch,
+            term=self.term,
+            last_index=self._log.last_index,
+            durable_index=self._log.durable_index,
+            commit_index=state.commit_index,
+            applied_index=self.applied_index,
+            snapshot_index=self._snapshots.snapshot_index,
+            election_count=self.core.election_count,
+            election_timeout_seconds=state.detector.get_timeout_seconds(state.now),
+            installed_snapshot_count=self._snapshots.installed_count,
+            write_count=self._write_count,
+            write_seconds=self._write_seconds,
+        )
+
+    def begin_stop(self) -> None:
+        """Hand over leadership, if any, and never campaign again."""
+        self._is_stopping = self._is_timer_due = True
+        self._wake()
+
+    def handle_message(self, message: Message) -> None:
+        """Process a message whose `slot` the caller has authenticated."""
+        self._read_clocks()
+        if self.core.handle_message(message) and isinstance(message, _SNAPSHOT_MESSAGE_TYPES):
+            self._snapshots.handle_message(message)
+        if type(message) is AppendResponse:
+            self._wake_unless_idle_leader()
+        else:
+            self._wake()
+
+    def handle_disconnect(self, slot: int) -> None:
+        self._read_clocks()
+        self.core.handle_disconnect(slot)
+        self._wake()
+
+    def handle_timer(self) -> None:
+        self._read_clocks()
+        self._timer_deadline = float("inf")
+        self._is_timer_due = True
+        if not self._is_step_scheduled:
+            self.run_step()
+
+    def run_step(self) -> None:
+        """Apply, propose, send and write whatever the inputs so far permit."""
+        core = self.core
+        # The application's calls during this step need no further step unless they come late.
+        self._is_step_scheduled = True
+        self._read_clocks()
+        if self._is_timer_due or core.leader is None:
+            self._is_timer_due = False
+            self._check_eligibility()
+            core.check_timeouts()
+        if core.leader is not None:
+            core.leader.advance_commit_index()
+        elif self.applied_index < self.state.commit_index:
+            # A follower's acknowledgement and write are on the critical path; its applying is not.
+            core.advance()
+            self._perform_io()
+        self._publish_leadership()
+        self._apply_committed_entries()
+        self._is_step_scheduled = False
+        if self._reads.pending:
+            self._answer_reads()
+        if self._is_proposal_requested and self.is_leader and core.leader is not None:
+            self._take_proposal(core.leader)
+        self._snapshots.advance()
+        deadline = core.advance()
+        self._perform_io()
+        if core.leader is not None:
+            self._reader.serve_followers(core.leader)
+        if (
+            core.leader_slot != self.leader_slot
+            or self.state.hard_state.term != self.term
+            or (self.applied_index < self.state.commit_index and self._can_apply())
+        ):
+            self._wake()
+        self._update_timer(deadline)
+
+    def _update_timer(self, deadline: float) -> None:
+        now = self.state.now
+        # A near timer reveals a stall of this process before it is taken for a silent leader.
+        horizon_seconds = self._options.election_timeout_seconds / 2
+        deadline = max(now, min(deadline, now + horizon_seconds))
+        # Postponing a follower's timer costs less than letting it wake the process.
+        if deadline < self._timer_deadline or (
+            self.core.leader is None and deadline > self._timer_deadline + horizon_seconds / 2
+        ):
+            self._timer_deadline = deadline
+            self._host.set_timer(deadline)
+
+    def _adopt_state(self, stored: StoredState) -> None:
+        self._log = stored.log
+        self.state = MemberState(
+            self._slot,
+            self._member_count,
+            self._options,
+            stored.hard_state,
+            stored.log,
+            self._random_source,
+            self._host.get_monotonic_seconds(),
+        )
+        if not stored.is_hard_state_durable:
+            self.state.durable_hard_state = HardState()
+        self.applied_index = 0
+        self.core = RaftCore(self.state)
+        self._reader = EntryReader(self.core, self._host, self._log_store, self._wake)
+        self._snapshots = SnapshotManager(
+            self.core,
+            self._host,
+            self._log_store,
+            self.snapshot_store,
+            stored.metadata,
+            self._wake,
+            self._restore_snapshot,
+        )
+
+    def _wake(self) -> None:
+        if not self._is_step_scheduled:
+            self._is_step_scheduled = True
+            self._host.schedule_step()
+
+    def _wake_unless_idle_leader(self) -> None:
+        """Save the step after an acknowledgement that neither commits nor unblocks anything."""
+        leader = self.core.leader
+        if not self._is_step_scheduled and not (
+            leader is not None
+            and not (self._is_proposal_requested or self._reads.pending or self.state.outbox)
+            and not self._log.has_unwritten_records
+            and self.state.is_hard_state_durable
+            and leader.check_idle()
+        ):
+            self._wake()
+
+    def _read_clocks(self) -> None:
+        state = self.state
+        state.now = self._host.get_monotonic_seconds()
+        state.wall_time_ms = self._host.get_wall_time_ms()
+        delay_seconds = state.now - self._timer_deadline
+        if delay_seconds > self._options.heartbeat_seconds:
+            self._timer_deadline = state.now
+            self.core.handle_local_stall(delay_seconds)
+
+    def _check_eligibility(self) -> None:
+        core = self.core
+        self._is_disk_stalled = (
+            self._write_start_time is not None
+            and self.state.now - self._write_start_time > self._options.disk_stall_seconds
+        )
+        core.is_eligible = not (self._is_stopping or self._is_disk_stalled)
+        self.state.is_fit_to_lead = (
+            core.is_eligible and self._host.has_free_disk() and not self._is_deferral_overdue()
+        )
+        self.state.steal_percent = self._host.get_steal_percent()
+        if core.leader is not None and (not core.is_eligible or core.leader.has_better_successor()):
+            core.leader.resign()
+
+    def _is_deferral_overdue(self) -> bool:
+        if self._deferral_start_time is None:
+            return False
+        # Followers that wait for the same entry must report it before the leader would hand over.
+        factor = 1 if self.core.leader is None else 2
+        return (
+            self.state.now - self._deferral_start_time > factor * self._options.disk_stall_seconds
+        )
+
+    def _perform_io(self) -> None:
+        state = self.state
+        # Sending first lets the followers' writes overlap the leader's.
+        if state.outbox:
+            for slot, message in state.outbox:
+                self._host.send_message(slot, message)
+            state.outbox.clear()
+        if self._write_start_time is None and (
+            self._log.has_unwritten_records or not state.is_hard_state_durable
+        ):
+            self._write_start_time = state.now
+            write = self._log.take_write(state.hard_state)
+            self._log_store.write_log(write, partial(self._finish_write, write, state.now))
+
+    def _finish_write(self, write: LogWrite, start_time: float) -> None:
+        self._write_start_time = None
+        self._write_count += 1
+        self._write_seconds += self._host.get_monotonic_seconds() - start_time
+        self.state.durable_hard_state = write.hard_state
+        self._log.finish_write()
+        self._log.evict(self._options.max_cached_bytes)
+        self._wake_unless_idle_leader()
+
+    def _publish_leadership(self) -> None:
+        core = self.core
+        is_leader = core.leader is not None and self.applied_index >= core.leader.first_index
+        leadership = is_leader, core.leader_slot, self.state.hard_state.term
+        if leadership != (self.is_leader, self.leader_slot, self.term):
+            self.is_leader, self.leader_slot, self.term = leadership
+            old_read_count = len(self._reads.pending)
+            self._application.handle_leadership_change()
+            self._reads.fail_reads(old_read_count)
+
+    def _take_proposal(self, leader: Leader) -> None:
+        log = self._log
+        # A batch stays open until the previous entry is durable here or committed without it.
+        if self._write_start_time is not None and (
+            self.state.commit_index < log.last_index
+            or log.unwritten_bytes >= self._options.max_inflight_bytes
+        ):
+            return
+        if not leader.has_capacity():
+            return
+        payload = self._application.take_proposal()
+        if payload is None:
+            self._is_proposal_requested = False
+            return
+        if len(payload) > MAX_ENTRY_BYTES:
+            raise ValueError(f"entry of {len(payload)} bytes exceeds {MAX_ENTRY_BYTES}")
+        leader.append_entry(payload)
+
+    def _answer_reads(self) -> None:
+        if self.core.leader is None or not self.is_leader:
+            self._reads.fail_reads(len(self._reads.pending))
+        else:
+            self._reads.answer_reads(self.core.leader, self.applied_index)
+
+    def _can_apply(self) -> bool:
+        return not (
+            self.is_deferring
+            or self._snapshots.is_installing
+            or self._slot in self._reader.busy_slots
+        )
+
+    def _apply_committed_entries(self) -> None:
+        first_index = self.applied_index + 1
+        if first_index > self.state.commit_index or not self._can_apply():
+            return
+        if first_index < self._log.first_cached_index:
+            self._reader.read_entries(
+                self._slot, first_index, _MAX_APPLY_BYTES, self._apply_records
+            )
+        else:
+            self._apply_records(
+                first_index, self._log.get_records(first_index, _MAX_APPLY_BYTES)[0]
+            )
+
+    def _apply_records(self, first_index: int, records: list[Record]) -> None:
+        if first_index != self.applied_index + 1 or self._snapshots.is_installing:
+            return
+        self._publish_leadership()
+        log_indexes = range(first_index, self.state.commit_index + 1)
+        entries = [
+            Entry(log_index, record.term, record.time_ms, record.payload)
+            for log_index, record in zip(log_indexes, records, strict=False)
+        ]
+        self.applied_index += len(entries)
+        self._application.apply_entries(entries)
+        if not self.is_leader:
+            self._publish_leadership()
+
+    def _restore_snapshot(self, snapshot: Snapshot) -> None:
+        self.applied_index = snapshot.log_index
+        self._application.restore_snapshot(snapshot)

@@ -1,0 +1,57 @@
+"""Creates the Raft driver of a replica or an aggregator from its node configuration."""
+
+from dataclasses import replace
+
+from cerise.config.alliance import Alliance, Role
+from cerise.identity.tls import get_node_identity
+from cerise.raft.core.timing import WIDE_AREA_OPTIONS, RaftOptions
+from cerise.raft.driver.driver import RaftDriver, RaftPeer, initialize_storage
+from cerise.raft.driver.exit_order import start_exit_threads
+from cerise.raft.driver.metrics import RaftCollector
+from cerise.raft.driver.operator_calls import describe_member, serve_operator_calls
+from cerise.runtime.context import NodeContext
+from cerise.transport import Router
+
+
+def create_driver(context: NodeContext, router: Router) -> RaftDriver:
+    """Load this node's log and register Raft's frame handlers on its listener's `router`."""
+    settings = context.alliance.topology.raft
+    if context.node.role is Role.AGGREGATOR:
+        nodes = context.alliance.list_nodes(Role.AGGREGATOR)
+        options = WIDE_AREA_OPTIONS
+    else:
+        start_exit_threads()
+        nodes = context.alliance.list_nodes(Role.REPLICA, context.node.region_index)
+        options = replace(
+            RaftOptions(),
+            heartbeat_seconds=settings.heartbeat_ms / 1000,
+            election_timeout_seconds=settings.election_timeout_ms / 1000,
+        )
+    nodes.sort(key=lambda node: node.index)
+    if context.is_new_group:
+        initialize_storage(context.directory.raft_directory)
+        context.clear_new_group()
+    driver = RaftDriver(
+        path=context.directory.raft_directory,
+        slot=context.node.index,
+        peers=[
+            RaftPeer(*context.get_address(node), get_node_identity(context.alliance, node))
+            for node in nodes
+        ],
+        get_tls_context=lambda: context.tls.peer_client,
+        router=router,
+        options=options,
+        has_free_disk=lambda: context.has_free_disk,
+        get_steal_percent=lambda: context.steal_percent,
+    )
+
+    def update_addresses(_alliance: Alliance) -> None:
+        for node in nodes:
+            driver.set_peer_address(node.index, *context.get_address(node))
+
+    context.on_alliance_change(update_addresses)
+    context.registry.register(RaftCollector(driver.member))
+    context.set_raft_status(lambda: describe_member(driver.member))
+    identities = [get_node_identity(context.alliance, node) for node in nodes]
+    serve_operator_calls(router, driver.member, identities)
+    return driver

@@ -1,0 +1,90 @@
+"""What an operator can tell a running group, and the status fields that ask for it."""
+
+from collections.abc import Collection
+
+import msgspec
+import structlog
+
+from cerise.config.units import format_time
+from cerise.errors import AuthorizationError, InputError, UnavailableError
+from cerise.identity.tls import PeerIdentity
+from cerise.raft.core.clock import OPERATOR_AGREEMENT_MS
+from cerise.raft.core.resumption import vouch_for_members
+from cerise.raft.driver.member import RaftMember
+from cerise.transport import Connection, Router
+
+OPERATOR_CALL_METHOD = 31
+
+_RESUME_ACTION = (
+    "the group cannot elect a leader without its absent members; start them or, if they stay down "
+    "and no running member's disk was rolled back to a copy, run `cerise node resume NODE`"
+)
+_ACTION_BY_CLOCK_STATE = {
+    "provisional": "this machine's clock differs from the group's time; correct it or, if it is "
+    "right, run `cerise node confirm-time NODE TIME`",
+    "unknown": "the group waits for most other regions to confirm its clocks; start them, correct "
+    "the clocks, or run `cerise node confirm-time NODE TIME`",
+    "ahead": "log time is ahead of the clocks; wait until they reach it, or rebuild the region "
+    "with `cerise node force-recover NODE --discard-log`",
+}
+
+_logger = structlog.get_logger(__name__)
+
+
+class Resume(msgspec.Struct, tag=True, frozen=True):
+    """The absent members are stopped, and no running member's disk is an old copy."""
+
+
+class ConfirmTime(msgspec.Struct, tag=True, frozen=True):
+    time_ms: int
+
+
+OperatorCall = Resume | ConfirmTime
+
+
+def describe_member(member: RaftMember) -> dict[str, object]:
+    """Return the fields that every Raft member adds to /status."""
+    status = member.get_status()
+    action = _RESUME_ACTION if status.needs_resumption else None
+    if status.leader_slot is not None:
+        action = _ACTION_BY_CLOCK_STATE.get(status.clock_state)
+    return {
+        "has_leader": status.leader_slot is not None,
+        "clock": status.clock_state,
+        "clock_error_seconds": status.clock_error_seconds,
+        "action": action,
+    }
+
+
+def serve_operator_calls(
+    router: Router, member: RaftMember, member_identities: Collection[PeerIdentity]
+) -> None:
+    """Answer calls that carry the certificate of one of the group's own members.
+
+    The result tells whether the member knows a leader.
+    """
+
+    async def handle_call(connection: Connection, request: bytes) -> bytes:
+        if connection.peer not in member_identities:
+            raise AuthorizationError(f"{connection.peer} is not a member of this group")
+        call: OperatorCall = msgspec.msgpack.decode(request, type=OperatorCall)
+        if isinstance(call, ConfirmTime):
+            _confirm_time(member, call.time_ms)
+        elif member.leader_slot is None and not member.state.vouched_nonces:
+            vouch_for_members(member.state)
+            _logger.warning("an operator resumes the group without its absent members")
+        return msgspec.msgpack.encode(member.leader_slot is not None)
+
+    router.add_call_handler(OPERATOR_CALL_METHOD, handle_call)
+
+
+def _confirm_time(member: RaftMember, time_ms: int) -> None:
+    if not member.is_leader:
+        raise UnavailableError("this member is not the leader")
+    time_text = format_time(time_ms / 1000)
+    if not member.clock.confirm_by_operator(member.state.now, time_ms):
+        raise InputError(
+            f"no member's clock is within {OPERATOR_AGREEMENT_MS // 1000} s of time={time_text}; "
+            "correct the clocks first"
+        )
+    _logger.warning("an operator confirmed the time", time=time_text)

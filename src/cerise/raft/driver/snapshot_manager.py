@@ -1,0 +1,252 @@
+"""Saves, offers, serves and installs one member's snapshots, and compacts its log."""
+
+from collections.abc import Callable, Iterable
+from functools import partial
+
+import structlog
+from msgspec.structs import replace
+
+from cerise.raft.core.core import RaftCore
+from cerise.raft.core.messages import (
+    CHUNK_BYTES,
+    ChunkRequest,
+    ChunkResponse,
+    LogPosition,
+    SnapshotMetadata,
+    SnapshotOffer,
+)
+from cerise.raft.driver.download import Download
+from cerise.raft.host import LogStore, MemberHost, ResultT, is_disk_full_error
+from cerise.raft.interface import Snapshot
+from cerise.raft.storage.snapshots import SnapshotStore, StoredSnapshot, prepare_snapshot
+
+# A peer that has been silent for this many retry intervals holds back neither saves nor compaction.
+_ACTIVE_RETRY_COUNT = 8
+# A slow transfer must not let the leader's log grow without bound.
+_MAX_SAVE_DELAY_SECONDS = 120.0
+# For a follower that is catching up, the leader retains this many times the usual limit.
+_CATCH_UP_FACTOR = 16
+
+_logger = structlog.get_logger(__name__)
+
+
+class SnapshotManager:
+    """All file access runs in the background. `restore` receives each installed snapshot."""
+
+    def __init__(
+        self,
+        core: RaftCore,
+        host: MemberHost,
+        log_store: LogStore,
+        store: SnapshotStore,
+        metadata: SnapshotMetadata | None,
+        wake: Callable[[], None],
+        restore: Callable[[Snapshot], None],
+    ) -> None:
+        self._core = core
+        self._state = core.state
+        self._host = host
+        self._log_store = log_store
+        self._store = store
+        self._wake = wake
+        self._restore = restore
+        self.metadata: SnapshotMetadata | None = None
+        self._stored: StoredSnapshot | None = None
+        # The file names of snapshots that were replaced before they were saved, or failed.
+        self._unsaved_name_lists: list[Iterable[str]] = []
+        # A file of the stored snapshot cannot be served until the application has replaced it.
+        self._is_stored_damaged = False
+        self._pending: Snapshot | None = None
+        self._pending_time = 0.0
+        self._is_saving = False
+        self.is_installing = False
+        self.installed_count = 0
+        self._download: Download | None = None
+        self._offer_time = 0.0
+        self._transfer_time = float("-inf")
+        self.snapshot_index = 0
+        if metadata is not None:
+            self._adopt_snapshot(prepare_snapshot(metadata))
+
+    def request_save(self, snapshot: Snapshot) -> None:
+        if self._pending is None:
+            self._pending_time = self._state.now
+        elif self._pending.log_index > snapshot.log_index:
+            return
+        self._unsaved_name_lists.append(snapshot.file_names)
+        self._pending = snapshot
+
+    def handle_message(self, message: SnapshotOffer | ChunkRequest | ChunkResponse) -> None:
+        if isinstance(message, ChunkRequest):
+            self._serve_chunk(message)
+        elif isinstance(message, ChunkResponse):
+            if self._download is not None:
+                self._download.handle_chunk(message)
+        elif not (self._is_saving or self.is_installing or self._holds_entries(message.position)):
+            if self._download is None:
+                self._download = Download(self._state, self._host, self._store, self._wake, message)
+            self._download.accept_offer(message)
+
+    def advance(self) -> None:
+        if self._download is not None:
+            self._advance_download(self._download)
+        elif self._pending is not None and not (self._is_saving or self.is_installing):
+            self._start_save(self._pending)
+        leader = self._core.leader
+        state = self._state
+        if leader is None or self._stored is None:
+            return
+        if state.now - self._offer_time >= state.options.transfer_retry_seconds:
+            for progress in leader.progress_by_slot.values():
+                if progress.needs_snapshot and self._is_recent(progress.contact_time):
+                    self._offer_time = self._transfer_time = state.now
+                    stored = self._stored
+                    offer = SnapshotOffer(
+                        *state.get_header(), stored.metadata.position, stored.metadata_file
+                    )
+                    state.outbox.append((progress.slot, offer))
+
+    def _is_recent(self, time_seconds: float) -> bool:
+        limit_seconds = _ACTIVE_RETRY_COUNT * self._state.options.transfer_retry_seconds
+        return self._state.now - time_seconds < limit_seconds
+
+    def _holds_entries(self, position: LogPosition) -> bool:
+        return (
+            position.log_index <= self._state.commit_index
+            or self._state.log.get_term(position.log_index) == position.term
+        )
+
+    def _start_save(self, snapshot: Snapshot) -> None:
+        state = self._state
+        if snapshot.log_index <= self.snapshot_index:
+            self._pending = None
+            return
+        # A save deletes files that a follower may be downloading.
+        if (
+            self._is_recent(self._transfer_time)
+            and not self._is_stored_damaged
+            and state.now - self._pending_time < _MAX_SAVE_DELAY_SECONDS
+        ):
+            return
+        self._pending = None
+        self._is_saving = True
+        position = state.log.get_position(snapshot.log_index)
+        self._host.run_in_background(
+            partial(
+                self._store.save_snapshot, state.hard_state.epoch, position, snapshot, self.metadata
+            ),
+            self._finish_save,
+        )
+
+    def _finish_save(self, get_stored: Callable[[], StoredSnapshot]) -> None:
+        self._is_saving = False
+        self._wake()
+        if (stored := _get_unless_disk_full(get_stored)) is not None:
+            self._adopt_snapshot(stored)
+            self._compact_log()
+
+    def _compact_log(self) -> None:
+        state = self._state
+        log = state.log
+        max_bytes = state.options.max_retained_bytes
+        log_index = max(
+            min(state.replicated_index, self.snapshot_index),
+            log.find_index_before(self.snapshot_index, max_bytes),
+        )
+        if self._core.leader is not None:
+            min_index = log.find_index_before(self.snapshot_index, _CATCH_UP_FACTOR * max_bytes)
+            for progress in self._core.leader.progress_by_slot.values():
+                if self._is_recent(progress.contact_time) and not progress.needs_snapshot:
+                    log_index = min(log_index, max(progress.match_index, min_index))
+        log.compact(log_index)
+        self._log_store.compact_log(log.base.log_index)
+
+    def _adopt_snapshot(self, stored: StoredSnapshot) -> None:
+        name_lists, previous = self._unsaved_name_lists, self._stored
+        if previous is not None:
+            name_lists.append(previous.file_by_name)
+        self._stored, self.metadata, self._is_stored_damaged = stored, stored.metadata, False
+        self.snapshot_index = stored.metadata.position.log_index
+        pending_names = self._pending.file_names if self._pending else ()
+        self._unsaved_name_lists = [pending_names]
+        if name_lists:
+            delete_files = self._store.delete_obsolete_files
+            self._run_cleanup(partial(delete_files, name_lists, stored.file_by_name, pending_names))
+
+    def _run_cleanup(self, function: Callable[[], None]) -> None:
+        self._host.run_in_background(function, lambda get_result: get_result())
+
+    def _serve_chunk(self, request: ChunkRequest) -> None:
+        stored = self._stored
+        if stored is None or self.is_installing:
+            return
+        file = stored.file_by_name.get(request.file_name)
+        if file is None or request.chunk_index >= file.chunk_count:
+            return
+        self._transfer_time = self._state.now
+
+        def read_chunk() -> bytes | None:
+            if file is not stored.metadata_file:
+                return self._store.serve_chunk(file, request.chunk_index, request.is_suspect)
+            offset = request.chunk_index * CHUNK_BYTES
+            return stored.encoded_metadata[offset : offset + CHUNK_BYTES]
+
+        def send_chunk(get_chunk: Callable[[], bytes | None]) -> None:
+            if self._stored is not stored or self.is_installing:
+                return
+            if (chunk := get_chunk()) is None:
+                self._is_stored_damaged = True
+            else:
+                header = self._state.get_header()
+                response = ChunkResponse(*header, file.name, request.chunk_index, chunk)
+                self._state.outbox.append((request.slot, response))
+            self._wake()
+
+        self._host.run_in_background(read_chunk, send_chunk)
+
+    def _advance_download(self, download: Download) -> None:
+        if self._holds_entries(download.offer.position):
+            self._download = None
+            self._run_cleanup(self._store.delete_downloads)
+            return
+        if self._core.follower is not None:
+            download.advance(self._core.follower.leader_slot)
+        if download.is_complete and download.metadata is not None:
+            self._download = None
+            self.is_installing = True
+            metadata = replace(download.metadata, epoch=download.offer.epoch)
+            self._host.run_in_background(
+                partial(self._store.install_download, metadata, download.complete_files),
+                partial(self._finish_install, metadata),
+            )
+            self._run_cleanup(self._store.delete_downloads)
+
+    def _finish_install(
+        self, metadata: SnapshotMetadata, get_result: Callable[[], tuple[StoredSnapshot, Snapshot]]
+    ) -> None:
+        self.is_installing = False
+        self._wake()
+        if (result := _get_unless_disk_full(get_result)) is None:
+            self._unsaved_name_lists.append(file.name for file in metadata.files)
+            return
+        stored, snapshot = result
+        self.installed_count += 1
+        self._pending = None
+        self._state.log.attach_snapshot(metadata.position)
+        self._state.advance_commit_index(snapshot.log_index)
+        if self._core.follower is not None:
+            self._core.follower.handle_snapshot()
+        self._restore(snapshot)
+        self._adopt_snapshot(stored)
+        self._log_store.compact_log(snapshot.log_index)
+        _logger.info("snapshot installed", log_index=snapshot.log_index)
+
+
+def _get_unless_disk_full(get_result: Callable[[], ResultT]) -> ResultT | None:
+    try:
+        return get_result()
+    except OSError as error:
+        if not is_disk_full_error(error):
+            raise
+        _logger.warning("disk full; the previous snapshot stays in use", reason=str(error))
+        return None

@@ -1,0 +1,266 @@
+"""Stored snapshots: a metadata file, a data file and the application's immutable files."""
+
+import contextlib
+import re
+import struct
+import zlib
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator
+from itertools import count, takewhile
+from typing import NamedTuple
+
+import msgspec
+
+from cerise.errors import StorageError
+from cerise.raft.core.messages import (
+    CHUNK_BYTES,
+    DECODE_ERRORS,
+    FILE_NAME_PATTERN,
+    Count,
+    FileInfo,
+    FileName,
+    LogPosition,
+    SnapshotMetadata,
+)
+from cerise.raft.host import FileStore
+from cerise.raft.interface import Snapshot
+
+RESERVED_PREFIX = "raft-"
+METADATA_NAME = "raft-manifest"
+_TEMPORARY_METADATA_NAME = "raft-manifest.tmp"
+_DOWNLOAD_PREFIX = "raft-download-"
+_DAMAGED_PREFIX = "raft-damaged-"
+_MAGIC = b"CERISNAP"
+_VERSION = 2
+# Magic, version and the CRC-32 of both; then the CRC-32 of the MessagePack metadata that follows.
+_HEADER = struct.Struct("<8sIII")
+
+
+class UnsupportedVersionError(StorageError):
+    """An intact file is from a newer release. Unlike damage, this is never repaired."""
+
+
+class StoredSnapshot(NamedTuple):
+    """Snapshot metadata, prepared in the background for the members that download it."""
+
+    metadata: SnapshotMetadata
+    encoded_metadata: bytes
+    metadata_file: FileInfo
+    file_by_name: dict[str, FileInfo]
+
+
+def _compute_chunk_checksums(chunks: Iterable[bytes | memoryview]) -> bytes:
+    return b"".join(zlib.crc32(chunk).to_bytes(4, "little") for chunk in chunks if chunk)
+
+
+def _describe_chunks(name: str, chunks: Iterable[bytes | memoryview]) -> FileInfo:
+    size = checksum = 0
+    for chunk in chunks:
+        size += len(chunk)
+        checksum = zlib.crc32(_compute_chunk_checksums([chunk]), checksum)
+    return FileInfo(name, size, checksum)
+
+
+def _split_chunks(data: bytes) -> list[memoryview]:
+    offsets = range(0, max(1, len(data)), CHUNK_BYTES)
+    return [memoryview(data)[offset : offset + CHUNK_BYTES] for offset in offsets]
+
+
+def prepare_snapshot(metadata: SnapshotMetadata) -> StoredSnapshot:
+    data = encode_metadata(metadata)
+    name = f"{METADATA_NAME}-{metadata.position.log_index}"
+    metadata_file = _describe_chunks(name, _split_chunks(data))
+    file_by_name = {file.name: file for file in (metadata_file, *metadata.files)}
+    return StoredSnapshot(metadata, data, metadata_file, file_by_name)
+
+
+def _check_file_names(names: Iterable[str]) -> None:
+    """Raise ValueError for a name that an application may not use in a snapshot."""
+    for name in names:
+        if name.startswith(RESERVED_PREFIX) or not re.match(FILE_NAME_PATTERN, name):
+            raise ValueError(
+                f"snapshot file name={name!r} must match {FILE_NAME_PATTERN} "
+                f"and not start with {RESERVED_PREFIX!r}"
+            )
+
+
+def encode_metadata(metadata: SnapshotMetadata) -> bytes:
+    body = msgspec.msgpack.encode(metadata)
+    version_checksum = zlib.crc32(_MAGIC + _VERSION.to_bytes(4, "little"))
+    return _HEADER.pack(_MAGIC, _VERSION, version_checksum, zlib.crc32(body)) + body
+
+
+def decode_metadata(data: bytes) -> SnapshotMetadata:
+    """Decode a metadata file, or raise StorageError."""
+    if len(data) < _HEADER.size:
+        raise StorageError(f"{METADATA_NAME} is truncated")
+    magic, version, version_checksum, body_checksum = _HEADER.unpack_from(data)
+    if magic != _MAGIC or version_checksum != zlib.crc32(data[:12]):
+        raise StorageError(f"{METADATA_NAME} has a damaged header")
+    if not 1 <= version <= _VERSION:
+        raise UnsupportedVersionError(
+            f"{METADATA_NAME} has version={version}, but this release reads 1 to {_VERSION}; "
+            "upgrade this node"
+        )
+    if body_checksum != zlib.crc32(data[_HEADER.size :]):
+        raise StorageError(f"{METADATA_NAME} fails its checksum")
+    try:
+        if version == 1:
+            return _decode_version_1(data[_HEADER.size :])
+        return msgspec.msgpack.decode(data[_HEADER.size :], type=SnapshotMetadata)
+    except DECODE_ERRORS as error:
+        raise StorageError(f"{METADATA_NAME} is invalid: {error}") from None
+
+
+def _decode_version_1(body: bytes) -> SnapshotMetadata:
+    """Version 1 listed the checksum of every chunk."""
+    epoch, position, files = msgspec.msgpack.decode(
+        body, type=tuple[Count, LogPosition, list[tuple[FileName, Count, bytes]]]
+    )
+    infos = (FileInfo(name, size, zlib.crc32(checksums)) for name, size, checksums in files)
+    return SnapshotMetadata(epoch, position, tuple(infos))
+
+
+class SnapshotStore:
+    """Blocking operations on one member's snapshot. They must not run concurrently."""
+
+    def __init__(self, files: FileStore) -> None:
+        self.files = files
+        # Set by an application that replaces its own damaged files. It gets the file's name.
+        self.request_repair: Callable[[str], None] | None = None
+
+    def read_metadata(self) -> SnapshotMetadata | None:
+        if METADATA_NAME not in self.files.list_names():
+            return None
+        return decode_metadata(b"".join(self._iterate_chunks(METADATA_NAME)))
+
+    def verify_files(self, metadata: SnapshotMetadata) -> None:
+        """Raise StorageError unless every file of `metadata` is complete and its data file intact.
+
+        The application's files can be too large to read at every start. It checks what it reads.
+        """
+        missing_names = {file.name for file in metadata.files} - set(self.files.list_names())
+        if missing_names:
+            raise StorageError(f"snapshot file {min(missing_names)} is missing")
+        for file in metadata.files:
+            if self.files.get_file_size(file.name) != file.size:
+                raise StorageError(f"snapshot file {file.name} does not have size={file.size}")
+        self.verify_file(metadata.files[0])
+
+    def verify_file(self, file: FileInfo) -> None:
+        """Read the whole file, and raise StorageError unless it is intact."""
+        if _describe_chunks(file.name, self._iterate_chunks(file.name)) != file:
+            raise StorageError(f"snapshot file {file.name} is damaged")
+
+    def read_snapshot(self, metadata: SnapshotMetadata) -> Snapshot:
+        data_file, *application_files = metadata.files
+        chunks = list(self._iterate_chunks(data_file.name))
+        if _describe_chunks(data_file.name, chunks) != data_file:
+            raise StorageError(f"snapshot file {data_file.name} is damaged")
+        names = tuple(file.name for file in application_files)
+        return Snapshot(metadata.position.log_index, b"".join(chunks), names)
+
+    def serve_chunk(self, file: FileInfo, chunk_index: int, is_suspect: bool) -> bytes | None:
+        """Return the chunk, or None if the application will replace its damaged file.
+
+        Any other damaged file is renamed, so that the next start repairs it.
+        """
+        try:
+            if is_suspect:
+                self.verify_file(file)
+            return self._read_chunk(file.name, chunk_index)
+        except StorageError:
+            if self.request_repair is not None and not file.name.startswith(RESERVED_PREFIX):
+                self.request_repair(file.name)
+                return None
+            with contextlib.suppress(OSError):
+                self.files.rename_file(file.name, _DAMAGED_PREFIX + file.name)
+            raise
+
+    def save_snapshot(
+        self,
+        epoch: int,
+        position: LogPosition,
+        snapshot: Snapshot,
+        previous: SnapshotMetadata | None,
+    ) -> StoredSnapshot:
+        """Make `snapshot` the stored one. Files of `previous` are not read again."""
+        known_files = {file.name: file for file in previous.files} if previous else {}
+        new_names = [name for name in snapshot.file_names if name not in known_files]
+        _check_file_names(new_names)
+        for name in new_names:
+            known_files[name] = _describe_chunks(name, self._iterate_chunks(name))
+        data_name = f"{RESERVED_PREFIX}data-{position.log_index}"
+        self._write_file(data_name, snapshot.data)
+        data_file = _describe_chunks(data_name, _split_chunks(snapshot.data))
+        files = (data_file, *(known_files[name] for name in snapshot.file_names))
+        return self._write_metadata(SnapshotMetadata(epoch, position, files))
+
+    def write_downloaded_chunks(
+        self, file: FileInfo, first_index: int, chunks: list[bytes]
+    ) -> bytes:
+        """Return the checksums of the chunks."""
+        name = _DOWNLOAD_PREFIX + file.name
+        self.files.write_file(name, first_index * CHUNK_BYTES, b"".join(chunks))
+        return _compute_chunk_checksums(chunks)
+
+    def plan_download(
+        self, metadata_file: FileInfo, downloaded_files: set[FileInfo]
+    ) -> tuple[SnapshotMetadata, set[FileInfo], deque[FileInfo]]:
+        """Return downloaded metadata, its downloaded and its missing files. Delete the rest."""
+        data = b"".join(self._iterate_chunks(_DOWNLOAD_PREFIX + metadata_file.name))
+        metadata, stored = decode_metadata(data), self.read_metadata()
+        kept_files = downloaded_files.intersection(metadata.files)
+        self.delete_downloads(kept_files)
+        present_files = kept_files.union(stored.files if stored else ())
+        return metadata, kept_files, deque(x for x in metadata.files if x not in present_files)
+
+    def install_download(
+        self, metadata: SnapshotMetadata, downloaded_files: set[FileInfo]
+    ) -> tuple[StoredSnapshot, Snapshot]:
+        """Make a completely downloaded snapshot the stored one."""
+        for file in metadata.files:
+            if file in downloaded_files:
+                self.files.rename_file(_DOWNLOAD_PREFIX + file.name, file.name)
+        return self._write_metadata(metadata), self.read_snapshot(metadata)
+
+    def delete_files(self, names: Iterable[str]) -> None:
+        for name in names:
+            self.files.delete_file(name)
+
+    def delete_obsolete_files(
+        self, name_lists: Iterable[Iterable[str]], *kept_name_lists: Iterable[str]
+    ) -> None:
+        self.delete_files(sorted(set[str]().union(*name_lists).difference(*kept_name_lists)))
+
+    def delete_downloads(self, kept_files: Iterable[FileInfo] = ()) -> None:
+        names = [name for name in self.files.list_names() if name.startswith(_DOWNLOAD_PREFIX)]
+        self.delete_obsolete_files([names], (_DOWNLOAD_PREFIX + file.name for file in kept_files))
+
+    def delete_unnamed_files(self, metadata: SnapshotMetadata | None) -> None:
+        kept_names = {METADATA_NAME, *(file.name for file in (metadata.files if metadata else ()))}
+        self.delete_files(name for name in self.files.list_names() if name not in kept_names)
+
+    def _write_metadata(self, metadata: SnapshotMetadata) -> StoredSnapshot:
+        stored = prepare_snapshot(metadata)
+        self._write_file(_TEMPORARY_METADATA_NAME, stored.encoded_metadata)
+        self.files.rename_file(_TEMPORARY_METADATA_NAME, METADATA_NAME)
+        return stored
+
+    def _write_file(self, name: str, data: bytes) -> None:
+        try:
+            # Writing a chunk at a time keeps the log's own writes from queueing behind a burst.
+            for chunk_index, chunk in enumerate(_split_chunks(data)):
+                self.files.write_file(name, chunk_index * CHUNK_BYTES, chunk)
+        except OSError:
+            self.files.delete_file(name)
+            raise
+
+    def _read_chunk(self, name: str, chunk_index: int) -> bytes:
+        try:
+            return self.files.read_file(name, chunk_index * CHUNK_BYTES, CHUNK_BYTES)
+        except OSError as error:
+            raise StorageError(f"cannot read snapshot file {name}: {error}") from error
+
+    def _iterate_chunks(self, name: str) -> Iterator[bytes]:
+        return takewhile(len, (self._read_chunk(name, chunk_index) for chunk_index in count()))

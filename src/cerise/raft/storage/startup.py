@@ -1,0 +1,70 @@
+"""Loads a member's storage, and sets damaged parts aside so that a peer can replace them."""
+
+from typing import NamedTuple
+
+import structlog
+from msgspec.structs import replace
+
+from cerise.errors import StorageError
+from cerise.raft.core.log import HardState, RaftLog
+from cerise.raft.core.messages import DiskState, LogPosition, SnapshotMetadata
+from cerise.raft.host import LogStore
+from cerise.raft.storage.snapshots import SnapshotStore, UnsupportedVersionError
+
+_logger = structlog.get_logger(__name__)
+
+
+class StoredState(NamedTuple):
+    hard_state: HardState
+    log: RaftLog
+    metadata: SnapshotMetadata | None
+    # Whether the log's last write has this `hard_state`.
+    is_hard_state_durable: bool
+
+
+def load_state(
+    log_store: LogStore, snapshot_store: SnapshotStore, max_cached_bytes: int
+) -> StoredState:
+    """Read and verify the log and the snapshot. Raise only if their version is unsupported."""
+    logged_state, log, damage = log_store.load_log(max_cached_bytes)
+    hard_state = logged_state
+    try:
+        metadata = snapshot_store.read_metadata()
+        if metadata is not None:
+            snapshot_store.verify_files(metadata)
+        position = metadata.position if metadata else LogPosition()
+        check_continuity(log, position)
+    except UnsupportedVersionError:
+        raise
+    except StorageError as error:
+        return discard_state(log_store, snapshot_store, hard_state, error)
+    # A follower may apply and snapshot committed entries before its own log write is durable.
+    if hard_state.term < position.term:
+        hard_state = replace(hard_state, term=position.term, vote=None)
+    if metadata is not None and hard_state.epoch < metadata.epoch:
+        hard_state = replace(hard_state, epoch=metadata.epoch)
+    log.attach_snapshot(position)
+    snapshot_store.delete_unnamed_files(metadata)
+    if damage is not None:
+        _logger.error("log damaged; the rest will be fetched from a peer", reason=damage)
+        hard_state = replace(hard_state, disk_state=DiskState.UNVERIFIED)
+    return StoredState(hard_state, log, metadata, hard_state is logged_state)
+
+
+def check_continuity(log: RaftLog, snapshot_position: LogPosition) -> None:
+    """Raise StorageError if entries are missing between the snapshot and the replayed log."""
+    if log.base.log_index > snapshot_position.log_index:
+        raise StorageError(
+            f"the log starts after index {log.base.log_index}, "
+            f"but the snapshot ends at index {snapshot_position.log_index}"
+        )
+
+
+def discard_state(
+    log_store: LogStore, snapshot_store: SnapshotStore, hard_state: HardState, error: StorageError
+) -> StoredState:
+    """Quarantine an unusable snapshot together with the log that continues it."""
+    _logger.error("snapshot damaged; the state will be fetched from a peer", reason=str(error))
+    log_store.quarantine_log()
+    snapshot_store.files.quarantine_files()
+    return StoredState(replace(hard_state, disk_state=DiskState.UNVERIFIED), RaftLog(), None, False)

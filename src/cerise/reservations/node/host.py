@@ -1,0 +1,73 @@
+"""What a replica needs from its process. The server and the simulator each implement it."""
+
+from collections.abc import Callable, Iterable
+from pathlib import Path
+from typing import Literal, Protocol, TypeVar
+
+Result = TypeVar("Result")
+Payload = bytes | memoryview
+# A long job must not delay those of another kind, so each kind has its own threads.
+JobQueue = Literal["sealing", "maintenance", "repair", "leader", "open_shifts", "queries", "rows"]
+THREAD_COUNTS: dict[JobQueue, int] = {"open_shifts": 2, "queries": 3, "rows": 8}
+# What a request waits for on the leader: its batch to close, that batch to commit, and a peer to
+# commit a message and acknowledge it.
+Stage = Literal["batch", "commit", "peer"]
+
+
+class FileStorage(Protocol):
+    """The directory of the files that snapshots name. Any thread may call it."""
+
+    # The files that could not be read, and await their repair.
+    damaged_names: set[str]
+
+    def generate_file_id(self) -> int:
+        """Return 63 random bits."""
+
+    def write_file(self, name: str, parts: Iterable[Payload]) -> None:
+        """Create the file, and return when it is durable."""
+
+    def get_path(self, name: str) -> Path: ...
+
+    def delete_file(self, name: str) -> None: ...
+
+    def set_file_aside(self, name: str) -> None:
+        """Rename the file, so that the next start finds it missing."""
+
+
+class ReplicaHost(Protocol):
+    """Clock, network and background threads."""
+
+    @property
+    def files(self) -> FileStorage: ...
+
+    @property
+    def has_free_disk(self) -> bool: ...
+
+    def get_monotonic_seconds(self) -> float: ...
+
+    def record_latency(self, stage: Stage, seconds: float) -> None: ...
+
+    def schedule_tick(self) -> None:
+        """Call `Replica.handle_tick` once after TICK_SECONDS, in place of any earlier request."""
+
+    def send_to_gateway(self, gateway_index: int, kind: int, payload: Payload) -> None:
+        """Send a frame, or drop it if the gateway is not connected."""
+
+    def send_to_peer(self, region: int, slot: int, payload: bytes) -> bool:
+        """Send a stream frame. Return False if the connection is down or congested."""
+
+    def call_member(
+        self, attempt: int, request: bytes, handle_result: Callable[[bytes | None], None]
+    ) -> None:
+        """Pass `request` to `repair.serve_fetch` on the other replica that `attempt` selects.
+
+        The result is None if that replica does not answer.
+        """
+
+    def run_job(
+        self, queue: JobQueue, job: Callable[[], Result], handle_result: Callable[[Result], None]
+    ) -> None:
+        """Run `job` in the background, then `handle_result` in the replica's thread.
+
+        An exception in either stops the replica.
+        """

@@ -1,0 +1,81 @@
+"""A replica's /status fields and Prometheus metrics."""
+
+from collections.abc import Iterator
+from typing import get_args
+
+import msgspec
+from prometheus_client import CollectorRegistry, Histogram
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.registry import Collector
+
+from cerise.reservations.node.host import Stage
+from cerise.reservations.node.replica import Replica
+from cerise.reservations.queries.control_service import get_status
+
+_STAGE_BOUNDS_MS = (0.25, 0.5, 1, 1.5, 2, 3, 4, 6, 8, 12, 16, 24, 32, 34, 36, 40, 48, 64, 100, 200)
+
+
+def create_stage_histograms(registry: CollectorRegistry) -> dict[Stage, Histogram]:
+    histogram = Histogram(
+        "cerise_stage_seconds",
+        "On the leader, for each batch: time to close, to commit, and until a peer acknowledges",
+        ["stage"],
+        registry=registry,
+        buckets=[bound_ms / 1000 for bound_ms in _STAGE_BOUNDS_MS],
+    )
+    return {stage: histogram.labels(stage) for stage in get_args(Stage)}
+
+
+def describe_replica(replica: Replica) -> dict[str, object]:
+    status = get_status(replica)
+    return {"leader": status.is_leader, **msgspec.to_builtins(status)}
+
+
+class ReplicaCollector(Collector):
+    """Stream metrics exist on the leader only."""
+
+    def __init__(self, replica: Replica) -> None:
+        self._replica = replica
+
+    def collect(self) -> Iterator[Metric]:
+        status, machine = get_status(self._replica), self._replica.machine
+        decisions = CounterMetricFamily(
+            "cerise_shift_decisions", "Shifts decided in this region", labels=["status"]
+        )
+        decisions.add_metric(["accepted"], status.accepted_count)
+        decisions.add_metric(["refused"], status.refused_count)
+        yield decisions
+        gauges = {
+            "open_shifts": ("Shifts that await a vote, a release or a site", status.open_count),
+            "log_time_seconds": ("Log time of the last applied batch", status.log_time_ms / 1000),
+            "sealed_files": ("Sealed shift files", len(machine.store.file_set.files)),
+            "damaged_files": (
+                "Sealed files that await their repair from another replica",
+                len(self._replica.host.files.damaged_names),
+            ),
+            "blocking_reads": (
+                "Rows that the event loop has read from files, because no entry carried them",
+                machine.store.blocking_read_count,
+            ),
+            "region_rebuilding": (
+                "1 while bookings are rebuilt after a forced recovery",
+                machine.get_register("rebuilding_mask") != 0,
+            ),
+            "unconfirmed_lines": (
+                "Line directions that refuse new shifts until their owners confirm the limits",
+                len(status.unconfirmed_lines),
+            ),
+        }
+        for name, (description, value) in gauges.items():
+            yield GaugeMetricFamily(f"cerise_{name}", description, value=float(value))
+
+        regions = self._replica.alliance.topology.regions
+        for name, description in (
+            ("backlog_count", "Messages that the peer region has not acknowledged"),
+            ("reachable", "1 while new shifts are sent to the peer region"),
+            ("halted", "1 if the stream has lost or altered messages and needs a forced recovery"),
+        ):
+            family = GaugeMetricFamily(f"cerise_stream_{name}", description, labels=["peer"])
+            for stream in status.streams:
+                family.add_metric([regions[stream.peer_region].name], float(getattr(stream, name)))
+            yield family

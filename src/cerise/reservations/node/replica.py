@@ -1,0 +1,185 @@
+"""One replica of a region's reservation log, without I/O.
+
+A request's path: `handle_requests` adds it to the leader's open batch, Raft takes the batch with
+`take_proposal` and commits it, and `apply_entries` decides it, answers and sends the prepares. The
+votes come back through `handle_stream_frame` and take the same path. Requests and messages that
+name sealed shifts first wait on the leader, until it has read their rows.
+"""
+
+from collections import defaultdict
+from collections.abc import Sequence
+
+import msgspec
+
+from cerise.config.alliance import Alliance, Role
+from cerise.protocol.codes import Reason, Status
+from cerise.protocol.records import (
+    REQUEST_DTYPE,
+    create_answers,
+    view_bytes,
+    view_records,
+)
+from cerise.protocol.replica_wire import MAX_REQUESTS_PER_FRAME, FrameKind, Leadership
+from cerise.raft.core.clock import UNUSABLE_CLOCK_STATES
+from cerise.raft.interface import Entry, RaftHandle, Snapshot
+from cerise.reservations.leader.leader import TICK_SECONDS, RegionLeader
+from cerise.reservations.node.host import ReplicaHost
+from cerise.reservations.node.inbox import Inbox
+from cerise.reservations.node.validation import check_stream_frame
+from cerise.reservations.state.batch import (
+    FAILOVER_NOTICE,
+    decode_batch,
+    decode_stream_frame,
+    encode_message,
+)
+from cerise.reservations.state.snapshots import restore_machine
+from cerise.reservations.state.snapshotter import Snapshotter
+from cerise.reservations.state.state_machine import StateMachine
+from cerise.transport import ProtocolError
+
+_TICKS_PER_ANNOUNCEMENT = 2
+
+
+class Replica:
+    """The Raft application. Only a leader has timers."""
+
+    def __init__(
+        self, alliance: Alliance, region: int, raft: RaftHandle, host: ReplicaHost
+    ) -> None:
+        self.alliance = alliance
+        self.raft = raft
+        self.host = host
+        self.machine = StateMachine(region)
+        self.leader: RegionLeader | None = None
+        self.applied_index = 0
+        self._snapshotter = Snapshotter(self.machine, raft, host)
+        self._inboxes: dict[int, Inbox] = defaultdict(Inbox)
+        self._tick_count = 0
+
+    def handle_requests(self, gateway_index: int, payload: bytes) -> None:
+        request_count, remainder = divmod(len(payload), REQUEST_DTYPE.itemsize)
+        if remainder != 0 or not 0 < request_count <= MAX_REQUESTS_PER_FRAME:
+            raise ProtocolError(
+                f"a request frame of {len(payload)} bytes is not 1 to {MAX_REQUESTS_PER_FRAME} "
+                f"records of {REQUEST_DTYPE.itemsize} bytes"
+            )
+        if self.leader is None:
+            return
+        if self.leader.clock_state in UNUSABLE_CLOCK_STATES:
+            requests = view_records(payload, REQUEST_DTYPE)
+            answers = create_answers(
+                requests, self.machine.region, Status.REJECTED, Reason.NO_LEADER
+            )
+            self.host.send_to_gateway(gateway_index, FrameKind.ANSWERS, view_bytes(answers))
+        else:
+            self.leader.cold_requests.add_requests(gateway_index, payload)
+
+    def handle_stream_frame(self, peer: int, slot: int, payload: bytes) -> None:
+        """Take a frame whose sender's certificate names the replica `slot` of the region `peer`."""
+        now = self.host.get_monotonic_seconds()
+        inbox = self._inboxes[peer]
+        if payload == FAILOVER_NOTICE:
+            inbox.notice_seconds_by_slot[slot] = now
+            return
+        try:
+            frame = decode_stream_frame(payload)
+        except msgspec.DecodeError as error:
+            raise ProtocolError(f"invalid stream frame: {error}") from None
+        streams = self.machine.streams
+        if peer >= len(streams.epochs):
+            return
+        check_stream_frame(frame, peer, self.machine)
+        inbox.add_frame(slot, frame, now)
+        inbox.drop_before(streams.get_epochs(peer), streams.get_positions(peer)[2])
+        if self.leader is not None:
+            self.leader.handle_stream_frame(frame, now)
+        elif self.raft.is_failing_over() and now - inbox.own_notice_seconds >= TICK_SECONDS:
+            inbox.own_notice_seconds = now
+            self.host.send_to_peer(peer, slot, FAILOVER_NOTICE)
+
+    def take_proposal(self) -> bytes | None:
+        return None if self.leader is None else self.leader.take_proposal()
+
+    def apply_entries(self, entries: Sequence[Entry]) -> None:
+        if self.leader is not None and entries[-1].term != self.leader.term:
+            self._end_leadership()
+        for entry in entries:
+            if entry.payload:
+                batch = decode_batch(entry.payload)
+                operation_count = batch.count_operations()
+                if operation_count > self.machine.store.free_row_count:
+                    self._snapshotter.start_snapshot(self.applied_index, operation_count)
+                change_results = self.machine.apply_batch(batch, entry.time_ms)
+                if self.leader is not None:
+                    self.leader.deliver_results(batch, change_results)
+            self.applied_index = entry.log_index
+        if self.leader is not None:
+            self.leader.send_stream_messages()
+        if self.host.files.damaged_names:
+            self._snapshotter.repair_files()
+        interval_seconds = self.alliance.topology.reservations.snapshot_interval_seconds
+        if (
+            self.host.get_monotonic_seconds() - self._snapshotter.last_start_seconds
+            > interval_seconds
+        ):
+            self._snapshotter.start_snapshot(self.applied_index, 0)
+
+    def restore_snapshot(self, snapshot: Snapshot) -> None:
+        self._end_leadership()
+        self.machine = restore_machine(self.machine.region, snapshot, self.host.files)
+        self.applied_index = snapshot.log_index
+        self._snapshotter.close()
+        self._snapshotter = Snapshotter(self.machine, self.raft, self.host)
+
+    def handle_leadership_change(self) -> None:
+        if self.leader is not None and self.raft.is_leader and self.leader.term == self.raft.term:
+            return
+        self._end_leadership()
+        if self.raft.is_leader:
+            self.leader = RegionLeader(
+                self.machine, self.raft, self.host, self.alliance, self._inboxes
+            )
+        for gateway_index in self._list_gateway_indexes():
+            self.synchronize_gateway(gateway_index)
+        self.handle_tick()
+
+    def handle_tick(self) -> None:
+        if self.leader is not None:
+            self.host.schedule_tick()
+            self.leader.handle_tick()
+            self._tick_count += 1
+            if self._tick_count % _TICKS_PER_ANNOUNCEMENT == 0:
+                for gateway_index in range(len(self.machine.outputs.answers)):
+                    self._announce_leadership(gateway_index)
+
+    def synchronize_gateway(self, gateway_index: int) -> None:
+        """Bring a gateway up to date, after it has connected or the leader has changed."""
+        self._announce_leadership(gateway_index)
+        if self.leader is not None:
+            self.leader.send_revocations(gateway_index)
+
+    def get_peer_leader_slot(self, peer: int) -> int:
+        return self._inboxes[peer].leader_slot
+
+    def handle_peer_connected(self, peer: int, slot: int) -> None:
+        """Send again what a previous connection to that replica may have lost."""
+        if self.leader is not None and peer in self.leader.channels:
+            self.leader.channels[peer].rewind(slot)
+
+    def update_alliance(self, alliance: Alliance) -> None:
+        self.alliance = alliance
+        if self.leader is not None:
+            self.leader.update_alliance(alliance)
+
+    def _list_gateway_indexes(self) -> list[int]:
+        return [node.index for node in self.alliance.list_nodes(Role.GATEWAY, self.machine.region)]
+
+    def _announce_leadership(self, gateway_index: int) -> None:
+        time_ms = self.raft.clock.get_time_ms(self.host.get_monotonic_seconds())
+        leadership = Leadership(self.raft.epoch, self.raft.term, self.leader is not None, time_ms)
+        self.host.send_to_gateway(gateway_index, FrameKind.LEADERSHIP, encode_message(leadership))
+
+    def _end_leadership(self) -> None:
+        leader, self.leader = self.leader, None
+        if leader is not None:
+            leader.close()

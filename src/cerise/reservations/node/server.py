@@ -1,0 +1,272 @@
+"""The replica process: connects a Replica to sockets, threads and a disk."""
+
+import asyncio
+import gc
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from typing import get_args
+
+import msgspec
+
+from cerise.config.alliance import Alliance, Node, Role
+from cerise.errors import AuthorizationError, CeriseError, InputError, UnavailableError
+from cerise.identity.tls import get_node_identity
+from cerise.protocol.control import ControlCall
+from cerise.protocol.replica_wire import CONTROL_CALL_METHOD, FrameKind
+from cerise.raft.core.clock import UNUSABLE_CLOCK_STATES
+from cerise.raft.driver.node import create_driver
+from cerise.reservations.leader.leader import TICK_SECONDS
+from cerise.reservations.node.allocator import retain_freed_memory
+from cerise.reservations.node.host import THREAD_COUNTS, JobQueue, Payload, Result, Stage
+from cerise.reservations.node.metrics import (
+    ReplicaCollector,
+    create_stage_histograms,
+    describe_replica,
+)
+from cerise.reservations.node.replica import Replica
+from cerise.reservations.precompile import load_kernels
+from cerise.reservations.queries.control_service import handle_call
+from cerise.reservations.state.batch import STREAM_FRAME_KIND, encode_message
+from cerise.reservations.store.directory import DirectoryStorage
+from cerise.reservations.store.precompile import load_store_kernels
+from cerise.reservations.store.repair import serve_fetch
+from cerise.runtime.context import NodeContext
+from cerise.transport import Connection, Link, Listener, Router
+from cerise.transport.redundant_link import RedundantLink
+
+_MAX_PEER_BUFFER_BYTE_COUNT = 4 << 20
+_MAX_CALL_BYTE_COUNT = 64 << 10
+_MAX_CONCURRENT_CALL_COUNT = 1024
+_FETCH_METHOD = 49
+_FETCH_TIMEOUT_SECONDS = 10.0
+
+
+async def run_replica(context: NodeContext) -> None:
+    """Serve one slot of a region's reservation log until the node is stopped."""
+    retain_freed_memory()
+    load_kernels()
+    load_store_kernels()
+    # A full collection of Numba's object graph would pause the loop for tens of milliseconds.
+    gc.freeze()
+    await ReplicaServer(context).serve()
+
+
+class ReplicaServer:
+    """The ReplicaHost of a real replica."""
+
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        self._region = context.node.region_index
+        self._loop = asyncio.get_running_loop()
+        self._router = Router()
+        self._driver = create_driver(context, self._router)
+        self._executors = {
+            name: ThreadPoolExecutor(THREAD_COUNTS.get(name, 1), name)
+            for name in get_args(JobQueue)
+        }
+        self._gateways: dict[int, Connection] = {}
+        self._peer_links: dict[tuple[int, int], RedundantLink] = {}
+        self._member_links: dict[int, Link] = {}
+        self._stage_histograms = create_stage_histograms(context.registry)
+        self._call_count = 0
+        self._tick_timer: asyncio.TimerHandle | None = None
+        self._failure: Exception | None = None
+        self.files = DirectoryStorage(self._driver.files_directory)
+        self._replica = Replica(context.alliance, self._region, self._driver.member, self)
+
+    async def serve(self) -> None:
+        context, router = self._context, self._router
+        router.add_connect_handler(self._handle_connect)
+        router.add_frame_handler(FrameKind.REQUESTS, self._handle_requests)
+        router.add_frame_handler(STREAM_FRAME_KIND, self._handle_stream_frame)
+        router.add_call_handler(CONTROL_CALL_METHOD, self._handle_call)
+        router.add_call_handler(_FETCH_METHOD, self._handle_fetch)
+        self._driver.member.snapshot_store.request_repair = self.files.damaged_names.add
+        self._driver.start(self._replica)
+        listener = Listener(
+            context.listen_host, context.node.port, lambda: context.tls.peer_server, router
+        )
+        self._connect_peers(context.alliance)
+        context.on_alliance_change(self._connect_peers)
+        context.on_alliance_change(self._replica.update_alliance)
+        context.set_readiness(self._is_ready)
+        context.set_status(lambda: describe_replica(self._replica))
+        context.registry.register(ReplicaCollector(self._replica))
+        try:
+            await self._driver.run_until(context.stop_event)
+        finally:
+            listener.close()
+            for peer_link in self._peer_links.values():
+                peer_link.close()
+            for link in self._member_links.values():
+                link.close()
+            for executor in self._executors.values():
+                executor.shutdown(wait=False, cancel_futures=True)
+        if self._failure is not None:
+            raise self._failure
+
+    @property
+    def has_free_disk(self) -> bool:
+        return self._context.has_free_disk
+
+    def get_monotonic_seconds(self) -> float:
+        return time.monotonic()
+
+    def record_latency(self, stage: Stage, seconds: float) -> None:
+        self._stage_histograms[stage].observe(seconds)
+
+    def schedule_tick(self) -> None:
+        if self._tick_timer is not None:
+            self._tick_timer.cancel()
+        self._tick_timer = self._loop.call_later(
+            TICK_SECONDS, self._run_or_stop, self._replica.handle_tick
+        )
+
+    def send_to_gateway(self, gateway_index: int, kind: int, payload: Payload) -> None:
+        connection = self._gateways.get(gateway_index)
+        if connection is not None:
+            connection.send(kind, payload)
+
+    def send_to_peer(self, region: int, slot: int, payload: bytes) -> bool:
+        link = self._peer_links[region, slot]
+        if link.primary.buffered_byte_count >= _MAX_PEER_BUFFER_BYTE_COUNT:
+            return False
+        is_leader = slot == self._replica.get_peer_leader_slot(region)
+        return (link if is_leader else link.primary).send(STREAM_FRAME_KIND, payload)
+
+    def call_member(
+        self, attempt: int, request: bytes, handle_result: Callable[[bytes | None], None]
+    ) -> None:
+        async def fetch_result() -> bytes | None:
+            context = self._context
+            replicas = context.alliance.list_nodes(Role.REPLICA, self._region)
+            others = [node for node in replicas if node.index != context.node.index]
+            if not others:
+                return None
+            node = others[attempt % len(others)]
+            host, port = context.get_address(node)
+            if (link := self._member_links.get(node.index)) is None:
+                link = self._create_link(node, Router())
+                self._member_links[node.index] = link
+            link.host, link.port = host, port
+            try:
+                return await link.call(
+                    _FETCH_METHOD, request, timeout_seconds=_FETCH_TIMEOUT_SECONDS
+                )
+            except CeriseError:
+                return None
+
+        self._member_call = self._loop.create_task(fetch_result())
+        self._member_call.add_done_callback(partial(self._finish_job, handle_result))
+
+    def run_job(
+        self, queue: JobQueue, job: Callable[[], Result], handle_result: Callable[[Result], None]
+    ) -> None:
+        if not self._context.stop_event.is_set():
+            future = self._loop.run_in_executor(self._executors[queue], job)
+            future.add_done_callback(partial(self._finish_job, handle_result))
+
+    def _finish_job(
+        self, handle_result: Callable[[Result], None], future: asyncio.Future[Result]
+    ) -> None:
+        if not future.cancelled():
+            self._run_or_stop(lambda: handle_result(future.result()))
+
+    def _run_or_stop(self, callback: Callable[[], None]) -> None:
+        try:
+            callback()
+        except Exception as error:
+            self._failure = self._failure or error
+            self._context.stop_event.set()
+
+    def _is_ready(self) -> bool:
+        """Return whether the replica has joined its group and knows the leader and the time."""
+        raft = self._replica.raft
+        if raft.get_clock_state() in UNUSABLE_CLOCK_STATES:
+            return False
+        is_configured = self._replica.machine.configuration.revision >= 0
+        return is_configured and raft.leader_slot is not None and not raft.is_recovering
+
+    def _connect_peers(self, alliance: Alliance) -> None:
+        """Keep a link to every replica of every other region, any of which may come to lead."""
+        context = self._context
+        router = Router()
+        router.add_connect_handler(
+            lambda connection: self._replica.handle_peer_connected(
+                connection.peer.region_index, connection.peer.index
+            )
+        )
+        for node in alliance.list_nodes(Role.REPLICA):
+            if node.region_index == self._region:
+                continue
+            link = self._peer_links.get((node.region_index, node.index))
+            if link is None:
+                link = RedundantLink(partial(self._create_link, node, router))
+                self._peer_links[node.region_index, node.index] = link
+            link.primary.host, link.primary.port = context.get_address(node)
+
+    def _create_link(self, node: Node, router: Router) -> Link:
+        context = self._context
+        identity = get_node_identity(context.alliance, node)
+        return Link(*context.get_address(node), identity, lambda: context.tls.peer_client, router)
+
+    def _handle_connect(self, connection: Connection) -> None:
+        if connection.peer.role is Role.REPLICA:
+            return
+        self._check_gateway(connection)
+        previous = self._gateways.get(connection.peer.index)
+        if previous is not None:
+            previous.close("replaced by a new connection")
+        self._gateways[connection.peer.index] = connection
+        self._replica.synchronize_gateway(connection.peer.index)
+
+    def _check_gateway(self, connection: Connection) -> None:
+        if connection.peer.role is not Role.GATEWAY or connection.peer.region_index != self._region:
+            raise AuthorizationError(f"{connection.peer} is not a gateway of this region")
+
+    def _handle_requests(self, connection: Connection, _kind: int, payload: bytes) -> None:
+        self._check_gateway(connection)
+        self._replica.handle_requests(connection.peer.index, payload)
+
+    def _handle_stream_frame(self, connection: Connection, _kind: int, payload: bytes) -> None:
+        peer = connection.peer
+        if peer.role is not Role.REPLICA:
+            raise AuthorizationError(f"{peer} sent a stream frame but is not a replica")
+        self._replica.handle_stream_frame(peer.region_index, peer.index, payload)
+
+    async def _handle_fetch(self, connection: Connection, request: bytes) -> bytes:
+        if connection.peer.role is not Role.REPLICA or connection.peer.region_index != self._region:
+            raise AuthorizationError(f"{connection.peer} is not a replica of this region")
+        future: asyncio.Future[bytes | None] = self._loop.create_future()
+        serve_fetch(self._replica.machine, self, request, future.set_result)
+        if (result := await asyncio.shield(future)) is None:
+            raise UnavailableError("this replica cannot supply the records now")
+        return result
+
+    async def _handle_call(self, connection: Connection, request: bytes) -> bytes:
+        self._check_gateway(connection)
+        if len(request) > _MAX_CALL_BYTE_COUNT:
+            raise InputError(
+                f"a control call of {len(request)} bytes exceeds {_MAX_CALL_BYTE_COUNT}"
+            )
+        if self._call_count >= _MAX_CONCURRENT_CALL_COUNT:
+            raise UnavailableError("the replica has too many control calls; repeat the call")
+        try:
+            call = msgspec.msgpack.decode(request, type=ControlCall)
+        except msgspec.DecodeError as error:
+            raise InputError(f"invalid control call: {error}") from None
+        future: asyncio.Future[msgspec.Struct | CeriseError] = self._loop.create_future()
+        self._call_count += 1
+
+        def finish_call(result: msgspec.Struct | CeriseError) -> None:
+            self._call_count -= 1
+            if not future.done():
+                future.set_result(result)
+
+        handle_call(self._replica, call, finish_call)
+        result = await future
+        if isinstance(result, CeriseError):
+            raise result
+        return encode_message(result)

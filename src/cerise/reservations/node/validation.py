@@ -1,0 +1,101 @@
+"""Checks what other processes send before it can enter the log, where it would stay for good."""
+
+from cerise.config.topology import MAX_OPERATOR_COUNT
+from cerise.errors import InputError
+from cerise.protocol.codes import MAX_POWER_KW, NO_DIRECTION, SITE_INDEX_BITS
+from cerise.protocol.control import AcknowledgeSite, ConfirmLimits, LineChange, SetLimit, SetQuota
+from cerise.reservations.kernels.layout import RING_LENGTH
+from cerise.reservations.records import (
+    MESSAGE_DTYPE,
+)
+from cerise.reservations.state.batch import StreamFrame
+from cerise.reservations.state.lines import MAX_CHANGE_COUNT, OwnedLines
+from cerise.reservations.state.state_machine import StateMachine
+from cerise.transport import ProtocolError
+
+MAX_TEXT_LENGTH = 500
+MAX_ACKNOWLEDGEMENT_COUNT = 2000
+_MAX_CHUNK_BYTE_COUNT = 2**13 * MESSAGE_DTYPE.itemsize
+_MAX_INTERVAL = 2**32 - 1
+
+
+def check_stream_frame(frame: StreamFrame, peer: int, machine: StateMachine) -> None:
+    """Raise ProtocolError unless `frame` is well formed and speaks for `peer` alone."""
+    chunk = frame.chunk
+    if chunk.sender != peer or peer == machine.region:
+        raise ProtocolError(f"a replica of region {peer} sent a frame as region {chunk.sender}")
+    if len(chunk.messages) % MESSAGE_DTYPE.itemsize or len(chunk.messages) > _MAX_CHUNK_BYTE_COUNT:
+        raise ProtocolError(f"a stream chunk has an invalid length of {len(chunk.messages)} bytes")
+    if chunk.running_hash < 0:
+        raise ProtocolError(f"a stream chunk has running_hash={chunk.running_hash}")
+    directions = machine.configuration.directions
+    for direction, free_kw in (frame.free_kw or {}).items():
+        if (
+            not 0 <= direction < NO_DIRECTION
+            or len(free_kw) != 4 * RING_LENGTH
+            or (direction < len(directions) and directions[direction][0] != peer)
+        ):
+            raise ProtocolError(f"region {peer} sent an invalid hint for direction={direction}")
+
+
+def check_range(name: str, value: int | None, minimum: int, maximum: int) -> None:
+    if value is not None and not minimum <= value <= maximum:
+        raise InputError(f"{name}={value} is out of range; use {minimum} to {maximum}")
+
+
+def check_change(change: LineChange, lines: OwnedLines) -> None:
+    """Raise InputError unless `change` can be applied."""
+    if change.direction not in lines.initial_limits_kw:
+        raise InputError(
+            f"direction={change.direction} is not exported by this region; "
+            "send the change to the region at the start of the direction"
+        )
+    for name in ("change_id", "actor", "reason"):
+        check_range(f"length of {name}", len(getattr(change, name)), 0, MAX_TEXT_LENGTH)
+    if isinstance(change, ConfirmLimits) and change.recovery_epoch != lines.get_recovery_epoch():
+        raise InputError(
+            f"recovery_epoch={change.recovery_epoch} is not the region's latest recovery; check "
+            f"the line's limits again, then use recovery_epoch={lines.get_recovery_epoch()}"
+        )
+    known = lines.records.get(change.change_id)
+    if known is not None:
+        if known.change != change and not change.preview:
+            raise InputError(f"change_id={change.change_id!r} names another change; use a new ID")
+        return
+    # Each operator's acknowledgements have their own bound, so that they block no other change.
+    operator_indexes = [
+        record.change.site_key >> SITE_INDEX_BITS
+        for record in lines.records.values()
+        if isinstance(record.change, AcknowledgeSite)
+    ]
+    if isinstance(change, AcknowledgeSite):
+        check_range("site_key", change.site_key, 0, (MAX_OPERATOR_COUNT << SITE_INDEX_BITS) - 1)
+        if operator_indexes.count(change.site_key >> SITE_INDEX_BITS) >= MAX_ACKNOWLEDGEMENT_COUNT:
+            raise InputError(
+                f"the region holds {MAX_ACKNOWLEDGEMENT_COUNT} acknowledgements of this operator; "
+                "acknowledge with the site's token"
+            )
+        return
+    # A full audit trail must not keep a direction unconfirmed.
+    is_awaited = isinstance(change, ConfirmLimits) and lines.is_unconfirmed(change.direction)
+    if len(lines.records) - len(operator_indexes) >= MAX_CHANGE_COUNT and not is_awaited:
+        raise InputError(
+            f"the region holds {MAX_CHANGE_COUNT} line changes; repeat the change once some "
+            "have decided no interval for a day"
+        )
+    if isinstance(change, ConfirmLimits):
+        return
+    if isinstance(change, SetQuota):
+        check_range("operator_index", change.operator_index, 0, MAX_OPERATOR_COUNT - 1)
+        check_range("quota_kw", change.quota_kw, 0, MAX_POWER_KW)
+        return
+    if isinstance(change, SetLimit):
+        check_range("limit_kw", change.limit_kw, 0, MAX_POWER_KW)
+    check_range("start_interval", change.start_interval, 0, _MAX_INTERVAL)
+    first_interval = max(change.start_interval or 0, lines.current_interval)
+    if change.end_interval is not None and change.end_interval <= first_interval:
+        raise InputError(
+            f"end_interval={change.end_interval} is not after the start and the current interval "
+            f"({first_interval}); choose a later end"
+        )
+    check_range("end_interval", change.end_interval, 0, _MAX_INTERVAL)

@@ -1,0 +1,100 @@
+"""Serves the calls of `cerise.protocol.control` on one replica."""
+
+from cerise.errors import InputError, UnavailableError
+from cerise.protocol import control
+from cerise.raft.core.clock import UNUSABLE_CLOCK_STATES
+from cerise.reservations.leader.leader import RegionLeader
+from cerise.reservations.node.replica import Replica
+from cerise.reservations.node.validation import check_change
+from cerise.reservations.queries.jobs import Query, create_job
+from cerise.reservations.queries.line_service import report_lines, serve_change
+from cerise.reservations.queries.scheduler import Caller, Reply
+from cerise.reservations.state.state_machine import StateMachine
+
+
+def handle_call(replica: Replica, call: control.ControlCall, reply: Reply) -> None:
+    """Call `reply` once, with the result of `call` or an error."""
+    if isinstance(call, control.GetStatus):
+        reply(get_status(replica))
+        return
+
+    def handle_read_index(is_current: bool) -> None:
+        try:
+            if (
+                not is_current
+                or replica.leader is None
+                or replica.machine.configuration.revision < 0
+                # Until its first batch, a recovered region's state does not show the recovery.
+                or replica.machine.streams.get_own_epoch() < replica.raft.epoch
+            ):
+                raise UnavailableError("this replica is not the leader; repeat the call")
+            _serve_call(replica.machine, replica.leader, call, reply)
+        except (InputError, UnavailableError) as error:
+            reply(error)
+
+    replica.raft.request_read(handle_read_index)
+
+
+def get_status(replica: Replica) -> control.ReplicaStatus:
+    machine = replica.machine
+    now = replica.host.get_monotonic_seconds()
+    channels = {} if replica.leader is None else replica.leader.channels
+    topology = replica.alliance.topology
+    return control.ReplicaStatus(
+        is_leader=replica.leader is not None,
+        is_recovering=replica.raft.is_recovering,
+        term=replica.raft.term,
+        applied_index=replica.applied_index,
+        log_time_ms=machine.get_register("log_time_ms"),
+        accepted_count=machine.get_register("accepted_count"),
+        refused_count=machine.get_register("refused_count"),
+        open_count=machine.get_register("open_count"),
+        streams=[
+            control.StreamStatus(
+                peer,
+                channel.backlog_count,
+                channel.is_reachable(now),
+                peer in machine.streams.halted_regions,
+            )
+            for peer, channel in channels.items()
+        ],
+        unconfirmed_lines=[
+            topology.get_direction(direction).line_name
+            for direction in machine.lines.initial_limits_kw
+            if direction < topology.direction_count and machine.lines.is_unconfirmed(direction)
+        ],
+    )
+
+
+def _serve_call(
+    machine: StateMachine, leader: RegionLeader, call: control.ControlCall, reply: Reply
+) -> None:
+    if isinstance(call, control.ListLines):
+        reply(report_lines(machine, leader.curtailed_sites, call))
+    elif isinstance(call, Query):
+        _check_rebuilt(machine, "call" if isinstance(call, control.ReadEvents) else "export")
+        leader.queries.add_query(
+            _identify_caller(call.filter), lambda: create_job(machine, call), reply
+        )
+    elif isinstance(call, control.LineChange):
+        if leader.clock_state in UNUSABLE_CLOCK_STATES:
+            raise UnavailableError(
+                f"the region's time is {leader.clock_state}; see `cerise node status`"
+            )
+        check_change(call, machine.lines)
+        # A limit would be reported as in force although bookings yet to be restored exceed it.
+        _check_rebuilt(machine, "change")
+        serve_change(machine, leader, call, reply)
+
+
+def _check_rebuilt(machine: StateMachine, action: str) -> None:
+    if machine.get_register("rebuilding_mask") != 0:
+        raise UnavailableError(
+            f"the region is rebuilding its bookings from the other regions; repeat the {action}"
+        )
+
+
+def _identify_caller(shift_filter: control.ShiftFilter) -> Caller:
+    """The gateway has narrowed the filter to the caller's own shifts, or checked its line."""
+    direction = shift_filter.direction if shift_filter.operator_index is None else None
+    return Caller((shift_filter.operator_index, direction), shift_filter.site_key)

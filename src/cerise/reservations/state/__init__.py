@@ -1,0 +1,1 @@
+"""The replicated state of a region, and the log entries that change it."""

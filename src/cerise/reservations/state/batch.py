@@ -1,0 +1,165 @@
+"""The payload of a log entry, and the frame that regions exchange. Both are MessagePack arrays."""
+
+import msgspec
+from msgspec.structs import replace
+
+from cerise.config.alliance import Alliance
+from cerise.config.routes import Route, compute_routes
+from cerise.config.sharing import SharingSettings
+from cerise.errors import CeriseError
+from cerise.protocol.control import LineChange
+from cerise.protocol.records import (
+    REQUEST_DTYPE,
+)
+from cerise.raft.core.clock import ClockReading
+from cerise.reservations.records import (
+    KEY_DTYPE,
+    MESSAGE_DTYPE,
+    ROW_DTYPE,
+)
+from cerise.reservations.state import version_2
+
+FORMAT_VERSION = 3
+_MIN_READABLE_FORMAT = 2
+# Kinds 32 and 33 carried the messages of earlier versions.
+STREAM_FRAME_KIND = 34
+# One record can change a shift, the shift that it replaces, and a partner of each.
+_OPERATIONS_PER_RECORD = 4
+# In place of a StreamFrame, from a follower: its region is about to elect a leader.
+FAILOVER_NOTICE = b""
+
+
+class Configuration(msgspec.Struct, frozen=True, array_like=True):
+    """What decisions need from the manifest. It enters the log, so that replicas agree on it."""
+
+    revision: int = -1
+    # (source region, destination region, initial limit in kW) of every line direction.
+    directions: tuple[tuple[int, int, int], ...] = ()
+    # The routes from this region, by destination.
+    routes: tuple[tuple[Route, ...], ...] = ()
+    admission_window_seconds: int = 0
+    refusal_retention_seconds: int = 0
+    retention_seconds: int = 0
+    sharing: SharingSettings = SharingSettings()
+
+
+def create_configuration(alliance: Alliance, region: int) -> Configuration:
+    topology = alliance.topology
+    return Configuration(
+        alliance.revision,
+        tuple(
+            (item.source, item.destination, item.limit_kw) for item in topology.list_directions()
+        ),
+        tuple(compute_routes(topology, region)),
+        topology.reservations.admission_window_seconds,
+        topology.reservations.refusal_retention_seconds,
+        topology.reservations.retention_seconds,
+        topology.sharing,
+    )
+
+
+class Chunk(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Consecutive committed messages of `sender`, possibly none, and its stream positions."""
+
+    sender: int
+    # The group epochs of the sender and, as the sender knows it, the receiver. A stream restarts
+    # when either rises.
+    epochs: tuple[int, int]
+    # How many of the receiver's messages the sender has applied.
+    received_sequence: int
+    # How many of its own messages the sender has dropped as acknowledged.
+    trimmed_sequence: int
+    first_sequence: int
+    # The running hash after the last of `messages`.
+    running_hash: int
+    messages: memoryview
+
+    @property
+    def end_sequence(self) -> int:
+        return self.first_sequence + len(self.messages) // MESSAGE_DTYPE.itemsize
+
+    def get_messages_from(self, sequence: int) -> memoryview:
+        return self.messages[(sequence - self.first_sequence) * MESSAGE_DTYPE.itemsize :]
+
+
+class StreamFrame(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """From a region's leader to the replicas of another region."""
+
+    term: int
+    chunk: Chunk
+    # A routing hint: by direction, the free kW in each ring position as little-endian int32.
+    free_kw: dict[int, bytes] | None = None
+    # Sent with each hint.
+    clock: ClockReading | None = None
+
+
+class Directive(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The leader's own operations of one Kind, as keys or, for RESEND_TOTALS, messages."""
+
+    kind: int
+    # The shifts' source or, for a resend, the peer.
+    region: int
+    keys: memoryview
+    # For a resend, the (peer, own) epochs of the stream that it belongs to.
+    epochs: tuple[int, int] | None = None
+
+
+class Batch(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """One log entry. Its fields are applied in order."""
+
+    format_version: int
+    epoch: int
+    configuration: Configuration | None
+    # A hint: one bit for each region that new shifts should not be sent to.
+    unreachable_mask: int
+    chunks: list[Chunk]
+    directives: list[Directive]
+    changes: list[LineChange]
+    requests: memoryview
+    # `StreamFrame.free_kw` of other regions, for this and later batches' flexible requests.
+    hints: dict[int, bytes] = {}
+    # Empty, or a stamp in 8 bytes and the sealed rows that the leader has read as of that stamp.
+    stored_rows: bytes = b""
+
+    def count_operations(self) -> int:
+        """Return a bound on the batch's new live rows, revocations and messages to one peer."""
+        record_count = len(self.requests) // REQUEST_DTYPE.itemsize
+        for chunk in self.chunks:
+            record_count += len(chunk.messages) // MESSAGE_DTYPE.itemsize
+        for directive in self.directives:
+            record_count += len(directive.keys) // KEY_DTYPE.itemsize
+        return _OPERATIONS_PER_RECORD * record_count + len(self.stored_rows) // ROW_DTYPE.itemsize
+
+
+class _VersionPrefix(msgspec.Struct, array_like=True):
+    format_version: int
+
+
+encode_message = msgspec.msgpack.Encoder().encode
+decode_stream_frame = msgspec.msgpack.Decoder(StreamFrame).decode
+_decode_batch = msgspec.msgpack.Decoder(Batch).decode
+
+
+def check_format_version(data: bytes, description: str) -> None:
+    """Refuse an encoded array whose first element is not a version that this release reads."""
+    version = msgspec.msgpack.decode(data, type=_VersionPrefix).format_version
+    if not _MIN_READABLE_FORMAT <= version <= FORMAT_VERSION:
+        # Not a StorageError, which would have the data replaced as damaged.
+        raise CeriseError(
+            f"{description} has format_version={version}, and this release reads "
+            f"{_MIN_READABLE_FORMAT} to {FORMAT_VERSION}; upgrade cerise"
+        )
+
+
+def decode_batch(payload: bytes) -> Batch:
+    check_format_version(payload, "a log entry")
+    batch = _decode_batch(payload)
+    if batch.format_version == FORMAT_VERSION:
+        return batch
+    # The batch keeps its version, which selects the rules under which it was first applied.
+    directives = [
+        replace(each, keys=version_2.convert_keys(each.keys)) for each in batch.directives
+    ]
+    return replace(
+        batch, requests=version_2.convert_requests(batch.requests), directives=directives
+    )

@@ -1,0 +1,133 @@
+"""The content of a snapshot: the small state, and a description of each sealed file."""
+
+import zlib
+
+import msgspec
+import numpy as np
+
+from cerise.protocol.control import ChangeRecord
+from cerise.protocol.records import view_bytes
+from cerise.raft.interface import Snapshot
+from cerise.reservations.kernels.site_usage import dump_site_rows, load_site_rows
+from cerise.reservations.node.host import FileStorage
+from cerise.reservations.records import ROW_DTYPE
+from cerise.reservations.state import version_2
+from cerise.reservations.state.batch import (
+    FORMAT_VERSION,
+    Configuration,
+    check_format_version,
+)
+from cerise.reservations.state.state_machine import StateMachine
+from cerise.reservations.state.streams import StreamImage
+from cerise.reservations.store.file_set import FileSet
+from cerise.reservations.store.kernels.zones import ZONE_DTYPE
+from cerise.reservations.store.retention import StoreTimes
+from cerise.reservations.store.row_files import read_filters
+from cerise.reservations.store.sealed_file import FileInfo, SealedFile
+from cerise.reservations.store.shift_store import ShiftStore
+from cerise.reservations.store.version_2 import OldFileInfo, convert_files
+
+_MAX_COMPRESSED_ROW_BYTE_COUNT = 256 << 10
+
+
+class Image(msgspec.Struct, frozen=True, array_like=True):
+    """The content of a snapshot, which is stored as zlib-compressed MessagePack."""
+
+    format_version: int
+    configuration: Configuration
+    registers: tuple[int, ...]
+    initial_limits_kw: list[tuple[int, int]]
+    change_records: list[ChangeRecord]
+    cells: bytes
+    operator_kw: bytes
+    streams: list[StreamImage]
+    open_rows: bytes
+    # A list of FileInfo, or of OldFileInfo in version 2.
+    files: msgspec.Raw
+    remote_free_kw: bytes = b""
+    site_rows: tuple[bytes, bytes] = (b"", b"")
+    deleted_zones: bytes = b""
+    first_total_interval: int = 0
+    # By peer, the files of the messages that precede those in `streams`.
+    outbox_files: list[list[FileInfo]] = []
+
+
+def create_image(machine: StateMachine) -> Image:
+    """Copy all state but the files. The live table must just have been frozen."""
+    lines = machine.lines
+    return Image(
+        FORMAT_VERSION,
+        machine.configuration,
+        tuple(machine.register_array.view(np.int64).tolist()),
+        list(lines.initial_limits_kw.items()),
+        list(lines.records.values()),
+        bytes(view_bytes(lines.ledger.cells.reshape(-1))),
+        lines.ledger.operator_kw.tobytes(),
+        machine.streams.create_images(),
+        bytes(view_bytes(machine.store.live_rows)),
+        msgspec.Raw(),
+        machine.routing.remote_free_kw.tobytes(),
+        dump_site_rows(lines.ledger),
+    )
+
+
+def encode_image(image: Image, file_set: FileSet, outbox_files: list[list[SealedFile]]) -> bytes:
+    image = msgspec.structs.replace(
+        image,
+        files=msgspec.Raw(msgspec.msgpack.encode([file.info for file in file_set.files])),
+        deleted_zones=file_set.deleted_zones.tobytes(),
+        first_total_interval=file_set.first_total_interval,
+        outbox_files=[[file.info for file in files] for files in outbox_files],
+    )
+    # The ledger is mostly zeros. Open shifts are mostly random IDs, and many mean high load.
+    level = 1 if len(image.open_rows) < _MAX_COMPRESSED_ROW_BYTE_COUNT else 0
+    return zlib.compress(msgspec.msgpack.encode(image), level)
+
+
+def decode_image(compressed: bytes) -> Image:
+    data = zlib.decompress(compressed)
+    check_format_version(data, "the snapshot")
+    return msgspec.msgpack.decode(data, type=Image)
+
+
+def restore_machine(region: int, snapshot: Snapshot, storage: FileStorage) -> StateMachine:
+    """Return the state in `snapshot`, or raise StorageError if its files cannot be converted."""
+    image = decode_image(snapshot.data)
+    machine = StateMachine(region)
+    # Trailing registers that the image lacks stay 0.
+    machine.register_array.view(np.int64)[: len(image.registers)] = image.registers
+    lines = machine.lines
+    lines.current_interval = machine.get_register("current_interval")
+    lines.initial_limits_kw = dict(image.initial_limits_kw)
+    lines.records = {record.change.change_id: record for record in image.change_records}
+    machine.apply_configuration(image.configuration)
+    if image.format_version == FORMAT_VERSION:
+        open_rows = np.frombuffer(bytearray(image.open_rows), ROW_DTYPE)
+        view_bytes(lines.ledger.cells.reshape(-1))[:] = image.cells
+        view_bytes(machine.routing.remote_free_kw.reshape(-1))[:] = image.remote_free_kw
+    else:
+        open_rows = version_2.convert_rows(image.open_rows)
+        version_2.load_cells(lines.ledger, image.cells, open_rows, lines.current_interval)
+    lines.ledger = load_site_rows(lines.ledger, image.site_rows)
+    lines.ledger.operator_kw.reshape(-1).view(np.uint8).data[:] = image.operator_kw
+    machine.streams.load_images(image.streams)
+    for peer, infos in enumerate(image.outbox_files):
+        machine.streams.restore_segments(peer, [SealedFile(storage, info) for info in infos])
+    if image.format_version == FORMAT_VERSION:
+        file_set = _open_files(image, storage, machine.get_store_times())
+    else:
+        old_infos = msgspec.msgpack.decode(image.files, type=list[OldFileInfo])
+        file_set = convert_files(storage, old_infos, open_rows, machine)
+    machine.store = ShiftStore(open_rows, file_set)
+    machine.refresh_arrays()
+    return machine
+
+
+def _open_files(image: Image, storage: FileStorage, times: StoreTimes) -> FileSet:
+    infos = msgspec.msgpack.decode(image.files, type=list[FileInfo])
+    files = [SealedFile(storage, info) for info in infos]
+    filters = read_filters(
+        file for file in files if file.info.category != "totals" and times.is_recent(file.info)
+    )
+    deleted_zones = np.frombuffer(bytearray(image.deleted_zones), ZONE_DTYPE)
+    return FileSet(files, times.stamp, deleted_zones, image.first_total_interval, filters)

@@ -1,0 +1,132 @@
+"""Takes snapshots.
+
+The event loop freezes the live table and copies the small state. The rest runs in the background.
+"""
+
+from collections import deque
+from collections.abc import Iterable, Sequence
+from functools import partial
+from typing import NamedTuple
+
+from cerise.raft.interface import RaftHandle, Snapshot
+from cerise.reservations.node.host import FileStorage, ReplicaHost
+from cerise.reservations.state.snapshots import Image, create_image, encode_image
+from cerise.reservations.state.state_machine import StateMachine
+from cerise.reservations.store.file_set import FileChange, FileSet
+from cerise.reservations.store.maintenance import Maintenance
+from cerise.reservations.store.outbox_files import OutboxSegment
+from cerise.reservations.store.repair import Repairer
+from cerise.reservations.store.retention import StoreTimes
+from cerise.reservations.store.sealed_file import FileWriter, SealedFile, run_file_job
+from cerise.reservations.store.sealing import seal_table
+from cerise.reservations.store.shift_store import FrozenTable
+
+
+class _FrozenState(NamedTuple):
+    log_index: int
+    region: int
+    image: Image
+    table: FrozenTable
+    times: StoreTimes
+    outbox_segments: Sequence[Sequence[OutboxSegment]]
+    changes: Sequence[FileChange]
+
+
+def _seal_state(
+    storage: FileStorage, state: _FrozenState, previous: FileSet
+) -> tuple[Snapshot, FileSet]:
+    def write_segment(segment: OutboxSegment) -> SealedFile:
+        with FileWriter(storage) as writer:
+            return segment.write_file(writer)
+
+    outbox_files = [list(map(write_segment, segments)) for segments in state.outbox_segments]
+    file_set = seal_table(storage, previous, state.changes, state.table, state.region, state.times)
+    data = encode_image(state.image, file_set, outbox_files)
+    names = tuple(file.name for files in (file_set.files, *outbox_files) for file in files)
+    return Snapshot(state.log_index, data, names), file_set
+
+
+class Snapshotter:
+    """Seals the frozen tables of one StateMachine in order, and maintains its files."""
+
+    def __init__(self, machine: StateMachine, raft: RaftHandle, host: ReplicaHost) -> None:
+        self._machine = machine
+        self._raft = raft
+        self._host = host
+        self._queue: deque[_FrozenState] = deque()
+        # Merged and repaired files, which the next frozen table adopts.
+        self._changes: list[FileChange] = []
+        self._maintenance = Maintenance(host.files, machine.region)
+        self._repairer = Repairer(machine, host, self._adopt_repair)
+        self._is_sealing = self._is_maintaining = self._is_closed = False
+        self.last_start_seconds = host.get_monotonic_seconds()
+
+    def start_snapshot(self, log_index: int, next_operation_count: int) -> None:
+        """Snapshot the state after `log_index`, and leave room for the next entry's operations."""
+        machine = self._machine
+        self.last_start_seconds = self._host.get_monotonic_seconds()
+        table = machine.freeze_table(next_operation_count)
+        segments = machine.streams.spill_outboxes()
+        changes, self._changes = self._changes, []
+        parts = (create_image(machine), table, machine.get_store_times(), segments, changes)
+        self._queue.append(_FrozenState(log_index, machine.region, *parts))
+        if not self._is_sealing:
+            self._seal_oldest()
+
+    def repair_files(self) -> None:
+        """Call after applying entries, while the storage has `damaged_names`."""
+        if not self._has_unadopted_changes():
+            self._repairer.advance()
+
+    def close(self) -> None:
+        """Discard the work in progress, because the state has been replaced."""
+        self._is_closed = True
+        waiting = list(self._queue)[self._is_sealing :]
+        self._add_changes([*self._changes, *(x for state in waiting for x in state.changes)])
+
+    def _has_unadopted_changes(self) -> bool:
+        return bool(self._changes) or any(state.changes for state in self._queue)
+
+    def _add_changes(self, changes: Iterable[FileChange]) -> None:
+        if self._is_closed:
+            self._delete_files(file for change in changes for file in change.added)
+        else:
+            self._changes += changes
+
+    def _delete_files(self, files: Iterable[SealedFile]) -> None:
+        for file in files:
+            self._host.files.delete_file(file.name)
+
+    def _adopt_repair(self, change: FileChange) -> None:
+        self._add_changes([change])
+        self.last_start_seconds = float("-inf")
+
+    def _seal_oldest(self) -> None:
+        self._is_sealing = True
+        job = partial(_seal_state, self._host.files, self._queue[0], self._machine.store.file_set)
+        self._host.run_job("sealing", partial(run_file_job, job), self._finish_seal)
+
+    def _finish_seal(self, result: tuple[Snapshot, FileSet] | None) -> None:
+        self._is_sealing = False
+        if result is None:
+            # The next snapshot tries again. Meanwhile the frozen tables answer lookups.
+            return
+        machine, (snapshot, file_set) = self._machine, result
+        if self._is_closed:
+            self._delete_files(set(file_set.files).difference(machine.store.file_set.files))
+            return
+        machine.store.replace_oldest_frozen_table(file_set)
+        machine.streams.unload_segments()
+        machine.refresh_arrays()
+        self._raft.save_snapshot(snapshot)
+        times = self._queue.popleft().times
+        if self._queue:
+            self._seal_oldest()
+        if not (self._is_maintaining or self._has_unadopted_changes()):
+            self._is_maintaining = True
+            job = partial(self._maintenance.run_once, machine.store.file_set, times)
+            self._host.run_job("maintenance", job, self._finish_maintenance)
+
+    def _finish_maintenance(self, changes: list[FileChange]) -> None:
+        self._is_maintaining = False
+        self._add_changes(changes)

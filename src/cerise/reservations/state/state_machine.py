@@ -1,0 +1,291 @@
+"""A region's replicated state, and how a committed batch changes it.
+
+Applying reads nothing but the batch and its log time, so every replica reaches the same state.
+"""
+
+import numpy as np
+
+from cerise.config.routes import MAX_ROUTE_LENGTH
+from cerise.config.sharing import UNLIMITED_PERCENT
+from cerise.protocol.codes import (
+    INTERVAL_MS,
+    MAX_POWER_KW,
+    NO_DIRECTION,
+    STAMP_COUNTER_BITS,
+    Kind,
+    Status,
+)
+from cerise.protocol.control import ChangeResult
+from cerise.protocol.records import (
+    ANSWER_DTYPE,
+    REQUEST_DTYPE,
+    Records,
+    join_records,
+    view_bytes,
+    view_records,
+)
+from cerise.reservations.kernels.clock import advance_log_time
+from cerise.reservations.kernels.directives import apply_directives
+from cerise.reservations.kernels.layout import (
+    OUTPUT_COUNTS_DTYPE,
+    REGISTERS_DTYPE,
+    RING_LENGTH,
+    SEARCH_QUEUE_DTYPE,
+    Outputs,
+    Routing,
+    State,
+)
+from cerise.reservations.kernels.messages import apply_messages
+from cerise.reservations.kernels.rebuilding import resend_totals, revoke_undecided_shifts
+from cerise.reservations.kernels.requests import apply_requests
+from cerise.reservations.kernels.residency import load_stored_rows
+from cerise.reservations.kernels.scanning import Selection
+from cerise.reservations.records import (
+    KEY_DTYPE,
+    MESSAGE_DTYPE,
+    ROW_DTYPE,
+)
+from cerise.reservations.state.batch import Batch, Chunk, Configuration, Directive
+from cerise.reservations.state.lines import OwnedLines
+from cerise.reservations.state.losses import close_loss, open_loss
+from cerise.reservations.state.streams import Streams
+from cerise.reservations.store.file_set import FileSet
+from cerise.reservations.store.retention import StoreTimes
+from cerise.reservations.store.shift_store import FrozenTable, ShiftStore, create_table
+from cerise.reservations.store.view import select_rows, sort_current_rows
+
+_REGISTER_INDEXES = {name: field[1] // 8 for name, field in (REGISTERS_DTYPE.fields or {}).items()}
+
+
+def _create_outputs(gateway_count: int, capacity: int) -> Outputs:
+    return Outputs(
+        np.empty((gateway_count, capacity), ANSWER_DTYPE),
+        np.empty(capacity, ANSWER_DTYPE),
+        np.empty(capacity, KEY_DTYPE),
+        np.zeros(gateway_count, np.int64),
+        np.zeros(1, OUTPUT_COUNTS_DTYPE),
+    )
+
+
+def _create_routing(configuration: Configuration) -> Routing:
+    importers = np.zeros(NO_DIRECTION + 1, np.uint8)
+    importers[: len(configuration.directions)] = [item[1] for item in configuration.directions]
+    route_count = max([1, *map(len, configuration.routes)])
+    routes = np.full(
+        (len(configuration.routes), route_count, MAX_ROUTE_LENGTH), NO_DIRECTION, np.uint8
+    )
+    for destination, candidates in enumerate(configuration.routes):
+        for route_index, route in enumerate(candidates):
+            routes[destination, route_index, : len(route)] = route
+    remote_free_kw = np.full((len(configuration.directions), RING_LENGTH), MAX_POWER_KW, np.int32)
+    return Routing(importers, routes, remote_free_kw, np.empty(RING_LENGTH, SEARCH_QUEUE_DTYPE))
+
+
+class StateMachine:
+    """`arrays` is what the kernels see. Call `refresh_arrays` after a part has replaced its own."""
+
+    def __init__(self, region: int) -> None:
+        self.region = region
+        self.configuration = Configuration()
+        self.register_array = np.zeros(1, REGISTERS_DTYPE)
+        # Views, so writes reach the array. Access by index is several times faster than by name.
+        self.registers = self.register_array[0]
+        self._register_values = self.register_array.view(np.int64).data
+        self.registers["region"] = region
+        self.streams = Streams(region)
+        self.lines = OwnedLines(region, self.streams.get_own_epoch)
+        self.store = ShiftStore(np.empty(0, ROW_DTYPE), FileSet())
+        self.routing = _create_routing(self.configuration)
+        self.outputs = _create_outputs(0, 0)
+        self.refresh_arrays()
+
+    def refresh_arrays(self) -> None:
+        self.arrays = State(
+            self.register_array,
+            self.store.table,
+            self.lines.ledger,
+            self.routing,
+            self.streams.outboxes,
+            self.outputs,
+        )
+
+    def set_gateway_count(self, gateway_count: int) -> None:
+        """Record answers for this many gateways in `outputs`, which the caller must empty."""
+        self.outputs = _create_outputs(gateway_count, 0)
+        self.refresh_arrays()
+
+    def get_register(self, name: str) -> int:
+        return self._register_values[_REGISTER_INDEXES[name]]
+
+    def _set_register(self, name: str, value: int) -> None:
+        self._register_values[_REGISTER_INDEXES[name]] = value
+
+    def select_retained(self) -> Selection:
+        """Return the selection of all shifts that are not forgotten."""
+        return Selection(
+            refusal_floor_ms=self.get_register("refusal_floor_ms"),
+            retention_floor_interval=self.get_register("retention_floor_interval"),
+        )
+
+    def get_store_times(self) -> StoreTimes:
+        return StoreTimes(*map(self.get_register, StoreTimes._fields))
+
+    def select_pending_shifts(self) -> Records:
+        """Return a copy of the region's own undecided shifts."""
+        selection = Selection(source=self.region, status_mask=1 << Status.PENDING)
+        return select_rows(self.store.live_rows, selection)
+
+    def freeze_table(self, operation_count: int) -> FrozenTable:
+        """Freeze the live table, leaving room for `operation_count` new rows."""
+        table = self.store.freeze_table(
+            operation_count, self.get_register("stamp"), self.get_register("open_count")
+        )
+        self.refresh_arrays()
+        return table
+
+    def answer_reads(self, requests: Records, rows: Records) -> Records:
+        """Return the answers to `requests`, which change nothing, from their current `rows`."""
+        table = create_table(len(rows))
+        load_stored_rows(table, view_records(view_bytes(rows), ROW_DTYPE), 0)
+        outputs = _create_outputs(len(self.outputs.answers), len(requests))
+        arrays = self.arrays._replace(table=table, outputs=outputs)
+        apply_requests(arrays, view_records(view_bytes(requests), REQUEST_DTYPE))
+        counts = enumerate(outputs.answer_counts.tolist())
+        return join_records(
+            [outputs.answers[index, :count] for index, count in counts], ANSWER_DTYPE
+        )
+
+    def apply_configuration(self, configuration: Configuration) -> None:
+        if configuration.revision > self.configuration.revision:
+            self.configuration = configuration
+            self.routing = _create_routing(configuration)
+            self.lines.add_directions(configuration)
+            self.streams.add_regions(len(configuration.routes))
+            self._set_register("operator_share_percent", configuration.sharing.operator_percent)
+            self._set_register("site_share_percent", configuration.sharing.site_percent)
+            self.refresh_arrays()
+
+    def apply_batch(self, batch: Batch, time_ms: int) -> list[ChangeResult]:
+        """Apply `batch`, for which the live table has room. Return the results of its changes."""
+        self._set_register("entry_version", batch.format_version)
+        if batch.configuration is not None:
+            self.apply_configuration(batch.configuration)
+        previous_interval = self.lines.current_interval
+        self._advance_time(time_ms)
+        operation_count = batch.count_operations()
+        has_new_epoch = batch.epoch > self.streams.epochs[self.region]
+        is_rebuilding = has_new_epoch or self.get_register("rebuilding_mask") != 0
+        if is_rebuilding:
+            # The end of the rebuild revokes undecided shifts, those of this batch included.
+            operation_count += operation_count + min(
+                self.get_register("open_count"), len(self.store.live_rows)
+            )
+        if operation_count > 0:
+            self._reserve_capacity(operation_count)
+        if has_new_epoch:
+            self._start_rebuilding(batch.epoch, previous_interval)
+        self._set_register("unreachable_mask", batch.unreachable_mask)
+        for direction, free_kw in batch.hints.items():
+            if direction < len(self.routing.remote_free_kw):
+                self.routing.remote_free_kw[direction] = np.frombuffer(free_kw, "<i4")
+        if batch.stored_rows:
+            rows = np.frombuffer(batch.stored_rows, ROW_DTYPE, offset=8)
+            load_stored_rows(
+                self.store.table, rows, int.from_bytes(batch.stored_rows[:8], "little")
+            )
+        try:
+            for chunk in batch.chunks:
+                self._apply_chunk(chunk)
+            if is_rebuilding and self.get_register("rebuilding_mask") == 0:
+                self._finish_rebuilding()
+            for directive in batch.directives:
+                if directive.epochs in (None, self.streams.get_epochs(directive.region)):
+                    self._apply_directive(directive)
+            results = [
+                self.lines.apply_change(change, time_ms << STAMP_COUNTER_BITS)
+                for change in batch.changes
+            ]
+            if batch.requests:
+                apply_requests(self.arrays, view_records(batch.requests, REQUEST_DTYPE))
+        except OSError:
+            self.store.discard_damaged_file()
+            raise
+        return results
+
+    def _advance_time(self, time_ms: int) -> None:
+        settings = self.configuration
+        advance_log_time(
+            self.register_array,
+            time_ms,
+            settings.admission_window_seconds,
+            settings.refusal_retention_seconds,
+            settings.retention_seconds,
+        )
+        shared_time_ms = time_ms + round(3_600_000 * settings.sharing.beyond_hours)
+        self._set_register("first_shared_interval", shared_time_ms // INTERVAL_MS + 1)
+        if time_ms // INTERVAL_MS > self.lines.current_interval:
+            self.lines.advance_interval(
+                time_ms // INTERVAL_MS, self.get_register("retention_floor_interval")
+            )
+
+    def _reserve_capacity(self, operation_count: int) -> None:
+        if self.streams.reserve_capacity(operation_count):
+            self.refresh_arrays()
+        has_site_share = self.configuration.sharing.site_percent < UNLIMITED_PERCENT
+        if has_site_share and self.lines.reserve_site_rows(operation_count):
+            self.refresh_arrays()
+        if operation_count > len(self.outputs.new_holds):
+            self.outputs = _create_outputs(len(self.outputs.answers), 2 * operation_count)
+            self.refresh_arrays()
+
+    def _start_rebuilding(self, epoch: int, previous_interval: int) -> None:
+        """Begin the first batch after a forced recovery, which may have lost committed entries."""
+        self.streams.epochs[self.region] = epoch
+        open_loss(self.registers, previous_interval)
+        # No confirmation names the new epoch, so this marks every direction as unconfirmed.
+        self.lines.replay_changes()
+        for peer in range(len(self.streams.epochs)):
+            if peer != self.region:
+                self._restart_stream(peer)
+                self.registers["rebuilding_mask"] |= 1 << peer
+        # The lost entries may have decided these shifts. With no vote to await, they are in doubt.
+        rows = self.store.live_rows
+        rows["awaited_mask"][rows["status"] == Status.PENDING] = 0
+
+    def _finish_rebuilding(self) -> None:
+        close_loss(self.registers)
+        # The order of the live rows differs between replicas, and would show in the stamps.
+        undecided = sort_current_rows(self.select_pending_shifts())
+        revoke_undecided_shifts(self.arrays, undecided)
+
+    def _restart_stream(self, peer: int) -> None:
+        self.streams.reset_stream(peer)
+        self.registers["resending_mask"] |= 1 << peer
+
+    def _apply_directive(self, directive: Directive) -> None:
+        if directive.kind == Kind.RESEND_TOTALS:
+            resend_totals(
+                self.arrays, directive.region, view_records(directive.keys, MESSAGE_DTYPE)
+            )
+        else:
+            keys = view_records(directive.keys, KEY_DTYPE)
+            apply_directives(self.arrays, directive.kind, directive.region, keys)
+
+    def _apply_chunk(self, chunk: Chunk) -> None:
+        streams, peer = self.streams, chunk.sender
+        if chunk.epochs[0] > streams.epochs[peer]:
+            streams.epochs[peer] = chunk.epochs[0]
+            self._restart_stream(peer)
+        if chunk.epochs != streams.get_epochs(peer) or peer in streams.halted_regions:
+            return
+        acknowledged_sequence, next_sequence, received_sequence = streams.get_positions(peer)
+        # The peer has seen more than this log holds, so one of the two has lost committed entries.
+        if chunk.received_sequence > next_sequence or chunk.trimmed_sequence > received_sequence:
+            streams.halted_regions.add(peer)
+            return
+        if chunk.received_sequence > acknowledged_sequence:
+            streams.trim_outbox(peer, chunk.received_sequence)
+        if chunk.first_sequence <= received_sequence < chunk.end_sequence:
+            messages = view_records(chunk.get_messages_from(received_sequence), MESSAGE_DTYPE)
+            if not apply_messages(self.arrays, peer, messages, np.uint64(chunk.running_hash)):
+                streams.halted_regions.add(peer)

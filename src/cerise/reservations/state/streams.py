@@ -1,0 +1,208 @@
+"""The replicated ends of the streams between regions: outboxes, positions and epochs."""
+
+import bisect
+from collections import defaultdict, deque
+from itertools import islice
+from operator import attrgetter
+
+import msgspec
+import numpy as np
+
+from cerise.protocol.records import (
+    Records,
+    view_bytes,
+)
+from cerise.reservations.kernels.layout import STREAM_DTYPE, Outboxes
+from cerise.reservations.node.host import ReplicaHost
+from cerise.reservations.records import (
+    MESSAGE_DTYPE,
+    TERMS_MESSAGE_DTYPE,
+)
+from cerise.reservations.store.outbox_files import OutboxSegment
+from cerise.reservations.store.sealed_file import SealedFile
+
+MIN_OUTBOX_CAPACITY = 2**15
+# At a snapshot, a longer backlog moves from the ring to a file.
+MAX_RING_BACKLOG_COUNT = 2**14
+# A peer's first segments, and those that follow the one being sent, are in memory.
+_LOADED_SEGMENT_COUNT = 2
+
+
+class StreamImage(msgspec.Struct, frozen=True, array_like=True):
+    """One peer's stream in a snapshot."""
+
+    epoch: int
+    is_halted: bool
+    # The fields of STREAM_DTYPE.
+    positions: tuple[int, int, int, int, int]
+    messages: bytes
+    hashes: bytes
+    received_terms: bytes = bytes(TERMS_MESSAGE_DTYPE.itemsize)
+
+
+def _split_ring(ring: Records, start: int, end: int) -> tuple[memoryview, memoryview]:
+    """Return the bytes of the sequences from `start` to `end`, before and after the wrap."""
+    first = start & (len(ring) - 1)
+    last = first + end - start
+    return view_bytes(ring[first:last]), view_bytes(ring[: max(last - len(ring), 0)])
+
+
+class Streams:
+    """Indexed by region. `outboxes` is replaced when it grows."""
+
+    def __init__(self, region: int) -> None:
+        self._region = region
+        # The highest group epoch of each region that this log has seen, its own included.
+        self.epochs: list[int] = []
+        # A halted stream has lost or altered messages, and carries none until an epoch rises.
+        self.halted_regions: set[int] = set()
+        # By peer, the unacknowledged messages that precede those in the ring.
+        self._segments: dict[int, deque[OutboxSegment]] = defaultdict(deque)
+        self._unwritten_segments: list[tuple[int, OutboxSegment]] = []
+        self.outboxes = self._allocate(0, MIN_OUTBOX_CAPACITY)
+
+    @staticmethod
+    def _allocate(region_count: int, capacity: int) -> Outboxes:
+        shape = (region_count, capacity)
+        streams = np.zeros(region_count, STREAM_DTYPE)
+        return Outboxes(
+            streams,
+            np.empty(shape, MESSAGE_DTYPE),
+            np.empty(shape, np.uint64),
+            np.zeros(region_count, TERMS_MESSAGE_DTYPE),
+            np.zeros(region_count, np.int64),
+        )
+
+    def get_own_epoch(self) -> int:
+        """Return 0, or the epoch of the region's last forced recovery that this log has applied."""
+        return self.epochs[self._region] if self.epochs else 0
+
+    def get_epochs(self, peer: int) -> tuple[int, int]:
+        """Return the epochs that a current Chunk from `peer` carries."""
+        return self.epochs[peer], self.epochs[self._region]
+
+    def get_positions(self, peer: int) -> tuple[int, int, int]:
+        """Return the stream's (acknowledged_sequence, next_sequence, received_sequence)."""
+        positions: tuple[int, int, int] = self.outboxes.streams.item(peer)[:3]
+        return positions
+
+    def add_regions(self, region_count: int) -> None:
+        new_streams = [StreamImage(0, False, (0, 0, 0, 0, 0), b"", b"")] * (
+            region_count - len(self.epochs)
+        )
+        self.load_images(self.create_images() + new_streams)
+
+    def reserve_capacity(self, message_count: int) -> bool:
+        """Make room for `message_count` more messages to each peer. Return whether it grew."""
+        backlog = max([end - start for start, end in self._list_ring_ranges()])
+        if backlog + message_count <= self.outboxes.messages.shape[1]:
+            return False
+        self.load_images(self.create_images(), message_count)
+        return True
+
+    def trim_outbox(self, peer: int, acknowledged_sequence: int) -> None:
+        self.outboxes.streams["acknowledged_sequence"][peer] = acknowledged_sequence
+        segments = self._segments[peer]
+        while segments and segments[0].end_sequence <= acknowledged_sequence:
+            segments.popleft().is_obsolete = True
+
+    def reset_stream(self, peer: int) -> None:
+        self.trim_outbox(peer, self.get_positions(peer)[1])
+        self.outboxes.spilled_sequences[peer] = 0
+        self.outboxes.streams[peer] = self.outboxes.received_terms[peer] = 0
+        self.halted_regions.discard(peer)
+
+    def spill_outboxes(self) -> list[tuple[OutboxSegment, ...]]:
+        """Move long backlogs out of the rings. Return each peer's segments."""
+        outboxes = self.outboxes
+        for peer, (start, end) in enumerate(self._list_ring_ranges()):
+            if end - start > MAX_RING_BACKLOG_COUNT:
+                content = tuple(
+                    np.frombuffer(bytearray().join(_split_ring(ring[peer], start, end)), ring.dtype)
+                    for ring in (outboxes.messages, outboxes.hashes)
+                )
+                self._segments[peer].append(segment := OutboxSegment(start, end, content))
+                self._unwritten_segments.append((peer, segment))
+                outboxes.spilled_sequences[peer] = end
+        return [tuple(self._segments[peer]) for peer in range(len(self.epochs))]
+
+    def unload_segments(self) -> None:
+        """Free the segments whose files have been written, unless they are next to be sent."""
+        segments, self._unwritten_segments = self._unwritten_segments, []
+        for peer, segment in segments:
+            if segment.file is None:
+                self._unwritten_segments.append((peer, segment))
+            elif segment not in islice(self._segments[peer], _LOADED_SEGMENT_COUNT):
+                segment.content = None
+
+    def restore_segments(self, peer: int, files: list[SealedFile]) -> None:
+        end = int(self.outboxes.spilled_sequences[peer])
+        for file in reversed(files):
+            start = end - file.info.record_count // 2
+            self._segments[peer].appendleft(OutboxSegment(start, end, file=file))
+            end = start
+
+    def load_messages(self, peer: int, start: int, host: ReplicaHost) -> bool:
+        """Return whether `read_messages` can start at `start`. Have later segments read ahead."""
+        if start >= self.outboxes.spilled_sequences[peer]:
+            return True
+        segments = self._find_segments(peer, start)
+        for segment in segments:
+            segment.start_loading(host)
+        return any(x.first_sequence <= start and x.content is not None for x in segments)
+
+    def _find_segments(self, peer: int, start: int) -> list[OutboxSegment]:
+        segments = self._segments[peer]
+        index = bisect.bisect_right(segments, start, key=attrgetter("end_sequence"))
+        return list(islice(segments, index, index + _LOADED_SEGMENT_COUNT))
+
+    def _list_ring_ranges(self) -> list[tuple[int, int]]:
+        spilled_sequences = self.outboxes.spilled_sequences.tolist()
+        return [
+            (max(stream[0], spilled_sequences[peer]), stream[1])
+            for peer, stream in enumerate(self.outboxes.streams.tolist())
+        ]
+
+    def read_messages(self, peer: int, start: int, end: int) -> tuple[memoryview, int]:
+        """Return the messages from sequence `start`, at most up to `end`, and their hash."""
+        if start < self.outboxes.spilled_sequences[peer]:
+            segment = self._find_segments(peer, start)[0]
+            indexes = slice(start - segment.first_sequence, end - segment.first_sequence)
+            messages, hashes = (records[indexes] for records in segment.content or ())
+            return view_bytes(messages), hashes.view(np.uint64).item(-1)
+        capacity = self.outboxes.messages.shape[1]
+        first = start & (capacity - 1)
+        last = min(first + end - start, capacity)
+        return view_bytes(self.outboxes.messages[peer, first:last]), self.outboxes.hashes.item(
+            peer, last - 1
+        )
+
+    def create_images(self) -> list[StreamImage]:
+        images, ranges = [], self._list_ring_ranges()
+        for peer, positions in enumerate(self.outboxes.streams.tolist()):
+            messages, hashes = (
+                b"".join(_split_ring(ring[peer], *ranges[peer]))
+                for ring in (self.outboxes.messages, self.outboxes.hashes)
+            )
+            is_halted = peer in self.halted_regions
+            terms = self.outboxes.received_terms[peer].tobytes()
+            images.append(
+                StreamImage(self.epochs[peer], is_halted, positions, messages, hashes, terms)
+            )
+        return images
+
+    def load_images(self, images: list[StreamImage], spare_count: int = 0) -> None:
+        backlog = max((len(image.hashes) // 8 for image in images), default=0)
+        capacity = 1 << (max(2 * (backlog + spare_count), MIN_OUTBOX_CAPACITY) - 1).bit_length()
+        self.outboxes = self._allocate(len(images), capacity)
+        self.epochs = [image.epoch for image in images]
+        self.halted_regions = {peer for peer, image in enumerate(images) if image.is_halted}
+        for peer, image in enumerate(images):
+            self.outboxes.streams[peer] = image.positions
+            view_bytes(self.outboxes.received_terms[peer : peer + 1])[:] = image.received_terms
+            start, end = image.positions[1] - len(image.hashes) // 8, image.positions[1]
+            self.outboxes.spilled_sequences[peer] = start if start > image.positions[0] else 0
+            rings = (self.outboxes.messages, self.outboxes.hashes)
+            for ring, content in zip(rings, (image.messages, image.hashes), strict=True):
+                head, tail = _split_ring(ring[peer], start, end)
+                head[:], tail[:] = content[: len(head)], content[len(head) :]
