@@ -182,4 +182,4 @@ def test_documented_examples_run(training_cluster: TrainingCluster, tmp_path: Pa
 
     assert "is the certified training file" in output
     assert "Key epoch 2: 14 holders" in output
-    assert "price.layer0.weight" in output
+    assert "trunk.layer0.weight" in output

@@ -66,7 +66,9 @@ def plant_update_weighted_twice(monkeypatch: pytest.MonkeyPatch) -> None:
     encrypt = RoundCipher.encrypt
 
     def encrypt_doubled(cipher: RoundCipher, update: Any, key_share: Any) -> Any:
-        update.values[:] *= 2 if key_share.operator_index == 0 else 1
+        # Doubling the largest values would overflow the sum, which the integrity tag detects.
+        is_small = 2 * abs(update.values) <= abs(update.values).max()
+        update.values[is_small] *= 2 if key_share.operator_index == 0 else 1
         return encrypt(cipher, update, key_share)
 
     monkeypatch.setattr(RoundCipher, "_check_update", lambda *_: None)
