@@ -12,8 +12,6 @@ from tests.simulation.events import InvariantError
 from tests.simulation.node import SimulatedNode
 
 _RETAINED_FILE_COUNT = 3
-# The longest outlasts a partition and the snapshot transfer that follows it.
-_DEFERRAL_SECONDS = (0.001, 0.001, 0.02, 0.02, 0.2, 2.0)
 
 
 class LedgerState(NamedTuple):
@@ -35,12 +33,10 @@ class Ledger:
         node: SimulatedNode,
         snapshot_interval: int,
         file_size: int,
-        deferral_probability: float = 0.0,
     ) -> None:
         self._node = node
         self._snapshot_interval = snapshot_interval
         self._file_size = file_size
-        self._deferral_probability = deferral_probability
         self._proposals: list[bytes] = []
         self.state = LedgerState()
 
@@ -66,21 +62,13 @@ class Ledger:
         return b"".join(proposals) or None
 
     def apply_entries(self, entries: Sequence[Entry]) -> None:
-        random = self._node.simulation.random
         for entry in entries:
-            if self._deferral_probability and random.random() < self._deferral_probability:
-                self.defer_entries(entry.log_index, random.choice(_DEFERRAL_SECONDS))
-                return
             if entry.log_index != self.state.log_index + 1:
                 raise InvariantError(f"{self._node.name} gets entry {entry.log_index} out of order")
             digest = chain_digest(self.state.digest, entry.payload)
             self.state = LedgerState(entry.log_index, digest, self.state.file_names)
             if (entry.log_index + self._node.slot) % self._snapshot_interval == 0:
                 self._save_snapshot()
-
-    def defer_entries(self, log_index: int, duration_seconds: float) -> None:
-        self._node.raft.defer_entries(log_index)
-        self._node.call_later(duration_seconds, self._node.raft.resume_entries)
 
     def restore_snapshot(self, snapshot: Snapshot) -> None:
         for name in snapshot.file_names:

@@ -30,14 +30,13 @@ class Scenario:
         file_size: int = 100,
         options: RaftOptions = SIMULATION_OPTIONS,
         is_wide_area: bool = False,
-        deferral_probability: float = 0.0,
     ) -> None:
         self.simulation = Simulation(seed)
         self.network = self.simulation.network
         self.group = self.simulation.add_group(
             "group",
             member_count,
-            lambda node: Ledger(node, snapshot_interval, file_size, deferral_probability),
+            lambda node: Ledger(node, snapshot_interval, file_size),
             options,
             is_wide_area,
         )
@@ -114,7 +113,6 @@ def run_random_scenario(seed: int) -> Counter[str]:
             _LARGE_WINDOW_OPTIONS if seed // 18 % 2 else SIMULATION_OPTIONS,
             fence_after_silence_seconds=0.0,
         ),
-        deferral_probability=0.03 if seed % 5 == 2 else 0.0,
     )
     scenario.start_load(mean_gap_seconds=0.008)
     faults = RandomFaults(scenario.simulation, mean_gap_seconds=(0.03, 0.1, 0.2)[seed // 6 % 3])

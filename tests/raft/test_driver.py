@@ -104,14 +104,15 @@ async def test_invalid_frames_close_only_their_connection(group: RealGroup, _: P
     # The test speaks for slot 0, whose own link would displace these connections.
     await group.members[0].kill()
     for sender, kind, payload in [
-        (3, 1, encode_heartbeat(1)),
-        (0, 1, encode_heartbeat(1)),
-        (0, 1, encode_heartbeat(7)),
-        (0, 1, b"\xc1"),
-        (0, 2, encode_heartbeat(0)),
+        (3, 2, encode_heartbeat(1)),
+        (0, 2, encode_heartbeat(1)),
+        (0, 2, encode_heartbeat(7)),
+        (0, 2, b"\xc1"),
+        (0, 1, encode_heartbeat(0)),
+        (0, 3, encode_heartbeat(0)),
     ]:
         connection = await open_connection(*group.peers[2], group.tls[sender].peer_client)
-        connection.send(1)
+        connection.send(2)
         connection.send(kind, payload)
         await wait_until_true(lambda connection=connection: connection.is_closed)
     await group.commit_payloads(1)

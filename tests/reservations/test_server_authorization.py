@@ -38,7 +38,7 @@ from cerise.transport import Connection, Router, open_connection
 from tests.support.clusters import create_cluster, format_topology, wait_until
 
 TIMEOUT_SECONDS = 20
-RAFT_FRAME_KIND = 1
+RAFT_FRAME_KIND = 2
 NORTH, CENTRAL, SOUTH = range(3)
 REPLICA_NAMES = [f"north-replica-{slot}" for slot in range(3)]
 OWN_GATEWAY = "north-gateway-0"

@@ -90,8 +90,6 @@ class CheckedApplication:
         return self._application.take_proposal()
 
     def apply_entries(self, entries: Sequence[Entry]) -> None:
-        if self._node.raft.is_deferring:
-            raise InvariantError(f"{self._node.name} applies entries during a deferral")
         for entry in entries:
             self._applied_index += 1
             if entry.log_index != self._applied_index:
@@ -100,12 +98,8 @@ class CheckedApplication:
                 )
             self._checker.check_entry(self._node, entry)
         self._application.apply_entries(entries)
-        if self._node.raft.applied_index < self._applied_index:
-            self._applied_index = self._node.raft.applied_index
-            self._checker.counts["deferrals"] += 1
 
     def handle_leadership_change(self) -> None:
-        self._checker.counts["leadership_changes_in_deferral"] += self._node.raft.is_deferring
         self._application.handle_leadership_change()
 
     def restore_snapshot(self, snapshot: Snapshot) -> None:
@@ -114,6 +108,5 @@ class CheckedApplication:
             raise InvariantError(f"{self._node.name} restores without files {missing_names}")
         if snapshot.log_index < self._applied_index:
             raise InvariantError(f"{self._node.name} restores a snapshot older than its state")
-        self._checker.counts["restores_in_deferral"] += self._node.raft.is_deferring
         self._application.restore_snapshot(snapshot)
         self._applied_index = snapshot.log_index

@@ -63,15 +63,6 @@ class RaftHandle(Protocol):
     def request_read(self, callback: Callable[[bool], None]) -> None:
         """ReadIndex: call back with True once local state is current, or False if not leader."""
 
-    def defer_entries(self, log_index: int) -> None:
-        """From within `apply_entries`, leave its entries from `log_index` on unapplied.
-
-        Replication and elections continue, and a snapshot may be restored meanwhile.
-        """
-
-    def resume_entries(self) -> None:
-        """End the deferral, so that `apply_entries` gets every entry that is still unapplied."""
-
     def save_snapshot(self, snapshot: Snapshot) -> None:
         """Store `snapshot` in the background, then compact the log.
 
@@ -87,7 +78,7 @@ class Application(Protocol):
         """Close the open batch and return it, or None if it is empty. Called only on a leader."""
 
     def apply_entries(self, entries: Sequence[Entry]) -> None:
-        """Apply consecutive committed entries, or stop at one with `RaftHandle.defer_entries`."""
+        """Apply consecutive committed entries."""
 
     def restore_snapshot(self, snapshot: Snapshot) -> None:
         """Replace all state, at start-up or from the leader. The named files are present."""

@@ -29,8 +29,8 @@ from cerise.raft.storage.syncer import Syncer
 from cerise.transport import Connection, Limits, Link, ProtocolError, Router
 
 # The frame kind is the version of the message encoding.
-_FRAME_KIND = 1
-_RESERVED_FRAME_KINDS = range(2, 32)
+_FRAME_KIND = 2
+_RESERVED_FRAME_KINDS = (1, *range(3, 32))
 _MAX_QUEUED_BYTES = 32 << 20
 _LINK_LIMITS = Limits(idle_timeout_seconds=5.0)
 _STOP_POLL_SECONDS = 0.002
@@ -213,7 +213,7 @@ class RaftDriver:
 
     def _register_handlers(self, router: Router) -> None:
         router.add_frame_handler(_FRAME_KIND, self._handle_frame)
-        router.add_frame_handler(_RESERVED_FRAME_KINDS, _refuse_newer_version)
+        router.add_frame_handler(_RESERVED_FRAME_KINDS, _refuse_other_version)
         router.add_close_handler(self._handle_close)
 
     def _greet_peer(self, connection: Connection) -> None:
@@ -250,7 +250,7 @@ class RaftDriver:
                 self._run_guarded(self.member.handle_disconnect, slot)
 
 
-def _refuse_newer_version(_connection: Connection, kind: int, _payload: bytes) -> None:
+def _refuse_other_version(_connection: Connection, kind: int, _payload: bytes) -> None:
     raise ProtocolError(
-        f"Raft message version={kind} is newer than version {_FRAME_KIND}; upgrade this node"
+        f"Raft message version={kind} is not {_FRAME_KIND}; run the same release on both nodes"
     )

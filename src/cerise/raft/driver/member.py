@@ -68,7 +68,6 @@ class RaftMember:
         self._is_disk_stalled = False
         self._is_proposal_requested = False
         self._write_start_time: float | None = None
-        self._deferral_start_time: float | None = None
         self._write_count = 0
         self._write_seconds = 0.0
         self._reads = ReadQueue()
@@ -95,10 +94,6 @@ class RaftMember:
         return self.state.is_recovering
 
     @property
-    def is_deferring(self) -> bool:
-        return self._deferral_start_time is not None
-
-    @property
     def epoch(self) -> int:
         return self.state.hard_state.epoch
 
@@ -121,14 +116,6 @@ class RaftMember:
 
     def request_read(self, callback: Callable[[bool], None]) -> None:
         self._reads.add_read(self.core.leader, self.state.commit_index, callback)
-        self._wake()
-
-    def defer_entries(self, log_index: int) -> None:
-        self.applied_index = log_index - 1
-        self._deferral_start_time = self._host.get_monotonic_seconds()
-
-    def resume_entries(self) -> None:
-        self._deferral_start_time = None
         self._wake()
 
     def save_snapshot(self, snapshot: Snapshot) -> None:
@@ -298,21 +285,10 @@ class RaftMember:
             and self.state.now - self._write_start_time > self._options.disk_stall_seconds
         )
         core.is_eligible = not (self._is_stopping or self._is_disk_stalled)
-        self.state.is_fit_to_lead = (
-            core.is_eligible and self._host.has_free_disk() and not self._is_deferral_overdue()
-        )
+        self.state.is_fit_to_lead = core.is_eligible and self._host.has_free_disk()
         self.state.steal_percent = self._host.get_steal_percent()
         if core.leader is not None and (not core.is_eligible or core.leader.has_better_successor()):
             core.leader.resign()
-
-    def _is_deferral_overdue(self) -> bool:
-        if self._deferral_start_time is None:
-            return False
-        # Followers that wait for the same entry must report it before the leader would hand over.
-        factor = 1 if self.core.leader is None else 2
-        return (
-            self.state.now - self._deferral_start_time > factor * self._options.disk_stall_seconds
-        )
 
     def _perform_io(self) -> None:
         state = self.state
@@ -372,11 +348,7 @@ class RaftMember:
             self._reads.answer_reads(self.core.leader, self.applied_index)
 
     def _can_apply(self) -> bool:
-        return not (
-            self.is_deferring
-            or self._snapshots.is_installing
-            or self._slot in self._reader.busy_slots
-        )
+        return not (self._snapshots.is_installing or self._slot in self._reader.busy_slots)
 
     def _apply_committed_entries(self) -> None:
         first_index = self.applied_index + 1
