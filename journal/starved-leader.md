@@ -17,7 +17,7 @@ after 150 ms could not commit by 185. Steal time was not sampled then.
 
 | Option | Outcome |
 | --- | --- |
-| **Followers report their steal time, and the leader hands over to one with under half of its own** | Chosen. As a share of demand, it is about the same for a leader and a follower, so leadership does not move back. Processes on one machine agree, so a local cluster never hands over |
+| **Followers report their steal time, and the leader hands over to one with under half of its own** | Built, and later removed. As a share of demand, it is about the same for a leader and a follower, so leadership does not move back. Processes on one machine agree, so a local cluster never hands over |
 | Hand over after slow commits | Considered. It covers slow disks and networks too, but overload would move leadership, and could leave it on the worst machine |
 | Compare timer delays or run-queue waits | Considered. Both rise with the leader's own work |
 | Scheduling priorities, switched every 1.1 s in one run | Acceptance p99 on the four load machines was 116-120 ms. Replica at nice -10: 109-115; `SCHED_RR`: 114-118; gateway at nice 10 or `SCHED_BATCH`: 116-121. The one gain needs privileges, and is probably against these machines' tunnel process |
@@ -49,3 +49,9 @@ steal time follows the leader passes 10,000 seeds, before and after.
 Left: if the follower with the least steal time has a slow disk (300 ms) under light load, handovers
 repeat, at most every 10 s, with a gap of 70 to 80 ms each. A fix needs a resignation that can be
 withdrawn, and the followers' sync times.
+
+## Removed
+The handover changed leaders without a fault, its gain was never established, and it had needed three
+corrections. It answered a leader that had no slack at any load, which is better fixed in the loop.
+`cerise_cpu_steal_ratio` still shows a busy host, and a restart moves the leadership. The code is in
+`experiments/steal_handover.patch`.

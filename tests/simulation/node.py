@@ -51,7 +51,6 @@ class SimulatedNode:
         self.sync_seconds = 0.0007
         self.is_disk_stalled = False
         self.is_disk_nearly_full = False
-        self.steal_percent: int | None = None
         # From a disk fault until the member has recovered, the disk may lack acknowledged writes.
         self.has_lost_data = False
         self.is_corrupted = False
@@ -72,9 +71,6 @@ class SimulatedNode:
 
     def get_wall_time_ms(self) -> int:
         return self.simulation.get_true_time_ms() + self.clock_offset_ms
-
-    def get_steal_percent(self) -> int | None:
-        return self.steal_percent
 
     def has_free_disk(self) -> bool:
         return not (self.is_disk_nearly_full or self.disk.is_full)

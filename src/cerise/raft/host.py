@@ -22,9 +22,6 @@ class MemberHost(Protocol):
 
     def get_wall_time_ms(self) -> int: ...
 
-    def get_steal_percent(self) -> int | None:
-        """Return the share of the machine's recent CPU demand that was stolen, if it is known."""
-
     def has_free_disk(self) -> bool:
         """Return False while the disk is so nearly full that the application sheds new work."""
 

@@ -45,8 +45,6 @@ class NodeContext:
         self.certificate_expiry_seconds = math.inf
         # False while the data directory's file system is nearly full. Refreshed twice a second.
         self.has_free_disk = True
-        # The machine's recent steal time, or None while it is unknown.
-        self.steal_percent: int | None = None
         self._alliance_callbacks: list[Callable[[Alliance], None]] = []
         self._is_ready: Callable[[], bool] = lambda: False
         self._get_role_status: Callable[[], Mapping[str, object]] = dict

@@ -35,6 +35,7 @@ class NodeMonitor:
 
     def __init__(self, context: NodeContext) -> None:
         self._context = context
+        self._steal_percent: int | None = None
         self._versions: dict[Path, tuple[int, int, int]] = {}
 
         def create_gauge(name: str, description: str) -> Gauge:
@@ -54,7 +55,7 @@ class NodeMonitor:
         )
         create_gauge(
             "cpu_steal_ratio", "Share of the machine's CPU demand that its host withheld."
-        ).set_function(lambda: (context.steal_percent or 0) / 100)
+        ).set_function(lambda: (self._steal_percent or 0) / 100)
         node = context.node
         region_name = context.alliance.topology.regions[node.region_index].name
         Gauge(
@@ -76,7 +77,7 @@ class NodeMonitor:
         while True:
             await asyncio.sleep(_CHECK_INTERVAL_SECONDS)
             self.check_files()
-            self._context.steal_percent = steal_meter.measure_percent(time.monotonic())
+            self._steal_percent = steal_meter.measure_percent(time.monotonic())
 
     def check_files(self) -> None:
         """Check once. An unusable file is logged once, and the previous one stays in use."""

@@ -91,7 +91,6 @@ class Follower:
             state.wall_time_ms,
             self._conflict,
             state.is_fit_to_lead,
-            state.steal_percent,
         )
         state.outbox.append((self.leader_slot, response))
 

@@ -33,7 +33,6 @@ class Progress:
         # Whether this incarnation has finished recovery and the log admits its nonce.
         self.is_voter = False
         self.is_fit_to_lead = False
-        self.steal_percent: int | None = None
         self.match_index = 0
         self.next_index = next_index
         self.generation = 0
@@ -85,13 +84,10 @@ class Leader:
         )
         # Check-quorum waits for these voters even while they catch up.
         self._founding_nonces = {nonce for _, nonce in victory.admitted_nonces}
-        self._start_time = self._quorum_time = state.now
+        self._quorum_time = state.now
         self.read_sequence = 0
         self._resignation_deadline: float | None = None
         self._is_transfer_sent = False
-        # A transfer waits until the deadline for one of these to acknowledge the last entry.
-        self._preferred_successors: list[Progress] = []
-        self._preference_deadline: float | None = None
         self.append_entry(b"", victory.admitted_nonces, bool(victory.admitted_nonces))
 
     def append_entry(
@@ -119,7 +115,6 @@ class Leader:
             self._admit_member(progress, message)
         progress.contact_time = state.now
         progress.is_fit_to_lead = message.is_fit_to_lead
-        progress.steal_percent = message.steal_percent
         state.clock.record_wall_time(state.now, message.slot, message.wall_time_ms)
         progress.read_sequence = max(progress.read_sequence, message.read_sequence)
         if progress.match_index < message.match_index <= log.last_index:
@@ -272,31 +267,10 @@ class Leader:
         """Stop taking proposals, and hand over to a follower or else step down after a timeout."""
         if self._resignation_deadline is None:
             self._resignation_deadline = self._state.now + self._get_quorum_timeout_seconds()
-            self._preferred_successors = self._list_faster_successors()
 
     def has_better_successor(self) -> bool:
         """Whether a follower would serve better. With every disk nearly full, none would."""
-        if self._state.is_fit_to_lead:
-            return bool(self._list_faster_successors())
-        return bool(self._list_fit_successors())
-
-    def _list_faster_successors(self) -> list[Progress]:
-        """Return the followers to which this leader should hand over because of steal time."""
-        state, options = self._state, self._state.options
-        if (
-            state.steal_percent is None
-            or options.handover_steal_percent is None
-            or state.steal_percent < options.handover_steal_percent
-            or state.now - self._start_time < options.steal_handover_delay_seconds
-        ):
-            return []
-        return [
-            progress
-            for progress in self._list_fit_successors()
-            if progress.steal_percent is not None
-            and 2 * progress.steal_percent < state.steal_percent
-            and progress.match_index >= state.commit_index
-        ]
+        return not self._state.is_fit_to_lead and bool(self._list_fit_successors())
 
     def _list_fit_successors(self) -> list[Progress]:
         """Return the live followers that are up to date and could serve as leader."""
@@ -328,9 +302,6 @@ class Leader:
         state = self._state
         if state.commit_index < state.log.last_index:
             return
-        # The wait starts at the last commit, which can itself take longer than a heartbeat.
-        if self._preference_deadline is None:
-            self._preference_deadline = state.now + state.options.heartbeat_seconds
         successors = [
             progress
             for progress in self._list_fit_successors() or self._followers
@@ -338,9 +309,6 @@ class Leader:
             and not progress.is_probing
             and progress.match_index == state.log.last_index
         ]
-        preferred = [progress for progress in successors if progress in self._preferred_successors]
-        if preferred or (self._preferred_successors and state.now < self._preference_deadline):
-            successors = preferred
         if successors:
             self._is_transfer_sent = True
             successor = max(successors, key=lambda progress: progress.contact_time)

@@ -136,7 +136,6 @@ class AppendResponse(BaseMessage, tag=4, frozen=True):
     conflict: tuple[Count, Count] | None
     # False if this member is stopping, or its disk is stalled or nearly full.
     is_fit_to_lead: bool = True
-    steal_percent: Count | None = None
 
 
 class TimeoutNow(BaseMessage, tag=5, frozen=True):

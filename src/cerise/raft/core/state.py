@@ -43,7 +43,6 @@ class MemberState:
         self.durable_hard_state = hard_state
         self.commit_index = log.base.log_index
         self.is_fit_to_lead = True
-        self.steal_percent: int | None = None
         # The last entry that every member is known to hold.
         self.replicated_index = 0
         # (destination slot, message) pairs that may be sent at once.

@@ -25,11 +25,6 @@ class RaftOptions:
     commit_delay_seconds: float = 0.005
     # A member whose log write takes longer gives up leadership and does not campaign.
     disk_stall_seconds: float = 1.0
-    # A leader with this much steal time hands over to a follower with less than half of its own
-    # (journal/starved-leader.md). None disables that.
-    handover_steal_percent: int | None = 15
-    # A term lasts this long first, which bounds the handovers while steal time moves around.
-    steal_handover_delay_seconds: float = 10.0
     # A member of a group of three is fenced after this long a silence, or sooner if its process
     # ends or another member stops.
     fence_after_silence_seconds: float = 30.0
@@ -57,7 +52,6 @@ WIDE_AREA_OPTIONS = RaftOptions(
     max_election_timeout_seconds=5.0,
     commit_delay_seconds=0.0,
     disk_stall_seconds=5.0,
-    handover_steal_percent=None,
     confirms_own_clock=True,
     transfer_retry_seconds=1.0,
     catch_up_window_bytes=1 << 20,

@@ -76,7 +76,6 @@ class RaftDriver:
         router: Router,
         options: RaftOptions,
         has_free_disk: Callable[[], bool] = lambda: True,
-        get_steal_percent: Callable[[], int | None] = lambda: None,
         create_syncer: Callable[[], Syncer] = ring_syncer.create_syncer,
     ) -> None:
         self._loop = asyncio.get_running_loop()
@@ -85,7 +84,6 @@ class RaftDriver:
         self._get_tls_context = get_tls_context
         self._options = options
         self.has_free_disk = has_free_disk
-        self.get_steal_percent = get_steal_percent
         self._links: dict[int, Link] = {}
         self._connections: dict[int, Connection] = {}
         self._timer: asyncio.TimerHandle | None = None

@@ -286,7 +286,6 @@ class RaftMember:
         )
         core.is_eligible = not (self._is_stopping or self._is_disk_stalled)
         self.state.is_fit_to_lead = core.is_eligible and self._host.has_free_disk()
-        self.state.steal_percent = self._host.get_steal_percent()
         if core.leader is not None and (not core.is_eligible or core.leader.has_better_successor()):
             core.leader.resign()
 

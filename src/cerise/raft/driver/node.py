@@ -42,7 +42,6 @@ def create_driver(context: NodeContext, router: Router) -> RaftDriver:
         router=router,
         options=options,
         has_free_disk=lambda: context.has_free_disk,
-        get_steal_percent=lambda: context.steal_percent,
     )
 
     def update_addresses(_alliance: Alliance) -> None:
