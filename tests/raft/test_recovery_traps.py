@@ -163,7 +163,21 @@ def run_deposed_leader_overwrites_acknowledged_entry() -> None:
     assert not scenario.is_committed(b"overwriting")
 
 
+def run_deposed_leader_serves_read() -> None:
+    """A is cut off, and gets a read after B and C have committed and before it steps down."""
+    scenario = Scenario()
+    a = scenario.get_leader()
+    scenario.network.isolate([a.name])
+    scenario.run_until(lambda: scenario.group.get_leader() is not a)
+    assert a.raft.is_leader
+    a.application.read_state()
+    scenario.run_for(0.5)
+
+    finish_scenario(scenario)
+
+
 TRAPS = [
+    (run_deposed_leader_serves_read, planted_bugs.read_without_quorum),
     (run_deposed_leader_overwrites_acknowledged_entry, planted_bugs.ignore_term_of_append),
     (run_stale_leader_restores_wiped_member, planted_bugs.count_recovering_acknowledgements),
     (run_wiped_candidate_reuses_votes, planted_bugs.ignore_candidate_nonce),

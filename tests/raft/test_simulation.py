@@ -29,7 +29,6 @@ def test_same_seed_gives_same_run() -> None:
         planted_bugs.skip_previous_term_check,
         planted_bugs.vote_for_shorter_log,
         planted_bugs.skip_recovery,
-        planted_bugs.read_without_quorum,
         planted_bugs.use_leader_clock,
         planted_bugs.follow_majority_clock_step,
         planted_bugs.trust_clocks_after_restart,
