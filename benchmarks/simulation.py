@@ -22,16 +22,18 @@ MODULE_BY_SCENARIO = {
     "raft": "tests.raft.scenario",
     "fencing": "tests.raft.fencing_scenario",
     "reservations": "tests.reservations.simulation.scenario",
+    "flexible": "tests.reservations.simulation.scenario",
     "rounds": "tests.rounds.simulated_log",
     "operators": "tests.rounds.simulation.scenario",
 }
+OPTIONS_BY_SCENARIO = {"flexible": {"is_flexible": True}}
 
 
 def run_seed(scenario: str, seed: int) -> Counter[str]:
     structlog.configure(wrapper_class=structlog.make_filtering_bound_logger(logging.CRITICAL))
     module = importlib.import_module(MODULE_BY_SCENARIO[scenario])
     try:
-        return module.run_random_scenario(seed)
+        return module.run_random_scenario(seed, **OPTIONS_BY_SCENARIO.get(scenario, {}))
     except Exception:
         print(f"seed {seed} failed:\n{traceback.format_exc(limit=-3)}", file=sys.stderr)
         return Counter(failed_seeds=1)

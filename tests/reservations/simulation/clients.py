@@ -11,7 +11,7 @@ import msgspec
 import numpy as np
 
 from cerise.errors import CeriseError
-from cerise.protocol.codes import NO_DIRECTION, Flag, Kind, Reason, Status
+from cerise.protocol.codes import NO_DIRECTION, Defect, Flag, Kind, Reason, Status
 from cerise.protocol.control import ConfirmLimits, ListLines, SetLimit
 from cerise.protocol.records import ANSWER_DTYPE
 from cerise.protocol.replica_wire import FrameKind, Leadership
@@ -34,16 +34,22 @@ class SiteShift:
     # From the last answer to an outstanding request. Any other answer may be an old, delayed one.
     last_status: Status | None = None
     route: tuple = ()
+    # The accepted (power_kw, start_interval, destination).
+    grant: tuple = ()
+    # The shift that this one asks to replace, and the accepted replacement of this one.
+    base: "SiteShift | None" = None
+    replacement: "SiteShift | None" = None
     # The site runs the load from an acceptance until it decides to stop.
     is_running: bool = False
     has_stopped: bool = False
     is_cancelled: bool = False
 
     @property
-    def cells(self):
-        start = int(self.request["start_interval"][0])
+    def load_kw(self):
+        """The granted power by direction and interval."""
+        power_kw, start, _ = self.grant
         intervals = range(start, start + int(self.request["interval_count"][0]))
-        return [(direction, interval) for direction in self.route for interval in intervals]
+        return dict.fromkeys(itertools.product(self.route, intervals), power_kw)
 
 
 class History:
@@ -66,6 +72,7 @@ class History:
     def record_answer(self, answer, now):
         shift = self.shifts[int(answer["id_low"])]
         status = Status(answer["status"])
+        assert answer["defect"] != Defect.ID_CONFLICT, "a retry is invalid"
         if status not in _DECISIONS | _ENDINGS:
             return
         shift.statuses.add(status)
@@ -77,6 +84,13 @@ class History:
         assert shift.is_cancelled or status not in (Status.CANCELLING, Status.CANCELLED), (
             "cancelled without a request"
         )
+        if status == Status.REVOKED and shift.is_running:
+            has_passed = all(
+                interval < self._get_current_interval() for _, interval in shift.load_kw
+            )
+            assert has_passed or answer["flags"] & Flag.UNACKNOWLEDGED, (
+                "released while its site runs it"
+            )
         if status == Status.REFUSED:
             assert answer["reason"] == shift.first_answer["reason"], "two reasons for one refusal"
         if status == Status.ACCEPTED:
@@ -85,19 +99,41 @@ class History:
             )
             assert shift.route in ((), route), "two routes for one ID"
             shift.route = route
+            self._record_grant(shift, answer)
             if not shift.is_running and not shift.has_stopped:
                 shift.is_running = True
                 self._add_load(shift, 1)
+
+    def _record_grant(self, shift, answer):
+        grant = answer[["power_kw", "start_interval", "destination"]].item()
+        assert shift.grant in ((), grant), "two grants for one ID"
+        shift.grant, (request,) = grant, shift.request
+        power_kw, start, destination = grant
+        alternatives = request["alternative_destinations"][: request["alternative_count"]]
+        assert (
+            (request["min_power_kw"] or request["power_kw"]) <= power_kw <= request["power_kw"]
+            and 0 <= start - int(request["start_interval"]) <= request["max_delay_intervals"]
+            and destination in (request["destination"], *alternatives)
+        ), "a grant that was not requested"
+        if shift.base is not None:
+            assert shift.base.replacement is None or shift.base.replacement is shift, (
+                "two replacements of one shift"
+            )
+            shift.base.replacement = shift
+            self.stop_load(shift.base)
 
     def excuse_lost_answers(self, region):
         """Forget the refusals and cancellations that a forced recovery of `region` may lose."""
         for shift in self.shifts.values():
             if shift.source == region and not shift.is_running:
                 shift.statuses, shift.first_answer, shift.route = set(), None, ()
+                shift.grant = ()
 
     def check_final_answers(self):
         """Check that nothing a site was told has been undone, given a last lookup of each shift."""
         for shift in self.shifts.values():
+            if shift.replacement is not None:
+                assert shift.last_status != Status.ACCEPTED, "a replaced shift is booked"
             if shift.is_running:
                 assert shift.last_status in (Status.ACCEPTED, Status.REVOKED), (
                     "an accepted shift is lost"
@@ -113,9 +149,9 @@ class History:
         shift.is_running, shift.has_stopped = False, True
 
     def _add_load(self, shift, sign):
-        for cell in shift.cells:
-            self.load_kw[cell] += sign * int(shift.request["power_kw"][0])
-        self._check_cells(shift.cells)
+        for cell, power_kw in shift.load_kw.items():
+            self.load_kw[cell] += sign * power_kw
+        self._check_cells(shift.load_kw)
 
     def _check_cells(self, cells):
         for cell in cells:
@@ -168,7 +204,7 @@ class Gateway:
                     self._send_request(request)
             return
         for answer in np.frombuffer(payload, ANSWER_DTYPE):
-            self._grid.history.record_answer(answer, self._grid.simulation.now)
+            self._deliver_answer(answer)
             if answer["flags"] & Flag.UNACKNOWLEDGED:
                 shift = self._grid.history.shifts[int(answer["id_low"])]
                 delay_seconds = self._grid.generator.choice([0.0, 0.02, 0.4])
@@ -182,6 +218,19 @@ class Gateway:
                 and request[["id_low", "kind"]].item(0) == answer[["id_low", "kind"]].item()
             ):
                 self._finish_request(answer)
+
+    def _deliver_answer(self, answer):
+        """A site may hear of a replacement late, and runs the old shift until then."""
+        history, simulation = self._grid.history, self._grid.simulation
+        is_replacement = history.shifts[int(answer["id_low"])].base is not None
+        if (
+            is_replacement
+            and answer[["kind", "status"]].item() == (Kind.RESERVE, Status.ACCEPTED)
+            and self._grid.generator.random() < 0.5
+        ):
+            simulation.call_later(0.04, history.record_answer, answer, simulation.now)
+        else:
+            history.record_answer(answer, simulation.now)
 
     def _finish_request(self, answer):
         status = Status(answer["status"])

@@ -16,7 +16,7 @@ from cerise.reservations.store.sealed_file import SealedFile, UnreadableFileErro
 from tests.reservations.exports import check_totals
 from tests.reservations.simulation.clients import ControlRoom, Gateway, History, SiteShift
 from tests.reservations.simulation.nodes import SimulatedReplica
-from tests.reservations.simulation.settlement import SettlementChecker
+from tests.reservations.simulation.settlement import SettlementChecker, check_replacements
 from tests.reservations.support import create_alliance, create_request
 from tests.simulation.node import START_WALL_TIME_MS
 from tests.simulation.simulation import Simulation
@@ -65,11 +65,23 @@ class SimulatedGrid:
         ]
 
     def create_shift(
-        self, source, destination, power_kw, start_interval=START_INTERVAL + 2, interval_count=1
+        self,
+        source,
+        destination,
+        power_kw,
+        start_interval=START_INTERVAL + 2,
+        interval_count=1,
+        **options,
     ):
         id_low = self.generator.getrandbits(64)
         request = create_request(
-            self.get_time_ms(), destination, power_kw, start_interval, interval_count, id_low=id_low
+            self.get_time_ms(),
+            destination,
+            power_kw,
+            start_interval,
+            interval_count,
+            id_low=id_low,
+            **options,
         )
         self.history.shifts[id_low] = shift = SiteShift(source, request, self.simulation.now)
         return shift
@@ -90,6 +102,7 @@ class SimulatedGrid:
         digest = (
             machine.register_array.tobytes(),
             machine.streams.outboxes.streams.tobytes(),
+            machine.routing.remote_free_kw[:, (START_INTERVAL + 1) % 1024].tobytes(),
             machine.lines.ledger.cells[:, START_INTERVAL % 1024 :][
                 :, :_CHECKED_INTERVAL_COUNT
             ].tobytes(),
@@ -168,11 +181,10 @@ class SimulatedGrid:
                 is_on_route = any(region in (item.source, item.destination) for item in directions)
                 if shift.last_status == Status.ACCEPTED and is_on_route:
                     expected_ids.add(id_low)
-                    expected_kw.update(
-                        dict.fromkeys(shift.cells, int(shift.request["power_kw"][0]))
-                    )
+                    expected_kw.update(shift.load_kw)
             for node in group.nodes:
                 _check_replica(node.application.machine, expected_ids, expected_kw)
+        check_replacements(self.history.shifts.values(), self.list_newest_machines())
         self._settlement.check_exports(self.list_newest_machines())
 
 

@@ -1,8 +1,11 @@
 """One seeded run: requests, cancellations and curtailment under random faults, then the checks."""
 
 from collections import Counter
+from itertools import compress
+from operator import attrgetter, ne
 from unittest.mock import patch
 
+from cerise.config.sharing import SharingSettings
 from cerise.protocol.codes import Kind
 from cerise.reservations.state import streams
 from cerise.reservations.store import shift_store
@@ -12,18 +15,44 @@ from tests.reservations.support import CHAIN, TRIANGLE, shrink_store
 from tests.simulation.faults import RandomFaults
 
 _LIMIT_KW = 1000
+_SHARING = SharingSettings(site_percent=90, beyond_hours=0.1)
 _FAULT_SECONDS = 1.5
 # Long enough for requests both before and after the control room confirms the lines.
 _RECOVERY_SECONDS = 3.0
 
 
-def _generate_requests(grid, end_seconds):
+def _request_flexible_shift(grid):
+    """Request a shift with random options. Half of them replace one, mostly one that is running."""
+    generator, shifts = grid.generator, list(grid.history.shifts.values())
+    bases = [shift for shift in shifts if shift.is_running][-4:] + shifts[-1:]
+    base = generator.choice(bases) if bases and generator.random() < 0.5 else None
+    source = base.source if base else generator.randrange(len(grid.groups))
+    others = [region for region in range(len(grid.groups)) if region != source]
+    destination, *alternatives = generator.sample(others, generator.choice([1, 1, 2]))
+    shift = grid.create_shift(
+        source,
+        destination,
+        generator.choice([200, 600, 1000]),
+        grid.get_current_interval() + generator.randrange(2),
+        generator.randint(1, 3),
+        alternatives=alternatives,
+        min_power_kw=generator.choice([0, 1, 150]),
+        max_delay_intervals=generator.choice([0, 0, 1, 3]),
+        replaces=base and base.request,
+    )
+    shift.base = base
+    grid.submit(shift)
+
+
+def _generate_requests(grid, end_seconds, is_flexible):
     generator, simulation = grid.generator, grid.simulation
     if simulation.now > end_seconds:
         return
     shifts = list(grid.history.shifts.values())
     draw = generator.random()
-    if draw < 0.55 or not shifts:
+    if is_flexible and draw < 0.45:
+        _request_flexible_shift(grid)
+    elif draw < 0.55 or not shifts:
         source, destination = generator.sample(range(len(grid.groups)), 2)
         start_interval = grid.get_current_interval() + generator.randrange(2)
         shift = grid.create_shift(
@@ -45,7 +74,9 @@ def _generate_requests(grid, end_seconds):
     elif not grid.control_room.calls:
         direction = generator.randrange(grid.alliance.topology.direction_count)
         grid.control_room.set_limit(direction, generator.choice([0, 300, _LIMIT_KW]))
-    simulation.call_later(generator.expovariate(100), _generate_requests, grid, end_seconds)
+    simulation.call_later(
+        generator.expovariate(100), _generate_requests, grid, end_seconds, is_flexible
+    )
 
 
 def _run_with_forced_recovery(grid):
@@ -103,7 +134,7 @@ def _run_with_faults(grid):
     return faults.counts
 
 
-def run_random_scenario(seed):
+def run_random_scenario(seed, is_flexible=False):
     """Raise AssertionError on a violation, and otherwise return counts of what happened."""
     has_forced_recovery = seed % 10 == 9
     # Sizes so small that a short run fills tables, grows outboxes, merges files and reads pages.
@@ -120,11 +151,12 @@ def run_random_scenario(seed):
             lines=TRIANGLE if seed % 3 else CHAIN,
             replica_count=5 if seed % 7 == 0 else 3,
             snapshot_interval_seconds=0.4,
+            sharing=_SHARING if is_flexible and seed % 4 == 3 else None,
         )
         first_disks = [group.nodes[0].copy_disk() for group in grid.groups]
         duration_seconds = _RECOVERY_SECONDS if has_forced_recovery else _FAULT_SECONDS
         end_seconds = grid.simulation.now + duration_seconds
-        _generate_requests(grid, end_seconds)
+        _generate_requests(grid, end_seconds, is_flexible)
         counts = _run_with_forced_recovery(grid) if has_forced_recovery else _run_with_faults(grid)
         grid.simulation.run_for(end_seconds + 0.06 - grid.simulation.now)
         grid.check_final_state()
@@ -133,6 +165,11 @@ def run_random_scenario(seed):
     counts.update(
         f"{shift.last_status.name.lower()}_shifts" for shift in grid.history.shifts.values()
     )
+    for shift in filter(attrgetter("grant"), grid.history.shifts.values()):
+        requested = shift.request[["power_kw", "start_interval", "destination"]].item()
+        differences = map(ne, shift.grant, requested)
+        counts.update(compress(("partial", "delayed", "redirected"), differences))
+        counts["replacing"] += shift.base is not None
     for group in grid.groups:
         counts += group.checker.counts
     return counts + Counter(

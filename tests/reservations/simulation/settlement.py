@@ -34,3 +34,15 @@ class SettlementChecker:
         for export in exports:
             for id_low, row in export.items():
                 assert row == exports[row.source].get(id_low), "the exports of two regions differ"
+
+
+def check_replacements(shifts, machines):
+    """Check that each replaced shift is settled no longer than until its replacement."""
+    replaced = [shift for shift in shifts if shift.replacement is not None]
+    exports = list(map(read_export, machines)) if replaced else []
+    for shift in replaced:
+        old, new = (
+            exports[shift.source][each.request["id_low"].item()]
+            for each in (shift, shift.replacement)
+        )
+        assert 0 < old.ended_ms <= new.decided_ms, "settled beyond its replacement"
