@@ -33,6 +33,7 @@ _CLUSTER_TEST_PREFIXES = (
     "tests/reservations/test_server_",
     "tests/rounds/test_commands",
     "tests/rounds/test_process_",
+    "tests/site/test_api",
     "tests/site/test_rounds",
     "tests/site/test_shifts",
 )

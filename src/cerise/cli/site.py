@@ -1,6 +1,7 @@
 """`cerise site`."""
 
 import asyncio
+import contextlib
 import shlex
 import signal
 from pathlib import Path
@@ -19,6 +20,7 @@ from cerise.identity.principal import MAX_TOKEN_LENGTH
 from cerise.runtime.lock import lock_node_directory
 from cerise.runtime.logs import configure_logging
 from cerise.runtime.process import raise_file_limit
+from cerise.site.api import serve_api
 from cerise.site.controller import Decision, get_home_region
 from cerise.site.daemon import SiteDaemon
 from cerise.site.directory import DaemonSettings, SiteDirectory
@@ -85,6 +87,9 @@ def command() -> None:
 )
 @click.option("--capacity-kwh", type=float, default=0.0, help="A battery bank's capacity.")
 @click.option("--interval-minutes", type=_INTERVAL_MINUTES, default=5, show_default=True)
+@click.option(
+    "--api-port", type=click.IntRange(0, 65_535), default=0, help="Default: any free port."
+)
 @format_option
 def create_site(
     directory: Path,
@@ -141,9 +146,9 @@ def run_site(directory: Path, once: bool) -> None:
 
     async def run_daemon() -> None:
         daemon = SiteDaemon(site_directory)
-        await run_until_first(
-            _create_stop_event().wait(), daemon.run(report_decision, is_single=once)
-        )
+        stop_event = _create_stop_event()
+        async with contextlib.nullcontext() if once else serve_api(daemon):
+            await run_until_first(stop_event.wait(), daemon.run(report_decision, is_single=once))
 
     with lock_node_directory(site_directory):
         uvloop.run(run_daemon())

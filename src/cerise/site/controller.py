@@ -13,6 +13,7 @@ import numpy as np
 import structlog
 
 from cerise.client import AsyncClient, Shift
+from cerise.concurrency import ChangeSignal
 from cerise.config.alliance import Alliance, Role
 from cerise.errors import AuthorizationError, InputError
 from cerise.identity.principal import TokenRole, read_unverified_principal
@@ -26,7 +27,7 @@ from cerise.site.follower import ModelFollower
 from cerise.site.forecasts import ForecastSource
 from cerise.site.freshness import Clocks, FallbackReason, Selection
 from cerise.site.settings import Job, SiteSettings
-from cerise.site.state import STATE_FILE_NAME, load_state, save_state
+from cerise.site.state import STATE_FILE_NAME, Commitment, Progress, load_state, save_state
 from cerise.site.view import AllianceView
 from cerise.site.workload import HORIZON_SECONDS, Schedule, Workload, sum_by_name
 
@@ -67,6 +68,13 @@ class Decision(msgspec.Struct, frozen=True):
     model_age_rounds: int | None
     fallback_reason: FallbackReason | None
     # The energy that each job will lack at its deadline, or lacked if that has just passed.
+    missed_kwh: dict[str, float]
+
+
+class SitePlan(msgspec.Struct, frozen=True):
+    """The undecided intervals as last planned, with the shifts that the site holds for them."""
+
+    intervals: list[Setpoint]
     missed_kwh: dict[str, float]
 
 
@@ -134,6 +142,9 @@ class Site:
             on_manifest=view.adopt_manifest,
             timeout_seconds=SHIFT_TIMEOUT_SECONDS,
         )
+        # Notified when the plan or the setpoints may have changed.
+        self.changes = ChangeSignal()
+        self._latest_schedule: tuple[int, Schedule] | None = None
         self._planning_lock = asyncio.Lock()
         self._setpoint_lock = asyncio.Lock()
         self._applied_setpoints: list[Setpoint] | None = None
@@ -186,6 +197,47 @@ class Site:
             self._state.stored_kwh = stored_kwh
         self._state.measurement_id = measurement_id
 
+    def check_jobs(self, jobs: Sequence[Job], start: int) -> None:
+        """Raise the InputError that `replace_jobs` would."""
+        self._workload.select_open_jobs(jobs, start)
+
+    def list_jobs(self) -> list[Progress]:
+        return [progress for progress in self._state.jobs if progress.is_active]
+
+    def record_progress(self, name: str, delivered_kwh: float) -> None:
+        """Durably correct the energy that the job `name` has received until now."""
+        self._workload.record_progress(name, delivered_kwh, self.follower.guard.get_time_seconds())
+        self._save_state()
+
+    def record_stored_energy(self, stored_kwh: float) -> None:
+        """Durably correct the energy that a battery bank holds now."""
+        self._workload.record_stored_energy(stored_kwh, self.follower.guard.get_time_seconds())
+        self._save_state()
+
+    async def update_plan(self, start: int) -> None:
+        """Plan from Unix time `start` and request shifts, without deciding an interval."""
+        async with self._planning_lock:
+            self._check_start(start)
+            await self._negotiate_plan(start, [])
+
+    def get_plan(self) -> SitePlan | None:
+        """Return the latest plan, if there is one."""
+        if self._latest_schedule is None:
+            return None
+        start, schedule = self._latest_schedule
+        plan, intervals = schedule.plan, []
+        for power_kw, job_kw in zip(
+            plan.power_kw.tolist(), plan.job_power_kw.T.tolist(), strict=True
+        ):
+            end = start + self.settings.interval_seconds
+            if start >= self.decided_until:
+                job_power_kw = sum_by_name(zip(schedule.jobs, job_kw, strict=True))
+                intervals.append(
+                    self._create_setpoint(Commitment(start, end, power_kw, job_power_kw))
+                )
+            start = end
+        return SitePlan(intervals, sum_by_name(schedule.list_shortfalls()))
+
     async def decide_interval(self, start: int) -> Decision:
         """Plan 24 hours from Unix time `start`, request shifts, and fix the first interval.
 
@@ -221,20 +273,18 @@ class Site:
 
     def get_setpoints(self) -> list[Setpoint]:
         """Return the last two decided intervals, as the shifts that the site holds now allow."""
-        setpoints = []
-        for commitment in self._state.commitments:
-            assignments = self._bookings.assign_remote_power(commitment)
-            remote_loads = [RemoteLoad(key, *value) for key, value in assignments.items()]
-            setpoints.append(
-                Setpoint(
-                    datetime.fromtimestamp(commitment.start, UTC),
-                    datetime.fromtimestamp(commitment.end, UTC),
-                    commitment.power_kw - sum(load.power_kw for load in remote_loads),
-                    remote_loads,
-                    commitment.job_power_kw,
-                )
-            )
-        return setpoints
+        return list(map(self._create_setpoint, self._state.commitments))
+
+    def _create_setpoint(self, commitment: Commitment) -> Setpoint:
+        assignments = self._bookings.assign_remote_power(commitment)
+        remote_loads = [RemoteLoad(key, *value) for key, value in assignments.items()]
+        return Setpoint(
+            datetime.fromtimestamp(commitment.start, UTC),
+            datetime.fromtimestamp(commitment.end, UTC),
+            commitment.power_kw - sum(load.power_kw for load in remote_loads),
+            remote_loads,
+            commitment.job_power_kw,
+        )
 
     async def release_shifts(self) -> None:
         """Bring all load home and cancel every shift, as before the site is shut down for good."""
@@ -259,6 +309,7 @@ class Site:
             outlook = self._create_outlook(selection, start, 0 if remaining_count else window_count)
             accepted = self._bookings.list_accepted(start)
             schedule = self._workload.create_schedule(start, outlook, tariff, accepted, refused)
+            self._latest_schedule = start, schedule
             shifts = [shift for shift in schedule.plan.shifts if shift.start_index < window_count]
             if not shifts:
                 return selection, schedule
@@ -316,6 +367,7 @@ class Site:
 
     async def _publish_setpoints(self) -> None:
         """Return once `apply_setpoints` has succeeded with the present setpoints or later ones."""
+        self.changes.notify_waiters()
         async with self._setpoint_lock:
             while (setpoints := self.get_setpoints()) != self._applied_setpoints:
                 self._applied_setpoints = None

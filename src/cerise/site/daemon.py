@@ -4,21 +4,24 @@ import asyncio
 import functools
 import math
 import sys
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 
 import msgspec
 import structlog
 
-from cerise.config.alliance import load_alliance
+from cerise.concurrency import run_until_first
+from cerise.config.alliance import Role, load_alliance
 from cerise.config.units import format_time
 from cerise.errors import CeriseError, InputError
 from cerise.files import write_file_atomically
 from cerise.identity.manifests import install_manifest
 from cerise.learning.history.series import Series, SeriesKind
-from cerise.site.controller import DECISION_LEAD_SECONDS, Decision, Setpoint, Site
+from cerise.site.controller import DECISION_LEAD_SECONDS, Decision, Setpoint, Site, SitePlan
 from cerise.site.directory import Inputs, SiteDirectory
 from cerise.site.forecasts import ForecastSource
+from cerise.site.forwarding import ReadingForwarder
 from cerise.site.freshness import Clocks
+from cerise.site.settings import Job
 from cerise.site.state import STATE_FILE_NAME
 from cerise.site.view import AllianceView
 from cerise.site.workload import HORIZON_SECONDS
@@ -36,19 +39,22 @@ class SiteDaemon:
     """Runs the site in `directory`. A bad job or history file is logged and does not stop it."""
 
     def __init__(self, directory: SiteDirectory, clocks: Clocks | None = None) -> None:
-        self._directory = directory
-        self._settings = directory.load_site_settings()
-        directory.load_inputs()
+        self.directory = directory
+        self.settings = directory.load_site_settings()
+        self._file_jobs = directory.load_inputs().jobs
+        self._posted_jobs = directory.load_posted_jobs()
+        # The plan is current while these counts of input changes are equal.
+        self._change_count, self._planned_change_count = 1, 0
         directory.read_history(SeriesKind.PRICE, 0)
         directory.data_directory.mkdir(mode=0o700, exist_ok=True)
-        view = AllianceView(
+        self.view = view = AllianceView(
             load_alliance(directory.path),
             lambda manifest: install_manifest(directory.path, manifest, "the served manifest"),
         )
-        prices, meter = (
+        self._sources = prices, meter = tuple(
             ForecastSource(
                 functools.partial(self._read_history, kind),
-                self._settings.interval_seconds,
+                self.settings.interval_seconds,
                 is_meter=kind is SeriesKind.LOAD,
             )
             for kind in (SeriesKind.PRICE, SeriesKind.LOAD)
@@ -56,7 +62,7 @@ class SiteDaemon:
         self.site = Site(
             view,
             directory.load_token(),
-            self._settings,
+            self.settings,
             prices=prices,
             meter=meter,
             apply_setpoints=self._apply_setpoints,
@@ -64,6 +70,7 @@ class SiteDaemon:
             data_directory=directory.data_directory,
             clocks=clocks,
         )
+        self.forwarder = ReadingForwarder(view, directory.load_token(), directory.history)
         if self.site.measurement_id is None:
             # Release 0.1.0 recorded no ID. It had read a file that is older than its state.
             state_time_ns = (directory.data_directory / STATE_FILE_NAME).stat().st_mtime_ns
@@ -74,14 +81,57 @@ class SiteDaemon:
         self, on_decision: Callable[[Decision], None], *, is_single: bool = False
     ) -> None:
         """Decide until cancelled. With `is_single`, decide the next interval now and return."""
-        site, interval_seconds = self.site, self._settings.interval_seconds
+        tasks = [self._decide_intervals(on_decision, is_single)]
+        if self.settings.forward_readings and self.view.alliance.list_nodes(Role.AGGREGATOR):
+            tasks.append(self.forwarder.run())
+        await run_until_first(*tasks)
+
+    def request_plan(self) -> None:
+        """Plan again soon, because an input has changed."""
+        self._change_count += 1
+
+    async def wait_for_plan(self) -> SitePlan | None:
+        """Return a plan that reflects every change so far."""
+        change_count = self._change_count
+        await self.site.changes.wait_until(lambda: self._planned_change_count >= change_count)
+        return self.site.get_plan()
+
+    def replace_posted_jobs(self, names: Collection[str], jobs: list[Job]) -> bool:
+        """Durably replace the posted jobs of `names` by `jobs`. Return whether there were any."""
+        start = self._get_next_start()
+        for job in jobs:
+            if job.deadline.timestamp() <= start:
+                raise InputError(
+                    f"job {job.name!r}: deadline={job.deadline} is not after the start of the "
+                    f"next undecided interval, {format_time(start)}"
+                )
+        others = [job for job in self._posted_jobs if job.name not in names]
+        has_replaced = len(others) < len(self._posted_jobs)
+        posted = [
+            job for job in others if job.deadline.timestamp() > start - HORIZON_SECONDS
+        ] + jobs
+        self.site.check_jobs(self._file_jobs + posted, start)
+        self.directory.save_posted_jobs(posted)
+        self._posted_jobs = posted
+        self.request_plan()
+        return has_replaced
+
+    def _get_next_start(self) -> int:
+        now, interval_seconds = (
+            self.site.follower.guard.get_time_seconds(),
+            self.settings.interval_seconds,
+        )
+        return math.ceil(max(now, self.site.decided_until) / interval_seconds) * interval_seconds
+
+    async def _decide_intervals(
+        self, on_decision: Callable[[Decision], None], is_single: bool
+    ) -> None:
+        site = self.site
         async with site:
             await site.follower.wait_for_first_poll(_WARM_UP_SECONDS)
             while True:
                 now = site.follower.guard.get_time_seconds()
-                start = (
-                    math.ceil(max(now, site.decided_until) / interval_seconds) * interval_seconds
-                )
+                start, change_count = self._get_next_start(), self._change_count
                 if start - now > HORIZON_SECONDS:
                     raise InputError(
                         f"the site has decided until {format_time(start)}, but the time is "
@@ -92,46 +142,60 @@ class SiteDaemon:
                     on_decision(await site.decide_interval(start))
                     if is_single:
                         return
+                elif change_count > self._planned_change_count:
+                    self._update_inputs(start)
+                    await site.update_plan(start)
                 else:
                     await asyncio.sleep(_POLL_SECONDS)
+                    continue
+                self._planned_change_count = change_count
+                site.changes.notify_waiters()
 
     def _get_inputs_time_ns(self) -> int:
         try:
-            return self._directory.inputs_path.stat().st_mtime_ns
+            return self.directory.inputs_path.stat().st_mtime_ns
         except FileNotFoundError:
             return 0
 
     def _load_inputs(self) -> tuple[Inputs, str]:
         """Return `jobs.toml`, and a measurement ID that changes whenever the file is written."""
         time_ns = self._get_inputs_time_ns()
-        inputs = self._directory.load_inputs()
+        inputs = self.directory.load_inputs()
         return inputs, f"{time_ns} {inputs.stored_kwh}"
 
     def _update_inputs(self, start: int) -> None:
+        for source in self._sources:
+            source.discard_forecasts()
         try:
             inputs, measurement_id = self._load_inputs()
             if measurement_id != self.site.measurement_id:
                 self.site.set_stored_energy(inputs.stored_kwh, measurement_id)
-            for name, reason in self.site.replace_jobs(inputs.jobs, start).items():
+            self.site.check_jobs(inputs.jobs + self._posted_jobs, start)
+            self._file_jobs = inputs.jobs
+        except InputError as error:
+            _logger.error("jobs_not_updated", reason=str(error))
+        try:
+            jobs = self._file_jobs + self._posted_jobs
+            for name, reason in self.site.replace_jobs(jobs, start).items():
                 _logger.error("job_not_admitted", job=name, reason=reason)
         except InputError as error:
             _logger.error("jobs_not_updated", reason=str(error))
 
     def _read_history(self, kind: SeriesKind, start: int) -> Mapping[str, Series]:
         try:
-            return self._directory.read_history(kind, start)
+            return self.directory.read_history(kind, start)
         except CeriseError as error:
             _logger.error("history_not_read", reason=str(error))
             return {}
 
     async def _apply_setpoints(self, setpoints: list[Setpoint]) -> None:
-        path = self._directory.setpoints_path
+        path = self.directory.setpoints_path
         document = {"format_version": SETPOINTS_FORMAT_VERSION, "setpoints": setpoints}
         write_file_atomically(path, msgspec.json.encode(document))
-        if not self._settings.apply_command:
+        if not self.settings.apply_command:
             return
         process = await asyncio.create_subprocess_exec(
-            *self._settings.apply_command, path, stdout=sys.stderr
+            *self.settings.apply_command, path, stdout=sys.stderr
         )
         try:
             async with asyncio.timeout(APPLY_TIMEOUT_SECONDS):

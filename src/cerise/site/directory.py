@@ -1,10 +1,11 @@
 """The directory of one site daemon: its settings, token, jobs and history."""
 
+import secrets
 import tomllib
 from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
-from typing import TypeVar
+from typing import Annotated, TypeVar
 
 import msgspec
 
@@ -17,6 +18,7 @@ from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
 from cerise.site.forecasts import HISTORY_SECONDS
 from cerise.site.settings import Job, SiteSettings
 from cerise.site.workload import HORIZON_SECONDS
+from cerise.versioning import decode_versioned_json
 
 FORMAT_VERSION = 1
 MAX_FILE_BYTES = 4 << 20
@@ -32,11 +34,19 @@ class Inputs(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     stored_kwh: float | None = None
 
 
+class _PostedJobs(msgspec.Struct, frozen=True):
+    format_version: int
+    jobs: list[Job]
+
+
 class DaemonSettings(SiteSettings, frozen=True, kw_only=True):
     """The contents of `site.toml`."""
 
     # Run after each change of `setpoints.json`, with its path as the last argument.
     apply_command: tuple[str, ...] = ()
+    # 0 takes any free port.
+    api_port: Annotated[int, msgspec.Meta(ge=0, le=65_535)] = 0
+    forward_readings: bool = True
 
     def __post_init__(self) -> None:
         super().__post_init__()
@@ -68,6 +78,32 @@ class SiteDirectory(NodeDirectory):
     def setpoints_path(self) -> Path:
         return self.path / "setpoints.json"
 
+    @property
+    def api_url_path(self) -> Path:
+        return self.path / "api.url"
+
+    @property
+    def history(self) -> HistoryStore:
+        return HistoryStore(self.data_directory / DIRECTORY_NAME)
+
+    def load_api_token(self) -> str:
+        """Read `api.token`, which is generated if it is missing or empty."""
+        path = self.path / "api.token"
+        if not path.exists() or not _read_text(path).strip():
+            write_file_atomically(path, f"{secrets.token_urlsafe()}\n".encode())
+        return _read_text(path).strip()
+
+    def load_posted_jobs(self) -> list[Job]:
+        """Read the jobs that the API received."""
+        path = self.data_directory / "jobs.json"
+        if not path.exists():
+            return []
+        return decode_versioned_json(path.read_bytes(), path, _PostedJobs, FORMAT_VERSION).jobs
+
+    def save_posted_jobs(self, jobs: list[Job]) -> None:
+        content = msgspec.json.encode(_PostedJobs(FORMAT_VERSION, jobs))
+        write_file_atomically(self.data_directory / "jobs.json", content)
+
     def create_files(self, cluster_directory: Path, token: str, settings: DaemonSettings) -> None:
         """Create the directory with the manifest of `cluster_directory`."""
         if self.path.exists() and any(self.path.iterdir()):
@@ -76,7 +112,10 @@ class SiteDirectory(NodeDirectory):
         self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
         fields = {"format_version": FORMAT_VERSION, **msgspec.structs.asdict(settings)}
         command = msgspec.json.encode(fields.pop("apply_command")).decode()
-        lines = [f"{name} = {value!r}\n" for name, value in fields.items()]
+        lines = [
+            f"{name} = {str(value).lower() if isinstance(value, bool) else repr(value)}\n"
+            for name, value in fields.items()
+        ]
         if settings.apply_command:
             lines.append(f"apply_command = {command}\n")
         write_file_atomically(self.path / MANIFEST_FILE_NAME, manifest)
@@ -97,7 +136,7 @@ class SiteDirectory(NodeDirectory):
 
     def read_history(self, kind: SeriesKind, start: int) -> Mapping[str, Series]:
         """Return the stored loads by name, or the prices by region, around Unix time `start`."""
-        store = HistoryStore(self.data_directory / DIRECTORY_NAME)
+        store = self.history
         summaries = store.list_series(kind)
         keys = [summary.name for summary in summaries]
         if kind is SeriesKind.PRICE:

@@ -9,16 +9,16 @@ from urllib.parse import urlencode
 
 import structlog
 
-from cerise.config.alliance import MAX_MANIFEST_BYTES, Node, Role
+from cerise.config.alliance import MAX_MANIFEST_BYTES
 from cerise.errors import CeriseError, StorageError, UnavailableError
 from cerise.files import write_file_atomically
 from cerise.identity.principal import read_unverified_principal
-from cerise.identity.tls import get_server_name
 from cerise.rounds import certificates
 from cerise.rounds.distribution import protocol
 from cerise.rounds.schedule import create_schedule
 from cerise.rounds.signing import Certificate, VerificationError
 from cerise.site.freshness import Clocks, FreshnessGuard, Model
+from cerise.site.operator_link import connect_to_operator
 from cerise.site.view import AllianceView
 from cerise.transport.http.client import ClientResponse, HttpsConnection
 from cerise.versioning import decode_versioned_json
@@ -133,21 +133,10 @@ class ModelFollower:
 
     async def _get_connection(self) -> HttpsConnection:
         if self._connection is None or self._connection.is_closed:
-            node = self._get_operator_node()
-            self._connection = await HttpsConnection.open(
-                node.host,
-                node.http_port,
-                self._view.tls_context,
-                get_server_name(node),
-                IDLE_TIMEOUT_SECONDS,
+            self._connection = await connect_to_operator(
+                self._view, self._operator_index, IDLE_TIMEOUT_SECONDS
             )
         return self._connection
-
-    def _get_operator_node(self) -> Node:
-        for node in self._view.alliance.list_nodes(Role.OPERATOR):
-            if node.index == self._operator_index:
-                return node
-        raise UnavailableError(f"operator {self._operator_index} has no node in the manifest")
 
     async def _install_model(self, certificate: Certificate) -> None:
         statement = certificates.verify_model_certificate(certificate, self._view.roster)

@@ -43,6 +43,10 @@ class ForecastSource:
         self._forecasts: dict[str, Values] = {}
         self._forecast_key: tuple[int, int | None] | None = None
 
+    def discard_forecasts(self) -> None:
+        """Read the history again, also for a start that has a forecast."""
+        self._forecast_key = None
+
     def compute_forecasts(self, model: Model | None, start: int) -> Mapping[str, Values]:
         """Return 24 hours from `start` for each recent series. None selects the local policy.
 

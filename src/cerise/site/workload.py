@@ -73,9 +73,7 @@ class Workload:
         A job is admitted only if every admitted job can still finish at home. Any other job runs
         as far as they allow.
         """
-        if jobs and self._settings.kind == "battery_bank":
-            raise InputError("a battery_bank has no jobs; remove them")
-        jobs = self._select_open_jobs(jobs, start)
+        jobs = self.select_open_jobs(jobs, start)
         records = {_get_key(progress.job): progress for progress in self._state.jobs}
         listed_jobs = set(jobs)
         for progress in records.values():
@@ -151,8 +149,38 @@ class Workload:
             self._state.stored_kwh = self.stored_kwh + change_kwh
         return Commitment(start, start + settings.interval_seconds, power_kw, sum_by_name(powers))
 
-    def _select_open_jobs(self, jobs: Sequence[Job], start: int) -> list[Job]:
+    def record_progress(self, name: str, delivered_kwh: float, now: float) -> None:
+        """Correct the energy that the next job of `name` has received until Unix time `now`."""
+        records = [each for each in self._state.jobs if each.is_active and each.job.name == name]
+        if not records:
+            raise InputError(f"no open job is named {name!r}")
+        pending_kwh = sum(
+            hours * each.job_power_kw.get(name, 0) for each, hours in self._list_pending(now)
+        )
+        progress = min(records, key=lambda each: each.job.deadline)
+        progress.delivered_kwh = delivered_kwh + pending_kwh * self._settings.job_efficiency
+        # A job that is behind may no longer fit beside the others.
+        progress.is_admitted = False
+
+    def record_stored_energy(self, stored_kwh: float, now: float) -> None:
+        """Correct the energy that a battery bank holds at Unix time `now`."""
+        site = self._settings.create_planner_site([], stored_kwh)
+        if not isinstance(site, sites.BatteryBank):
+            raise InputError(f"a {self._settings.kind} stores no energy")
+        self._state.stored_kwh = stored_kwh + sum(
+            site.compute_stored_change(each.power_kw, hours)
+            for each, hours in self._list_pending(now)
+        )
+
+    def _list_pending(self, now: float) -> list[tuple[Commitment, float]]:
+        """Return the decided intervals with the hours of each that are still to run."""
+        commitments = (each for each in self._state.commitments if each.end > now)
+        return [(each, (each.end - max(each.start, now)) / 3600) for each in commitments]
+
+    def select_open_jobs(self, jobs: Sequence[Job], start: int) -> list[Job]:
         """Drop the jobs that were due by the last decision, and the least urgent of too many."""
+        if jobs and self._settings.kind == "battery_bank":
+            raise InputError("a battery_bank has no jobs; remove them")
         commitments = self._state.commitments
         since = commitments[-1].start if commitments else start - self._settings.interval_seconds
         jobs = [job for job in jobs if job.deadline.timestamp() > since]

@@ -1,16 +1,15 @@
 """Assembles the endpoints."""
 
-import msgspec
-
 from cerise.gateway.http.lines import LineEndpoints
-from cerise.gateway.http.openapi import create_openapi_document
 from cerise.gateway.http.revocations import RevocationEndpoints
 from cerise.gateway.http.rounds import RoundEndpoints
 from cerise.gateway.http.shifts import ShiftEndpoints
 from cerise.gateway.services import GatewayServices
 from cerise.identity.principal import Principal
-from cerise.transport.http.messages import Response, Route
+from cerise.transport.http.openapi import create_routes
 from cerise.transport.http.server import HttpApplication
+
+API_VERSION = 2
 
 
 def create_application(
@@ -23,7 +22,9 @@ def create_application(
         *LineEndpoints(services).list_endpoints(),
         *rounds.list_endpoints(),
     ]
-    description = Response(msgspec.json.encode(create_openapi_document(endpoints)))
-    routes = [endpoint.create_route() for endpoint in endpoints]
-    routes.append(Route("GET", "/openapi.json", lambda _request: description, is_public=True))
-    return HttpApplication(routes, services.authenticate_token)
+    info = {
+        "title": "Cerise Grid",
+        "version": str(API_VERSION),
+        "description": "Each gateway serves the shifts and lines that leave its own region.",
+    }
+    return HttpApplication(create_routes(endpoints, info), services.authenticate_token)

@@ -7,7 +7,7 @@ import msgspec
 from cerise.config.alliance import Role
 from cerise.config.units import parse_time_seconds
 from cerise.errors import InputError
-from cerise.gateway.http.openapi import ApiRequest, Endpoint
+from cerise.gateway.http.endpoints import ApiRequest, Endpoint
 from cerise.gateway.services import GatewayServices, format_gateway_url
 from cerise.protocol import control, events, lines
 from cerise.protocol.changes import LineChange, encode_change

@@ -7,7 +7,7 @@ import msgspec
 from cerise.concurrency import ChangeSignal
 from cerise.errors import UnavailableError
 from cerise.gateway.authorization import get_site_key
-from cerise.gateway.http.openapi import ApiRequest, Endpoint
+from cerise.gateway.http.endpoints import ApiRequest, Endpoint
 from cerise.gateway.http.shifts import MAX_BATCH_SIZE, PageQuery, ShiftList
 from cerise.gateway.revocations import Subscription
 from cerise.gateway.services import GatewayServices

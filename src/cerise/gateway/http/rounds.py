@@ -10,7 +10,7 @@ import msgspec
 from cerise.config.alliance import Alliance
 from cerise.errors import AuthorizationError, InputError
 from cerise.gateway.authorization import require_staff_role
-from cerise.gateway.http.openapi import BINARY_CONTENT_TYPE, ApiRequest, Endpoint
+from cerise.gateway.http.endpoints import ApiRequest, Endpoint
 from cerise.identity.principal import TokenRole
 from cerise.rounds.certificates import (
     FileKind,
@@ -23,6 +23,7 @@ from cerise.rounds.records import RoundReport
 from cerise.rounds.signing import Certificate
 from cerise.runtime.context import NodeContext
 from cerise.transport.http.messages import HttpError, Response, StreamingResponse
+from cerise.transport.http.openapi import BINARY_CONTENT_TYPE
 
 _TIMEOUT_SECONDS = 4.0
 # Downloads share the event loop with shift requests.

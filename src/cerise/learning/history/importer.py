@@ -1,19 +1,16 @@
 """Imports files into an operator's store."""
 
 import itertools
-import math
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from pathlib import Path
-
-import numpy as np
 
 from cerise.errors import InputError
 from cerise.learning.history.formats.buffer import validate_name
 from cerise.learning.history.options import ReadOptions
 from cerise.learning.history.readers import stream_file
 from cerise.learning.history.registers import is_cumulative
-from cerise.learning.history.series import Series, SeriesKind
+from cerise.learning.history.series import Series, SeriesKind, sum_channels
 from cerise.learning.history.store import AppendResult, HistoryStore
 from cerise.learning.history.units import convert_to_rate, is_energy_unit
 
@@ -101,23 +98,7 @@ def _sum_channels(series_list: Iterable[Series]) -> Iterator[Series]:
         if site_name is None:
             yield from group
             continue
-        channels = list(group)
-        step_seconds = math.gcd(*(channel.interval_seconds for channel in channels))
-        start = min(channel.first_start for channel in channels)
-        end = max(channel.end for channel in channels)
-        total = np.zeros((end - start) // step_seconds)
-        is_covered = np.zeros(len(total), bool)
-        for _, parts in itertools.groupby(channels, lambda channel: channel.channel):
-            # One channel has one part per resolution, and they do not overlap.
-            values = np.fmax.reduce(
-                [part.resample(step_seconds).select_range(start, end).values for part in parts]
-            )
-            # A channel counts from its first to its last value; a gap in between is a gap.
-            first_index, last_index = np.flatnonzero(~np.isnan(values))[[0, -1]]
-            total[first_index : last_index + 1] += values[first_index : last_index + 1]
-            is_covered[first_index : last_index + 1] = True
-        total[~is_covered] = np.nan
-        yield Series(site_name, SeriesKind.LOAD, "kW", start, step_seconds, total)
+        yield sum_channels(site_name, list(group))
 
 
 def _assign_names(

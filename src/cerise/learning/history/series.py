@@ -1,7 +1,9 @@
 """A time series on a regular grid."""
 
 import enum
+import itertools
 import math
+from collections.abc import Sequence
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -87,3 +89,23 @@ class Series:
         )
         means = padded.values.reshape(-1, interval_seconds // step_seconds).mean(axis=1)
         return replace(padded, interval_seconds=interval_seconds, values=means)
+
+
+def sum_channels(site_name: str, channels: Sequence[Series]) -> Series:
+    """Return the total of a site's loads in kW. Parts of the same `channel` are adjacent."""
+    step_seconds = math.gcd(*(channel.interval_seconds for channel in channels))
+    start = min(channel.first_start for channel in channels)
+    end = max(channel.end for channel in channels)
+    total = np.zeros((end - start) // step_seconds)
+    is_covered = np.zeros(len(total), bool)
+    for _, parts in itertools.groupby(channels, lambda channel: channel.channel):
+        # One channel has one part per resolution, and they do not overlap.
+        values = np.fmax.reduce(
+            [part.resample(step_seconds).select_range(start, end).values for part in parts]
+        )
+        # A channel counts from its first to its last value; a gap in between is a gap.
+        first_index, last_index = np.flatnonzero(~np.isnan(values))[[0, -1]]
+        total[first_index : last_index + 1] += values[first_index : last_index + 1]
+        is_covered[first_index : last_index + 1] = True
+    total[~is_covered] = np.nan
+    return Series(site_name, SeriesKind.LOAD, "kW", start, step_seconds, total)

@@ -16,8 +16,10 @@ from prometheus_client import Counter, Gauge
 from cerise.config.alliance import read_manifest
 from cerise.errors import AuthorizationError
 from cerise.identity.tokens import Principal, TokenRole, TokenVerifier
+from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
 from cerise.rounds.certificates import ModelStatement
 from cerise.rounds.distribution import protocol
+from cerise.rounds.distribution.readings import MAX_UPLOAD_BYTES, READINGS_PATH, ReadingReceiver
 from cerise.rounds.roster import create_signer
 from cerise.rounds.schedule import create_schedule
 from cerise.rounds.signing import Certificate, decode_statement
@@ -83,7 +85,10 @@ class ModelServer:
 
     async def run(self) -> None:
         """Listen on the node's `http_port` until cancelled."""
+        receiver = ReadingReceiver(HistoryStore(self._context.data_directory / DIRECTORY_NAME))
         routes = [
+            Route("GET", READINGS_PATH, receiver.handle_digests),
+            Route("POST", READINGS_PATH, receiver.handle_upload, MAX_UPLOAD_BYTES),
             Route("GET", protocol.ANNOUNCEMENT_PATH, self._handle_announcement),
             Route("GET", protocol.MANIFEST_PATH, self._handle_manifest),
             Route("GET", protocol.MODEL_PATH, self._handle_model),
@@ -98,7 +103,7 @@ class ModelServer:
             application.create_connection,
         )
         with contextlib.closing(server):
-            await asyncio.Future()
+            await receiver.run()
 
     async def publish_model(self, certificate: Certificate, inference_data: bytes) -> None:
         """Offer a model whose certificate the caller has verified. An older one is ignored.

@@ -57,9 +57,14 @@ class HttpsConnection(asyncio.Protocol):
         return connection
 
     async def fetch(
-        self, target: str, headers: Mapping[str, str], max_body_bytes: int, timeout_seconds: float
+        self,
+        target: str,
+        headers: Mapping[str, str],
+        max_body_bytes: int,
+        timeout_seconds: float,
+        body: bytes | None = None,
     ) -> ClientResponse:
-        """Return the response to GET `target`. A period of `timeout_seconds` without data ends it.
+        """GET `target`, or POST `body` to it. A period of `timeout_seconds` without data ends it.
 
         The connection is closed after an incomplete response or a cancellation. Nothing is sent to
         a server whose key is revoked.
@@ -72,9 +77,14 @@ class HttpsConnection(asyncio.Protocol):
         response = self._response = ClientResponse()
         self._remaining_bytes = max_body_bytes + MAX_HEAD_BYTES
         self._finished.clear()
-        lines = [f"GET {target} HTTP/1.1", f"host: {self._server_name}"]
+        lines = [
+            f"{'GET' if body is None else 'POST'} {target} HTTP/1.1",
+            f"host: {self._server_name}",
+        ]
+        if body is not None:
+            lines.append(f"content-length: {len(body)}")
         lines += [f"{name}: {value}" for name, value in headers.items()]
-        self._transport.write("\r\n".join([*lines, "", ""]).encode("ascii"))
+        self._transport.write("\r\n".join([*lines, "", ""]).encode("ascii") + (body or b""))
         try:
             while not self._finished.is_set():
                 remaining_bytes = self._remaining_bytes

@@ -5,15 +5,15 @@ import re
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from http import HTTPStatus
-from typing import Any
+from typing import Any, Generic
 
 import msgspec
 
-from cerise.identity.principal import Principal
 from cerise.transport.http.messages import (
     EVENT_STREAM_CONTENT_TYPE,
     PROBLEM_CONTENT_TYPE,
     PendingResponse,
+    PrincipalT,
     Problem,
     Request,
     Response,
@@ -21,19 +21,17 @@ from cerise.transport.http.messages import (
     StreamingResponse,
 )
 
-ApiRequest = Request[Principal]
-API_VERSION = 2
 BINARY_CONTENT_TYPE = "application/octet-stream"
 _COMMON_ERROR_STATUSES = (400, 401, 403, 404, 413, 431, 503)
 
 
 @dataclass(frozen=True)
-class Endpoint:
+class Endpoint(Generic[PrincipalT]):
     """A route with its types. The docstring of `handle` describes it."""
 
     method: str
     path: str
-    handle: Callable[[ApiRequest], Response | PendingResponse | None]
+    handle: Callable[[Request[PrincipalT]], Response | PendingResponse | None]
     # `bytes` stands for a file, and StreamingResponse for server-sent events.
     response_type: Any
     body_type: Any = None
@@ -42,12 +40,19 @@ class Endpoint:
     path_types: Mapping[str, Any] = field(default_factory=dict)
     extra_statuses: tuple[int, ...] = ()
 
-    def create_route(self) -> Route[Principal]:
-        return Route(self.method, self.path, self.handle, self.max_body_bytes)
+
+def create_routes(
+    endpoints: Sequence[Endpoint[PrincipalT]], info: Mapping[str, str]
+) -> list[Route[PrincipalT]]:
+    """Return the routes of `endpoints`, and /openapi.json, which needs no token."""
+    description = Response(msgspec.json.encode(_create_document(endpoints, info)))
+    return [
+        *(Route(each.method, each.path, each.handle, each.max_body_bytes) for each in endpoints),
+        Route("GET", "/openapi.json", lambda _request: description, is_public=True),
+    ]
 
 
-def create_openapi_document(endpoints: Sequence[Endpoint]) -> dict[str, Any]:
-    """Return the OpenAPI 3.1 description of `endpoints`."""
+def _create_document(endpoints: Sequence[Endpoint[Any]], info: Mapping[str, str]) -> dict[str, Any]:
     schemas: dict[str, Any] = {}
 
     def get_schema(annotation: Any) -> dict[str, Any]:
@@ -63,11 +68,7 @@ def create_openapi_document(endpoints: Sequence[Endpoint]) -> dict[str, Any]:
         paths.setdefault(endpoint.path, {})[endpoint.method.lower()] = operation
     return {
         "openapi": "3.1.0",
-        "info": {
-            "title": "Cerise Grid",
-            "version": str(API_VERSION),
-            "description": "Each gateway serves the shifts and lines that leave its own region.",
-        },
+        "info": info,
         "paths": paths,
         "security": [{"token": []}],
         "components": {
@@ -78,7 +79,7 @@ def create_openapi_document(endpoints: Sequence[Endpoint]) -> dict[str, Any]:
 
 
 def _describe_operation(
-    endpoint: Endpoint, get_schema: Callable[[Any], dict[str, Any]]
+    endpoint: Endpoint[Any], get_schema: Callable[[Any], dict[str, Any]]
 ) -> dict[str, Any]:
     parameters = [
         {

@@ -1,0 +1,243 @@
+"""The site daemon's HTTP API, for the site's own systems on the same machine."""
+
+import asyncio
+import contextlib
+import hmac
+from collections.abc import AsyncIterator
+from datetime import datetime
+from typing import Annotated, Literal
+
+import msgspec
+import numpy as np
+
+from cerise.config.alliance import LOOPBACK_HOST
+from cerise.errors import AuthorizationError, InputError, UnavailableError
+from cerise.files import write_file_atomically
+from cerise.learning.history.formats.buffer import validate_name
+from cerise.learning.history.options import MAX_YEAR, MIN_YEAR
+from cerise.learning.history.series import Series, SeriesKind
+from cerise.learning.history.store import AppendResult
+from cerise.learning.history.units import classify_unit, convert_to_rate, parse_unit
+from cerise.site.controller import Setpoint, SitePlan
+from cerise.site.daemon import SiteDaemon
+from cerise.site.readings import Reading, store_readings
+from cerise.site.settings import Job
+from cerise.site.state import Progress
+from cerise.site.workload import MAX_JOB_COUNT
+from cerise.transport.http.messages import (
+    EVENT_STREAM_CONTENT_TYPE,
+    HttpError,
+    Request,
+    Response,
+    StreamingResponse,
+)
+from cerise.transport.http.openapi import Endpoint, create_routes
+from cerise.transport.http.plain import start_plain_server
+from cerise.transport.http.server import HttpApplication
+
+API_VERSION = 1
+_MAX_VALUE_COUNT = 50_000
+_MAX_BODY_BYTES = 8 << 20
+_KEEP_ALIVE_SECONDS = 15.0
+_Energy = Annotated[float, msgspec.Meta(ge=0)]
+_Price = Annotated[float, msgspec.Meta(ge=-1e6, le=1e6)]
+
+
+class Readings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Readings in any order. `meter` defaults to the site's only meter."""
+
+    readings: Annotated[list[Reading], msgspec.Meta(min_length=1, max_length=_MAX_VALUE_COUNT)]
+    meter: str | None = None
+    replace: bool = False
+
+
+class Prices(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """A region's prices for consecutive intervals from `start`."""
+
+    region: str
+    unit: Annotated[str, msgspec.Meta(examples=["EUR/MWh"], max_length=40)]
+    start: Annotated[datetime, msgspec.Meta(tz=True)]
+    interval_minutes: Literal[5, 10, 15, 20, 30, 60]
+    prices: Annotated[list[_Price], msgspec.Meta(min_length=1, max_length=_MAX_VALUE_COUNT)]
+
+
+class NewJobs(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Each job replaces the posted job of the same name."""
+
+    jobs: Annotated[list[Job], msgspec.Meta(max_length=MAX_JOB_COUNT)]
+
+
+class JobList(msgspec.Struct, frozen=True):
+    jobs: list[Progress]
+
+
+class MeasuredProgress(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    delivered_kwh: _Energy
+
+
+class StoredEnergy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    stored_kwh: _Energy
+
+
+class SetpointList(msgspec.Struct, frozen=True):
+    setpoints: list[Setpoint]
+
+
+def _create_response(document: object) -> Response:
+    return Response(msgspec.json.encode(document))
+
+
+class _Endpoints:
+    def __init__(self, daemon: SiteDaemon) -> None:
+        self._daemon = daemon
+        self._store = daemon.directory.history
+        self._store_lock = asyncio.Lock()
+
+    def list_endpoints(self) -> list[Endpoint[None]]:
+        posts = [
+            ("/v1/readings", self.add_readings, AppendResult, Readings),
+            ("/v1/prices", self.add_prices, AppendResult, Prices),
+            ("/v1/jobs", self.add_jobs, JobList, NewJobs),
+            ("/v1/jobs/{name}/progress", self.set_progress, JobList, MeasuredProgress),
+            ("/v1/stored-energy", self.set_stored_energy, SitePlan, StoredEnergy),
+        ]
+        return [
+            *(Endpoint("POST", *post, max_body_bytes=_MAX_BODY_BYTES) for post in posts),
+            Endpoint("GET", "/v1/jobs", self.list_jobs, JobList),
+            Endpoint("DELETE", "/v1/jobs/{name}", self.remove_job, JobList),
+            Endpoint("GET", "/v1/plan", self.get_plan, SitePlan),
+            Endpoint("GET", "/v1/setpoints", self.get_setpoints, SetpointList),
+            Endpoint("GET", "/v1/events", self.follow_changes, StreamingResponse),
+        ]
+
+    async def add_readings(self, request: Request[None]) -> Response:
+        """Store readings of the load that the site cannot move. A repeated one is stored once."""
+        body = request.parse_body(msgspec.json.Decoder(Readings))
+
+        def write_readings() -> AppendResult:
+            names = [summary.name for summary in self._store.list_series(SeriesKind.LOAD)]
+            if not body.meter and len(names) > 1:
+                raise InputError(f"meter is missing; the site has {', '.join(names)}")
+            meter = body.meter or (names[0] if names else "main")
+            validate_name(meter)
+            return store_readings(self._store, meter, body.readings, body.replace)
+
+        async with self._store_lock:
+            result = await asyncio.to_thread(write_readings)
+        self._daemon.forwarder.has_new_readings.set()
+        return _create_response(result)
+
+    async def add_prices(self, request: Request[None]) -> Response:
+        """Store a region's prices, which replace earlier ones for the same times."""
+        body = request.parse_body(msgspec.json.Decoder(Prices))
+        topology = self._daemon.view.alliance.topology
+        region = topology.regions[topology.get_region_index(body.region)].name
+        unit, start = parse_unit(body.unit) or "", body.start.timestamp()
+        if classify_unit(unit) is not SeriesKind.PRICE:
+            raise InputError(f"unit={body.unit!r} is not a price unit such as EUR/MWh")
+        if start % 300 or not MIN_YEAR <= body.start.year <= MAX_YEAR:
+            raise InputError(f"start={body.start} is not a multiple of 5 minutes in this century")
+
+        def write_prices() -> AppendResult:
+            stored = [each for each in self._store.list_series(SeriesKind.PRICE) if each.region]
+            name = next((each.name for each in stored if each.region == region), f"{region} price")
+            grid = int(start), 60 * body.interval_minutes
+            series = convert_to_rate(
+                Series(name, SeriesKind.PRICE, unit, *grid, np.array(body.prices), region)
+            )
+            if stored and stored[0].unit != series.unit:
+                raise InputError(f"unit={unit} differs from the site's prices in {stored[0].unit}")
+            return self._store.append_series([series], replace_values=True)[0]
+
+        async with self._store_lock:
+            result = await asyncio.to_thread(write_prices)
+        self._daemon.request_plan()
+        return _create_response(result)
+
+    async def add_jobs(self, request: Request[None]) -> Response:
+        """Add or change jobs, and return all jobs."""
+        jobs = request.parse_body(msgspec.json.Decoder(NewJobs)).jobs
+        self._daemon.replace_posted_jobs({job.name for job in jobs}, jobs)
+        return await self.list_jobs(request)
+
+    async def remove_job(self, request: Request[None]) -> Response:
+        """Withdraw a posted job."""
+        name = request.path_parameters["name"]
+        if not self._daemon.replace_posted_jobs({name}, []):
+            raise HttpError(404, f"no posted job is named {name!r}; is it in jobs.toml?")
+        return await self.list_jobs(request)
+
+    async def list_jobs(self, _request: Request[None]) -> Response:
+        """List the jobs, with the energy of all decided intervals and whether each is admitted."""
+        await self._daemon.wait_for_plan()
+        return _create_response(JobList(self._daemon.site.list_jobs()))
+
+    async def set_progress(self, request: Request[None]) -> Response:
+        """State the energy that a job has really received until now."""
+        body = request.parse_body(msgspec.json.Decoder(MeasuredProgress))
+        await self._daemon.wait_for_plan()
+        self._daemon.site.record_progress(request.path_parameters["name"], body.delivered_kwh)
+        self._daemon.request_plan()
+        return await self.list_jobs(request)
+
+    async def set_stored_energy(self, request: Request[None]) -> Response:
+        """State the energy that a battery bank holds now, and return the new plan."""
+        body = request.parse_body(msgspec.json.Decoder(StoredEnergy))
+        await self._daemon.wait_for_plan()
+        self._daemon.site.record_stored_energy(body.stored_kwh)
+        self._daemon.request_plan()
+        return await self.get_plan(request)
+
+    async def get_plan(self, _request: Request[None]) -> Response:
+        """Return the 24 hours after the decided intervals. Only setpoints are binding."""
+        return _create_response(await self._daemon.wait_for_plan())
+
+    def get_setpoints(self, _request: Request[None]) -> Response:
+        """Return the last two decided intervals."""
+        return _create_response(SetpointList(self._daemon.site.get_setpoints()))
+
+    async def follow_changes(self, _request: Request[None]) -> StreamingResponse:
+        """Send the server-sent events `setpoints` and `plan`, at once and after each change."""
+        return StreamingResponse(self._generate_events(), EVENT_STREAM_CONTENT_TYPE)
+
+    async def _generate_events(self) -> AsyncIterator[bytes]:
+        site = self._daemon.site
+        sent: dict[bytes, object] = {}
+
+        def list_changes() -> list[tuple[bytes, object]]:
+            current = {b"setpoints": SetpointList(site.get_setpoints()), b"plan": site.get_plan()}
+            return [(name, value) for name, value in current.items() if value != sent.get(name)]
+
+        while True:
+            if not await site.changes.wait_until(list_changes, _KEEP_ALIVE_SECONDS):
+                yield b":\n\n"
+            for name, value in list_changes()[:1]:
+                sent[name] = value
+                yield b"event: %b\ndata: %b\n\n" % (name, msgspec.json.encode(value))
+
+
+@contextlib.asynccontextmanager
+async def serve_api(daemon: SiteDaemon) -> AsyncIterator[None]:
+    """Listen on loopback, and keep the address in `api.url` meanwhile."""
+    directory, port = daemon.directory, daemon.settings.api_port
+    expected_token = directory.load_api_token().encode()
+
+    def check_token(token: bytes) -> None:
+        if not hmac.compare_digest(token, expected_token):
+            raise AuthorizationError("the token is not the one in the site's api.token")
+
+    info = {"title": "Cerise Grid site", "version": str(API_VERSION)}
+    routes = create_routes(_Endpoints(daemon).list_endpoints(), info)
+    try:
+        server = await start_plain_server(HttpApplication(routes, check_token), LOOPBACK_HOST, port)
+    except OSError as error:
+        raise UnavailableError(
+            f"cannot listen on api_port={port} ({error.strerror}); change it in site.toml"
+        ) from None
+    url = f"http://{LOOPBACK_HOST}:{server.sockets[0].getsockname()[1]}"
+    write_file_atomically(directory.api_url_path, f"{url}\n".encode())
+    try:
+        yield
+    finally:
+        directory.api_url_path.unlink(missing_ok=True)
+        server.close()

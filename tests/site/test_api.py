@@ -1,0 +1,124 @@
+"""The site daemon's HTTP API and its forwarding, with real processes."""
+
+import contextlib
+import json
+import shutil
+import subprocess
+import sys
+import urllib.error
+import urllib.request
+from datetime import UTC, datetime, timedelta
+
+import pytest
+
+from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
+from tests.support.clusters import (
+    create_cluster,
+    format_topology,
+    issue_test_token,
+    run_cerise,
+    wait_until,
+)
+
+SETTINGS = '[training]\nparameter_set = "insecure-test"\nhidden_width = 4'
+HOUR = datetime.now(UTC).replace(minute=0, second=0, microsecond=0)
+
+
+def format_hour(hours):
+    return (HOUR + timedelta(hours=hours)).isoformat()
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    topology = format_topology(("north", "south"), operator_count=10, settings=SETTINGS)
+    with create_cluster(tmp_path / "grid", topology) as cluster:
+        yield cluster
+
+
+@contextlib.contextmanager
+def run_site(cluster, *options):
+    """Yield a function that calls the API. The daemon is killed afterwards."""
+    path = cluster.path.with_name("site")
+    if not path.exists():
+        token_path = path.with_suffix(".token")
+        token_path.write_text(issue_test_token(cluster, site_index=7))
+        arguments = ("--cluster", cluster.path, "--token-file", token_path, "--power-cap", "100kW")
+        run_cerise("site", "init", path, *arguments, *options)
+
+    def call_api(target, body=None, status=200, method=None, token=None):
+        request = urllib.request.Request(
+            (path / "api.url").read_text().strip() + target,
+            body and json.dumps(body).encode(),
+            {"authorization": f"Bearer {token or (path / 'api.token').read_text().strip()}"},
+            method=method,
+        )
+        try:
+            response = urllib.request.urlopen(request)
+        except urllib.error.HTTPError as error:
+            response = error
+        assert response.status == status, response.read()
+        return response if target.endswith("events") else json.load(response)
+
+    (path / "api.url").unlink(missing_ok=True)
+    with subprocess.Popen([sys.executable, "-m", "cerise", "site", "run", path]) as process:
+        try:
+            wait_until((path / "api.url").exists)
+            yield call_api
+        finally:
+            process.kill()
+
+
+def compute_planned_kwh(plan):
+    return sum(interval["home_kw"] for interval in plan["intervals"]) / 12
+
+
+def test_jobs_and_progress_change_the_plan_and_survive_a_kill(cluster):
+    job = {"name": "van", "energy_kwh": 95, "max_power_kw": 50}
+    job |= {"release": format_hour(5), "deadline": format_hour(12)}
+    with run_site(cluster, "--kind", "charging_depot") as call_api:
+        call_api("/v1/plan", status=401, token="wrong")
+        assert "/v1/readings" in call_api("/openapi.json", token="wrong")["paths"]
+        call_api("/v1/jobs", {"jobs": [job, job]}, status=400)
+        call_api("/v1/stored-energy", {"stored_kwh": 5}, status=400)
+        with call_api("/v1/events") as events:
+            assert call_api("/v1/jobs", {"jobs": [job]})["jobs"][0]["is_admitted"]
+            plan = next(json.loads(line[5:]) for line in events if b'"van"' in line)
+        assert compute_planned_kwh(plan) == pytest.approx(100)
+        call_api("/v1/jobs/van/progress", {"delivered_kwh": 76})
+
+    with run_site(cluster) as call_api:
+        assert compute_planned_kwh(call_api("/v1/plan")) == pytest.approx(20)
+        assert call_api("/v1/jobs/van", method="DELETE") == {"jobs": []}
+        call_api("/v1/jobs/van", method="DELETE", status=404)
+
+
+def test_bank_sells_only_the_energy_that_it_holds(cluster):
+    prices = {"region": "north", "unit": "EUR/MWh", "start": format_hour(0), "interval_minutes": 60}
+    with run_site(cluster, "--kind", "battery_bank", "--capacity-kwh", "400") as call_api:
+        call_api("/v1/prices", prices | {"prices": [900] * 6 + [10] * 26})
+        call_api("/v1/prices", prices | {"prices": [1], "unit": "kW"}, status=400)
+        call_api("/v1/stored-energy", {"stored_kwh": 401}, status=400)
+
+        for stored_kwh in (400, 0):
+            plan = call_api("/v1/stored-energy", {"stored_kwh": stored_kwh})
+            sold_kwh = -sum(min(each["home_kw"], 0) for each in plan["intervals"]) / 12
+            # An interval may have been decided meanwhile.
+            assert sold_kwh == pytest.approx(0.95 * stored_kwh, abs=9)
+
+
+def test_readings_reach_an_operator_that_was_down_and_one_that_lost_them(cluster):
+    name = "operator-op0"
+    store = HistoryStore(cluster.get_node_directory(name).data_directory / DIRECTORY_NAME)
+    reading = {"time": format_hour(-2), "energy_kwh": 5, "duration_seconds": 600}
+    with run_site(cluster, "--kind", "charging_depot") as call_api:
+        call_api("/v1/readings", {"readings": [reading]})
+        cluster.start_node(name, wait=False)
+        wait_until(store.list_series, 180)
+    cluster.kill_node(name)
+    shutil.rmtree(store.path.parent)
+    cluster.start_node(name, wait=False)
+
+    with run_site(cluster):
+        wait_until(store.list_series, 180)
+
+    assert store.read_series("site-7").values.tolist() == [30, 30]

@@ -1,0 +1,102 @@
+"""Raw readings become interval means once, and reach the operator's history."""
+
+import asyncio
+import random
+import time
+from datetime import UTC, datetime
+from unittest import mock
+
+import msgspec
+import numpy as np
+import pytest
+
+from cerise.errors import AuthorizationError, InputError
+from cerise.identity.principal import TokenRole
+from cerise.learning.history.series import Series, SeriesKind
+from cerise.learning.history.store import HistoryStore
+from cerise.rounds.distribution.readings import ReadingReceiver, split_periods
+from cerise.site.readings import Reading, store_readings
+from cerise.transport.http.messages import Request
+from tests.support.event_loop import run_in_loop
+
+START = int(time.time()) // 86_400 * 86_400 - 10 * 86_400
+
+
+def create_reading(offset_seconds, *values, **fields):
+    return Reading(datetime.fromtimestamp(START + offset_seconds, UTC), *values, **fields)
+
+
+def test_jittered_samples_in_any_order_and_repeated_are_stored_once(tmp_path):
+    store, generator = HistoryStore(tmp_path), random.Random(0)
+    readings = [
+        create_reading(offset + generator.uniform(-3, 3), 100.0 * (1 + offset // 300))
+        for offset in range(0, 900, 10)
+    ] * 2
+    generator.shuffle(readings)
+
+    results = [store_readings(store, "main", readings[index::6], False) for index in range(6)]
+
+    assert sum(each.added_count for each in results) == 90
+    series = store.read_series("main")
+    assert series.first_start == START
+    assert series.values == pytest.approx([100, 200, 300], abs=2)
+
+
+def test_jittered_periods_keep_their_energy_and_a_gap_stays(tmp_path):
+    store = HistoryStore(tmp_path)
+    for offset, energy_kwh in ((2704, 30), (-2, 10), (903, 20)):
+        reading = create_reading(offset, energy_kwh=energy_kwh, duration_seconds=900)
+        store_readings(store, "main", [reading], False)
+
+    np.testing.assert_equal(store.read_series("main").values, np.repeat([40, 80, np.nan, 120], 3))
+
+
+@pytest.mark.parametrize(
+    ("reading", "message"),
+    [
+        (create_reading(0, 6, duration_seconds=300), "set replace"),
+        (create_reading(600, energy_kwh=5), "needs either"),
+        (create_reading(600, 1e12), "check its unit"),
+        (create_reading(12 * 86_400, 5), "in the future"),
+    ],
+)
+def test_bad_reading_changes_nothing(tmp_path, reading, message):
+    store = HistoryStore(tmp_path)
+    first, second = (create_reading(offset, 5, duration_seconds=300) for offset in (0, 300))
+    store_readings(store, "main", [first], False)
+
+    with pytest.raises(InputError, match=message):
+        store_readings(store, "main", [second, reading], False)
+
+    assert store.read_series("main").values.tolist() == [5]
+    assert store_readings(store, "main", [second], False).added_count == 1
+
+
+@run_in_loop
+async def test_operator_refuses_a_copy_and_stores_the_other_sites(tmp_path):
+    store = HistoryStore(tmp_path)
+    receiver = ReadingReceiver(store)
+    task = asyncio.create_task(receiver.run())
+    loads = [
+        Series("imported", SeriesKind.LOAD, "kW", START, 900, values)
+        for values in np.random.default_rng(0).uniform(1, 9, (3, 200))
+    ]
+    store.append_series([loads[1]])
+    requests = [
+        Request(
+            *({}, {}, b"", mock.Mock(role=TokenRole.SITE, site_index=index), None),
+            msgspec.json.encode(list(split_periods(load).values())),
+        )
+        for index, load in enumerate(loads)
+    ]
+
+    results = await asyncio.gather(*map(receiver.handle_upload, requests), return_exceptions=True)
+
+    assert "repeat another" in str(results[1]) and "imported" not in str(results[1])
+    assert [each.name for each in store.list_series()] == ["imported", "site-0", "site-2"]
+    digests = msgspec.json.decode((await receiver.handle_digests(requests[2])).body)
+    assert digests == list(split_periods(loads[2]))
+    requests[0].principal.role = TokenRole.VIEWER
+    with pytest.raises(AuthorizationError):
+        await receiver.handle_digests(requests[0])
+    task.cancel()
