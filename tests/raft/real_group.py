@@ -8,6 +8,7 @@ from pathlib import Path
 import msgspec
 
 from cerise.config.alliance import LOOPBACK_HOST, Role
+from cerise.files import write_file_atomically
 from cerise.identity.tls import NodeTls, get_node_identity
 from cerise.raft.core.timing import RaftOptions
 from cerise.raft.driver.driver import RaftDriver, RaftPeer, initialize_storage
@@ -58,7 +59,7 @@ class RealMember:
 
     async def save_snapshot(self) -> None:
         name = f"part-{os.urandom(4).hex()}"
-        (self.driver.files_directory / name).write_bytes(name.encode() * 50_000)
+        write_file_atomically(self.driver.files_directory / name, name.encode() * 50_000)
         self.file_names = (*self.file_names, name)[-2:]
         log_index = self.raft.applied_index
         self.raft.save_snapshot(
