@@ -86,7 +86,7 @@ class ScriptedRegion:
             self.machine.registers["log_time_ms"] = self.grid.time_ms
         results = self.machine.apply_batch(batch, self.grid.time_ms)
         outputs = self.machine.outputs
-        for gateway_index in range(2):
+        for gateway_index in range(len(outputs.answers)):
             self.answers += list(
                 outputs.answers[gateway_index, : outputs.answer_counts[gateway_index]].copy()
             )

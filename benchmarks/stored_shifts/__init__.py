@@ -1,0 +1,1 @@
+"""Benchmarks of real processes that hold millions of shifts."""
