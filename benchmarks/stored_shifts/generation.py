@@ -11,10 +11,10 @@ from cerise.cluster.local import LocalCluster
 from cerise.config.alliance import Role
 from cerise.protocol.codes import INTERVAL_MS, SITE_INDEX_BITS, Kind
 from cerise.protocol.records import REQUEST_DTYPE, Records, join_records
-from cerise.raft.directory import MemberDirectory
+from cerise.raft.core.messages import LogPosition
 from cerise.raft.driver import initialize_storage
-from cerise.raft.messages import LogPosition
-from cerise.raft.snapshots import SnapshotStore
+from cerise.raft.storage.directory import MemberDirectory
+from cerise.raft.storage.snapshots import SnapshotStore
 from cerise.reservations.store.directory import DirectoryStorage
 from tests.reservations.scripted import ScriptedGrid, ScriptedRegion
 
