@@ -4,11 +4,18 @@ from typing import Any
 
 import numpy as np
 
-from cerise.bench.shifts.history import REQUEST_DTYPE, Action
-from cerise.config.routes import MAX_ROUTE_LENGTH
+from cerise.bench.load.record import (
+    ANSWER_DTYPE,
+    REQUEST_DTYPE,
+    ROUTE_PADDING,
+    Action,
+    LineState,
+    Observations,
+    Origin,
+    Record,
+)
 from cerise.config.topology_file import parse_topology
-from cerise.protocol.codes import NO_DIRECTION, Status
-from cerise.protocol.records import Records
+from cerise.protocol.codes import Kind, Status
 from tests.support.clusters import format_topology
 
 TOPOLOGY = parse_topology(format_topology())
@@ -18,6 +25,26 @@ TRACE_HEADER = (
 )
 NORTH_TO_CENTRAL = 0
 CENTRAL_TO_SOUTH = 2
+MARKER = 7
+KIND_BY_ACTION = {
+    Action.CANCEL: Kind.CANCEL,
+    Action.LOOKUP: Kind.LOOKUP,
+    Action.ACKNOWLEDGE: Kind.ACKNOWLEDGE_REVOCATION,
+}
+
+
+def create_observations(topology=TOPOLOGY, **fields: Any) -> Observations:
+    """Describe a run that starts at Unix time 0, with empty lines."""
+    limits_kw = np.repeat([[each.limit_kw] for each in topology.list_directions()], 577, axis=1)
+    lines = LineState(0, *(table.tolist() for table in (limits_kw, 0 * limits_kw, 0 * limits_kw)))
+    return Observations(
+        topology=topology,
+        marker=MARKER,
+        first_interval=0,
+        unix_offset_seconds=0,
+        initial_lines=lines,
+        **{"end": 1.0} | fields,
+    )
 
 
 def create_request(
@@ -25,30 +52,43 @@ def create_request(
     status: int = Status.ACCEPTED,
     *,
     action: Action = Action.RESERVE,
-    target: int | None = None,
+    replaces: int | None = None,
     latency_ms: float = 30,
     route: tuple[int, ...] = (NORTH_TO_CENTRAL, CENTRAL_TO_SOUTH),
-    **fields: int,
-) -> dict[str, Any]:
-    """Describe a request for 300 MW from north to south. `target` is the row of its RESERVE."""
-    return {
-        "send_us": 1000 * send_ms,
-        "answer_us": 1000 * (send_ms + latency_ms),
+    answer: dict[str, int] | None = None,
+    **fields: Any,
+) -> tuple[dict[str, Any], dict[str, Any]]:
+    """Describe a request for 300 MW from north to south, and its answer.
+
+    `number` and `replaces` are indexes of requests. `answer` has the fields that differ.
+    """
+    request = {
+        "time": send_ms / 1000,
         "action": action,
-        "status": status,
-        "route": route + (NO_DIRECTION,) * (MAX_ROUTE_LENGTH - len(route)),
+        "kind": KIND_BY_ACTION.get(action, Kind.RESERVE),
+        "marker": MARKER,
+        "copy_count": 1,
         "destination": 2,
         "power_kw": 300_000,
         "interval_count": 3,
-        **({} if target is None else {"shift_row": target}),
+        **({} if replaces is None else {"replaced_number": replaces, "replaced_marker": MARKER}),
         **fields,
+    }
+    is_result = status not in (Status.UNKNOWN, Status.CANCELLING)
+    return request, request | {
+        "time": (send_ms + latency_ms) / 1000,
+        "status": status,
+        "route": route + (ROUTE_PADDING,) * (10 - len(route)),
+        "origin": Origin.GATEWAY | Origin.RESULT * is_result,
+        **(answer or {}),
     }
 
 
-def create_partition(*requests: dict[str, Any]) -> Records:
-    partition = np.zeros(len(requests), REQUEST_DTYPE)
-    partition["shift_row"] = np.arange(len(requests))
-    for row, request in zip(partition, requests, strict=True):
-        for name, value in request.items():
-            row[name] = value
-    return partition
+def create_record(*exchanges: tuple[dict[str, Any], dict[str, Any]], **fields: Any) -> Record:
+    tables = np.zeros(len(exchanges), REQUEST_DTYPE), np.zeros(len(exchanges), ANSWER_DTYPE)
+    for index, exchange in enumerate(exchanges):
+        for table, values in zip(tables, exchange, strict=True):
+            for name, value in ({"number": index, "request": index} | values).items():
+                if name in table.dtype.names:
+                    table[name][index] = value
+    return Record(create_observations(**fields), *tables)

@@ -15,7 +15,7 @@ from cerise.config.units import format_time
 from tests.bench.histories import TRACE_HEADER
 from tests.support.clusters import format_topology, run_cerise, run_cerise_json
 
-OUTCOMES = ("accepted", "refused", "cancelled", "retried", "rejected", "unknown")
+OUTCOMES = ("accepted", "refused", "cancelled", "retried", "rejected", "cancelling", "unknown")
 
 
 def run_benchmark(*options: object) -> dict[str, Any]:
@@ -31,7 +31,7 @@ def test_own_cluster_with_delay_and_killed_leader(tmp_path: Path) -> None:
 
     report = run_benchmark(
         *("--topology", topology_path, "--rate", 200, "--sites", 20, "--duration", 3),
-        *("--round-trip-ms", 20, "--fault", "kill-leader", "--reconnect-storm", 10),
+        *("--round-trip-ms", 20, "--fault", "kill-leader", "--reconnect-storm", 10, "--flexible"),
         *("--history", tmp_path / "history.parquet"),
     )
 
@@ -41,6 +41,7 @@ def test_own_cluster_with_delay_and_killed_leader(tmp_path: Path) -> None:
     assert report["election_count"] >= 1
     assert report["reconnect_seconds"] > 0
     assert report["line_totals_checked"]
+    assert report["library_accepted_count"] > 0
     assert report["usage_by_role"]["replica"]["process_count"] == 6
     history = pyarrow.parquet.read_table(tmp_path / "history.parquet").to_pylist()
     counts = Counter((row["action"], row["status"]) for row in history)
@@ -93,7 +94,8 @@ def test_shards_merge_into_one_report(cluster: LocalCluster, tmp_path: Path) -> 
         shards = list(executor.map(run_shard, (1, 2)))
     report = run_benchmark("--merge", tmp_path / "1", "--merge", tmp_path / "2")
 
-    assert [shard["request_count"] for shard in shards] == [500, 500]
+    # The first shard also has the sites that use the client library.
+    assert [shard["request_count"] for shard in shards] == [550, 450]
     assert report["refused_count"] == sum(shard["refused_count"] for shard in shards) > 0
     assert report["connection_count"] == 30
     assert shards[0]["accepted_energy_ratio"] is None

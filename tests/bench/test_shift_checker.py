@@ -1,52 +1,42 @@
 """The history checker accepts correct histories and finds each planted violation."""
 
-from collections import Counter
 from typing import Any
 
 import msgspec
 import numpy as np
 import pytest
 
-from cerise.bench.shifts import history
-from cerise.bench.shifts.checker import check_partition
-from cerise.bench.shifts.history import Action, RunStart, assign_shift_ids, record_answers
-from cerise.bench.shifts.line_loads import (
-    compute_serial_energy,
-    count_overloads,
-    create_limit_table,
-)
-from cerise.bench.shifts.line_state import LineState
-from cerise.bench.shifts.report import count_wrong_totals
-from cerise.bench.shifts.statistics import Statistics
-from cerise.protocol.codes import Reason, Status
-from cerise.protocol.records import ANSWER_DTYPE, Records
+from cerise.bench.checker.arbiter import compute_serial_energy
+from cerise.bench.checker.checks import find_violations
+from cerise.bench.checker.history import ShiftHistory
+from cerise.bench.checker.statistics import Outcomes
+from cerise.bench.load.record import Action, LineUpdate, Record, select_rows
+from cerise.bench.shifts.report import merge_shards
+from cerise.protocol.codes import Defect, Reason, Status
 from tests.bench.histories import (
     CENTRAL_TO_SOUTH,
     NORTH_TO_CENTRAL,
-    TOPOLOGY,
-    create_partition,
+    create_record,
     create_request,
 )
 
-START = RunStart(1_800_000_010_000_000)
-LIMITS_KW = create_limit_table(TOPOLOGY, 1)
 FROM_CENTRAL: dict[str, Any] = {"source": 1, "route": (CENTRAL_TO_SOUTH,)}
-CANCEL: dict[str, Any] = {"action": Action.CANCEL, "target": 0}
-RETRY: dict[str, Any] = {"action": Action.RETRY, "target": 0}
-LOOKUP: dict[str, Any] = {"action": Action.LOOKUP, "target": 0}
+CANCEL: dict[str, Any] = {"action": Action.CANCEL, "number": 0}
+RETRY: dict[str, Any] = {"action": Action.RETRY, "number": 0}
+LOOKUP: dict[str, Any] = {"action": Action.LOOKUP, "number": 0}
+REPLACED: dict[str, Any] = {"action": Action.ACKNOWLEDGE, "number": 0, "reason": Reason.REPLACED}
+PARTIAL: dict[str, Any] = {"min_power_kw": 50_000, "answer": {"power_kw": 100_000}}
+TO_CENTRAL: dict[str, Any] = {"route": (NORTH_TO_CENTRAL,), "answer": {"destination": 1}}
 
 
-def find_violations(*partitions: Records) -> dict[str, int]:
-    checks = [check_partition(partition, TOPOLOGY) for partition in partitions]
-    violations = sum((check.violations for check in checks), Counter[str]())
-    violations["line_overload"] = count_overloads([each.load_events for each in checks], LIMITS_KW)
-    return dict(+violations)
+def count_violations(record: Record) -> dict[str, int]:
+    return {each.check: each.count for each in find_violations(ShiftHistory(record))}
 
 
 VALID_HISTORIES = {
     "refusal": [create_request(0), create_request(1, Status.REFUSED, reason=Reason.CAPACITY)],
     "exact fit": [create_request(0), create_request(1, power_kw=100_000)],
-    "adjacent intervals": [create_request(0), create_request(1, start_interval=3)],
+    "adjacent intervals": [create_request(0), create_request(1, start=3)],
     "opposite direction": [
         create_request(0),
         create_request(1, source=2, destination=0, route=(3, 1)),
@@ -58,34 +48,49 @@ VALID_HISTORIES = {
     ],
     "retry": [create_request(0), create_request(1, **RETRY)],
     "overtaking cancellation": [
-        create_request(0, Status.CANCELLED, action=Action.CANCEL, target=1),
+        create_request(0, Status.CANCELLED, action=Action.CANCEL, number=1),
         create_request(1, Status.CANCELLED),
     ],
     "unknown, then not found": [
         create_request(0, Status.UNKNOWN),
         create_request(500, Status.REJECTED, reason=Reason.NOT_FOUND, **LOOKUP),
     ],
+    "partial grant": [create_request(0), create_request(1, **PARTIAL)],
+    "later start": [create_request(0), create_request(1, max_delay=3, answer={"start": 3})],
+    "second destination": [create_request(0, alternative_count=1, alternatives=1, **TO_CENTRAL)],
+    "replacement that shares its capacity": [
+        create_request(0),
+        create_request(50, replaces=0, power_kw=400_000),
+        create_request(500, Status.REVOKED, **REPLACED),
+    ],
+    "replacement of a refused shift": [
+        create_request(0, Status.REFUSED),
+        create_request(50, Status.REJECTED, reason=Reason.INVALID, replaces=0),
+    ],
 }
 
 INVALID_HISTORIES = [
-    ("line_overload", [create_request(0), create_request(1, start_interval=2, **FROM_CENTRAL)]),
-    ("line_overload", [create_request(0), create_request(1, power_kw=100_001)]),
+    ("limit_exceeded", [create_request(0), create_request(1, start=2, **FROM_CENTRAL)]),
+    ("limit_exceeded", [create_request(0), create_request(1, power_kw=100_001)]),
     # The overload has ended by the end of the run.
     (
-        "line_overload",
+        "limit_exceeded",
         [create_request(0), create_request(1), create_request(100, Status.CANCELLED, **CANCEL)],
     ),
     # Only the lookup reveals the first acceptance.
     (
-        "line_overload",
+        "limit_exceeded",
         [create_request(0, Status.UNKNOWN), create_request(1), create_request(500, **LOOKUP)],
     ),
-    ("conflicting_outcome", [create_request(0), create_request(50, Status.REFUSED, **RETRY)]),
-    ("invalid_route", [create_request(0, route=(NORTH_TO_CENTRAL,))]),
-    ("invalid_route", [create_request(0, route=(CENTRAL_TO_SOUTH,))]),
     (
-        "changed_route",
-        [create_request(0), create_request(1, route=(0, 1, 0, 2), power_kw=1, **RETRY)],
+        "one_decision acceptance_lost",
+        [create_request(0), create_request(50, Status.REFUSED, **RETRY)],
+    ),
+    ("shift_fields", [create_request(0, route=(NORTH_TO_CENTRAL,))]),
+    ("shift_fields", [create_request(0, route=(CENTRAL_TO_SOUTH,))]),
+    (
+        "shift_fields",
+        [create_request(0, power_kw=1), create_request(1, route=(0, 1, 0, 2), power_kw=1, **RETRY)],
     ),
     (
         "unrequested_cancellation",
@@ -93,7 +98,7 @@ INVALID_HISTORIES = [
     ),
     ("ignored_cancellation", [create_request(0), create_request(50, **CANCEL)]),
     (
-        "accepted_after_cancellation",
+        "stale_answer",
         [
             create_request(0),
             create_request(50, Status.CANCELLED, **CANCEL),
@@ -101,129 +106,237 @@ INVALID_HISTORIES = [
         ],
     ),
     (
-        "executed_after_rejection",
-        [create_request(0, Status.REJECTED), create_request(50, **LOOKUP)],
+        "rejection_had_effect",
+        [
+            create_request(0, Status.REJECTED, reason=Reason.OVERLOADED),
+            create_request(50, **LOOKUP),
+        ],
     ),
     (
-        "lost_shift",
+        "stale_answer",
         [create_request(0), create_request(50, Status.REJECTED, reason=Reason.NOT_FOUND, **LOOKUP)],
     ),
     (
-        "unjustified_refusal",
+        "unfounded_refusal",
         [create_request(0, Status.REFUSED, reason=Reason.CAPACITY, free_kw=300_000)],
+    ),
+    ("shift_fields", [create_request(0, answer={"power_kw": 2})]),
+    ("answer_identity", [create_request(0, Status.REFUSED, answer={"id_high": 2})]),
+    # Grants outside the request's terms.
+    ("shift_fields", [create_request(0, min_power_kw=3, answer={"power_kw": 2})]),
+    ("shift_fields", [create_request(0, min_power_kw=3, answer={"power_kw": 300_001})]),
+    ("shift_fields", [create_request(0, max_delay=3, answer={"start": 4})]),
+    ("shift_fields", [create_request(0, alternatives=1, **TO_CENTRAL)]),
+    (
+        "shift_fields",
+        [create_request(0, **PARTIAL), create_request(1, min_power_kw=50_000, **RETRY)],
+    ),
+    (
+        "unfounded_refusal",
+        [create_request(0, Status.REFUSED, reason=Reason.CAPACITY, free_kw=5, min_power_kw=5)],
+    ),
+    # A retry is compared with the grant instead of the request.
+    (
+        "answer_status",
+        [
+            create_request(0, **PARTIAL),
+            create_request(
+                1,
+                Status.REJECTED,
+                reason=Reason.INVALID,
+                defect=Defect.ID_CONFLICT,
+                **PARTIAL,
+                **RETRY,
+            ),
+        ],
+    ),
+    # A reduction frees capacity before its site has heard of it.
+    (
+        "limit_exceeded",
+        [
+            create_request(0),
+            create_request(50, replaces=0, power_kw=1, latency_ms=100),
+            create_request(90),
+            create_request(500, Status.REVOKED, **REPLACED),
+        ],
+    ),
+    # The replaced shift's cancellation frees what the replacement had borrowed from it.
+    (
+        "limit_exceeded",
+        [
+            create_request(0),
+            create_request(50, replaces=0, power_kw=350_000),
+            create_request(60, Status.CANCELLED, **CANCEL),
+            create_request(100),
+        ],
+    ),
+    (
+        "replaced_twice",
+        [
+            create_request(0),
+            *[create_request(50, replaces=0, power_kw=1)] * 2,
+            create_request(500, Status.REVOKED, **REPLACED),
+        ],
+    ),
+    ("replaced_shift_kept", [create_request(0), create_request(50, replaces=0)]),
+    (
+        "replaced_by_nothing",
+        [
+            create_request(0),
+            create_request(50, Status.REFUSED, replaces=0),
+            create_request(500, Status.REVOKED, **REPLACED),
+        ],
+    ),
+    # The client library returns an acceptance after it has reported the shift's ending.
+    (
+        "stale_answer",
+        [
+            create_request(0, latency_ms=600, answer={"origin": 6}),
+            create_request(50, replaces=0),
+            create_request(500, Status.REVOKED, **REPLACED),
+        ],
     ),
 ]
 
 
 @pytest.mark.parametrize("name", VALID_HISTORIES)
 def test_valid_history_has_no_violation(name: str) -> None:
-    partition = create_partition(*VALID_HISTORIES[name])
-
-    assert find_violations(partition) == {}
-    assert check_partition(partition, TOPOLOGY).unresolved_count == 0
+    assert count_violations(create_record(*VALID_HISTORIES[name])) == {}
 
 
 @pytest.mark.parametrize(("violation", "requests"), INVALID_HISTORIES)
-def test_planted_violation_is_found(violation: str, requests: list[dict[str, Any]]) -> None:
-    assert find_violations(create_partition(*requests)) == {violation: 1}
+def test_planted_violation_is_found(violation: str, requests: list[Any]) -> None:
+    assert count_violations(create_record(*requests)) == dict.fromkeys(violation.split(), 1)
 
 
-def test_overload_is_found_across_partitions_and_chunks(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(history, "_CHUNK_ROW_COUNT", 6)
-    # Two generators take turns to book and cancel 300 MW.
-    partitions = []
-    for offset_ms in (0, 100):
+def test_overload_is_found_across_shards() -> None:
+    """Two machines with different clocks take turns to book and cancel 300 MW."""
+
+    def create_shard(shard_index: int) -> Record:
         requests = []
         for index in range(20):
-            send_ms = 200 * index + offset_ms
-            requests.append(create_request(send_ms))
-            requests.append(
-                create_request(
-                    send_ms + 90, Status.CANCELLED, action=Action.CANCEL, target=2 * index
-                )
-            )
-        partitions.append(create_partition(*requests))
-    assert find_violations(*partitions) == {}
+            send_ms, number = 200 * index + 5100 * shard_index, 2 * index + shard_index
+            requests += [
+                create_request(send_ms, number=number),
+                create_request(send_ms + 90, Status.CANCELLED, action=Action.CANCEL, number=number),
+            ]
+        return create_record(*requests, start=5.0 * shard_index, shard_indexes=[shard_index])
 
-    partitions[0][21]["send_us"] += 50_000
-    partitions[0][21]["answer_us"] += 50_000
+    record = merge_shards([create_shard(0), create_shard(1)])
+    assert count_violations(record) == {}
 
-    assert find_violations(*partitions) == {"line_overload": 1}
+    record.requests["time"][21] += 0.05
+    record.answers["time"][21] += 0.05
 
-
-def test_wrong_and_repeated_answers_are_flagged() -> None:
-    partition = create_partition(*[create_request(0, 0, power_kw=1)] * 3)
-    assign_shift_ids(partition)
-    tags = [0, 1, 2, 2]
-    answers = np.zeros(len(tags), ANSWER_DTYPE)
-    for field in ("id_high", "id_low", "power_kw", "interval_count", "destination", "route"):
-        answers[field] = partition[field][tags]
-    answers["id_high"] += START.id_high_offset
-    answers["start_interval"], answers["tag"] = START.first_interval, tags
-    answers["status"] = Status.ACCEPTED
-    answers["power_kw"][1] = 2
-
-    record_answers(partition, answers, np.full(len(tags), 30_000), START)
-
-    assert find_violations(partition) == {"mismatched_answer": 1, "duplicate_answer": 1}
+    assert count_violations(record) == {"limit_exceeded": 1}
 
 
-def test_line_totals_must_equal_the_standing_shifts() -> None:
-    check = check_partition(create_partition(create_request(0)), TOPOLOGY)
-    zeros = np.zeros((TOPOLOGY.direction_count, 577), np.int64)
-    booked_kw = zeros.copy()
-    booked_kw[[NORTH_TO_CENTRAL, CENTRAL_TO_SOUTH], 1:4] = 300_000
+@pytest.mark.parametrize(("copy_count", "expected"), [(1, {"answer_identity": 2}), (2, {})])
+def test_each_copy_of_a_request_gets_one_answer(copy_count: int, expected: dict[str, int]) -> None:
+    record = create_record(create_request(0, copy_count=copy_count))
+    record.answers = select_rows(record.answers, [0, 0])
+    record.answers["origin"][1] = 1
 
-    def count_differences() -> int:
-        state = LineState(START.first_interval - 1, [], booked_kw.tolist(), zeros.tolist())
-        return count_wrong_totals([check], state, START, LIMITS_KW.shape)
+    assert count_violations(record) == expected
 
-    assert count_differences() == 0
+
+def test_line_totals_must_equal_the_granted_power() -> None:
+    record = create_record(create_request(0), create_request(1, **PARTIAL))
+    lines = record.observations.initial_lines
+    booked_kw = np.array(lines.booked_kw)
+    booked_kw[[NORTH_TO_CENTRAL, CENTRAL_TO_SOUTH], :3] = 400_000
+
+    def check_totals() -> dict[str, int]:
+        record.observations.final_lines = msgspec.structs.replace(
+            lines, booked_kw=booked_kw.tolist()
+        )
+        return count_violations(record)
+
+    assert check_totals() == {}
     booked_kw[CENTRAL_TO_SOUTH, 2] = 0
     booked_kw[1, 576] = 1
-    assert count_differences() == 2
+    assert check_totals() == {"line_total": 2}
+
+
+def test_partial_grant_needs_a_line_that_could_be_full() -> None:
+    record = create_record(
+        create_request(0, **PARTIAL), create_request(50, Status.CANCELLED, **CANCEL)
+    )
+    record.observations.final_lines = record.observations.initial_lines
+
+    assert count_violations(record) == {"unfounded_choice": 1}
+
+
+@pytest.mark.parametrize(
+    ("kind", "value", "release_value", "check"),
+    [("closure", 1, 0, "closure_ignored"), ("quota", 299_999, -1, "quota_exceeded")],
+)
+@pytest.mark.parametrize(("send_ms", "is_bound"), [(90, False), (110, True), (190, False)])
+def test_restriction_binds_shifts_while_it_is_in_force(
+    kind: Any, value: int, release_value: int, check: str, send_ms: int, is_bound: bool
+) -> None:
+    updates = [
+        LineUpdate(kind, CENTRAL_TO_SOUTH, 2, 1, value, sent_time=0.05, in_force_time=0.1),
+        LineUpdate(kind, CENTRAL_TO_SOUTH, 2, 1, release_value, sent_time=0.2, in_force_time=0.25),
+    ]
+    record = create_record(create_request(send_ms), line_updates=updates)
+
+    assert count_violations(record) == ({check: 1} if is_bound else {})
 
 
 def test_serial_arbiter_books_what_fits_in_send_order() -> None:
-    first = create_partition(
+    record = create_record(
         create_request(0),
         create_request(2, **CANCEL),
         create_request(4, **RETRY),
         create_request(5, power_kw=0),
-        create_request(6, power_kw=5, start_interval=-2),
-    )
-    second = create_partition(
+        create_request(6, power_kw=5, start=-2),
         create_request(1, power_kw=200_000, **FROM_CENTRAL),
         create_request(3, power_kw=250_000, **FROM_CENTRAL),
-        create_request(7, power_kw=9, action=Action.CANCEL, target=3),
+        create_request(7, power_kw=9, action=Action.CANCEL, number=8),
         create_request(8, power_kw=9),
         create_request(9, power_kw=150_000, interval_count=1),
     )
 
-    energy = compute_serial_energy([first, second], TOPOLOGY, LIMITS_KW, START)
+    assert compute_serial_energy(record) == 3 * 250_000 + 150_000
 
-    assert energy == 3 * 250_000 + 150_000
+
+@pytest.mark.parametrize(
+    ("options", "expected_kw"),
+    [
+        ({"min_power_kw": 100_000}, 400_000),
+        ({"min_power_kw": 100_001}, 300_000),
+        ({"max_delay": 2}, 300_000),
+        ({"max_delay": 3, "min_power_kw": 1}, 600_000),
+        ({"alternative_count": 1, "alternatives": 0}, 600_000),
+        ({"replaces": 0, "power_kw": 350_000}, 350_000),
+        ({"replaces": 0, "power_kw": 450_000}, 300_000),
+    ],
+)
+def test_serial_arbiter_has_the_same_choices(options: dict[str, int], expected_kw: int) -> None:
+    record = create_record(create_request(0, source=1), create_request(1, source=1, **options))
+
+    assert compute_serial_energy(record) == 3 * expected_kw
 
 
 def test_statistics_count_every_request_once() -> None:
-    statistics = Statistics(TOPOLOGY, 2)
-    statistics.add_rows(
-        create_partition(
-            create_request(0),
-            create_request(10, latency_ms=250),
-            create_request(20, Status.REFUSED, latency_ms=2, reason=Reason.CAPACITY),
-            create_request(30, Status.REFUSED, reason=Reason.CAPACITY, limiting_direction=2),
-            create_request(40, Status.CANCELLED, **CANCEL),
-            create_request(50, Status.REJECTED, reason=Reason.OVERLOADED),
-            create_request(1000, history.NO_ANSWER),
-            create_request(3000, **LOOKUP),
-        )
+    record = create_record(
+        create_request(0),
+        create_request(10, latency_ms=250),
+        create_request(20, Status.REFUSED, latency_ms=2, reason=Reason.CAPACITY),
+        create_request(30, Status.REFUSED, reason=Reason.CAPACITY, limiting_direction=2),
+        create_request(40, Status.CANCELLED, **CANCEL),
+        create_request(50, Status.REJECTED, reason=Reason.OVERLOADED),
+        create_request(1000, Status.UNKNOWN, latency_ms=201),
+        create_request(60, Status.CANCELLING, **CANCEL),
+        create_request(3000, **LOOKUP),
+        end=2.0,
     )
 
-    summary = statistics.summarize()
+    summary = Outcomes(ShiftHistory(record), 0.2).summarize()
 
-    expected_counts = {"request": 7, "accepted": 2, "refused": 2, "cancelled": 1, "rejected": 1}
-    expected_counts |= {"unknown": 1, "late": 3, "overdue": 2, "source_refused": 1}
+    expected_counts = {"request": 8, "accepted": 2, "refused": 2, "cancelled": 1, "rejected": 1}
+    expected_counts |= {"unknown": 1, "cancelling": 1, "late": 4, "overdue": 2, "source_refused": 1}
     assert {name: summary[f"{name}_count"] for name in expected_counts} == expected_counts
     assert summary["decided_per_second"] == 2.5
     assert summary["accepted_p50_ms"] == pytest.approx(30, rel=0.003)
@@ -234,8 +347,7 @@ def test_statistics_count_every_request_once() -> None:
 
 
 def test_late_decision_lengthens_the_run() -> None:
-    statistics = Statistics(TOPOLOGY, 1)
-    statistics.add_rows(create_partition(create_request(900, latency_ms=1300)))
+    statistics = Outcomes(ShiftHistory(create_record(create_request(900, latency_ms=1300))), 0.2)
 
     # Encoding fails on a NumPy scalar, which the command line would print as a string.
     summary = msgspec.json.decode(msgspec.json.encode(statistics.summarize()))

@@ -6,38 +6,48 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from cerise.bench.shifts.history import Action, RunStart, compute_connection_keys
-from cerise.bench.shifts.line_loads import compute_serial_energy, create_limit_table
-from cerise.bench.shifts.sender import find_message_starts
-from cerise.bench.shifts.trace import Trace, load_trace
-from cerise.bench.shifts.workload import Mix, Workload, generate_partition
+from cerise.bench.checker.arbiter import compute_serial_energy
+from cerise.bench.load.generator import find_message_starts, view_options
+from cerise.bench.load.record import (
+    ANSWER_DTYPE,
+    REQUEST_DTYPE,
+    Action,
+    Record,
+    Rows,
+    compute_connection_keys,
+    concatenate_rows,
+)
+from cerise.bench.load.trace import Trace, load_trace
+from cerise.bench.load.workload import Mix, Workload, generate_schedule, split_workload
 from cerise.config.routes import compute_routes
 from cerise.config.topology_file import load_topology
 from cerise.errors import InputError
-from cerise.protocol.records import Records
-from tests.bench.histories import TOPOLOGY, TRACE_HEADER
+from cerise.protocol.codes import Kind
+from tests.bench.histories import TOPOLOGY, TRACE_HEADER, create_observations
 
 WORKLOAD = Workload(
     mix=Mix.ACCEPTED, rate=25_000, site_count=9000, duration_seconds=10, batch_size=1, seed=1
 )
 
 
-def generate_partitions(workload: Workload) -> list[Records]:
-    return [generate_partition(workload, load_topology(), index, 2) for index in range(2)]
+def generate_partitions(workload: Workload) -> list[Rows]:
+    return [
+        generate_schedule(workload, load_topology(), each)
+        for each in split_workload(workload, 6, 2)
+    ]
 
 
 @pytest.mark.parametrize(
     ("mix", "min_share", "max_share"), [(Mix.ACCEPTED, 1, 1), (Mix.REFUSED, 0.001, 0.02)]
 )
 def test_share_of_energy_that_fits(mix: Mix, min_share: float, max_share: float) -> None:
-    topology = load_topology()
-    partitions = generate_partitions(replace(WORKLOAD, mix=mix))
-    rows = np.concatenate(partitions)
+    rows = concatenate_rows(generate_partitions(replace(WORKLOAD, mix=mix)), REQUEST_DTYPE)
+    rows["kind"] = np.where(rows["action"] == Action.CANCEL, Kind.CANCEL, Kind.RESERVE)
     energies = rows["power_kw"].astype(np.int64) * rows["interval_count"]
     requested_energy = np.where(rows["action"] == Action.CANCEL, -energies, energies).sum()
 
     energy = compute_serial_energy(
-        partitions, topology, create_limit_table(topology, 10), RunStart(0)
+        Record(create_observations(load_topology()), rows, np.zeros(0, ANSWER_DTYPE))
     )
 
     assert min_share <= energy / requested_energy <= max_share
@@ -50,7 +60,7 @@ def test_workload_is_skewed_by_line_site_and_interval() -> None:
         routes[source][end][0] for source, end in rows[["source", "destination"]].tolist()
     ]
     site_counts = np.unique(rows["site_key"], return_counts=True)[1]
-    interval_counts = np.bincount(rows["start_interval"])
+    interval_counts = np.bincount(rows["start"])
 
     assert len(rows) == 250_000
     assert np.bincount(np.concatenate(first_routes)).max() / len(rows) == pytest.approx(
@@ -66,17 +76,27 @@ def test_workload_is_skewed_by_line_site_and_interval() -> None:
 def test_cancellation_follows_its_shift_on_the_same_connection(batch_size: int) -> None:
     partition = generate_partitions(replace(WORKLOAD, batch_size=batch_size))[0]
     cancellations = partition[partition["action"] == Action.CANCEL]
-    shifts = partition[cancellations["shift_row"]]
+    shifts = partition[cancellations["number"] // 3]
 
     assert (np.diff(find_message_starts(partition, batch_size)) == batch_size).all()
     assert (shifts["action"] == Action.RESERVE).all()
-    assert (shifts["send_us"] < cancellations["send_us"]).all()
-    assert (shifts["id_low"] == cancellations["id_low"]).all()
+    assert (shifts["time"] < cancellations["time"]).all()
+    assert (shifts["number"] == cancellations["number"]).all()
     assert (compute_connection_keys(shifts) == compute_connection_keys(cancellations)).all()
 
 
+def test_half_of_a_flexible_workload_has_options() -> None:
+    rows = generate_partitions(replace(WORKLOAD, is_flexible=True))[0]
+    is_flexible = view_options(rows).any(axis=1) & (rows["action"] == Action.RESERVE)
+
+    assert is_flexible.mean() == pytest.approx(0.5, abs=0.01)
+    assert rows["max_delay"].max() == 24 * 12
+    for field in ("min_power_kw", "max_delay", "alternative_count", "replaced_marker"):
+        assert np.mean(rows[field][is_flexible] > 0) > 0.25
+
+
 def test_seed_determines_the_requests() -> None:
-    fields = ["send_us", "site_key", "power_kw", "start_interval", "destination"]
+    fields = ["time", "site_key", "power_kw", "start", "destination"]
     first, repeat, other = (
         generate_partitions(replace(WORKLOAD, rate=100, seed=seed))[0][fields].tolist()
         for seed in (1, 1, 2)
@@ -89,7 +109,7 @@ def test_burst_multiplies_the_rate_in_the_middle() -> None:
     rows = np.concatenate(generate_partitions(replace(WORKLOAD, burst_factor=3, burst_seconds=4)))
 
     expected_rates = [25_000] * 3 + [75_000] * 4 + [25_000] * 3
-    assert np.bincount(rows["send_us"] // 10**6) == pytest.approx(expected_rates, rel=0.03)
+    assert np.bincount(rows["time"].astype(int)) == pytest.approx(expected_rates, rel=0.03)
 
 
 def parse_trace(directory: Path, text: str, duration_seconds: float | None = None) -> Trace:
@@ -113,15 +133,15 @@ def test_trace_resolves_overtaking_and_chained_references(tmp_path: Path) -> Non
     busy, quiet = trace.iterate_partitions(2)
 
     assert trace.skipped_row_count == 1
-    assert busy[["request_index", "action", "shift_row"]].tolist() == [
-        (73, Action.RETRY, 2),
-        (71, Action.CANCEL, 2),
-        (70, Action.RESERVE, 2),
-        (72, Action.CANCEL, 2),
+    assert busy[["request_index", "action", "number"]].tolist() == [
+        (73, Action.RETRY, 4),
+        (71, Action.CANCEL, 4),
+        (70, Action.RESERVE, 4),
+        (72, Action.CANCEL, 4),
     ]
-    fields = ["site_key", "source", "destination", "power_kw", "start_interval", "interval_count"]
+    fields = ["site_key", "source", "destination", "power_kw", "start", "interval_count"]
     assert set(busy[fields].tolist()) == {(1 << 24 | 5, 2, 0, 10, -1, 2)}
-    assert len(set(busy[["id_high", "id_low"]].tolist())) == 1
+    assert len(set(busy[["id_high", "number"]].tolist())) == 1
     assert quiet[fields].tolist() == [(1 << 24 | 5, 0, 1, 20, 4, 1)]
 
 

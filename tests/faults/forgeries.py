@@ -3,14 +3,18 @@
 import numpy as np
 from msgspec.structs import replace
 
-from cerise.bench.faults.record import (
+from cerise.bench.checker.history import ShiftHistory
+from cerise.bench.load.contended_mix import CONTENDED_INTERVAL_COUNT
+from cerise.bench.load.generator import view_options
+from cerise.bench.load.record import (
     ANSWER_DTYPE,
-    CONTENDED_INTERVAL_COUNT,
     REQUEST_DTYPE,
     ROUTE_PADDING,
     STORED_DTYPE,
-    LimitUpdate,
+    Action,
+    LineUpdate,
     ModelUse,
+    Origin,
     concatenate_rows,
     select_rows,
 )
@@ -25,12 +29,15 @@ def register_forgery(function):
 
 
 def find_booking(record):
-    """Return views of the first acceptance and the stored row of a small shift that stayed."""
+    """Return views of the first acceptance and the stored row of an unrestricted plain shift."""
     answers, stored = record.answers, record.stored
-    first_small = record.observations.first_interval + CONTENDED_INTERVAL_COUNT
+    offsets = stored["start"] - record.observations.first_interval
     numbers = stored["number"][
-        (stored["status"] == Status.ACCEPTED) & (stored["start"] >= first_small)
+        (stored["status"] == Status.ACCEPTED) & (offsets > 8) & (offsets < 20)
     ]
+    numbers = np.setdiff1d(
+        numbers, record.requests["number"][view_options(record.requests).any(axis=1)]
+    )
     is_acceptance = np.isin(answers["number"], numbers) & (answers["status"] == Status.ACCEPTED)
     index = np.flatnonzero(is_acceptance)[0]
     stored_index = np.flatnonzero(stored["number"] == answers["number"][index])[0]
@@ -41,7 +48,7 @@ def append_exchange(record, kind, status, reason=Reason.NONE, delay_seconds=0.0)
     """Append a late request about the booking, and return a view of its answer."""
     answer = select_rows(find_booking(record)[0], [0])
     request = select_rows(record.requests, answer["request"])
-    request["kind"], request["is_retry"] = kind, 1
+    request["kind"], request["action"] = kind, Action.DUPLICATE
     request["time"] = record.observations.end + 1000 + delay_seconds
     answer["time"], answer["request"] = request["time"] + 0.1, len(record.requests)
     answer["status"], answer["reason"] = status, reason
@@ -126,9 +133,7 @@ def forge_unfounded_revocation(record):
 def forge_rejection_had_effect(record):
     is_selected = record.answers["number"] == find_booking(record)[0]["number"]
     record.answers["status"][is_selected] = Status.REJECTED
-    is_unanswered = np.ones(len(record.requests), bool)
-    is_unanswered[record.answers["request"][is_selected]] = False
-    record.requests["is_sent"][is_unanswered] = 0
+    record.answers["origin"][is_selected] = Origin.RESULT
 
 
 @register_forgery
@@ -166,39 +171,35 @@ def forge_limit_exceeded(record):
     """A limit of zero was in force for a moment in which a site ran a large shift."""
     answers, observations = record.answers, record.observations
     is_large = answers["start"] < observations.first_interval + CONTENDED_INTERVAL_COUNT
-    is_large &= answers["time"] < _get_release_times(record)[answers["number"]]
+    is_large &= answers["time"] < ShiftHistory(record).release_time[answers["number"]]
     answer = answers[np.flatnonzero(is_large & (answers["status"] == Status.ACCEPTED))[0]]
     direction, time = int(answer["route"][0]), float(answer["time"])
-    initial_kw = observations.initial_lines[direction].limit_kw[0]
-    observations.limit_updates = [
-        LimitUpdate(direction, 0, time - 2e-6, "applied", 0, time - 1e-6),
-        LimitUpdate(direction, initial_kw, time + 1e-6, "applied", initial_kw, time + 2e-6),
+    setting = "limit", direction, observations.first_interval, CONTENDED_INTERVAL_COUNT
+    initial_kw = observations.initial_lines.limit_kw[direction][0]
+    observations.line_updates = [
+        LineUpdate(*setting, 0, sent_time=time - 2e-6, in_force_time=time - 1e-6),
+        LineUpdate(*setting, initial_kw, sent_time=time + 1e-6, in_force_time=time + 2e-6),
     ]
 
 
-def _get_release_times(record):
-    requests = select_rows(
-        record.requests,
-        np.isin(record.requests["kind"], (Kind.CANCEL, Kind.ACKNOWLEDGE_REVOCATION)),
-    )
-    times = np.full(record.requests["number"].max() + 1, np.inf)
-    np.minimum.at(times, requests["number"], requests["time"])
-    return times
+@register_forgery
+def forge_replacement_settlement(record):
+    record.stored["ended_stamp"][record.stored["reason"] == Reason.REPLACED] += 1 << 20
 
 
 @register_forgery
 def forge_line_total(record):
-    record.observations.final_lines[0].booked_kw[7] -= 1
+    record.observations.final_lines.booked_kw[0][7] -= 1
 
 
 @register_forgery
 def forge_hold_left(record):
-    record.observations.final_lines[1].held_kw[0] = 1
+    record.observations.final_lines.held_kw[1][0] = 1
 
 
 @register_forgery
 def forge_limit_change_lost(record):
-    record.observations.limit_updates[0].observed_limit_kw += 1
+    record.observations.line_updates[0].observed_value += 1
 
 
 @register_forgery

@@ -2,7 +2,7 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-from cerise.bench.faults.record import load_record
+from cerise.bench.load.record import load_record
 from tests.faults.settings import SLOW_MACHINE_SETTINGS
 from tests.support.clusters import format_topology, run_cerise_json, run_cluster
 

@@ -5,8 +5,8 @@ import json
 import pytest
 
 from cerise.bench.faults.catalog import FAULT_KINDS
-from cerise.bench.faults.record import load_record
 from cerise.bench.faults.report import check_record
+from cerise.bench.load.record import load_record
 from tests.faults.forgeries import FORGERIES
 from tests.faults.settings import SLOW_MACHINE_SETTINGS
 from tests.support.clusters import format_topology, run_cerise, run_cerise_json

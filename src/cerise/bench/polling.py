@@ -2,13 +2,12 @@
 
 import select
 
-_MAX_EVENT_COUNT = 64
-
 
 class PrecisePoller:
     """Create it before opening many files: `select` needs a descriptor below 1024."""
 
-    def __init__(self) -> None:
+    def __init__(self, max_event_count: int = 64) -> None:
+        self._max_event_count = max_event_count
         self.epoll = select.epoll()
         self._descriptors = [self.epoll.fileno()]
 
@@ -17,4 +16,4 @@ class PrecisePoller:
         # epoll rounds its timeout up to a millisecond, which would add to every measured latency.
         if timeout_seconds > 0 and not select.select(self._descriptors, (), (), timeout_seconds)[0]:
             return []
-        return self.epoll.poll(0, _MAX_EVENT_COUNT)
+        return self.epoll.poll(0, self._max_event_count)

@@ -1,5 +1,6 @@
 """Child processes of a benchmark, which exchange JSON lines over standard input and output."""
 
+import io
 import os
 import select
 import subprocess
@@ -66,7 +67,8 @@ def exit_with_parent() -> None:
 
 def receive_from_parent(message_type: type[Message]) -> Message:
     """In a worker: wait for the next message, or exit if the parent has."""
-    line = sys.stdin.buffer.readline()
+    # A buffer would hide the next message from epoll.
+    line = io.FileIO(sys.stdin.fileno(), closefd=False).readline()
     if not line:
         sys.exit(0)
     return msgspec.json.decode(line, type=message_type)

@@ -7,18 +7,17 @@ from pathlib import Path
 import click
 import msgspec
 
-from cerise.bench.faults.catalog import FAULT_KINDS
+from cerise.bench.checker.disks import read_booking_digest
+from cerise.bench.faults.catalog import FAULT_KINDS, OPTIONAL_KINDS
 from cerise.bench.faults.control_room import MAX_RUN_SECONDS, WINDOW_COUNT
-from cerise.bench.faults.disks import read_booking_digest
-from cerise.bench.faults.load_pool import MAX_SITE_COUNT
-from cerise.bench.faults.record import Fault, Record, load_record
 from cerise.bench.faults.report import FaultReport, check_record
 from cerise.bench.faults.run import (
     DEFAULT_TOPOLOGY_PATH,
     record_running_cluster,
     run_local_faults,
 )
-from cerise.bench.faults.session import RunOptions
+from cerise.bench.faults.session import MAX_SITE_COUNT, RunOptions
+from cerise.bench.load.record import Record, load_record, load_timeline
 from cerise.cli.common import format_option, format_table, print_result
 from cerise.config.alliance import Role, load_alliance
 from cerise.config.layout import NodeDirectory
@@ -39,7 +38,11 @@ _check_times_option = click.option(
 @click.option("--seed", default=0, help="Chooses the faults and the load.")
 @click.option("--faults", "fault_count", type=click.IntRange(0, 1000), default=len(FAULT_KINDS))
 @click.option(
-    "--kind", "kinds", type=click.Choice(FAULT_KINDS), multiple=True, help="By default, all."
+    "--kind",
+    "kinds",
+    type=click.Choice((*FAULT_KINDS, *OPTIONAL_KINDS, "all")),
+    multiple=True,
+    help=f"By default, all except {' and '.join(OPTIONAL_KINDS)}.",
 )
 @click.option(
     "--gap",
@@ -85,6 +88,12 @@ _check_times_option = click.option(
     help="Follow and check the training rounds. One of several concurrent runs is enough.",
 )
 @click.option(
+    "--flexible/--no-flexible",
+    "is_flexible",
+    default=True,
+    help="Also send partial, flexible and replacing requests, which servers of 0.1.0 refuse.",
+)
+@click.option(
     "--record",
     "record_directory",
     type=click.Path(file_okay=False, resolve_path=True, path_type=Path),
@@ -107,6 +116,7 @@ def command(
     duration_seconds: float,
     window_index: int,
     should_check_models: bool,
+    is_flexible: bool,
     record_directory: Path | None,
     should_check_times: bool,
 ) -> None:
@@ -123,6 +133,8 @@ def command(
             f"--faults {fault_count} at --gap {gap_seconds:g} take over {MAX_RUN_SECONDS // 2} s; "
             "lower one of them"
         )
+    if "all" in kinds:
+        kinds = (*FAULT_KINDS, *OPTIONAL_KINDS)
     if record_directory is not None:
         if record_directory.exists():
             raise InputError(f"--record {record_directory} exists; choose a new directory")
@@ -134,6 +146,7 @@ def command(
         limit_gap_seconds=limit_gap_seconds,
         window_index=window_index,
         should_check_models=should_check_models,
+        is_flexible=is_flexible,
         record_directory=record_directory,
     )
     if cluster_directory is None:
@@ -162,15 +175,7 @@ def check_saved_record(
     """Check the record that --record kept in RECORD_DIRECTORY."""
     record = load_record(record_directory)
     if timeline_path is not None:
-        try:
-            faults = msgspec.json.decode(timeline_path.read_bytes(), type=list[Fault])
-        except (msgspec.DecodeError, UnicodeDecodeError) as error:
-            raise InputError(f"{timeline_path}: {error}; see docs/faults.md") from None
-        offset = record.observations.unix_offset_seconds
-        record.observations.faults = [
-            msgspec.structs.replace(fault, start=fault.start - offset, end=fault.end - offset)
-            for fault in faults
-        ]
+        load_timeline(timeline_path, record.observations)
     _print_report(record, should_check_times)
 
 

@@ -6,15 +6,19 @@ import re
 import signal
 import sys
 import tempfile
+from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
 import click
 
+from cerise.bench.checker.history import ShiftHistory
+from cerise.bench.load.record import load_record, load_timeline, save_record
+from cerise.bench.load.workload import Mix, Workload
+from cerise.bench.shifts.history_file import write_history
 from cerise.bench.shifts.options import Fault, RunOptions
-from cerise.bench.shifts.report import build_report
-from cerise.bench.shifts.run import run_shard
-from cerise.bench.shifts.workload import Mix, Workload
+from cerise.bench.shifts.report import build_report, merge_shards
+from cerise.bench.shifts.run import ShiftRun
 from cerise.cli.common import format_option, format_table, print_result
 from cerise.config.units import parse_duration_seconds, parse_time_seconds
 from cerise.errors import CeriseError, InputError
@@ -23,14 +27,21 @@ from cerise.protocol.wire import MAX_RECORDS_PER_FRAME
 _DEFAULT_DURATION_SECONDS = 20.0
 _DEFAULT_ROUND_TRIP_MS = 30.0
 _MAX_DURATION_SECONDS = 86_400
-_MAX_REQUEST_COUNT = 2_000_000_000
+# The checker needs about 700 bytes of memory for each.
+_MAX_REQUEST_COUNT = 200_000_000
 _BURST_SECONDS = 10.0
 _INPUT_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 _INPUT_DIRECTORY = click.Path(exists=True, file_okay=False, path_type=Path)
 _TEXT_KEYS = (
     *("offered_per_second", "decided_per_second", "decided_per_core_second", "server_cores"),
     *(f"{name}_count" for name in ("accepted", "refused", "cancelled", "retried", "rejected")),
-    *("unknown_count", "late_count", "count_by_reason"),
+    *(
+        "cancelling_count",
+        "unknown_count",
+        "late_count",
+        "late_cancelling_count",
+        "count_by_reason",
+    ),
     *("accepted_p50_ms", "accepted_p99_ms", "accepted_p999_ms", "refused_p99_ms"),
     *("source_refused_p99_ms", "rejected_p99_ms", "longest_gap_ms", "reconnect_seconds"),
     *("election_count", "published_round_count", "model_download_count", "generator_lag_p99_ms"),
@@ -46,7 +57,10 @@ _TEXT_KEYS = (
     help="Requests per second, cancellations included.",
 )
 @click.option(
-    "--sites", type=click.IntRange(1, 1_000_000), default=9000, help="Sites, and TLS connections."
+    "--sites",
+    type=click.IntRange(1, 1_000_000),
+    default=9000,
+    help="Sites, each with two TLS connections.",
 )
 @click.option("--duration", help="Seconds, or for example 5m.  [default: 20, or the whole trace]")
 @click.option(
@@ -55,7 +69,17 @@ _TEXT_KEYS = (
     help="Delay between regions.  [default: 30, or none with --cluster]",
 )
 @click.option("--topology", type=_INPUT_FILE, help="Topology file.  [default: six regions]")
-@click.option("--mix", type=click.Choice([mix.value for mix in Mix]), default=Mix.ACCEPTED.value)
+@click.option("--mix", type=click.Choice(["accepted", "refused"]), default=Mix.ACCEPTED.value)
+@click.option(
+    "--flexible",
+    is_flag=True,
+    help="Make half of the requests partial, flexible or replacing ones.",
+)
+@click.option(
+    "--retry-overload/--no-retry-overload",
+    default=True,
+    help="Repeat a request that is rejected as overloaded, as the client does.",
+)
 @click.option(
     "--batch-size",
     type=click.IntRange(1, MAX_RECORDS_PER_FRAME),
@@ -107,9 +131,14 @@ _TEXT_KEYS = (
     multiple=True,
     help="Send nothing; report on a --keep directory. Repeat it for each shard.",
 )
+@click.option("--timeline", type=_INPUT_FILE, help="JSON list of outside faults to report on.")
 @format_option
 def command(
-    history: Path | None, keep: Path | None, merge: tuple[Path, ...], **arguments: Any
+    history: Path | None,
+    timeline: Path | None,
+    keep: Path | None,
+    merge: tuple[Path, ...],
+    **arguments: Any,
 ) -> None:
     """Send load shifts on a fixed schedule, time the answers and check every one.
 
@@ -119,28 +148,36 @@ def command(
     if history is not None and not os.access(history.parent, os.W_OK):
         raise InputError(f"cannot create --history {history}; choose an existing directory")
     if merge:
-        report = build_report(merge, history)
+        record = merge_shards([load_record(directory) for directory in merge])
     else:
         options = _parse_options(**arguments)
         # Unwinding stops the cluster and deletes its gigabytes of logs.
         signal.signal(signal.SIGTERM, signal.default_int_handler)
-        with tempfile.TemporaryDirectory(prefix="cerise-shifts-") as scratch_name:
-            directory = _create_output_directory(keep or Path(scratch_name) / "history")
-            run_shard(options, directory, Path(scratch_name))
-            report = build_report([directory], history)
+        if keep is not None:
+            _create_output_directory(keep)
+        with ExitStack() as stack:
+            directory = stack.enter_context(tempfile.TemporaryDirectory(prefix="cerise-shifts-"))
+            record = ShiftRun(stack, options, Path(directory)).record_load()
+        if keep is not None:
+            save_record(record, keep)
+    if timeline is not None:
+        load_timeline(timeline, record.observations)
+    shift_history = ShiftHistory(record)
+    if history is not None:
+        write_history(history, shift_history)
+    report = build_report(shift_history)
     print_result(report, lambda: _format_report(report))
     if report["violation_count"]:
         sys.exit(CeriseError.exit_code)
 
 
-def _create_output_directory(directory: Path) -> Path:
+def _create_output_directory(directory: Path) -> None:
     try:
         directory.mkdir(parents=True, exist_ok=True)
     except OSError as error:
         raise InputError(f"cannot create {directory} ({error.strerror})") from None
     if any(directory.iterdir()):
         raise InputError(f"--keep {directory} is not empty; choose a new directory")
-    return directory
 
 
 def _parse_duration(text: str) -> float:
@@ -158,6 +195,8 @@ def _parse_options(
     round_trip_ms: float | None,
     topology: Path | None,
     mix: str,
+    flexible: bool,
+    retry_overload: bool,
     batch_size: int,
     rounds: bool,
     fault: str | None,
@@ -193,6 +232,7 @@ def _parse_options(
         duration_seconds=duration_seconds,
         batch_size=batch_size,
         seed=seed,
+        is_flexible=flexible,
         burst_factor=burst,
         burst_seconds=min(_BURST_SECONDS, duration_seconds / 2),
     )
@@ -214,6 +254,7 @@ def _parse_options(
         generator_count=generators,
         gateway_count=gateways,
         pins_cores=pin,
+        retries_overload=retry_overload,
         shard_index=int(match[1]) - 1,
         shard_count=int(match[2]),
         start_unix_seconds=None if start_at is None else parse_time_seconds(start_at),

@@ -16,7 +16,7 @@ from typing import Any
 import msgspec
 import uvloop
 
-from cerise.bench.shifts.workload import compute_pair_shares
+from cerise.bench.load.workload import compute_pair_shares
 from cerise.client import AsyncClient, ShiftRequest
 from cerise.cluster.local import LocalCluster
 from cerise.cluster.precompile import precompile_kernels

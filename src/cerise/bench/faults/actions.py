@@ -1,38 +1,41 @@
 """The faults of a local cluster. Each is a context manager that injects and then repairs."""
 
 import itertools
+import os
 import random
 import shutil
 import time
 from collections import Counter
-from collections.abc import Iterator
-from contextlib import AbstractContextManager, contextmanager
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, contextmanager, suppress
 
 import numpy as np
 
-from cerise.bench.faults.disks import read_shift_numbers
+from cerise.bench.checker.disks import read_shift_numbers
 from cerise.bench.faults.hooks import Switch, map_switches
-from cerise.bench.faults.load_pool import LoadPool
 from cerise.bench.faults.network import NodeNetwork
-from cerise.bench.faults.record import Rows
+from cerise.bench.faults.session import RECOVERY_TIMEOUT_SECONDS, ClientSession
+from cerise.bench.load.record import Rows
 from cerise.cluster.local import LocalCluster
+from cerise.cluster.recovery import recover_group
 from cerise.config.alliance import Node, Role
+from cerise.errors import UnavailableError
+
+# The leader fences a member 0.2 s after its process ends, which takes a commit.
+_FENCE_SECONDS = 2.0
 
 
 class FaultActions:
     """The caller makes sure that no two faults use the process of one node at a time."""
 
-    def __init__(
-        self, cluster: LocalCluster, network: NodeNetwork, load: LoadPool, marker: int
-    ) -> None:
+    def __init__(self, cluster: LocalCluster, network: NodeNetwork, session: ClientSession) -> None:
         self.disk_audits: list[tuple[float, list[Rows]]] = []
         # By node, how many exits the faults so far explain.
         self.explained_exit_counts: Counter[str] = Counter()
         self._cluster = cluster
         self._alliance = cluster.alliance
         self._network = network
-        self._load = load
-        self._marker = marker
+        self._session = session
 
     @contextmanager
     def kill_nodes(self, nodes: list[Node]) -> Iterator[None]:
@@ -90,17 +93,51 @@ class FaultActions:
     @contextmanager
     def restore_old_disk(self, node: Node) -> Iterator[None]:
         """Copy the disk, let the node run on, and then restart it from the copy."""
-        data_directory = self._cluster.get_node_directory(node.name).data_directory
-        copy_directory = data_directory.with_name("old-data")
-        with self.pause_nodes([node]):
-            # The system calls that were in progress finish first.
-            time.sleep(0.05)
-            data_directory.mkdir(mode=0o700, exist_ok=True)
-            shutil.copytree(data_directory, copy_directory)
+        restore_copy = self._copy_disk(node)
         yield
         with self.kill_nodes([node]):
-            shutil.rmtree(data_directory)
-            copy_directory.rename(data_directory)
+            restore_copy()
+
+    @contextmanager
+    def force_recovery(self, group: list[Node]) -> Iterator[None]:
+        """Lose every disk of a region but an old copy of one, and follow docs/operations.md."""
+        control_room, region = self._session.control_room, group[0].region_index
+        restore_copy = self._copy_disk(group[0])
+        yield
+        self._session.run_call(control_room.suspend_changes(region))
+        with self.kill_nodes(group):
+            restore_copy()
+            recover_group(self._cluster.get_node_directory(group[0].name), is_confirmed=True)
+            for node in group[1:]:
+                shutil.rmtree(self._cluster.get_node_directory(node.name).data_directory)
+        self._session.run_call(control_room.repeat_and_confirm(region))
+
+    @contextmanager
+    def restart_second(self, group: list[Node], *, is_graceful: bool) -> Iterator[None]:
+        """Restart one replica while another is dead. The region must resume without that one."""
+        dead, second = group[:2]
+        with self.kill_nodes([dead]):
+            self._require_leader(dead)
+            time.sleep(_FENCE_SECONDS)
+            with self.stop_node(second) if is_graceful else self.kill_nodes([second]):
+                yield
+            self._require_leader(dead)
+
+    @contextmanager
+    def evict_page_cache(self, group: list[Node]) -> Iterator[None]:
+        """Evict a region's files under its running replicas, and restart the first of them."""
+        with self.kill_nodes(group[:1]):
+            for node in group:
+                for path in self._cluster.get_node_directory(node.name).raft_directory.glob("*/*"):
+                    with suppress(FileNotFoundError, IsADirectoryError), path.open("rb") as file:
+                        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+            yield
+
+    @contextmanager
+    def curtail_all_lines(self) -> Iterator[None]:
+        self._session.run_call(self._session.control_room.set_cleared(True))
+        yield
+        self._session.run_call(self._session.control_room.set_cleared(False))
 
     @contextmanager
     def corrupt_disk(self, node: Node, generator: random.Random) -> Iterator[None]:
@@ -126,14 +163,39 @@ class FaultActions:
 
     @contextmanager
     def repeat_requests(self) -> Iterator[None]:
-        self._load.set_phase("storm")
+        self._session.load.set_phase("storm")
         yield
-        self._load.set_phase("load")
+        self._session.load.set_phase("load")
+
+    def _require_leader(self, dead: Node) -> None:
+        try:
+            self._cluster.wait_for_leader(
+                dead.region_index, timeout_seconds=RECOVERY_TIMEOUT_SECONDS
+            )
+        except UnavailableError:
+            self._session.observations.recovery_failures.append(f"no leader without {dead.name}")
+
+    def _copy_disk(self, node: Node) -> Callable[[], None]:
+        """Return a function that replaces the stopped node's disk by its state of this moment."""
+        data_directory = self._cluster.get_node_directory(node.name).data_directory
+        copy_directory = data_directory.with_name("old-data")
+        with self.pause_nodes([node]):
+            # The system calls that were in progress finish first.
+            time.sleep(0.05)
+            data_directory.mkdir(mode=0o700, exist_ok=True)
+            shutil.copytree(data_directory, copy_directory)
+
+        def restore_copy() -> None:
+            shutil.rmtree(data_directory)
+            copy_directory.rename(data_directory)
+
+        return restore_copy
 
     def _read_majority(self, region: int) -> Rows:
         disks = [
             read_shift_numbers(
-                self._cluster.get_node_directory(node.name).raft_directory, self._marker
+                self._cluster.get_node_directory(node.name).raft_directory,
+                self._session.observations.marker,
             )
             for node in self._alliance.list_nodes(Role.REPLICA, region)
         ]

@@ -3,7 +3,7 @@
 import random
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from cerise.bench.faults.actions import FaultActions
 from cerise.bench.faults.hooks import Switch
@@ -32,7 +32,17 @@ FAULT_KINDS = (
     "kill-region",
     "kill-operators",
     "kill-all",
+    "pause-machine",
+    "clock-jump-majority",
+    "mass-curtailment",
+    "cold-cache",
+    "second-restart",
+    "faulty-operator",
 )
+# These run only on request: one takes a minute, and the other weakens some promises.
+OPTIONAL_KINDS = ("long-outage", "forced-recovery")
+# These start in a healthy cluster, and no other fault starts meanwhile.
+EXCLUSIVE_KINDS = ("second-restart", "forced-recovery")
 DISK_LOSS_KINDS = ("corrupt-disk", "old-disk", "wipe-disk")
 
 
@@ -63,9 +73,24 @@ class FaultCatalog:
         if kind == "retry-storm":
             nodes = self._alliance.list_nodes(Role.GATEWAY)
             return PlannedFault(nodes, self._actions.repeat_requests(), frozenset([kind]), "sites")
+        if kind == "mass-curtailment":
+            return PlannedFault([], self._actions.curtail_all_lines(), frozenset([kind]), "lines")
+        if kind == "long-outage":
+            outage = generator.choice(("kill-region", "isolate-region", "pause", "kill-all"))
+            fault = self.plan_fault(outage, generator)
+            target = f"{outage} {fault.target or fault.nodes[0].name}"
+            return replace(fault, claims=fault.claims | {kind}, target=target)
+        if kind in ("pause-machine", "clock-jump-majority", "cold-cache", *EXCLUSIVE_KINDS):
+            return self._plan_group_fault(kind, generator)
         if kind in ("isolate-region", "cut-regions", "one-way-regions", "kill-region"):
             return self._plan_region_fault(kind, generator)
-        if kind in ("kill-gateway", "pause-gateway", "kill-operators", "kill-all"):
+        if kind in (
+            "kill-gateway",
+            "pause-gateway",
+            "kill-operators",
+            "kill-all",
+            "faulty-operator",
+        ):
             return self._plan_role_fault(kind, generator)
         return self._plan_member_fault(kind, generator)
 
@@ -89,20 +114,37 @@ class FaultCatalog:
         if kind == "kill-all":
             nodes = list(self._alliance.nodes)
             return PlannedFault(nodes, self._actions.kill_and_audit(), _get_names(nodes), "all")
+        operators = self._alliance.list_nodes(Role.OPERATOR)
+        if kind == "faulty-operator":
+            nodes = generator.sample(operators, min(len(operators), 1))
+            action = self._actions.set_switch(nodes, Switch.IS_UPLOAD_CORRUPT, 1)
+            return PlannedFault(nodes, action, frozenset([kind]))
         if kind == "kill-operators":
-            operators = self._alliance.list_nodes(Role.OPERATOR)
             nodes = generator.sample(operators, min(len(operators), generator.randint(1, 5)))
         else:
             nodes = [generator.choice(self._alliance.list_nodes(Role.GATEWAY))]
         inject = self._actions.pause_nodes if kind == "pause-gateway" else self._actions.kill_nodes
         return PlannedFault(nodes, inject(nodes), _get_names(nodes))
 
-    def _choose_group(self, kind: str, generator: random.Random) -> list[Node]:
+    def _plan_group_fault(self, kind: str, generator: random.Random) -> PlannedFault:
+        actions, group = self._actions, self._choose_group(Role.REPLICA, generator)
+        gateway = generator.choice(self._alliance.list_nodes(Role.GATEWAY, group[0].region_index))
+        if kind == "pause-machine":
+            nodes = [group[0], gateway]
+            return PlannedFault(nodes, actions.pause_nodes(nodes), _get_names(nodes))
+        if kind == "clock-jump-majority":
+            nodes = [*group[generator.randint(0, 1) :], gateway]
+            action = actions.set_switch(nodes, Switch.CLOCK_OFFSET_SECONDS, _draw_offset(generator))
+            return PlannedFault(nodes, action, _get_names([*group, gateway]))
+        action = {
+            "cold-cache": actions.evict_page_cache(group),
+            "second-restart": actions.restart_second(group, is_graceful=generator.random() < 0.5),
+            "forced-recovery": actions.force_recovery(group),
+        }[kind]
+        return PlannedFault(group, action, _get_names(group))
+
+    def _choose_group(self, role: Role, generator: random.Random) -> list[Node]:
         """Return the members of a Raft group or the operators. The first is usually the leader."""
-        roles = [Role.REPLICA] * 6
-        if self._alliance.topology.training.enabled:
-            roles += [Role.AGGREGATOR] * 2 + [Role.OPERATOR] * (kind != "corrupt-disk")
-        role = generator.choice(roles)
         region = generator.randrange(len(self._alliance.topology.regions))
         group = self._alliance.list_nodes(role, region if role is Role.REPLICA else None)
         generator.shuffle(group)
@@ -113,7 +155,10 @@ class FaultCatalog:
 
     def _plan_member_fault(self, kind: str, generator: random.Random) -> PlannedFault:
         actions = self._actions
-        group = self._choose_group(kind, generator)
+        roles = [Role.REPLICA] * 6
+        if self._alliance.topology.training.enabled:
+            roles += [Role.AGGREGATOR] * 2 + [Role.OPERATOR] * (kind != "corrupt-disk")
+        group = self._choose_group(generator.choice(roles), generator)
         node = group[0]
         others = [each for each in self._alliance.nodes if each != node]
         if kind == "isolate-node":
@@ -129,7 +174,7 @@ class FaultCatalog:
             nodes = group[: generator.choice((1, 1, 1, 2, 3))]
         else:
             nodes = [node]
-        clock_offset = generator.choice((-1, 1)) * generator.choice((2, 90, 3600, 3 * 86_400))
+        clock_offset = _draw_offset(generator)
         write_delay = generator.choice((0.02, 0.2, 2))
         create_actions: dict[str, Callable[[], AbstractContextManager[None]]] = {
             "kill": lambda: actions.kill_nodes(nodes),
@@ -150,6 +195,11 @@ class FaultCatalog:
             budget = "clock" if kind == "clock-jump" else "disk"
             claims |= {f"{budget} of the group of {min(_get_names(group))}"}
         return PlannedFault(nodes, create_actions[kind](), claims)
+
+
+def _draw_offset(generator: random.Random) -> int:
+    """Return a clock step in seconds. The largest exceeds the default retention."""
+    return generator.choice((-1, 1)) * generator.choice((2, 90, 3600, 3 * 86_400, 10 * 86_400))
 
 
 def _get_names(nodes: list[Node]) -> frozenset[str]:

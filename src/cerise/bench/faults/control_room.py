@@ -1,22 +1,21 @@
-"""The control room's part of a run: it curtails lines, and reads totals and stored shifts."""
+"""The control room of a run: it changes limits, closures and quotas, and lists the shifts."""
 
 import asyncio
 import contextlib
 import random
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable
-from datetime import UTC, datetime
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import TypeVar
 
 import numpy as np
+from msgspec.structs import replace
 
-from cerise.bench.faults.record import (
-    CONTENDED_INTERVAL_COUNT,
+from cerise.bench.load.contended_mix import CONTENDED_INTERVAL_COUNT, WINDOW_INTERVAL_COUNT
+from cerise.bench.load.line_state import get_interval_time
+from cerise.bench.load.record import (
     STORED_DTYPE,
-    WINDOW_INTERVAL_COUNT,
-    LimitUpdate,
-    LineTotals,
+    LineUpdate,
     Observations,
     Rows,
     concatenate_rows,
@@ -24,24 +23,37 @@ from cerise.bench.faults.record import (
 )
 from cerise.client import AsyncClient
 from cerise.config.alliance import load_alliance
-from cerise.errors import InputError, UnavailableError
+from cerise.errors import UnavailableError
 from cerise.identity.credentials import load_default_token
 from cerise.identity.principal import TokenRole
-from cerise.protocol.changes import LimitChange
+from cerise.protocol.changes import (
+    ClosureChange,
+    LimitChange,
+    LimitConfirmation,
+    LineChange,
+    QuotaChange,
+)
+from cerise.protocol.codes import INTERVAL_SECONDS
 from cerise.protocol.control import ShiftFilter
-from cerise.protocol.lines import LineInterval
+from cerise.protocol.lines import LineStatus
 
 _Result = TypeVar("_Result")
-_INTERVAL_SECONDS = 300
 _HORIZON_INTERVAL_COUNT = 570
 # The window starts this far ahead, so that no interval passes during a run.
 _LEAD_INTERVAL_COUNT = 48
 WINDOW_COUNT = (_HORIZON_INTERVAL_COUNT - _LEAD_INTERVAL_COUNT) // WINDOW_INTERVAL_COUNT - 1
-MAX_RUN_SECONDS = (_LEAD_INTERVAL_COUNT - 12) * _INTERVAL_SECONDS
+MAX_RUN_SECONDS = (_LEAD_INTERVAL_COUNT - 12) * INTERVAL_SECONDS
+# Offsets in the window, and interval counts. A closure affects both large and small shifts.
+_CLOSED_INTERVALS = CONTENDED_INTERVAL_COUNT - 1, 4
+_CLEARED_INTERVALS = WINDOW_INTERVAL_COUNT // 2, WINDOW_INTERVAL_COUNT // 2
 
 
-def _get_start_time(interval: int) -> datetime:
-    return datetime.fromtimestamp(interval * _INTERVAL_SECONDS, UTC)
+def locate_window(window_index: int) -> range:
+    """Return intervals that are aligned in absolute time, so that no two windows ever overlap."""
+    earliest = int(time.time()) // INTERVAL_SECONDS + _LEAD_INTERVAL_COUNT
+    period = WINDOW_COUNT * WINDOW_INTERVAL_COUNT
+    first = earliest + (window_index * WINDOW_INTERVAL_COUNT - earliest) % period
+    return range(first, first + WINDOW_INTERVAL_COUNT)
 
 
 async def _retry_call(call: Callable[[], Awaitable[_Result]]) -> _Result:
@@ -54,66 +66,61 @@ async def _retry_call(call: Callable[[], Awaitable[_Result]]) -> _Result:
 class ControlRoom:
     """Calls are repeated until they are answered, so the caller sets the timeout."""
 
-    def __init__(self, cluster_directory: Path) -> None:
+    def __init__(self, cluster_directory: Path, observations: Observations) -> None:
         self._directory = cluster_directory
+        self._observations = observations
         self._alliance = load_alliance(cluster_directory)
         self._topology = self._alliance.topology
         self._directions = range(self._topology.direction_count)
+        self._locks = [asyncio.Lock() for _ in self._directions]
 
-    async def locate_window(self, window_index: int) -> int:
-        """Return the first interval of window `window_index`, in which no line may be booked.
+    async def change_lines(self, seed: int, gap_seconds: float) -> None:
+        """Restrict and release every direction until the run ends, and then restore it."""
+        await asyncio.gather(
+            *(self._change_direction(each, seed, gap_seconds) for each in self._directions)
+        )
 
-        Windows are aligned in absolute time, so runs that start at different times do not overlap.
-        """
-        earliest = int(time.time()) // _INTERVAL_SECONDS + _LEAD_INTERVAL_COUNT
-        period = WINDOW_COUNT * WINDOW_INTERVAL_COUNT
-        first = earliest + (window_index * WINDOW_INTERVAL_COUNT - earliest) % period
-        if any(any(line.booked_kw) or any(line.held_kw) for line in await self.read_lines(first)):
-            raise InputError(
-                f"--window {window_index} has bookings; choose another, or use a new cluster"
+    async def set_cleared(self, is_cleared: bool) -> None:
+        """Curtail every shift in the second half of the window, or restore the limits there."""
+        offset, count = _CLEARED_INTERVALS
+
+        async def set_limit(direction: int) -> None:
+            limit_kw = (
+                0 if is_cleared else self._observations.initial_lines.limit_kw[direction][offset]
             )
-        return first
+            start = self._observations.first_interval + offset
+            async with self._connect_owner(direction) as client:
+                await self._apply_update(
+                    client, LineUpdate("limit", direction, start, count, limit_kw)
+                )
 
-    async def read_lines(self, first: int) -> list[LineTotals]:
-        async with self._connect_client(TokenRole.VIEWER, 0) as client:
-            lines = [
-                await self._read_intervals(client, direction, first, WINDOW_INTERVAL_COUNT)
-                for direction in self._directions
-            ]
-        return [
-            LineTotals(
-                [each.limit_kw for each in line],
-                [each.booked_kw for each in line],
-                [each.held_kw for each in line],
-            )
-            for line in lines
-        ]
+        await asyncio.gather(*map(set_limit, self._directions))
 
-    async def change_limits(
-        self, observations: Observations, seed: int, gap_seconds: float
-    ) -> None:
-        """Lower and raise every limit until the run ends, and then restore it."""
+    async def suspend_changes(self, region: int) -> None:
+        """Change no direction that leaves `region` until `repeat_and_confirm`."""
+        for direction in self._list_directions(region):
+            await self._locks[direction].acquire()
 
-        async def wait_unless_ended(delay_seconds: float) -> bool:
-            end_time = time.monotonic() + delay_seconds
-            while time.monotonic() < end_time and not observations.end:
-                await asyncio.sleep(0.05)
-            return not observations.end
+    async def repeat_and_confirm(self, region: int) -> None:
+        """After a forced recovery, repeat the last change of each setting, and reopen the lines."""
+        for direction in self._list_directions(region):
+            latest = {
+                (each.kind, each.start, each.operator_index): each
+                for each in self._observations.line_updates
+                if each.direction == direction and each.status != "refused"
+            }
+            async with self._connect_owner(direction) as client:
+                for update in latest.values():
+                    await self._send_update(client, replace(update, in_force_time=None), True)
+                line = await self._read_line(
+                    client, direction, self._observations.first_interval, 1
+                )
+                await self._change_line(
+                    client, direction, LimitConfirmation(recovery_epoch=line.recovery_epoch)
+                )
+            self._locks[direction].release()
 
-        async def change_direction(direction: int) -> None:
-            generator = random.Random(f"{seed}-{direction}")
-            initial_kw = observations.initial_lines[direction].limit_kw[0]
-            owner_index = self._topology.get_direction(direction).owner_index
-            async with self._connect_client(TokenRole.CONTROL, owner_index) as client:
-                while await wait_unless_ended(generator.uniform(0, 2 * gap_seconds)):
-                    limit_kw = int(initial_kw * generator.uniform(0.1, 1))
-                    curtail = generator.random() < 0.7
-                    await self._set_limit(client, observations, direction, limit_kw, curtail)
-                await self._set_limit(client, observations, direction, initial_kw, curtail=False)
-
-        await asyncio.gather(*map(change_direction, self._directions))
-
-    async def read_shifts(self, observations: Observations) -> Rows:
+    async def read_shifts(self) -> Rows:
         """Return the run's shifts, refused ones included, as their source regions list them."""
         selection = ShiftFilter(include_refused=True)
 
@@ -121,7 +128,7 @@ class ControlRoom:
             pages = []
             async for page in client.scan_shifts(region, selection):
                 rows = np.frombuffer(page, STORED_DTYPE)
-                pages.append(select_rows(rows, rows["marker"] == observations.marker))
+                pages.append(select_rows(rows, rows["marker"] == self._observations.marker))
             return pages
 
         async def read_operators(region: str) -> list[Rows]:
@@ -136,55 +143,103 @@ class ControlRoom:
         )
         return concatenate_rows([page for pages in regions for page in pages], STORED_DTYPE)
 
-    @contextlib.asynccontextmanager
-    async def _connect_client(
-        self, role: TokenRole, operator_index: int
-    ) -> AsyncIterator[AsyncClient]:
+    async def _change_direction(self, direction: int, seed: int, gap_seconds: float) -> None:
+        generator = random.Random(f"{seed}-{direction}")
+        first, count = self._observations.first_interval, CONTENDED_INTERVAL_COUNT
+        initial_kw = self._observations.initial_lines.limit_kw[direction][0]
+        offset, closed_count = _CLOSED_INTERVALS
+        # Applying these restores the direction.
+        limit = LineUpdate("limit", direction, first, count, initial_kw)
+        closure = LineUpdate("closure", direction, first + offset, closed_count, 0)
+        quota = LineUpdate("quota", direction, first, WINDOW_INTERVAL_COUNT, -1)
+        restrictions = [(closure, 1)]
+        # A quota covers every interval, so only one of several concurrent runs may change it.
+        if first % (WINDOW_COUNT * WINDOW_INTERVAL_COUNT) == 0:
+            restrictions.append((quota, initial_kw // 20))
+        releases: list[LineUpdate] = []
+        async with self._connect_owner(direction) as client:
+            while await self._wait_unless_ended(generator.uniform(0, 2 * gap_seconds)):
+                update = replace(limit, value=int(initial_kw * generator.uniform(0.1, 1)))
+                await self._apply_update(client, update, curtail=generator.random() < 0.7)
+                if releases:
+                    await self._apply_update(client, releases.pop())
+                else:
+                    quota.operator_index = generator.randrange(len(self._topology.operators))
+                    release, value = generator.choice(restrictions)
+                    releases.append(replace(release))
+                    await self._apply_update(client, replace(release, value=value))
+            for update in (limit, *releases):
+                await self._apply_update(client, update, curtail=False)
+
+    async def _wait_unless_ended(self, delay_seconds: float) -> bool:
+        end_time = time.monotonic() + delay_seconds
+        while time.monotonic() < end_time and not self._observations.end:
+            await asyncio.sleep(0.05)
+        return not self._observations.end
+
+    def _connect_client(self, role: TokenRole, operator_index: int) -> AsyncClient:
         token = load_default_token(self._directory, self._alliance, role, operator_index)
-        async with AsyncClient(self._alliance, token) as client:
-            yield client
+        return AsyncClient(self._alliance, token)
+
+    def _connect_owner(self, direction: int) -> AsyncClient:
+        owner_index = self._topology.get_direction(direction).owner_index
+        return self._connect_client(TokenRole.CONTROL, owner_index)
 
     def _get_names(self, direction: int) -> tuple[str, str]:
         line = self._topology.get_direction(direction)
         return line.line_name, self._topology.regions[line.source].name
 
-    async def _read_intervals(
+    def _list_directions(self, region: int) -> list[int]:
+        return [
+            each for each in self._directions if self._topology.get_direction(each).source == region
+        ]
+
+    async def _read_line(
         self, client: AsyncClient, direction: int, first: int, count: int
-    ) -> list[LineInterval]:
+    ) -> LineStatus:
         name, source = self._get_names(direction)
         listing = await _retry_call(
-            lambda: client.list_lines(_get_start_time(first), count, source)
+            lambda: client.list_lines(get_interval_time(first), count, source)
         )
-        return next(line.intervals for line in listing.lines if line.line == name)
+        return next(line for line in listing.lines if line.line == name)
 
-    async def _set_limit(
-        self,
-        client: AsyncClient,
-        observations: Observations,
-        direction: int,
-        limit_kw: int,
-        curtail: bool,
+    async def _change_line(self, client: AsyncClient, direction: int, change: LineChange) -> str:
+        names, change = self._get_names(direction), replace(change, reason="Fault benchmark")
+        return (await _retry_call(lambda: client.change_line(*names, change))).status
+
+    async def _apply_update(
+        self, client: AsyncClient, update: LineUpdate, *, curtail: bool = True
     ) -> None:
-        first, count = observations.first_interval, CONTENDED_INTERVAL_COUNT
-        change = LimitChange(
-            limit_kw=limit_kw,
-            start=_get_start_time(first),
-            end=_get_start_time(first + count),
-            curtail=curtail,
-            reason="Fault benchmark",
-        )
-        update = LimitUpdate(direction, limit_kw, time.monotonic())
-        observations.limit_updates.append(update)
-        result = await _retry_call(lambda: client.change_line(*self._get_names(direction), change))
-        update.status = result.status
-        if result.status == "applied":
+        async with self._locks[update.direction]:
+            await self._send_update(client, update, curtail)
+
+    async def _send_update(self, client: AsyncClient, update: LineUpdate, curtail: bool) -> None:
+        start, end = (get_interval_time(update.start + each) for each in (0, update.interval_count))
+        operator = self._topology.operators[update.operator_index].name
+        changes: dict[str, LineChange] = {
+            "limit": LimitChange(limit_kw=update.value, start=start, end=end, curtail=curtail),
+            "closure": ClosureChange(closed=bool(update.value), start=start, end=end),
+            "quota": QuotaChange(
+                operator=operator, quota_kw=None if update.value < 0 else update.value
+            ),
+        }
+        update.sent_time = time.monotonic()
+        self._observations.line_updates.append(update)
+        update.status = await self._change_line(client, update.direction, changes[update.kind])
+        if update.status == "applied":
             update.in_force_time = time.monotonic()
         for _ in range(10):
-            intervals = await self._read_intervals(client, direction, first, count)
-            update.observed_limit_kw = intervals[0].limit_kw
-            if result.status != "pending":
+            line = await self._read_line(
+                client, update.direction, update.start, update.interval_count
+            )
+            update.observed_value = {
+                "limit": line.intervals[0].limit_kw,
+                "closure": int(line.intervals[0].closed),
+                "quota": line.quota_kw_by_operator.get(operator, -1),
+            }[update.kind]
+            if update.status != "pending":
                 return
-            if not any(interval.pending for interval in intervals):
+            if not any(interval.pending for interval in line.intervals):
                 update.in_force_time = time.monotonic()
                 return
             await asyncio.sleep(0.2)

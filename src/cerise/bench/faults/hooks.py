@@ -1,4 +1,4 @@
-"""Disk and clock faults inside a node's process, installed from outside the server's code.
+"""Disk, clock and upload faults inside a node's process, installed from outside the server's code.
 
 The runner puts `startup/` on the nodes' PYTHONPATH. Its `sitecustomize` wraps the functions of the
 standard library through which a node reaches the disk and the wall clock, and the one class that
@@ -13,7 +13,7 @@ import os
 import shutil
 import sys
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -26,6 +26,7 @@ class Switch(enum.IntEnum):
     CLOCK_OFFSET_SECONDS = 0
     WRITE_DELAY_SECONDS = 1
     IS_DISK_FULL = 2
+    IS_UPLOAD_CORRUPT = 3
 
 
 def map_switches(node_directory: Path) -> "memoryview[float]":
@@ -45,6 +46,22 @@ def install_hooks() -> None:
     _wrap_clock(switches)
     _wrap_disk(switches, str(node_directory / "data"))
     _wrap_ring_syncer(switches)
+    if node_directory.name.startswith("operator-"):
+        _wrap_encryption(switches)
+
+
+def _wrap_encryption(switches: "memoryview[float]") -> None:
+    # The node sets this only after this import has loaded NumPy.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    from cerise.crypto import RoundCipher
+
+    encrypt = RoundCipher.encrypt
+
+    def encrypt_and_corrupt(*arguments: Any) -> Iterator[bytes]:
+        for chunk in encrypt(*arguments):
+            yield bytes(chunk[:-64]) + bytes(64) if switches[Switch.IS_UPLOAD_CORRUPT] else chunk
+
+    RoundCipher.encrypt = encrypt_and_corrupt  # type: ignore[method-assign, assignment]
 
 
 def _wrap_clock(switches: "memoryview[float]") -> None:

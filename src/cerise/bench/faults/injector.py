@@ -9,16 +9,19 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from cerise.bench.faults.actions import FaultActions
 from cerise.bench.faults.catalog import (
     DISK_LOSS_KINDS,
+    EXCLUSIVE_KINDS,
     FaultCatalog,
     PlannedFault,
     iterate_kinds,
 )
-from cerise.bench.faults.record import Fault, Observations
+from cerise.bench.faults.session import RECOVERY_TIMEOUT_SECONDS
+from cerise.bench.load.record import Fault, Observations
 from cerise.cluster.local import LocalCluster
 
-RECOVERY_TIMEOUT_SECONDS = 120.0
 _MAX_OVERLAP_COUNT = 3
 _POLL_SECONDS = 0.1
+# Beyond the 30 s after which a silent member is fenced, and the 60 s after which an ID expires.
+_LONG_OUTAGE_SECONDS = (35, 70)
 
 
 class FaultInjector:
@@ -46,17 +49,26 @@ class FaultInjector:
                     generator = random.Random(f"{seed}-{index}")
                     self._wait_for_turn(frozenset(), gap_seconds * generator.uniform(0.2, 1.8))
                     duration_seconds = generator.choice((0.1, 0.5, 1, 2, 4))
+                    if kind == "long-outage":
+                        duration_seconds = generator.choice(_LONG_OUTAGE_SECONDS)
+                    if kind in EXCLUSIVE_KINDS:
+                        self._wait_for_recovery(f"before {kind}")
                     fault = catalog.plan_fault(kind, generator)
                     self._wait_for_turn(fault.claims, 0)
                     future = executor.submit(self._run_fault, kind, fault, duration_seconds)
                     self._running[future] = fault
-                self._supervise_until(lambda: not self._running)
+                    if kind in EXCLUSIVE_KINDS:
+                        self._supervise_until(lambda: not self._running)
+                self._wait_for_recovery("after the last fault")
             finally:
                 self._is_interrupted.set()
+
+    def _wait_for_recovery(self, moment: str) -> None:
+        self._supervise_until(lambda: not self._running)
         deadline = time.monotonic() + RECOVERY_TIMEOUT_SECONDS
         self._supervise_until(lambda: time.monotonic() > deadline or not self._list_unready())
         self._observations.recovery_failures += [
-            f"{name} is not ready after the last fault" for name in self._list_unready()
+            f"{name} is not ready {moment}" for name in self._list_unready()
         ]
 
     def _list_unready(self) -> list[str]:

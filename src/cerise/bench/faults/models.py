@@ -18,20 +18,22 @@ from blake3 import blake3
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
-from cerise.bench.faults.load_pool import issue_sites
-from cerise.bench.faults.record import ModelRecord, ModelUse, RoundObservation
+from cerise.bench.load.generator import issue_site_tokens
+from cerise.bench.load.record import ModelRecord, ModelUse, RoundObservation
 from cerise.bench.rounds.checker import compute_expected_state, create_grid
 from cerise.bench.workers import receive_from_parent, send_to_parent
 from cerise.config.alliance import load_alliance
 from cerise.errors import InputError, UnavailableError
 from cerise.identity.tls import create_admin_context
 from cerise.learning.training.optimizer import decode_state, encode_state
+from cerise.protocol.codes import SITE_INDEX_BITS
 from cerise.rounds.client import RoundClient
 from cerise.rounds.records import RoundSummary
 from cerise.rounds.signing import Certificate
 from cerise.site.follower import ModelFollower
 from cerise.site.view import AllianceView
 
+_SITE_INDEX = 16_000_000
 _POLL_SECONDS = 0.5
 _RETAINED_MODEL_COUNT = 12
 
@@ -44,7 +46,9 @@ class ModelObserver:
         self._client = RoundClient(
             alliance, create_admin_context(alliance, cluster_directory), timeout_seconds=3
         )
-        self._sites = issue_sites(cluster_directory, len(alliance.topology.operators))
+        operators = range(len(alliance.topology.operators))
+        keys = [(index << SITE_INDEX_BITS | _SITE_INDEX) << 8 for index in operators]
+        self._tokens = list(issue_site_tokens(cluster_directory, keys).values())
         self._site_directory = site_directory
         self._holder_counts: dict[int, int] = {}
         self._downloaded_rounds: set[int] = set()
@@ -53,7 +57,7 @@ class ModelObserver:
 
     async def observe_cluster(self) -> None:
         """Record until cancelled."""
-        await asyncio.gather(self._watch_rounds(), *map(self._run_site, range(len(self._sites))))
+        await asyncio.gather(self._watch_rounds(), *map(self._run_site, range(len(self._tokens))))
 
     async def wait_for_new_model(self, timeout_seconds: float) -> bool:
         """Return whether a round after this one was downloaded, and every site uses a new model."""
@@ -152,7 +156,7 @@ class ModelObserver:
         while True:
             follower = ModelFollower(
                 view,
-                self._sites[site].token,
+                self._tokens[site],
                 model_path=path,
                 on_model=partial(self._note_stored_model, path),
             )

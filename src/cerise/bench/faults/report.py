@@ -5,24 +5,13 @@ from collections import Counter
 import msgspec
 import numpy as np
 
-from cerise.bench.faults import line_checks, shift_checks
-from cerise.bench.faults.disks import compute_booking_digest
-from cerise.bench.faults.model_checks import check_models
-from cerise.bench.faults.record import Record
-from cerise.bench.faults.timing import FaultImpact, Impact, Timeline
-from cerise.bench.faults.violations import Violation
-from cerise.protocol.codes import Status
-
-_HISTORY_CHECKS = (
-    shift_checks.check_answers,
-    shift_checks.check_decisions,
-    shift_checks.check_stored_shifts,
-    shift_checks.check_disks,
-    line_checks.check_limits,
-    line_checks.check_line_totals,
-    line_checks.check_limit_updates,
-    line_checks.check_refusals,
-)
+from cerise.bench.checker.checks import find_violations
+from cerise.bench.checker.disks import compute_booking_digest
+from cerise.bench.checker.history import ShiftHistory
+from cerise.bench.checker.timing import FaultImpact, Impact, Timeline
+from cerise.bench.checker.violations import Violation
+from cerise.bench.load.record import Origin, Record
+from cerise.protocol.codes import Reason, Status
 
 
 class FaultReport(msgspec.Struct, frozen=True, kw_only=True):
@@ -40,15 +29,28 @@ class FaultReport(msgspec.Struct, frozen=True, kw_only=True):
     expected_disk_digests: dict[str, str]
 
 
-def _count_coverage(record: Record) -> dict[str, int]:
+def _count_coverage(history: ShiftHistory) -> dict[str, int]:
+    record, is_accepted = history.record, np.isfinite(history.accept_time)
     observations, models = record.observations, record.observations.models
     status_counts = np.bincount(record.answers["status"], minlength=256)
     outcomes = Counter(outcome for each in models.rounds.values() for outcome in each.outcomes)
     return {
-        "requests": int(record.requests["is_sent"].sum()),
+        "requests": int(np.count_nonzero(record.requests["copy_count"])),
         **{f"{status.name.lower()}_answers": int(status_counts[status]) for status in Status},
-        "stored_shifts": len(record.stored),
-        "limit_changes": len(observations.limit_updates),
+        "stored_shifts": len(history.stored),
+        "library_answers": int(np.count_nonzero(record.answers["origin"] & Origin.LIBRARY.value)),
+        **{
+            f"grants_with_other_{field}": int(
+                (history.grants[field] != history.shifts[field])[is_accepted].sum()
+            )
+            for field in ("power_kw", "start", "destination")
+        },
+        "replacements": int(is_accepted[history.replacements].sum()),
+        **{
+            f"{reason.name.lower()}_refusals": int((record.answers["reason"] == reason).sum())
+            for reason in (Reason.LINE_CLOSED, Reason.QUOTA)
+        },
+        "limit_changes": len(observations.line_updates),
         "disk_audits": len(record.disk_audits),
         "final_disks": len(observations.disk_digests),
         "published_rounds": outcomes["published"],
@@ -61,28 +63,26 @@ def _count_coverage(record: Record) -> dict[str, int]:
 
 def check_record(record: Record, *, should_check_times: bool) -> FaultReport:
     observations = record.observations
-    history = shift_checks.ShiftHistory(record)
-    timeline = Timeline(history)
-    violations = [violation for check in _HISTORY_CHECKS for violation in check(history)]
-    violations += check_models(observations.models)
-    violations += [Violation("no_recovery", 1, text) for text in observations.recovery_failures]
+    history = ShiftHistory(record)
+    timeline = Timeline(history, observations.topology.reservations.deadline_ms / 1000)
+    violations = find_violations(history)
     if should_check_times:
         violations += timeline.check_answer_times()
     return FaultReport(
         violation_count=sum(violation.count for violation in violations),
         violations=violations,
         fault_count=len(observations.faults),
-        coverage=_count_coverage(record),
+        coverage=_count_coverage(history),
         requests_per_second=round(
             (record.requests["time"] < observations.end).sum()
             / (observations.end - observations.start)
         ),
-        generator_lag_ms=observations.generator_lag_ms,
+        generator_lag_ms=max(status.lag_max_ms for status in observations.generators),
         overall=timeline.measure_period(observations.start, observations.end),
         faults=timeline.measure_faults(),
         marker=observations.marker,
         expected_disk_digests={
-            region.name: compute_booking_digest(record.stored, index)
+            region.name: compute_booking_digest(history.stored, index)
             for index, region in enumerate(observations.topology.regions)
         },
     )

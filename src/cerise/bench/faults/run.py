@@ -8,18 +8,19 @@ from contextlib import ExitStack
 from pathlib import Path
 from unittest import mock
 
+from cerise.bench.checker.disks import compute_booking_digest, read_booking_digest
 from cerise.bench.faults.actions import FaultActions
 from cerise.bench.faults.catalog import FAULT_KINDS
-from cerise.bench.faults.disks import compute_booking_digest, read_booking_digest
 from cerise.bench.faults.hooks import STARTUP_DIRECTORY
 from cerise.bench.faults.injector import FaultInjector
 from cerise.bench.faults.network import NodeNetwork
-from cerise.bench.faults.record import Record, save_record
 from cerise.bench.faults.session import ClientSession, RunOptions
+from cerise.bench.load.record import Record, save_record
 from cerise.cluster.local import LocalCluster
 from cerise.cluster.provisioning import initialize_cluster
 from cerise.config.alliance import Role
 from cerise.config.topology_file import load_topology
+from cerise.errors import StorageError
 
 DEFAULT_TOPOLOGY_PATH = Path(__file__).with_name("topology.toml")
 _ROUND_TRIP_MS = 30.0
@@ -43,7 +44,7 @@ def run_local_faults(
         network = NodeNetwork(stack, cluster, _ROUND_TRIP_MS)
         stack.enter_context(cluster).start()
         session = ClientSession(stack, cluster.path, options)
-        actions = FaultActions(cluster, network, session.load, session.observations.marker)
+        actions = FaultActions(cluster, network, session)
         injector = FaultInjector(cluster, actions, session.observations)
         injector.inject_faults(kinds, fault_count, gap_seconds, options.seed)
         # New requests must also work after the last repair.
@@ -72,6 +73,7 @@ def _keep_record(record: Record, options: RunOptions) -> Record:
 def _read_final_disks(cluster: LocalCluster, record: Record) -> None:
     """Read each replica's snapshot, allowing it time to take one after the last change."""
     observations = record.observations
+    assert record.stored is not None
     interval_seconds = observations.topology.reservations.snapshot_interval_seconds
     deadline = time.monotonic() + 10 + 3 * interval_seconds
     for node in cluster.list_nodes([Role.REPLICA]):
@@ -79,7 +81,7 @@ def _read_final_disks(cluster: LocalCluster, record: Record) -> None:
         raft_directory = cluster.get_node_directory(node.name).raft_directory
         while True:
             # A new snapshot may delete a file of the one that is being read.
-            with contextlib.suppress(FileNotFoundError):
+            with contextlib.suppress(FileNotFoundError, StorageError):
                 observations.disk_digests[node.name] = read_booking_digest(
                     raft_directory, observations.marker, node.region_index
                 )

@@ -1,7 +1,7 @@
 """The clients of one run: sites, the control room and the model observer."""
 
 import asyncio
-import secrets
+import math
 import tempfile
 import threading
 import time
@@ -12,17 +12,26 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, TypeVar
 
-from cerise.bench.faults.control_room import ControlRoom
-from cerise.bench.faults.injector import RECOVERY_TIMEOUT_SECONDS
-from cerise.bench.faults.load_pool import LoadPool, issue_sites
-from cerise.bench.faults.record import ModelRecord, Observations, Record
+import numpy as np
+
+from cerise.bench.faults.control_room import MAX_RUN_SECONDS, ControlRoom, locate_window
+from cerise.bench.load.generator import GeneratorPlan
+from cerise.bench.load.line_state import read_line_state
+from cerise.bench.load.pool import LoadPool
+from cerise.bench.load.record import ModelRecord, Observations, Record, create_marker
+from cerise.bench.load.workload import Mix, Workload, split_workload
 from cerise.bench.workers import WorkerProcess
 from cerise.config.alliance import load_alliance
-from cerise.errors import UnavailableError
+from cerise.errors import InputError, UnavailableError
 
 _Result = TypeVar("_Result")
+RECOVERY_TIMEOUT_SECONDS = 120.0
 SETTLE_TIMEOUT_SECONDS = 120.0
+MAX_SITE_COUNT = 100_000
 _SCAN_TIMEOUT_SECONDS = 900.0
+_GENERATOR_RATE = 4500
+# Above the indexes of real sites.
+_FIRST_SITE_INDEX = 15_000_000
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -37,7 +46,28 @@ class RunOptions:
     # Runs with different indexes share no interval and no site, so they can run concurrently.
     window_index: int = 0
     should_check_models: bool = True
+    is_flexible: bool = True
     record_directory: Path | None = None
+
+
+def _plan_load(
+    options: RunOptions, region_count: int, cluster_directory: Path, directory: Path
+) -> list[GeneratorPlan]:
+    workload = Workload(
+        mix=Mix.CONTENDED,
+        rate=options.rate,
+        site_count=options.site_count,
+        duration_seconds=MAX_RUN_SECONDS,
+        batch_size=1,
+        seed=options.seed,
+        first_site=_FIRST_SITE_INDEX + options.window_index * MAX_SITE_COUNT,
+        is_flexible=options.is_flexible,
+    )
+    count = min(math.ceil(options.rate / _GENERATOR_RATE), options.site_count // region_count)
+    return [
+        GeneratorPlan(str(cluster_directory), str(directory / f"load-{each.index}"), each, workload)
+        for each in split_workload(workload, region_count, count)
+    ]
 
 
 class ClientSession:
@@ -48,46 +78,39 @@ class ClientSession:
         self._loop = asyncio.new_event_loop()
         threading.Thread(target=self._loop.run_forever, daemon=True).start()
         stack.callback(self._loop.call_soon_threadsafe, self._loop.stop)
-        self._control_room = ControlRoom(cluster_directory)
+        self._window = locate_window(options.window_index)
+        lines = read_line_state(cluster_directory, self._window)
+        if np.any(lines.booked_kw) or np.any(lines.held_kw):
+            raise InputError(
+                f"--window {options.window_index} has bookings; choose another or a new cluster"
+            )
         self.observations = observations = Observations(
             topology=load_alliance(cluster_directory).topology,
-            # The two highest bits are the UUID's variant.
-            marker=0b10 << 30 | secrets.randbits(30),
-            first_interval=self._run_call(self._control_room.locate_window(options.window_index)),
+            marker=create_marker(),
+            first_interval=self._window.start,
             unix_offset_seconds=time.time() - time.monotonic(),
+            initial_lines=lines,
         )
-        observations.initial_lines = self._run_call(
-            self._control_room.read_lines(observations.first_interval)
-        )
-        self.load = LoadPool(
-            stack,
-            cluster_directory,
-            directory,
-            observations,
-            rate=options.rate,
-            sites=issue_sites(cluster_directory, options.site_count, options.window_index),
-            seed=options.seed,
-        )
+        self.control_room = ControlRoom(cluster_directory, observations)
+        region_count = len(observations.topology.regions)
+        self.load = LoadPool(stack, _plan_load(options, region_count, cluster_directory, directory))
         self._observer = None
         if observations.topology.training.enabled and options.should_check_models:
             self._observer = stack.enter_context(WorkerProcess("cerise.bench.faults.models"))
             self._observer.send_message((str(cluster_directory), str(directory)))
             self._observer.receive_message(bool)
-        if not self.load.wait_until_quiet("idle", RECOVERY_TIMEOUT_SECONDS):
-            raise UnavailableError("some sites cannot connect; start every region's gateways")
+        self.load.connect_sites()
         self._limit_changes: Future[None] = asyncio.run_coroutine_threadsafe(
-            self._control_room.change_limits(observations, options.seed, options.limit_gap_seconds),
-            self._loop,
+            self.control_room.change_lines(options.seed, options.limit_gap_seconds), self._loop
         )
-        self.load.set_phase("load")
-        observations.start = time.monotonic()
+        observations.start = time.monotonic() + 0.1
+        self.load.start_load(observations)
 
     def finish_run(self) -> Record:
         """End the load, once every fault is repaired, and record what the cluster then holds."""
         observations, failures = self.observations, self.observations.recovery_failures
-        statuses = self.load.set_phase("drain")
+        self.load.set_phase("drain")
         observations.end = time.monotonic()
-        observations.generator_lag_ms = round(1000 * max(s.max_lag_seconds for s in statuses), 1)
         if self._observer is not None:
             period_seconds = observations.topology.training.period_seconds
             self._observer.send_message(RECOVERY_TIMEOUT_SECONDS + 3 * period_seconds)
@@ -95,36 +118,24 @@ class ClientSession:
             self._limit_changes.result(RECOVERY_TIMEOUT_SECONDS)
         except TimeoutError:
             failures.append("a change of a limit got no answer")
-        self._wait_until_settled()
-        self.load.set_phase("exit")
-        stored = self._run_call(self._control_room.read_shifts(observations), _SCAN_TIMEOUT_SECONDS)
+        deadline = time.monotonic() + SETTLE_TIMEOUT_SECONDS
+        observations.final_lines = self.load.wait_for_settled_lines(self._window, deadline)
+        if not self.load.wait_for_answers("drain", deadline):
+            failures.append("some shifts got no final answer")
+        record = self.load.collect_record(observations)
+        record.stored = self.run_call(self.control_room.read_shifts(), _SCAN_TIMEOUT_SECONDS)
         if self._observer is not None:
             has_progress, observations.models = self._observer.receive_message(
                 tuple[bool, ModelRecord]
             )
             if not has_progress:
                 failures.append("no new model reached every site")
-        return Record(observations, *self.load.collect_logs(), stored, [])
+        return record
 
-    def _wait_until_settled(self) -> None:
-        """Wait until every shift has a final answer and no line holds or changes anything."""
-        observations = self.observations
-        deadline = time.monotonic() + SETTLE_TIMEOUT_SECONDS
-        while True:
-            if not self.load.wait_until_quiet("drain", deadline - time.monotonic()):
-                observations.recovery_failures.append("some shifts got no final answer")
-            previous_lines = observations.final_lines
-            observations.final_lines = lines = self._run_call(
-                self._control_room.read_lines(observations.first_interval)
-            )
-            is_settled = lines == previous_lines and not any(any(line.held_kw) for line in lines)
-            if is_settled or time.monotonic() > deadline:
-                return
-            time.sleep(1)
-
-    def _run_call(
+    def run_call(
         self, call: Coroutine[Any, Any, _Result], timeout_seconds: float = RECOVERY_TIMEOUT_SECONDS
     ) -> _Result:
+        """Run a coroutine of `control_room` from any thread."""
         try:
             return asyncio.run_coroutine_threadsafe(call, self._loop).result(timeout_seconds)
         except TimeoutError:

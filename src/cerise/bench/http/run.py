@@ -10,9 +10,9 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
+from cerise.bench.http.histogram import compute_quantile_ms
 from cerise.bench.http.sender import SenderPlan, SenderResult
 from cerise.bench.resources import ResourceMonitor, RoleUsage
-from cerise.bench.shifts.histogram import compute_quantile_ms
 from cerise.bench.workers import WorkerProcess
 from cerise.client import Client
 from cerise.cluster.local import LocalCluster

@@ -11,7 +11,7 @@ import msgspec
 import numpy as np
 import uvloop
 
-from cerise.bench.shifts.histogram import BIN_COUNT, compute_bins
+from cerise.bench.http.histogram import BIN_COUNT, compute_bins
 from cerise.bench.workers import receive_from_parent, send_to_parent
 from cerise.config.alliance import load_alliance
 from cerise.identity.tls import create_site_context, get_server_name

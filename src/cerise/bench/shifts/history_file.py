@@ -1,6 +1,6 @@
 """Exports a history as CSV or Parquet, one row for each request in order of send time."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 from enum import IntEnum
 from pathlib import Path
 from typing import Any
@@ -12,15 +12,8 @@ import pyarrow.csv
 import pyarrow.parquet
 from numpy.typing import NDArray
 
-from cerise.bench.shifts.history import (
-    MICROSECONDS_PER_SECOND,
-    NO_ANSWER,
-    REQUEST_DTYPE,
-    Action,
-    RunStart,
-    iterate_in_time_order,
-    take_rows,
-)
+from cerise.bench.checker.history import ShiftHistory
+from cerise.bench.load.record import ANSWER_DTYPE, Action, Rows, get_row_bytes, select_rows
 from cerise.client.export import format_shift_ids
 from cerise.config.routes import MAX_ROUTE_LENGTH
 from cerise.config.topology import Topology
@@ -30,7 +23,8 @@ from cerise.protocol.codes import (
     Reason,
     Status,
 )
-from cerise.protocol.records import Records, join_records
+
+_CHUNK_ROW_COUNT = 1 << 20
 
 
 def _name_codes(codes: NDArray[Any], name_by_code: dict[int, str]) -> Any:
@@ -43,7 +37,7 @@ def _get_names(members: Iterable[IntEnum]) -> dict[int, str]:
     return {member.value: member.name.lower() for member in members}
 
 
-def _format_routes(rows: Records, topology: Topology) -> Any:
+def _format_routes(rows: Rows, topology: Topology) -> Any:
     """Return the regions of each accepted route, joined by `>`."""
     steps = {
         number: f">{topology.regions[direction.destination].name}"
@@ -56,49 +50,54 @@ def _format_routes(rows: Records, topology: Topology) -> Any:
     return pyarrow.compute.if_else(rows["status"] == Status.ACCEPTED, routes, None)
 
 
-def _create_table(rows: Records, topology: Topology, start: RunStart) -> Any:
+def _create_table(history: ShiftHistory, indexes: Rows) -> Any:
+    observations = history.observations
+    topology, first_interval = observations.topology, observations.first_interval
+    rows, results = select_rows(history.record.requests, indexes), history.result_indexes[indexes]
+    answers = np.zeros(len(rows), ANSWER_DTYPE)
+    get_row_bytes(answers)[results >= 0] = get_row_bytes(history.record.answers)[
+        results[results >= 0]
+    ]
     regions = dict(enumerate(region.name for region in topology.regions))
     lines = dict(enumerate(direction.line_name for direction in topology.list_directions()))
-    has_no_limit = ~np.isin(rows["reason"], [Reason.CAPACITY, Reason.CONTENDED])
+    has_no_limit = ~np.isin(answers["reason"], [Reason.CAPACITY, Reason.CONTENDED])
     return pyarrow.table(
         {
-            "send_time_s": rows["send_us"] / MICROSECONDS_PER_SECOND,
+            "send_time_s": (rows["time"] - observations.start).round(6),
             "answer_time_s": pyarrow.array(
-                rows["answer_us"] / MICROSECONDS_PER_SECOND, mask=rows["status"] == NO_ANSWER
+                (answers["time"] - observations.start).round(6), mask=results < 0
             ),
             "site_index": rows["site_key"] % (1 << SITE_INDEX_BITS),
             "operator_index": rows["site_key"] >> SITE_INDEX_BITS,
             "action": _name_codes(rows["action"], _get_names(Action)),
             "request_index": rows["request_index"].copy(),
-            "id": format_shift_ids(rows["id_high"] + start.id_high_offset, rows["id_low"]),
+            "id": format_shift_ids(
+                rows["id_high"], rows["marker"].astype(np.uint64) << 32 | rows["number"]
+            ),
             "source_region": _name_codes(rows["source"], regions),
             "destination_region": _name_codes(rows["destination"], regions),
-            **{
-                name: rows[name].copy() for name in ("power_kw", "start_interval", "interval_count")
-            },
-            "status": _name_codes(rows["status"], _get_names(Status)),
-            "reason": _name_codes(rows["reason"], _get_names(set(Reason) - {Reason.NONE})),
-            "route": _format_routes(rows, topology),
+            "power_kw": rows["power_kw"].copy(),
+            "start_interval": rows["start"] - first_interval,
+            "interval_count": rows["interval_count"].copy(),
+            "status": _name_codes(answers["status"], _get_names(Status)),
+            "reason": _name_codes(answers["reason"], _get_names(set(Reason) - {Reason.NONE})),
+            "route": _format_routes(answers, topology),
             "limiting_line": _name_codes(
-                np.where(has_no_limit, NO_DIRECTION, rows["limiting_direction"]), lines
+                np.where(has_no_limit, NO_DIRECTION, answers["limiting_direction"]), lines
             ),
-            **{
-                name: pyarrow.array(rows[name].copy(), mask=has_no_limit)
-                for name in ("limiting_interval", "free_kw")
-            },
+            "limiting_interval": pyarrow.array(
+                answers["limiting_interval"].astype(np.int32) - first_interval, mask=has_no_limit
+            ),
+            "free_kw": pyarrow.array(answers["free_kw"].copy(), mask=has_no_limit),
         }
     )
 
 
-def write_history(
-    path: Path, partitions: Sequence[Records], topology: Topology, start: RunStart
-) -> None:
+def write_history(path: Path, history: ShiftHistory) -> None:
     """Write Parquet if `path` ends in `.parquet`, and CSV otherwise."""
-    schema = _create_table(np.zeros(1, REQUEST_DTYPE), topology, start).schema
+    order = np.argsort(history.record.requests["time"], kind="stable")
     is_parquet = path.suffix.lower() == ".parquet"
     writer_type = pyarrow.parquet.ParquetWriter if is_parquet else pyarrow.csv.CSVWriter
-    with writer_type(str(path), schema) as writer:
-        for slices, order in iterate_in_time_order([each["send_us"] for each in partitions]):
-            parts = [partition[part] for partition, part in zip(partitions, slices, strict=True)]
-            rows = take_rows(join_records(parts, REQUEST_DTYPE), order)
-            writer.write_table(_create_table(rows, topology, start))
+    with writer_type(str(path), _create_table(history, order[:1]).schema) as writer:
+        for offset in range(0, len(order), _CHUNK_ROW_COUNT):
+            writer.write_table(_create_table(history, order[offset : offset + _CHUNK_ROW_COUNT]))

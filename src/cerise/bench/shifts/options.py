@@ -9,7 +9,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from cerise.bench.shifts.workload import Workload
+from cerise.bench.load.workload import Workload
 from cerise.config.topology import Operator, Topology
 from cerise.config.topology_file import MAX_GATEWAY_COUNT
 from cerise.errors import InputError
@@ -18,12 +18,11 @@ from cerise.runtime.process import raise_file_limit
 # What one process handles with thousands of connections (journal/shift-benchmark.md).
 _MESSAGES_PER_PROCESS_SECOND = 25_000
 _REQUESTS_PER_PROCESS_SECOND = 500_000
-_MAX_CONNECTIONS_PER_PROCESS = 15_000
+_MAX_SITES_PER_PROCESS = 7500
 _MAX_IDLE_GENERATOR_COUNT = 6
 _RESERVED_FILE_COUNT = 200
-# Checking a partition takes about 200 bytes of memory for each of its rows.
-_ROWS_PER_PARTITION = 4_000_000
-_MAX_PARTITION_COUNT_FOR_ROWS = 16
+# A site has two connections, and a third while it changes gateways.
+_MAX_SOCKETS_PER_SITE = 3
 _ROUND_PERIOD_SECONDS = 5.0
 
 
@@ -34,6 +33,8 @@ class Fault(StrEnum):
     PAUSE_LEADER = "pause-leader"
     PARTITION_REGION = "partition-region"
     KILL_GATEWAY = "kill-gateway"
+    # The leader and a gateway together, like a machine that goes silent.
+    PAUSE_MACHINE = "pause-machine"
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -52,6 +53,7 @@ class RunOptions:
     generator_count: int | None = None
     gateway_count: int | None = None
     pins_cores: bool = False
+    retries_overload: bool = True
     shard_index: int = 0
     shard_count: int = 1
     start_unix_seconds: float | None = None
@@ -64,7 +66,6 @@ class Demand:
     peak_rates: NDArray[np.float64]
     connection_counts: NDArray[np.int64]
     batch_size: int
-    request_count: float
     operator_count: int
     duration_seconds: float
     # Rows of a trace whose target is not replayed.
@@ -77,7 +78,7 @@ def count_processes(rate: float, batch_size: int, connection_count: int) -> int:
     if batch_size > 1:
         load += rate / _REQUESTS_PER_PROCESS_SECOND
     max_connection_count = min(
-        _MAX_CONNECTIONS_PER_PROCESS, raise_file_limit() - _RESERVED_FILE_COUNT
+        _MAX_SITES_PER_PROCESS, (raise_file_limit() - _RESERVED_FILE_COUNT) // _MAX_SOCKETS_PER_SITE
     )
     return max(1, math.ceil(load), math.ceil(connection_count / max_connection_count))
 
@@ -92,7 +93,6 @@ def count_generators(demand: Demand, options: RunOptions) -> int:
         count_processes(1.25 * rate, demand.batch_size, connection_count),
         # A generator's queueing counts as latency, so it stays mostly idle while cores are free.
         min(count_processes(4 * rate, demand.batch_size, 0), _MAX_IDLE_GENERATOR_COUNT),
-        min(math.ceil(demand.request_count / _ROWS_PER_PARTITION), _MAX_PARTITION_COUNT_FOR_ROWS),
     )
     return math.ceil(count / options.shard_count)
 

@@ -1,165 +1,85 @@
-"""Checks and summarizes the directories that one or more shards of a run have written."""
+"""Checks and summarizes the record of a run, or of its shards."""
 
-import os
 from collections import Counter
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 from typing import Any
 
-import msgspec
-import numpy as np
-
+from cerise.bench.checker.arbiter import compute_accepted_energy, compute_serial_energy
+from cerise.bench.checker.checks import find_violations
+from cerise.bench.checker.history import ShiftHistory
+from cerise.bench.checker.timing import Timeline
+from cerise.bench.load.record import GeneratorStatus, Record, join_exchanges
 from cerise.bench.resources import RoleUsage
-from cerise.bench.shifts.checker import PartitionCheck, check_partition
-from cerise.bench.shifts.generator import GeneratorResult
-from cerise.bench.shifts.histogram import compute_quantile_ms
-from cerise.bench.shifts.history import REQUEST_DTYPE, RunStart, map_rows
-from cerise.bench.shifts.history_file import write_history
-from cerise.bench.shifts.line_loads import (
-    FIRST_INTERVAL,
-    LoadTable,
-    compute_loads,
-    compute_serial_energy,
-    count_overloads,
-    create_limit_table,
-)
-from cerise.bench.shifts.line_state import LineState
-from cerise.bench.shifts.statistics import Statistics
 from cerise.config.alliance import Role
-from cerise.config.topology import Topology
 from cerise.errors import InputError
-from cerise.versioning import decode_versioned_json
 
-RUN_FORMAT_VERSION = 1
-RUN_FILE_NAME = "run.json"
-PARTITION_SUFFIX = ".history"
-_CHUNK_ROW_COUNT = 1 << 18
-_MAX_THREAD_COUNT = 8
+# The promised time to a final answer, whatever deadline the cluster is configured with.
+_DEADLINE_SECONDS = 0.2
 
 
-class RunRecord(msgspec.Struct, frozen=True, kw_only=True):
-    """What one shard knows besides its partitions."""
-
-    format_version: int = RUN_FORMAT_VERSION
-    topology: Topology
-    start_unix_us: int
-    duration_seconds: float
-    shard_index: int
-    shard_count: int
-    # A cluster that the benchmark created starts from the topology's limits, and has no other
-    # client. Only then do the final totals have to match the history.
-    initial_lines: LineState | None
-    final_lines: LineState | None
-    generators: list[GeneratorResult]
-    usage_by_role: dict[str, RoleUsage]
-    details: dict[str, Any]
-
-
-def _load_records(directories: Sequence[Path]) -> list[RunRecord]:
-    records = []
-    for path in (directory / RUN_FILE_NAME for directory in directories):
-        if not path.is_file():
-            raise InputError(f"{path} does not exist; pass directories written by --keep")
-        records.append(
-            decode_versioned_json(path.read_bytes(), path, RunRecord, RUN_FORMAT_VERSION)
-        )
-    if len({record.start_unix_us for record in records}) > 1:
-        raise InputError("the directories have different start times; pass the shards of one run")
-    if len({record.shard_index for record in records}) < len(records):
-        raise InputError("two directories hold the same shard; pass each shard once")
-    return records
+def merge_shards(records: Sequence[Record]) -> Record:
+    """Return one record on the clock of the first."""
+    merged = records[0].observations
+    for record in records[1:]:
+        shard = record.observations
+        if shard.marker != merged.marker:
+            raise InputError(
+                "the directories have different start times; pass the shards of one run"
+            )
+        if set(shard.shard_indexes) & set(merged.shard_indexes):
+            raise InputError("two directories hold the same shard; pass each shard once")
+        merged.shard_indexes += shard.shard_indexes
+        merged.generators += shard.generators
+        merged.details = shard.details | merged.details
+        for rows in (record.requests, record.answers):
+            rows["time"] += merged.start - shard.start
+    return Record(merged, *join_exchanges([(each.requests, each.answers) for each in records]))
 
 
-def _align_table(
-    values: list[list[int]], state: LineState, start: RunStart, width: int
-) -> LoadTable:
-    """Return `values` in the columns of a load table. The edge columns are repeated as needed."""
-    columns = np.arange(width) + start.first_interval + FIRST_INTERVAL - state.first_interval
-    result: LoadTable = np.take(np.array(values, np.int64), columns, axis=1, mode="clip")
-    return result
-
-
-def count_wrong_totals(
-    checks: Sequence[PartitionCheck], state: LineState, start: RunStart, shape: tuple[int, ...]
-) -> int:
-    """Return in how many future intervals the cluster's bookings differ from the clients' view."""
-    expected_kw = compute_loads([check.standing_shifts for check in checks], shape)
-    booked_kw = _align_table(state.booked_kw, state, start, shape[1])
-    held_kw = _align_table(state.held_kw, state, start, shape[1])
-    # An interval that has begun stays on record even if its shift is cancelled.
-    first_column = state.first_interval - start.first_interval - FIRST_INTERVAL
-    columns = slice(max(0, first_column + 1), first_column + len(state.booked_kw[0]))
-    is_wrong = (expected_kw < booked_kw) | (expected_kw > booked_kw + held_kw)
-    return int(np.count_nonzero(is_wrong[:, columns]))
-
-
-def build_report(directories: Sequence[Path], history_path: Path | None) -> dict[str, Any]:
-    """Return the result document, and write the history file if `history_path` is given."""
-    records = _load_records(directories)
-    record = records[0]
-    topology, start = record.topology, RunStart(record.start_unix_us)
-    partitions = [
-        map_rows(path, REQUEST_DTYPE)
-        for directory in directories
-        for path in sorted(directory.glob(f"*{PARTITION_SUFFIX}"))
-    ]
-    limits_kw = free_kw = create_limit_table(topology, record.duration_seconds)
-    if (state := record.initial_lines) is not None:
-        limits_kw, booked_kw, held_kw = (
-            _align_table(values, state, start, limits_kw.shape[1])
-            for values in (state.limits_kw, state.booked_kw, state.held_kw)
-        )
-        free_kw = limits_kw - booked_kw - held_kw
-
-    with ThreadPoolExecutor(min(_MAX_THREAD_COUNT, len(os.sched_getaffinity(0)))) as executor:
-        serial_energy = executor.submit(compute_serial_energy, partitions, topology, free_kw, start)
-        pending_checks = executor.map(check_partition, partitions, [topology] * len(partitions))
-        statistics = Statistics(topology, record.duration_seconds)
-        for partition in partitions:
-            for offset in range(0, len(partition), _CHUNK_ROW_COUNT):
-                statistics.add_rows(partition[offset : offset + _CHUNK_ROW_COUNT])
-        checks = list(pending_checks)
-        violations = sum((check.violations for check in checks), Counter[str]())
-        overload_count = count_overloads([check.load_events for check in checks], limits_kw)
-    violations["line_overload"] = overload_count
-    unresolved_count = sum(check.unresolved_count for check in checks)
-    final_lines = None if unresolved_count else record.final_lines
-    if final_lines is not None:
-        shape = limits_kw.shape
-        violations["wrong_line_total"] = count_wrong_totals(checks, final_lines, start, shape)
-    if history_path is not None:
-        write_history(history_path, partitions, topology, start)
-
-    summary = statistics.summarize()
-    accepted_energy = sum(check.accepted_energy for check in checks)
+def build_report(history: ShiftHistory) -> dict[str, Any]:
+    """Return the result document."""
+    observations = history.observations
+    with ThreadPoolExecutor() as executor:
+        serial_energy = executor.submit(compute_serial_energy, history.record)
+        violations = executor.submit(find_violations, history)
+        timeline = Timeline(history, _DEADLINE_SECONDS)
+        summary = timeline.summarize()
+    counts = sum(
+        (Counter({each.check: each.count}) for each in violations.result()), Counter[str]()
+    )
     # The arbiter would give one shard the capacity that the others took.
-    has_ratio = len(records) == record.shard_count and serial_energy.result() > 0
+    has_ratio = (
+        len(observations.shard_indexes) == observations.shard_count and serial_energy.result()
+    )
     return {
         **summary,
         "accepted_energy_ratio": (
-            round(accepted_energy / serial_energy.result(), 4) if has_ratio else None
+            round(compute_accepted_energy(history) / serial_energy.result(), 4)
+            if has_ratio
+            else None
         ),
-        "violation_count": violations.total(),
-        "violations": dict(+violations),
-        "unresolved_count": unresolved_count,
-        "line_totals_checked": final_lines is not None,
-        "duration_seconds": record.duration_seconds,
-        **_summarize_generators([each for shard in records for each in shard.generators]),
-        **_summarize_usage(record.usage_by_role, summary["decided_count"]),
-        **record.details,
+        "violation_count": counts.total(),
+        "violations": dict(counts),
+        "violation_details": [each.detail for each in violations.result()],
+        "line_totals_checked": observations.final_lines is not None,
+        "duration_seconds": round(observations.end - observations.start, 6),
+        "faults": timeline.measure_faults(),
+        **_summarize_generators(observations.generators),
+        **_summarize_usage(observations.usage_by_role, summary["decided_count"]),
+        **observations.details,
     }
 
 
-def _summarize_generators(results: Sequence[GeneratorResult]) -> dict[str, Any]:
-    lag_histogram = np.sum([result.lag_histogram for result in results], axis=0)
-    storm_seconds = [each.reconnect_seconds for each in results if each.reconnect_seconds]
+def _summarize_generators(statuses: Sequence[GeneratorStatus]) -> dict[str, Any]:
     return {
-        "connection_count": sum(result.connection_count for result in results),
-        "disconnect_count": sum(result.disconnect_count for result in results),
-        "reconnect_seconds": round(max(storm_seconds), 2) if storm_seconds else None,
-        "generator_lag_p99_ms": compute_quantile_ms(lag_histogram, 0.99),
-        "generator_lag_max_ms": compute_quantile_ms(lag_histogram, 1),
+        **{
+            name: sum(getattr(status, name) for status in statuses)
+            for name in ("unresolved_count", "connection_count", "disconnect_count", "repeat_count")
+        },
+        "reconnect_seconds": max(status.reconnect_seconds for status in statuses) or None,
+        "generator_lag_p99_ms": max(status.lag_p99_ms for status in statuses),
+        "generator_lag_max_ms": max(status.lag_max_ms for status in statuses),
     }
 
 

@@ -1,4 +1,4 @@
-"""Reads a replica's disk by the formats in docs/replication.md and docs/reservations.md."""
+"""Reads a replica's log by the format in docs/replication.md, and its snapshot with its code."""
 
 import hashlib
 import struct
@@ -10,15 +10,13 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from cerise.bench.faults.record import STORED_DTYPE, Rows, concatenate_rows, select_rows
+from cerise.bench.load.record import STORED_DTYPE, Rows, concatenate_rows, select_rows
 from cerise.protocol.codes import Status
+from cerise.reservations.inspection import iterate_stored_shifts
 
 _SEGMENT_HEADER_SIZE = 4096
 _SALT = slice(28, 36)
 _FRAME_HEADER = struct.Struct("<8sIQI")
-_MANIFEST_HEADER_SIZE = 20
-_SEALED_MAGIC = b"CRSSHIFT"
-_SEALED_HEADER_SIZE = 16
 
 
 def _iterate_log_writes(raft_directory: Path) -> Iterator[list[Any]]:
@@ -47,26 +45,22 @@ def _read_log_payloads(raft_directory: Path) -> list[bytes]:
     return [payload for _, payload in entries]
 
 
-def _iterate_snapshot_files(raft_directory: Path) -> Iterator[bytes]:
-    """Yield the content of each file that the manifest names, with the state decompressed."""
-    path = raft_directory / "files" / "raft-manifest"
-    if path.exists():
-        *_, files = msgspec.msgpack.decode(path.read_bytes()[_MANIFEST_HEADER_SIZE:])
-        for index, (name, *_) in enumerate(files):
-            data = path.with_name(name).read_bytes()
-            yield data if index else zlib.decompress(data)
+def _read_snapshot_rows(raft_directory: Path, marker: int) -> Rows:
+    pages = (np.frombuffer(page, STORED_DTYPE) for page in iterate_stored_shifts(raft_directory))
+    return concatenate_rows(
+        [select_rows(rows, rows["marker"] == marker) for rows in pages], STORED_DTYPE
+    )
 
 
 def read_shift_numbers(raft_directory: Path, marker: int) -> Rows:
     """Return the numbers of the run's shifts in the log or snapshot of a stopped replica."""
-    parts = []
-    log = b"".join(_read_log_payloads(raft_directory))
-    for data in (log, *_iterate_snapshot_files(raft_directory)):
-        # Records are at any offset within MessagePack. In an ID, the number precedes the marker.
-        for offset in range(min(4, len(data))):
-            words = np.frombuffer(data, "<u4", (len(data) - offset) // 4, offset)
-            parts.append(words[:-1][words[1:] == marker])
-    return np.unique(np.concatenate([np.empty(0, "<u4"), *parts]))
+    parts = [_read_snapshot_rows(raft_directory, marker)["number"]]
+    data = b"".join(_read_log_payloads(raft_directory))
+    # Records are at any offset within MessagePack. In an ID, the number precedes the marker.
+    for offset in range(min(4, len(data))):
+        words = np.frombuffer(data, "<u4", (len(data) - offset) // 4, offset)
+        parts.append(words[:-1][words[1:] == marker])
+    return np.unique(np.concatenate(parts))
 
 
 def compute_booking_digest(rows: Rows, region: int) -> str:
@@ -82,12 +76,4 @@ def compute_booking_digest(rows: Rows, region: int) -> str:
 
 def read_booking_digest(raft_directory: Path, marker: int, region: int) -> str:
     """Return `compute_booking_digest` of the run's shifts in the replica's latest snapshot."""
-    parts = []
-    for data in _iterate_snapshot_files(raft_directory):
-        if data.startswith(_SEALED_MAGIC):
-            rows = np.frombuffer(data, STORED_DTYPE, offset=_SEALED_HEADER_SIZE)
-            parts.append(select_rows(rows, rows["marker"] == marker))
-    rows = concatenate_rows(parts, STORED_DTYPE)
-    order = np.argsort(rows["number"].astype(np.int64) << 8 | rows["revision"])
-    is_latest = np.diff(rows["number"][order].astype(np.int64), append=-1) != 0
-    return compute_booking_digest(select_rows(rows, order[is_latest]), region)
+    return compute_booking_digest(_read_snapshot_rows(raft_directory, marker), region)

@@ -4,78 +4,60 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from cerise.bench.faults.disks import compute_booking_digest
-from cerise.bench.faults.record import ROUTE_PADDING, Record, Rows, select_rows
-from cerise.bench.faults.violations import Violation, report_shifts
-from cerise.protocol.codes import Kind, Reason, Status
+from cerise.bench.checker.disks import compute_booking_digest
+from cerise.bench.checker.history import RECORDED_STATUSES, ShiftHistory, is_any
+from cerise.bench.checker.violations import Violation, report_shifts
+from cerise.bench.load.record import NO_GATEWAY, ROUTE_PADDING, Origin, Rows, select_rows
+from cerise.protocol.codes import Defect, Kind, Reason, Status
 
-_REQUEST_FIELDS = ("id_high", "site_key", "source", "power_kw", "start", "interval_count")
-_ENDED_STATUSES = (Status.CANCELLING, Status.CANCELLED, Status.REVOKED)
-_RECORDED_STATUSES = (Status.ACCEPTED, Status.REFUSED, *_ENDED_STATUSES)
-_TEMPORARY_REASONS = (Reason.OVERLOADED, Reason.NO_LEADER, Reason.CLOCK_AHEAD, Reason.NOT_FOUND)
-
-
-class ShiftHistory:
-    """A record, with arrays by shift number. A time is infinite if the event never happened."""
-
-    def __init__(self, record: Record) -> None:
-        self.record = record
-        requests, answers = record.requests, record.answers
-        self.size = int(requests["number"].max(initial=0)) + 1
-        marker = record.observations.marker
-        # The load also acknowledges revocations that an interrupted run left behind.
-        is_own = (answers["marker"] == marker) & (answers["number"] < self.size)
-        self.answers = answers if is_own.all() else select_rows(answers, is_own)
-        is_sent = (requests["is_sent"] == 1) & (requests["marker"] == marker)
-        is_reservation = is_sent & (requests["kind"] == Kind.RESERVE)
-        self.reserve_time = self._get_first_times(requests, is_reservation)
-        self.cancel_time, self.acknowledge_time = (
-            self._get_first_times(requests, is_sent & (requests["kind"] == kind))
-            for kind in (Kind.CANCEL, Kind.ACKNOWLEDGE_REVOCATION)
-        )
-        indexes = np.zeros(self.size, np.int64)
-        indexes[requests["number"][is_reservation]] = np.flatnonzero(is_reservation)
-        # Each shift's request, which is meaningless if `reserve_time` is infinite.
-        self.shifts = select_rows(requests, indexes)
-        self.accept_time = self.get_answer_times(Status.ACCEPTED)
-        accepted = select_rows(self.answers, self.answers["status"] == Status.ACCEPTED)
-        self.routes = np.full((self.size, 10), ROUTE_PADDING, np.uint8)
-        self.routes[accepted["number"]] = accepted["route"]
-        self.stored = select_rows(record.stored, record.stored["number"] < self.size)
-        self.final_status = np.zeros(self.size, np.uint8)
-        self.final_status[self.stored["number"]] = self.stored["status"]
-
-    def get_answer_times(self, *statuses: Status) -> Rows:
-        """Return when each shift was first reported with one of `statuses`."""
-        return self._get_first_times(self.answers, np.isin(self.answers["status"], statuses))
-
-    def _get_first_times(self, rows: Rows, selection: Rows) -> Rows:
-        times = np.full(self.size, np.inf)
-        np.minimum.at(times, rows["number"][selection], rows["time"][selection])
-        return times
+_TEMPORARY_REASONS = (
+    *(Reason.OVERLOADED, Reason.NO_LEADER, Reason.CLOCK_AHEAD, Reason.NOT_FOUND, NO_GATEWAY),
+)
 
 
 def check_answers(history: ShiftHistory) -> Iterator[Violation]:
-    """Each request gets at most one answer, which is about its shift and is well-formed."""
+    """Each copy of a request gets at most one answer, which is about its shift and well-formed."""
     requests, answers = history.record.requests, history.record.answers
     answers = select_rows(answers, answers["request"] >= 0)
     indexes = answers["request"].clip(max=len(requests) - 1)
-    is_wrong = (answers["request"] != indexes) | (np.bincount(indexes)[indexes] > 1)
+    is_wrong = answers["request"] != indexes
+    for origin, max_counts in ((Origin.GATEWAY, requests["copy_count"]), (Origin.RESULT, 1)):
+        counts = np.bincount(indexes[answers["origin"] & origin.value > 0], minlength=len(requests))
+        is_wrong |= (counts > max_counts)[indexes]
     for field in ("id_high", "number", "marker"):
         is_wrong |= answers[field] != requests[field][indexes]
     yield from report_shifts("answer_identity", answers["number"][is_wrong])
-    status = answers["status"]
-    is_expected = np.isin(status, (*_RECORDED_STATUSES, Status.UNKNOWN)) | (
-        (status == Status.REJECTED) & np.isin(answers["reason"], _TEMPORARY_REASONS)
+
+    is_invalid = (answers["reason"] == Reason.INVALID) & (answers["defect"] != Defect.ID_CONFLICT)
+    is_invalid &= history.observations.is_trace | (requests["replaced_marker"][indexes] > 0)
+    is_expected = is_any(answers["status"], *RECORDED_STATUSES, Status.UNKNOWN) | (
+        (answers["status"] == Status.REJECTED)
+        & (is_invalid | is_any(answers["reason"], *_TEMPORARY_REASONS))
     )
+    is_expected |= (answers["reason"] == Reason.REBUILDING) & bool(history.recoveries)
     yield from report_shifts("answer_status", answers["number"][~is_expected])
-    for rows in (history.answers, history.stored):
-        rows = select_rows(rows, np.isin(rows["status"], (Status.ACCEPTED, Status.REVOKED)))
+
+
+def check_grants(history: ShiftHistory) -> Iterator[Violation]:
+    """A shift gets one of the choices that its request permits, and every report names that one."""
+    for rows in (history.answers, history.stored)[: 1 + (history.record.stored is not None)]:
+        rows = select_rows(rows, is_any(rows["status"], Status.ACCEPTED, Status.REVOKED))
+        shifts = select_rows(history.shifts, rows["number"])
         is_wrong = ~_is_route_connected(history, rows)
-        for field in (*_REQUEST_FIELDS, "destination"):
-            is_wrong |= rows[field] != history.shifts[field][rows["number"]]
-        was_accepted = np.isfinite(history.accept_time[rows["number"]])
-        is_wrong |= was_accepted & (rows["route"] != history.routes[rows["number"]]).any(axis=1)
+        for field in ("id_high", "site_key", "source", "interval_count"):
+            is_wrong |= rows[field] != shifts[field]
+        min_kw = np.where(shifts["min_power_kw"], shifts["min_power_kw"], shifts["power_kw"])
+        is_wrong |= (rows["power_kw"] < min_kw) | (rows["power_kw"] > shifts["power_kw"])
+        delays = rows["start"] - shifts["start"]
+        is_wrong |= (delays < 0) | (delays > shifts["max_delay"])
+        is_offered = rows["destination"] == shifts["destination"]
+        for index, regions in enumerate(shifts["alternatives"].T):
+            is_offered |= (rows["destination"] == regions) & (index < shifts["alternative_count"])
+        grants = select_rows(history.grants, rows["number"])
+        is_changed = (rows["route"] != grants["route"]).any(axis=1)
+        for field in ("power_kw", "start"):
+            is_changed |= rows[field] != grants[field]
+        is_wrong |= ~is_offered | (is_changed & (grants["status"] == Status.ACCEPTED))
         yield from report_shifts("shift_fields", rows["number"][is_wrong])
 
 
@@ -97,7 +79,7 @@ def check_decisions(history: ShiftHistory) -> Iterator[Violation]:
     """An ID has one decision, and no answer is older than one that preceded its request."""
     answers, final_status = history.answers, history.final_status
     was_refused = np.isfinite(history.get_answer_times(Status.REFUSED))
-    end_time = history.get_answer_times(*_ENDED_STATUSES)
+    end_time = history.end_time
     was_booked = np.isfinite(history.accept_time) | np.isfinite(end_time)
     yield from report_shifts("one_decision", np.flatnonzero(was_refused & was_booked))
     cancelled_time = history.get_answer_times(Status.CANCELLING, Status.CANCELLED)
@@ -111,13 +93,24 @@ def check_decisions(history: ShiftHistory) -> Iterator[Violation]:
     sent_time = history.record.requests["time"].take(answers["request"], mode="clip")
     numbers, status = answers["number"], answers["status"]
     is_stale = (status == Status.ACCEPTED) & (end_time[numbers] < sent_time)
-    is_stale |= (answers["reason"] == Reason.NOT_FOUND) & (
-        history.get_answer_times(*_RECORDED_STATUSES)[numbers] < sent_time
+    # The client library must not return an acceptance after it has reported the revocation.
+    is_library = answers["origin"] & Origin.LIBRARY.value > 0
+    was_stopped = history.acknowledge_time[numbers] < answers["time"]
+    is_stale |= (status == Status.ACCEPTED) & is_library & was_stopped
+    is_stale |= is_any(answers["reason"], Reason.NOT_FOUND, Reason.INVALID) & (
+        history.get_answer_times(*RECORDED_STATUSES)[numbers] < sent_time
     )
     is_stale |= (status == Status.CANCELLING) & (
         history.get_answer_times(Status.CANCELLED)[numbers] < sent_time
     )
     yield from report_shifts("stale_answer", numbers[is_stale])
+    is_cancellation = (
+        history.record.requests["kind"].take(answers["request"], mode="clip") == Kind.CANCEL
+    )
+    is_ignored = (
+        is_cancellation & (status == Status.ACCEPTED) & (answers["reason"] != Reason.EXPIRED)
+    )
+    yield from report_shifts("ignored_cancellation", numbers[is_ignored])
 
 
 def check_stored_shifts(history: ShiftHistory) -> Iterator[Violation]:
@@ -129,22 +122,29 @@ def check_stored_shifts(history: ShiftHistory) -> Iterator[Violation]:
     )
     was_refused = np.isfinite(history.get_answer_times(Status.REFUSED))
     yield from report_shifts("refusal_booked", np.flatnonzero(was_refused & is_kept))
-    has_ended = np.isfinite(history.get_answer_times(*_ENDED_STATUSES))
+    has_ended = np.isfinite(history.end_time)
     is_booked = final_status == Status.ACCEPTED
     yield from report_shifts("cancellation_lost", np.flatnonzero(has_ended & is_booked))
-    is_open = np.isin(final_status, (Status.PENDING, Status.CANCELLING))
+    is_open = np.isin(final_status, (Status.PENDING, Status.CANCELLING)) & (
+        record.stored is not None
+    )
     yield from report_shifts("shift_left_open", np.flatnonzero(is_open))
     is_untold = (final_status == Status.REVOKED) & ~has_ended
     yield from report_shifts("revocation_not_delivered", np.flatnonzero(is_untold))
 
-    may_have_effect = (record.requests["is_sent"] == 1) & (record.requests["kind"] != Kind.LOOKUP)
-    rejections = record.answers["request"][record.answers["status"] == Status.REJECTED]
-    may_have_effect[rejections.clip(max=len(may_have_effect) - 1)] = False
-    numbers = record.stored["number"]
-    may_exist = np.zeros(history.size + 1, bool)
-    may_exist[record.requests["number"][may_have_effect]] = True
-    is_wrong = ~may_exist[numbers.clip(max=history.size)]
-    yield from report_shifts("rejection_had_effect", numbers[is_wrong])
+    requests = record.requests
+    is_rejected = history.get_answer_field("status", history.result_indexes) == Status.REJECTED
+    rows = history.stored if record.stored is None else record.stored
+    has_cause = np.zeros(len(rows), bool)
+    for kind, is_possible in (
+        (Kind.RESERVE, True),
+        (Kind.CANCEL, rows["status"] == Status.CANCELLED),
+    ):
+        was_sent = np.zeros(history.size + 1, bool)
+        may_have_effect = (requests["kind"] == kind) & (requests["copy_count"] > 0) & ~is_rejected
+        was_sent[requests["number"][may_have_effect]] = True
+        has_cause |= is_possible & was_sent.take(rows["number"], mode="clip")
+    yield from report_shifts("rejection_had_effect", rows["number"][~has_cause])
     yield from report_shifts(
         "listed_twice", np.flatnonzero(np.bincount(history.stored["number"]) > 1)
     )
@@ -163,13 +163,13 @@ def check_disks(history: ShiftHistory) -> Iterator[Violation]:
                 for index, line in enumerate(record.observations.topology.lines)
                 if region in line.region_indexes
             ]
-            is_on_route = np.isin(history.routes // 2, line_indexes).any(axis=1)
+            is_on_route = np.isin(history.grants["route"] // 2, line_indexes).any(axis=1)
             is_missing = (history.accept_time < audit_time) & is_on_route
             is_missing[numbers[numbers < history.size]] = False
             yield from report_shifts("not_on_majority", np.flatnonzero(is_missing))
     digests = record.observations.disk_digests
     for index, each in enumerate(record.observations.topology.regions if digests else ()):
-        expected = compute_booking_digest(record.stored, index)
+        expected = compute_booking_digest(history.stored, index)
         actual = [digests.get(f"{each.name}-replica-{slot}") for slot in range(each.replica_count)]
         if actual.count(expected) <= each.replica_count // 2:
             yield Violation("disks_differ", 1, f"{each.name}: {actual}, expected {expected}")

@@ -3,8 +3,8 @@
 from collections.abc import Iterator
 from itertools import pairwise
 
-from cerise.bench.faults.record import ModelRecord, RoundObservation
-from cerise.bench.faults.violations import Violation
+from cerise.bench.checker.violations import Violation
+from cerise.bench.load.record import ModelRecord, RoundObservation
 
 _MIN_OPERATOR_COUNT = 10
 _MAX_AGE_ROUNDS = 3

@@ -1,4 +1,4 @@
-"""Converts a CSV trace to history partitions. The text is streamed, and the rows stay on disk."""
+"""Converts a CSV trace to schedules. The text is streamed, and the rows stay on disk."""
 
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -11,19 +11,17 @@ import pyarrow.compute
 import pyarrow.csv
 from numpy.typing import NDArray
 
-from cerise.bench.shifts.history import (
-    MICROSECONDS_PER_SECOND,
+from cerise.bench.load.record import (
     REQUEST_DTYPE,
     Action,
-    assign_shift_ids,
+    Rows,
     compute_connection_keys,
-    map_rows,
-    take_rows,
+    select_rows,
 )
+from cerise.bench.load.workload import Partition, assign_shift_ids
 from cerise.config.topology import MAX_OPERATOR_COUNT, Topology
 from cerise.errors import InputError
 from cerise.protocol.codes import SITE_INDEX_BITS
-from cerise.protocol.records import Records
 
 _MAX_SEND_SECONDS = 7 * 86_400
 _MAX_REFERENCE_DEPTH = 64
@@ -44,20 +42,13 @@ _COLUMN_TYPES = {
     ),
 }
 _ACTION_BY_NAME = {"reserve": Action.RESERVE, "cancel": Action.CANCEL, "retry": Action.RETRY}
-_SHIFT_FIELDS = (
-    "site_key",
-    "power_kw",
-    "start_interval",
-    "interval_count",
-    "source",
-    "destination",
-)
+_SHIFT_FIELDS = ("site_key", "power_kw", "start", "interval_count", "source", "destination")
 _ROW_DTYPE = np.dtype(
     [
         ("target_request_index", "<i8"),
         *(
             (name, REQUEST_DTYPE[name])
-            for name in ("send_us", "request_index", *_SHIFT_FIELDS, "action")
+            for name in ("time", "request_index", *_SHIFT_FIELDS, "action")
         ),
     ]
 )
@@ -67,7 +58,7 @@ _ROW_DTYPE = np.dtype(
 class Trace:
     """A parsed trace with every `cancel` and `retry` resolved to its `reserve`."""
 
-    rows: Records
+    rows: Rows
     actions: NDArray[np.uint8]
     shift_indexes: NDArray[np.int64]
     # Sorted keys of `compute_connection_keys`, and each row's position in them, or -1 to skip it.
@@ -79,7 +70,7 @@ class Trace:
     # The highest number of requests within one second, by source region.
     peak_rates: NDArray[np.int64]
 
-    def iterate_partitions(self, partition_count: int) -> Iterator[Records]:
+    def iterate_partitions(self, partition_count: int) -> Iterator[Rows]:
         """Yield partitions with similar numbers of connections and of requests."""
         row_counts = np.bincount(self.connection_indexes + 1)[1:]
         ranks = np.argsort(np.argsort(-row_counts))
@@ -88,17 +79,18 @@ class Trace:
         partition_rows = np.zeros(len(self.rows), np.uint32)
         for partition_index in range(partition_count):
             indexes = np.flatnonzero(partition_indexes == partition_index)
-            indexes = indexes[np.argsort(self.rows["send_us"][indexes], kind="stable")]
+            indexes = indexes[np.argsort(self.rows["time"][indexes], kind="stable")]
             partition_rows[indexes] = np.arange(len(indexes))
             partition = np.zeros(len(indexes), REQUEST_DTYPE)
-            for field in ("send_us", "request_index"):
+            for field in ("time", "request_index"):
                 partition[field] = self.rows[field][indexes]
             partition["action"] = self.actions[indexes]
-            partition["shift_row"] = partition_rows[self.shift_indexes[indexes]]
-            shifts = take_rows(self.rows, self.shift_indexes[indexes])
+            shifts = select_rows(self.rows, self.shift_indexes[indexes])
             for field in _SHIFT_FIELDS:
                 partition[field] = shifts[field]
-            assign_shift_ids(partition)
+            assign_shift_ids(partition, Partition(partition_index, partition_count))
+            for field in ("id_high", "number"):
+                partition[field] = partition[field][partition_rows[self.shift_indexes[indexes]]]
             yield partition
 
 
@@ -115,7 +107,9 @@ def load_trace(
             for batch in pyarrow.csv.open_csv(path, convert_options=options):
                 _convert_batch(batch, topology, first_row_number).tofile(file)
                 first_row_number += len(batch)
-        return _resolve_trace(map_rows(scratch_path, _ROW_DTYPE), topology, duration_seconds)
+        is_empty = first_row_number == 1
+        rows = np.zeros(0, _ROW_DTYPE) if is_empty else np.memmap(scratch_path, _ROW_DTYPE, "r")
+        return _resolve_trace(np.asarray(rows), topology, duration_seconds)
     except pyarrow.ArrowException as error:
         raise InputError(
             f"{path}: {error}; expected comma-separated columns {', '.join(_COLUMN_TYPES)}"
@@ -124,7 +118,7 @@ def load_trace(
         raise InputError(f"{path}: {error}") from None
 
 
-def _convert_batch(batch: Any, topology: Topology, first_row_number: int) -> Records:
+def _convert_batch(batch: Any, topology: Topology, first_row_number: int) -> Rows:
     def check_column(name: str, is_invalid: NDArray[np.bool_], expectation: str) -> None:
         if is_invalid.any():
             index = int(is_invalid.argmax())
@@ -150,8 +144,7 @@ def _convert_batch(batch: Any, topology: Topology, first_row_number: int) -> Rec
         return values
 
     rows = np.zeros(len(batch), _ROW_DTYPE)
-    send_seconds = read_numbers("send_time_s", 0, _MAX_SEND_SECONDS)
-    rows["send_us"] = np.rint(send_seconds * MICROSECONDS_PER_SECOND)
+    rows["time"] = read_numbers("send_time_s", 0, _MAX_SEND_SECONDS)
     rows["action"] = read_names("action", _ACTION_BY_NAME)
     is_reserve = rows["action"] == Action.RESERVE
     rows["request_index"] = read_numbers("request_index", 0, 2**62)
@@ -159,7 +152,7 @@ def _convert_batch(batch: Any, topology: Topology, first_row_number: int) -> Rec
     values = {name: read_numbers(name, *span, is_reserve) for name, span in _SHIFT_RANGES.items()}
     rows["site_key"] = values["operator_index"] << SITE_INDEX_BITS | values["site_index"]
     for field in ("power_kw", "start_interval", "interval_count"):
-        rows[field] = values[field]
+        rows[field.removesuffix("_interval")] = values[field]
     region_codes = {region.name: index for index, region in enumerate(topology.regions)}
     for index in range(len(topology.regions)):
         region_codes.setdefault(str(index), index)
@@ -168,7 +161,7 @@ def _convert_batch(batch: Any, topology: Topology, first_row_number: int) -> Rec
     return rows
 
 
-def _find_targets(rows: Records, indexes: NDArray[np.intp]) -> NDArray[np.intp]:
+def _find_targets(rows: Rows, indexes: NDArray[np.intp]) -> NDArray[np.intp]:
     """Return the row that each of `rows[indexes]` names, or the row itself if there is none."""
     order = np.argsort(rows["request_index"], kind="stable")
     request_indexes = rows["request_index"][order]
@@ -182,7 +175,7 @@ def _find_targets(rows: Records, indexes: NDArray[np.intp]) -> NDArray[np.intp]:
     return np.where(request_indexes[positions] == targets, order[positions], indexes)
 
 
-def _resolve_trace(rows: Records, topology: Topology, duration_seconds: float | None) -> Trace:
+def _resolve_trace(rows: Rows, topology: Topology, duration_seconds: float | None) -> Trace:
     actions = rows["action"].copy()
     shift_indexes = np.arange(len(rows))
     unresolved = np.flatnonzero(actions != Action.RESERVE)
@@ -195,7 +188,7 @@ def _resolve_trace(rows: Records, topology: Topology, duration_seconds: float | 
         shift_indexes[unresolved] = shift_indexes[targets]
 
     end_seconds = _MAX_SEND_SECONDS if duration_seconds is None else duration_seconds
-    is_due = rows["send_us"] <= end_seconds * MICROSECONDS_PER_SECOND
+    is_due = rows["time"] <= end_seconds
     is_replayed = is_due & (is_due & (actions == Action.RESERVE))[shift_indexes]
     if not is_replayed.any():
         raise InputError("no `reserve` row is due within the duration; check send_time_s")
@@ -203,9 +196,9 @@ def _resolve_trace(rows: Records, topology: Topology, duration_seconds: float | 
     connection_keys = np.sort(pyarrow.compute.unique(row_keys[is_replayed]).to_numpy())
     connection_indexes = np.searchsorted(connection_keys, row_keys).astype(np.int32)
     connection_indexes[~is_replayed] = -1
-    send_times_us = rows["send_us"][is_replayed]
+    send_times = rows["time"][is_replayed]
     region_count = len(topology.regions)
-    cells = send_times_us // MICROSECONDS_PER_SECOND * region_count + (row_keys[is_replayed] & 255)
+    cells = send_times.astype(np.int64) * region_count + (row_keys[is_replayed] & 255)
     counts = np.bincount(cells, minlength=(cells.max() // region_count + 1) * region_count)
     return Trace(
         rows=rows,
@@ -214,6 +207,6 @@ def _resolve_trace(rows: Records, topology: Topology, duration_seconds: float | 
         connection_keys=connection_keys,
         connection_indexes=connection_indexes,
         skipped_row_count=int(is_due.sum() - is_replayed.sum()),
-        duration_seconds=max(1, int(send_times_us.max())) / MICROSECONDS_PER_SECOND,
+        duration_seconds=max(1e-6, float(send_times.max())),
         peak_rates=counts.reshape(-1, region_count).max(axis=0),
     )

@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 import msgspec
 
-from cerise.bench.faults.record import Rows
+from cerise.bench.load.record import Rows
 
 
 class Violation(msgspec.Struct, frozen=True):

@@ -1,0 +1,100 @@
+"""A record, indexed by shift number."""
+
+import numpy as np
+
+from cerise.bench.load.record import (
+    ROUTE_PADDING,
+    Origin,
+    Record,
+    Rows,
+    get_row_bytes,
+    select_rows,
+)
+from cerise.protocol.codes import Kind, Reason, Status
+
+ENDED_STATUSES = (Status.CANCELLING, Status.REVOKED, Status.CANCELLED)
+# In the order in which one can follow another.
+RECORDED_STATUSES = (Status.ACCEPTED, Status.REFUSED, *ENDED_STATUSES)
+_MAX_REPLICATION_LAG_SECONDS = 1.0
+
+
+def is_any(codes: Rows, *values: int) -> Rows:
+    """Return which of the one-byte `codes` are among `values`."""
+    table = np.zeros(256, bool)
+    table[list(values)] = True
+    return table.take(codes)
+
+
+class ShiftHistory:
+    """Arrays by shift number. A time is infinite if the event never happened."""
+
+    def __init__(self, record: Record) -> None:
+        self.record = record
+        self.observations = record.observations
+        requests, answers = record.requests, record.answers
+        self.size = int(requests["number"].max(initial=0)) + 1
+        is_own = (answers["marker"] == self.observations.marker) & (answers["number"] < self.size)
+        self.answers = answers = answers if is_own.all() else select_rows(answers, is_own)
+        # An expired ID is refused without a record, so its cancellation may still leave one.
+        is_expired = (answers["status"] == Status.REFUSED) & (answers["reason"] == Reason.EXPIRED)
+        self._statuses = answers["status"] * ~is_expired
+        self.recoveries = [
+            each for each in self.observations.faults if each.kind == "forced-recovery"
+        ]
+        for fault in self.recoveries:
+            # The refusals in a lost log are not restored.
+            is_lost = (answers["source"] == fault.regions[0]) & (answers["time"] < fault.end)
+            is_lost &= answers["time"] > fault.start - _MAX_REPLICATION_LAG_SECONDS
+            self._statuses[is_lost & (answers["status"] == Status.REFUSED)] = 0
+        self.reserve_time, self.cancel_time, self.acknowledge_time = (
+            self._get_first_times(requests, requests["kind"] == kind)
+            for kind in (Kind.RESERVE, Kind.CANCEL, Kind.ACKNOWLEDGE_REVOCATION)
+        )
+        self.accept_time = self.get_answer_times(Status.ACCEPTED)
+        self.end_time = self.get_answer_times(*ENDED_STATUSES)
+        # Each shift's request and one of its acceptances, or zeros.
+        self.shifts = self._index_rows(select_rows(requests, requests["kind"] == Kind.RESERVE))
+        self.grants = self._index_rows(select_rows(answers, self._statuses == Status.ACCEPTED))
+        self.grants["route"][np.isinf(self.accept_time)] = ROUTE_PADDING
+        stored = self._select_latest_answers() if record.stored is None else record.stored
+        self.stored = select_rows(stored, stored["number"] < self.size)
+        self.final_status = np.zeros(self.size, np.uint8)
+        self.final_status[self.stored["number"]] = self.stored["status"]
+
+        # A site may run a shift until it cancels it, acknowledges its revocation, or gets the
+        # acceptance of its replacement.
+        self.release_time = np.minimum(self.cancel_time, self.acknowledge_time)
+        self.replacements = np.flatnonzero(self.shifts["replaced_marker"])
+        self.replaced = self.shifts["replaced_number"][self.replacements].clip(max=self.size - 1)
+        np.minimum.at(self.release_time, self.replaced, self.accept_time[self.replacements])
+
+        # By request, the index in `record.answers` of the answer that ended it, or -1.
+        self.result_indexes = np.full(len(requests), -1)
+        indexes = np.flatnonzero(record.answers["origin"] & Origin.RESULT.value)
+        self.result_indexes.put(record.answers["request"][indexes], indexes, mode="clip")
+
+    def get_answer_times(self, *statuses: Status) -> Rows:
+        """Return when each shift was first reported with one of `statuses`."""
+        return self._get_first_times(self.answers, is_any(self._statuses, *statuses))
+
+    def get_answer_field(self, field: str, indexes: Rows, default: float = 0) -> Rows:
+        """Return `field` of `record.answers[indexes]`, and `default` for the index -1."""
+        values = self.record.answers[field]
+        return np.append(values, np.array(default, values.dtype)).take(indexes)
+
+    def _get_first_times(self, rows: Rows, selection: Rows) -> Rows:
+        times = np.full(self.size, np.inf)
+        np.minimum.at(times, rows["number"][selection], rows["time"][selection])
+        return times
+
+    def _index_rows(self, rows: Rows) -> Rows:
+        table = np.zeros(self.size, rows.dtype)
+        get_row_bytes(table)[rows["number"]] = get_row_bytes(rows)
+        return table
+
+    def _select_latest_answers(self) -> Rows:
+        latest_indexes = np.full(self.size, -1)
+        for status in RECORDED_STATUSES:
+            indexes = np.flatnonzero(self._statuses == status)
+            latest_indexes[self.answers["number"][indexes]] = indexes
+        return select_rows(self.answers, latest_indexes[latest_indexes >= 0])

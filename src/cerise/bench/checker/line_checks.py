@@ -1,0 +1,219 @@
+"""Checks that limits, closures and quotas held at every moment, and that the totals add up."""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+from cerise.bench.checker.history import ShiftHistory, is_any
+from cerise.bench.checker.line_loads import (
+    EVENT_DTYPE,
+    apply_events,
+    create_events,
+    create_free_table,
+    create_table,
+)
+from cerise.bench.checker.violations import Violation, report_shifts
+from cerise.bench.load.record import (
+    ROUTE_PADDING,
+    LineUpdate,
+    Observations,
+    Rows,
+    concatenate_rows,
+    select_rows,
+)
+from cerise.protocol.codes import SITE_INDEX_BITS, Reason, Status
+
+
+def _get_setting(update: LineUpdate) -> tuple[str, int, int, int]:
+    """Return what `update` changes. The changes of one setting do not overlap in time."""
+    return update.kind, update.direction, update.start, update.operator_index
+
+
+def _get_initial_value(observations: Observations, update: LineUpdate) -> int:
+    lines = observations.initial_lines
+    if update.kind == "limit":
+        return lines.limit_kw[update.direction][update.start - lines.first_interval]
+    return 0 if update.kind == "closure" else -1
+
+
+def _create_limit_events(observations: Observations) -> Rows:
+    """Return the steps of the highest limit that may be in force.
+
+    A higher limit may apply as soon as it is sent, and a lower one must once it is confirmed.
+    """
+    events = []
+    bounds_kw: dict[object, int] = {}
+    for update in (each for each in observations.line_updates if each.kind == "limit"):
+        setting = _get_setting(update)
+        bounds_kw.setdefault(setting, _get_initial_value(observations, update))
+        window = update.start, update.interval_count, [update.direction, *[ROUTE_PADDING] * 9]
+        steps = [(update.sent_time, max(bounds_kw[setting], update.value))]
+        if update.in_force_time is not None:
+            steps.append((update.in_force_time, update.value))
+        for time, bound_kw in steps:
+            events.append((time, bounds_kw[setting] - bound_kw, *window))
+            bounds_kw[setting] = bound_kw
+    return np.array(events, EVENT_DTYPE)
+
+
+def _find_overloads(
+    check: str, history: ShiftHistory, is_counted: Rows | bool, limit_kw: Rows, *changes: Rows
+) -> Iterator[Violation]:
+    is_counted = is_counted & (history.accept_time < history.release_time)
+    is_released = is_counted & np.isfinite(history.release_time)
+    # At equal times, a release comes first.
+    parts = [
+        create_events(
+            select_rows(history.grants, is_released), history.release_time[is_released], -1
+        ),
+        *changes,
+        create_events(select_rows(history.grants, is_counted), history.accept_time[is_counted]),
+    ]
+    events = concatenate_rows(parts, EVENT_DTYPE)
+    if (excess_kw := apply_events(history.observations, limit_kw, events)).any():
+        time, _, start, _, route = events[excess_kw.argmax()].item()
+        yield Violation(
+            check,
+            int(np.count_nonzero(excess_kw)),
+            f"route {route[route != ROUTE_PADDING].tolist()}, from interval {start}: by "
+            f"{excess_kw.max()} kW at {time - history.observations.start:.3f} s",
+        )
+
+
+def check_limits(history: ShiftHistory) -> Iterator[Violation]:
+    """The load that sites were entitled to run never exceeded a limit."""
+    observations = history.observations
+    limit_kw = create_table(observations, observations.initial_lines, "limit_kw")
+    changes = _create_limit_events(observations)
+    yield from _find_overloads("limit_exceeded", history, True, limit_kw, changes)
+
+
+def check_closures_and_quotas(history: ShiftHistory) -> Iterator[Violation]:
+    """They bind each shift that is requested and accepted while they are certainly in force.
+
+    A replacement may keep the power of the shift that it replaces.
+    """
+    observations, grants = history.observations, history.grants
+    is_new_load = np.isfinite(history.accept_time)
+    powers_kw = grants["power_kw"]
+    is_new_load[history.replacements] &= (
+        powers_kw[history.replacements] > powers_kw[history.replaced]
+    )
+    end_times: dict[object, float] = {}
+    for update in reversed(observations.line_updates):
+        end_time = end_times.get(_get_setting(update), np.inf)
+        end_times[_get_setting(update)] = update.sent_time
+        is_restriction = update.kind != "limit" and update.value > -(update.kind == "quota")
+        if not is_restriction or update.in_force_time is None:
+            continue
+        is_bound = is_new_load & (history.reserve_time > update.in_force_time)
+        is_bound &= history.accept_time < end_time
+        rows = select_rows(grants, is_bound)
+        is_affected = (rows["route"] == update.direction).any(axis=1)
+        if update.kind == "closure":
+            numbers = rows["number"][is_affected & _overlaps_update(rows, update)]
+            yield from report_shifts("closure_ignored", numbers)
+        else:
+            is_affected &= rows["site_key"] >> SITE_INDEX_BITS == update.operator_index
+            is_bound[rows["number"]] = is_affected
+            quota_kw = np.full_like(create_free_table(observations), update.value)
+            yield from _find_overloads("quota_exceeded", history, is_bound, quota_kw)
+
+
+def _overlaps_update(rows: Rows, update: LineUpdate) -> Rows:
+    is_early = rows["start"] + rows["interval_count"] <= update.start
+    return np.asarray(~is_early & (rows["start"] < update.start + update.interval_count))
+
+
+def check_line_totals(history: ShiftHistory) -> Iterator[Violation]:
+    """Each line has booked exactly the accepted shifts, and holds nothing."""
+    observations = history.observations
+    if (state := observations.final_lines) is None:
+        return
+    limit_kw, difference_kw, held_kw = (
+        create_table(observations, state, field) for field in ("limit_kw", "booked_kw", "held_kw")
+    )
+    excess_kw = (difference_kw - limit_kw).clip(min=0)
+    accepted = select_rows(history.stored, history.stored["status"] == Status.ACCEPTED)
+    apply_events(observations, difference_kw, create_events(accepted))
+    offset = state.first_interval - observations.initial_lines.first_interval
+    # An interval that has begun stays on record even if its shift is cancelled.
+    has_begun = offset > 0 or state.first_interval < observations.first_interval
+    columns = slice(offset + has_begun, offset + len(state.limit_kw[0]))
+    for check, table in (
+        ("line_total", difference_kw[:, columns]),
+        ("hold_left", held_kw[:, columns]),
+        ("limit_exceeded", excess_kw[:, columns]),
+    ):
+        if len(cells := np.argwhere(table)):
+            detail = f"direction and interval {cells[:3].tolist()}: {table[table != 0][:3]} kW"
+            yield Violation(check, len(cells), detail)
+
+
+def check_line_updates(history: ShiftHistory) -> Iterator[Violation]:
+    """A read after a change shows the new value, or the previous one if it was refused."""
+    values = {}
+    for update in history.observations.line_updates:
+        setting = _get_setting(update)
+        if update.status != "refused":
+            values[setting] = update.value
+        expected = values.get(setting, _get_initial_value(history.observations, update))
+        if update.observed_value not in (None, expected):
+            yield Violation("limit_change_lost", 1, repr(update))
+
+
+def _find_scarce_intervals(history: ShiftHistory) -> Rows:
+    """Return where a line was restricted, or all requests of the run together could fill one."""
+    observations, shifts = history.observations, history.shifts
+    first = observations.initial_lines.first_interval
+    free_kw = create_free_table(observations).min(axis=0)
+    for update in observations.line_updates:
+        window = free_kw[update.start - first :][: update.interval_count]
+        if update.value >= 0:
+            window[:] = window.clip(max=update.value if update.kind == "quota" else -1)
+    starts = shifts["start"].astype(np.int64) - first
+    steps_kw = [
+        np.bincount(bounds.clip(0, len(free_kw)), shifts["power_kw"], len(free_kw) + 1)[:-1]
+        for bounds in (starts, starts + shifts["max_delay"] + shifts["interval_count"])
+    ]
+    is_scarce = np.cumsum(steps_kw[0] - steps_kw[1]) > free_kw
+    return np.asarray(is_scarce | (observations.final_lines is None))
+
+
+def check_refusals(history: ShiftHistory) -> Iterator[Violation]:
+    """A shift is refused, reduced, delayed or curtailed only where a line could have been full."""
+    observations, answers = history.observations, history.answers
+    scarce_counts = np.append(0, np.cumsum(_find_scarce_intervals(history)))
+
+    def has_room(starts: Rows, counts: Rows | int) -> Rows:
+        columns = starts.astype(np.int64) - observations.initial_lines.first_interval
+        ends = scarce_counts.take(columns + counts, mode="clip")
+        return np.asarray(scarce_counts.take(columns, mode="clip") == ends)
+
+    rows = select_rows(
+        answers, is_any(answers["reason"], Reason.CAPACITY, Reason.CONTENDED, Reason.LINE_CLOSED)
+    )
+    shifts = select_rows(history.shifts, rows["number"])
+    offsets = rows["limiting_interval"].astype(np.int64) - shifts["start"]
+    is_wrong = (offsets < 0) | (offsets >= shifts["interval_count"] + shifts["max_delay"])
+    needed_kw = np.where(shifts["min_power_kw"], shifts["min_power_kw"], shifts["power_kw"])
+    is_wrong |= (rows["reason"] == Reason.CAPACITY) & (rows["free_kw"] >= needed_kw)
+    is_wrong |= has_room(rows["limiting_interval"], 1)
+    # A region that rebuilds refuses transit shifts as `line_closed`.
+    is_wrong &= (rows["reason"] != Reason.LINE_CLOSED) | (not history.recoveries)
+    yield from report_shifts("unfounded_refusal", rows["number"][is_wrong])
+
+    shifts, grants = history.shifts, history.grants
+    is_changed = (grants["power_kw"] != shifts["power_kw"]) | (grants["start"] != shifts["start"])
+    shifts = select_rows(shifts, is_changed & np.isfinite(history.accept_time))
+    is_wrong = has_room(shifts["start"], shifts["interval_count"])
+    yield from report_shifts("unfounded_choice", shifts["number"][is_wrong])
+
+    stored = history.stored
+    other_causes = [Reason.REPLACED, *(Reason.REGION_RECOVERED for _ in history.recoveries)]
+    is_revoked = (stored["status"] == Status.REVOKED) & ~is_any(stored["reason"], *other_causes)
+    rows = select_rows(stored, is_revoked)
+    limit_updates = {each.start: each for each in observations.line_updates if each.kind == "limit"}
+    for update in limit_updates.values():
+        rows = select_rows(rows, ~_overlaps_update(rows, update))
+    yield from report_shifts("unfounded_revocation", rows["number"])

@@ -1,0 +1,33 @@
+"""Checks that a replacement ends the replaced shift exactly if, and when, it is accepted."""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+from cerise.bench.checker.history import ENDED_STATUSES, ShiftHistory, is_any
+from cerise.bench.checker.violations import Violation, report_shifts
+from cerise.protocol.codes import STAMP_COUNTER_BITS, Reason, Status
+
+
+def check_replacements(history: ShiftHistory) -> Iterator[Violation]:
+    stored, new, old = history.stored, history.replacements, history.replaced
+    is_accepted = np.isfinite(history.accept_time[new])
+    is_accepted |= history.final_status[new] == Status.ACCEPTED
+    yield from report_shifts("replaced_twice", np.flatnonzero(np.bincount(old[is_accepted]) > 1))
+    is_kept = is_accepted & (history.final_status[old] == Status.ACCEPTED)
+    yield from report_shifts("replaced_shift_kept", old[is_kept])
+
+    is_replaced = np.zeros(history.size, bool)
+    is_replaced[stored["number"]] = stored["reason"] == Reason.REPLACED
+    # A replacement may have ended before its site heard of the acceptance.
+    may_be_accepted = is_accepted | is_any(history.final_status[new], *ENDED_STATUSES)
+    is_lost = is_replaced.copy()
+    is_lost[old[may_be_accepted]] = False
+    yield from report_shifts("replaced_by_nothing", np.flatnonzero(is_lost))
+
+    if history.record.stored is not None:
+        decided_ms, ended_ms = np.zeros((2, history.size), np.uint64)
+        decided_ms[stored["number"]] = stored["decided_stamp"] >> STAMP_COUNTER_BITS
+        ended_ms[stored["number"]] = stored["ended_stamp"] >> STAMP_COUNTER_BITS
+        is_wrong = is_accepted & is_replaced[old] & (ended_ms[old] != decided_ms[new])
+        yield from report_shifts("replacement_settlement", old[is_wrong])

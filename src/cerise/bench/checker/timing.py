@@ -1,0 +1,175 @@
+"""What clients saw during each fault, and the promises about answer times."""
+
+from collections.abc import Iterator
+
+import msgspec
+import numpy as np
+
+from cerise.bench.checker.history import ShiftHistory, is_any
+from cerise.bench.checker.statistics import Outcomes, compute_percentile_ms
+from cerise.bench.checker.violations import Violation, report_shifts
+from cerise.bench.load.record import Fault
+from cerise.protocol.codes import Reason, Status
+
+# The gateway's deadline starts when it reads a request. This covers the way there and back.
+_TRANSIT_SECONDS = 0.03
+# A fault's effects are attributed to it until this long after its repair, or the next fault.
+_AFTERMATH_SECONDS = 60.0
+_MAX_SLOWDOWN = 1.25
+# These faults touch no gateway and no link to one, so the deadline holds in their regions too.
+_KINDS_WITH_WORKING_GATEWAYS = ("isolate-region", "cut-regions", "one-way-regions", "wipe-disk")
+_FAILOVER_KINDS = ("pause-machine", "kill-gateway", "pause-gateway", "restart")
+
+
+class Impact(msgspec.Struct, frozen=True):
+    """The requests scheduled in a period. A miss is one without a decision in time."""
+
+    request_count: int
+    miss_count: int
+    # The misses whose first answer had that status.
+    cancelling_count: int
+    unknown_count: int
+    rejected_count: int
+    # Final refusals in time, because of the fault.
+    unreachable_count: int
+    accepted_p50_ms: float | None
+    accepted_p99_ms: float | None
+    decided_max_ms: float | None
+    # Between acceptances, in the worst source region.
+    longest_gap_ms: float
+
+
+class FaultImpact(msgspec.Struct, frozen=True):
+    """Times are seconds: from the run's start, and from the fault's repair to normal service."""
+
+    kind: str
+    target: str
+    start_seconds: float
+    duration_seconds: float
+    recovery_seconds: float
+    impact: Impact
+    # Of acceptances whose route avoids the fault's regions: before the fault, and during it.
+    bystander_p50_ms: tuple[float | None, float | None]
+    bystander_p99_ms: tuple[float | None, float | None]
+
+
+class Timeline(Outcomes):
+    """Relates the outcomes to the faults."""
+
+    def __init__(self, history: ShiftHistory, deadline_seconds: float) -> None:
+        super().__init__(history, deadline_seconds)
+        self._is_unreachable = self.is_reservation & is_any(
+            self.reason, Reason.REGION_UNREACHABLE, Reason.TIMEOUT
+        )
+        self._faults = sorted(history.observations.faults, key=lambda fault: fault.start)
+
+    def measure_period(self, start: float, end: float) -> Impact:
+        period = self.select_period(start, end)
+        latencies, is_late = self.latency[period], self.is_late[period]
+        first_counts = np.bincount(self.first_status[period][is_late], minlength=256).tolist()
+        return Impact(
+            len(latencies),
+            int(is_late.sum()),
+            first_counts[Status.CANCELLING],
+            first_counts[Status.UNKNOWN],
+            first_counts[Status.REJECTED],
+            int((self._is_unreachable[period] & ~is_late).sum()),
+            compute_percentile_ms(latencies[self.is_accepted[period]], 50),
+            compute_percentile_ms(latencies[self.is_accepted[period]], 99),
+            compute_percentile_ms(latencies[self.is_decided[period]], 100),
+            max(self.compute_gaps_ms(start, end).values()),
+        )
+
+    def measure_faults(self) -> list[FaultImpact]:
+        impacts = []
+        for fault in self._faults:
+            end = self._get_aftermath_end(fault)
+            impacts.append(
+                FaultImpact(
+                    fault.kind,
+                    fault.target,
+                    round(fault.start - self.history.observations.start, 2),
+                    round(fault.end - fault.start, 2),
+                    self._measure_recovery(fault.end, end),
+                    self.measure_period(fault.start - self.deadline_seconds, end),
+                    *self._compare_bystanders(fault),
+                )
+            )
+        return impacts
+
+    def check_answer_times(self) -> Iterator[Violation]:
+        """Meaningful only where the cluster and the load have the cores that they need."""
+        numbers = self.number
+        # The client library does not show its first answer.
+        is_overdue = ~self.is_library
+        is_overdue &= self.first_latency > self.deadline_seconds + _TRANSIT_SECONDS
+        for fault in self._faults:
+            if fault.kind not in _KINDS_WITH_WORKING_GATEWAYS:
+                period = self.select_period(fault.start - 1, self._get_aftermath_end(fault))
+                is_overdue[period] &= ~np.isin(self.source[period], fault.regions)
+        yield from report_shifts("gateway_deadline", numbers[is_overdue])
+        for fault in self._faults:
+            end = self._get_aftermath_end(fault)
+            if any(f is not fault and f.start < end and fault.start < f.end for f in self._faults):
+                continue
+            if fault.kind in _FAILOVER_KINDS:
+                period = self.select_period(fault.start, end)
+                yield from report_shifts(
+                    "late_during_failover", numbers[period][self.is_late[period]]
+                )
+            elif fault.kind == "wipe-disk":
+                period = self.select_period(fault.end, end)
+                yield from report_shifts(
+                    "late_during_rejoin", numbers[period][self.is_late[period]]
+                )
+            elif fault.kind == "isolate-region":
+                yield from self._check_isolation(fault)
+
+    def _compare_bystanders(self, fault: Fault) -> list[tuple[float | None, float | None]]:
+        """Return (before, during) p50 and p99 of acceptances whose route avoids the regions."""
+        lines = self.history.observations.topology.lines
+        directions = [
+            2 * index + side
+            for index, line in enumerate(lines)
+            for side in (0, 1)
+            if set(line.region_indexes) & set(fault.regions)
+        ]
+        routes = self.history.grants["route"]
+        before = self.select_period(fault.start - 3, fault.start - self.deadline_seconds)
+        latencies = [
+            self.latency[period][
+                self.is_accepted[period]
+                & ~np.isin(routes[self.number[period]], directions).any(axis=1)
+            ]
+            for period in (before, self.select_period(fault.start, fault.end))
+        ]
+        return [
+            (
+                compute_percentile_ms(latencies[0], percent),
+                compute_percentile_ms(latencies[1], percent),
+            )
+            for percent in (50, 99)
+        ]
+
+    def _measure_recovery(self, start: float, end: float) -> float:
+        """Return the time until a second begins in which under 1% of requests are affected."""
+        for time in np.arange(start, end, 0.1):
+            period = self.select_period(time, time + 1)
+            is_affected = self.is_late[period] | self._is_unreachable[period]
+            if is_affected.sum() <= 0.01 * len(is_affected):
+                return round(float(time) - start, 1)
+        return round(end - start, 1)
+
+    def _check_isolation(self, fault: Fault) -> Iterator[Violation]:
+        period = self.select_period(fault.start, fault.end - self.deadline_seconds)
+        is_late = self.is_late[period] & self.is_reservation[period]
+        yield from report_shifts("no_refusal_in_time", self.number[period][is_late])
+        before_ms, during_ms = self._compare_bystanders(fault)[0]
+        if before_ms and during_ms and during_ms > _MAX_SLOWDOWN * before_ms:
+            yield Violation("bystander_latency", 1, f"p50 {before_ms} ms, then {during_ms} ms")
+
+    def _get_aftermath_end(self, fault: Fault) -> float:
+        # Requests that are in flight when the next fault starts belong to that one.
+        starts = [each.start - 1 for each in self._faults if each.start > fault.end]
+        latest = min(*starts, fault.end + _AFTERMATH_SECONDS, self.history.observations.end)
+        return max(fault.end, latest)

@@ -1,0 +1,323 @@
+"""What clients sent and got back. The layouts and codes follow docs/site-protocol.md.
+
+Times are seconds of the checking machine's monotonic clock, which all its processes share.
+"""
+
+import random
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from enum import IntEnum, IntFlag
+from pathlib import Path
+from typing import Any, Literal
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from cerise.bench.resources import RoleUsage
+from cerise.config.topology import Topology
+from cerise.errors import InputError
+from cerise.versioning import decode_versioned_json
+
+FORMAT_VERSION = 2
+ROUTE_PADDING = 255
+# The reason of a rejection by the site itself, which reached no gateway before its timeout.
+NO_GATEWAY = 255
+
+Rows = NDArray[Any]
+
+
+class Action(IntEnum):
+    """Why a request was sent. RETRY repeats a reservation. Only the first three are timed."""
+
+    RESERVE = 0
+    CANCEL = 1
+    RETRY = 2
+    LOOKUP = 3
+    ACKNOWLEDGE = 4
+    DUPLICATE = 5
+
+
+class Origin(IntFlag):
+    """Where an answer was observed."""
+
+    GATEWAY = 1
+    # The failover logic gave it to the site as the result of the request.
+    RESULT = 2
+    # The site is an AsyncClient, whose traffic is not recorded.
+    LIBRARY = 4
+
+
+def _create_dtype(size: int, fields: dict[str, tuple[Any, int]]) -> np.dtype[Any]:
+    formats, offsets = zip(*fields.values(), strict=True)
+    return np.dtype(
+        {"names": list(fields), "formats": formats, "offsets": offsets, "itemsize": size}
+    )
+
+
+# The low half of each ID is the run's marker and a shift number, so the number indexes arrays.
+_SHIFT_FIELDS: dict[str, tuple[Any, int]] = {
+    "id_high": ("<u8", 0),
+    "number": ("<u4", 8),
+    "marker": ("<u4", 12),
+    "power_kw": ("<u4", 20),
+    "start": ("<i4", 24),
+    "interval_count": ("<u2", 28),
+    "destination": ("u1", 31),
+}
+_STATE_FIELDS = _SHIFT_FIELDS | {
+    "site_key": ("<u4", 16),
+    "tag": ("<u4", 32),
+    "reason": ("u1", 37),
+    "route": (("u1", 10), 38),
+    "status": ("u1", 48),
+    "source": ("u1", 49),
+    "limiting_direction": ("u1", 51),
+    "limiting_interval": ("<u4", 52),
+    "free_kw": ("<u4", 56),
+    "defect": ("u1", 62),
+    "revision": ("u1", 63),
+}
+# A flexible request, whose first 32 bytes are a plain one, and its circumstances. `time` is the
+# scheduled send time, and `copy_count` how often the site wrote it to a connection.
+REQUEST_DTYPE = _create_dtype(
+    88,
+    _SHIFT_FIELDS
+    | {
+        "tag": ("<u4", 16),
+        "kind": ("u1", 30),
+        "max_delay": ("<i2", 38),
+        "min_power_kw": ("<u4", 40),
+        "alternative_count": ("u1", 44),
+        "alternatives": (("u1", 3), 45),
+        "replaced_id_high": ("<u8", 48),
+        "replaced_number": ("<u4", 56),
+        "replaced_marker": ("<u4", 60),
+        "time": ("<f8", 64),
+        "request_index": ("<i8", 72),
+        "site_key": ("<u4", 80),
+        "source": ("u1", 84),
+        "action": ("u1", 85),
+        "copy_count": ("<u2", 86),
+    },
+)
+# An answer as received. `request` indexes the requests, and is -1 for a pushed revocation.
+ANSWER_DTYPE = _create_dtype(
+    80, _STATE_FIELDS | {"time": ("<f8", 64), "request": ("<i4", 72), "origin": ("u1", 76)}
+)
+STORED_DTYPE = _create_dtype(
+    80, _STATE_FIELDS | {"decided_stamp": ("<u8", 64), "ended_stamp": ("<u8", 72)}
+)
+
+
+class Fault(msgspec.Struct, frozen=True):
+    """A fault from its injection to its repair. `regions` are those whose nodes it touches."""
+
+    kind: str
+    start: float
+    end: float
+    target: str = ""
+    regions: tuple[int, ...] = ()
+
+
+class LineUpdate(msgspec.Struct):
+    """One change of a direction. `value` is kW, 1 for closed, or -1 for no quota."""
+
+    kind: Literal["limit", "closure", "quota"]
+    direction: int
+    start: int
+    interval_count: int
+    value: int
+    operator_index: int = 0
+    sent_time: float = 0.0
+    status: str = "unknown"
+    # The value that a read after the answer returned.
+    observed_value: int | None = None
+    # When the control room first saw that the change was in force.
+    in_force_time: float | None = None
+
+
+class LineState(msgspec.Struct, frozen=True):
+    """Tables indexed by `[direction][interval - first_interval]`."""
+
+    first_interval: int
+    limit_kw: list[list[int]]
+    booked_kw: list[list[int]]
+    held_kw: list[list[int]]
+
+
+class GeneratorStatus(msgspec.Struct):
+    """The counters of one load generator."""
+
+    connection_count: int = 0
+    disconnected_count: int = 0
+    connect_error: str = ""
+    # Requests without a final answer, and 1 more while the schedule has further requests.
+    unresolved_count: int = 0
+    # Connections that closed with unanswered requests.
+    disconnect_count: int = 0
+    # Requests that were also sent to a second gateway, because the first was silent.
+    repeat_count: int = 0
+    # How long after its scheduled time a message was sent.
+    lag_p99_ms: float = 0.0
+    lag_max_ms: float = 0.0
+    reconnect_seconds: float = 0.0
+
+
+class RoundObservation(msgspec.Struct):
+    """Every distinct value that any source reported for one round."""
+
+    outcomes: set[str] = set()
+    contributor_lists: set[tuple[int, ...]] = set()
+    training_digests: set[str] = set()
+    inference_digests: set[str] = set()
+    parent_digests: set[str] = set()
+    valid_signature_counts: set[int] = set()
+    # The contributor count whenever a partial decryption had been released.
+    decrypted_sum_sizes: set[int] = set()
+    # The digest of the model that the contributors' plaintext updates give.
+    recomputed_digest: str | None = None
+
+
+class ModelUse(msgspec.Struct, frozen=True, array_like=True):
+    """A site's choice of model. `version` is None for the local policy."""
+
+    site: int
+    current_round: int
+    version: int | None
+
+
+class ModelRecord(msgspec.Struct):
+    rounds: dict[int, RoundObservation] = {}
+    uses: list[ModelUse] = []
+
+
+class Observations(msgspec.Struct, kw_only=True):
+    """The part of a record that is not an array."""
+
+    format_version: int = FORMAT_VERSION
+    topology: Topology
+    marker: int
+    # Interval 0 of the workload.
+    first_interval: int
+    # Unix time less monotonic time.
+    unix_offset_seconds: float
+    initial_lines: LineState
+    # None unless the record has every shift of these intervals.
+    final_lines: LineState | None = None
+    start: float = 0.0
+    end: float = 0.0
+    shard_indexes: list[int] = []
+    shard_count: int = 1
+    # The requests come from a user's trace, so some may be invalid.
+    is_trace: bool = False
+    generators: list[GeneratorStatus] = []
+    usage_by_role: dict[str, RoleUsage] = {}
+    # Further entries of the report.
+    details: dict[str, Any] = {}
+    faults: list[Fault] = []
+    line_updates: list[LineUpdate] = []
+    models: ModelRecord = msgspec.field(default_factory=ModelRecord)
+    # By replica, the `compute_booking_digest` of its disk after the run.
+    disk_digests: dict[str, str] = {}
+    # What did not recover after the faults were healed, or stopped without a cause.
+    recovery_failures: list[str] = []
+
+
+@dataclass
+class Record:
+    """A run. `stored` has the shifts that the source regions list after it, if they were read."""
+
+    observations: Observations
+    requests: Rows
+    answers: Rows
+    stored: Rows | None = None
+    # For each crash of all replicas: the time, and by region the numbers on a majority of disks.
+    disk_audits: list[tuple[float, list[Rows]]] = field(default_factory=list)
+
+
+def create_marker(seed: float | None = None) -> int:
+    """Return 32 bits that identify a run's shift IDs. The two highest are the UUID's variant."""
+    return 0b10 << 30 | random.Random(seed).getrandbits(30)
+
+
+def compute_connection_keys(rows: Rows) -> Rows:
+    """Return `site_key << 8 | source`: a site has one session for each source region."""
+    return np.asarray(rows["site_key"].astype(np.int64) << 8 | rows["source"])
+
+
+def get_row_bytes(rows: Rows) -> NDArray[np.void]:
+    """Return a view that NumPy copies whole instead of field by field."""
+    return rows.view(f"V{rows.itemsize}")
+
+
+def select_rows(rows: Rows, selection: Rows) -> Rows:
+    return get_row_bytes(rows)[selection].view(rows.dtype)
+
+
+def concatenate_rows(parts: Sequence[Rows], dtype: np.dtype[Any]) -> Rows:
+    return np.concatenate([get_row_bytes(part) for part in [np.empty(0, dtype), *parts]]).view(
+        dtype
+    )
+
+
+def join_exchanges(parts: Sequence[tuple[Rows, Rows]]) -> tuple[Rows, Rows]:
+    """Concatenate pairs of requests and answers, and renumber the answers' `request`."""
+    offset = 0
+    for requests, answers in parts:
+        answers["request"] += np.int32(offset) * (answers["request"] >= 0)
+        offset += len(requests)
+    return (
+        concatenate_rows([requests for requests, _ in parts], REQUEST_DTYPE),
+        concatenate_rows([answers for _, answers in parts], ANSWER_DTYPE),
+    )
+
+
+def read_exchanges(directory: Path) -> tuple[Rows, Rows]:
+    return (
+        np.fromfile(directory / "requests", REQUEST_DTYPE),
+        np.fromfile(directory / "answers", ANSWER_DTYPE),
+    )
+
+
+def save_record(record: Record, directory: Path) -> None:
+    (directory / "observations.json").write_bytes(msgspec.json.encode(record.observations))
+    for name in ("requests", "answers", "stored"):
+        if (rows := getattr(record, name)) is not None:
+            get_row_bytes(rows).tofile(directory / name)
+    arrays: dict[str, Any] = {
+        f"{index}-{region}": numbers
+        for index, (_, regions) in enumerate(record.disk_audits)
+        for region, numbers in enumerate(regions)
+    }
+    np.savez(directory / "audits.npz", times=[time for time, _ in record.disk_audits], **arrays)
+
+
+def load_record(directory: Path) -> Record:
+    path = directory / "observations.json"
+    if not path.exists():
+        raise InputError(f"{directory} holds no record; pass a directory of --record or --keep")
+    observations = decode_versioned_json(path.read_bytes(), path, Observations, FORMAT_VERSION)
+    record = Record(observations, *read_exchanges(directory))
+    if (directory / "stored").exists():
+        record.stored = np.fromfile(directory / "stored", STORED_DTYPE)
+    regions = range(len(observations.topology.regions))
+    with np.load(directory / "audits.npz") as arrays:
+        record.disk_audits = [
+            (float(time), [arrays[f"{index}-{region}"] for region in regions])
+            for index, time in enumerate(arrays["times"])
+        ]
+    return record
+
+
+def load_timeline(path: Path, observations: Observations) -> None:
+    """Replace `observations.faults` by those of a JSON file, whose times are Unix seconds."""
+    try:
+        faults = msgspec.json.decode(path.read_bytes(), type=list[Fault])
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise InputError(f"{path}: {error}; see docs/faults.md") from None
+    offset = observations.unix_offset_seconds
+    observations.faults = [
+        msgspec.structs.replace(fault, start=fault.start - offset, end=fault.end - offset)
+        for fault in faults
+    ]

@@ -1,0 +1,264 @@
+"""Generated schedules: Poisson arrivals, skewed by line, site and interval.
+
+A schedule has REQUEST_DTYPE rows in order of time. Its times, intervals and ID timestamps count
+from the start of the run.
+"""
+
+from enum import StrEnum
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from cerise.bench.load.record import REQUEST_DTYPE, Action, Rows, get_row_bytes, select_rows
+from cerise.config.routes import compute_routes
+from cerise.config.topology import Topology
+from cerise.protocol.codes import HORIZON_INTERVAL_COUNT, INTERVAL_SECONDS, SITE_INDEX_BITS
+
+# The share of requests whose shortest route uses the busiest line direction.
+BUSIEST_LINE_SHARE = 0.6
+_SITE_ZIPF_EXPONENT = 0.7
+_MEAN_CANCEL_DELAY_SECONDS = 0.6
+_MEAN_INTERVAL_COUNT = 3
+_MAX_INTERVAL_COUNT = 12
+# In the accepted mix, powers are scaled so that the fullest interval ends near this utilization.
+_ACCEPTED_MIX_UTILIZATION = 0.5
+_MAX_SMALL_POWER_KW = 500
+_MAX_DELAY_INTERVALS = 288
+# The share of the sites that are an AsyncClient, and what their one process may send in a second.
+_LIBRARY_SHARE = 0.01
+_MAX_LIBRARY_MESSAGE_RATE = 500
+_MAX_LIBRARY_REQUEST_RATE = 5000
+
+
+class Mix(StrEnum):
+    ACCEPTED = "accepted"
+    REFUSED = "refused"
+    # The endless mix of `cerise bench faults`.
+    CONTENDED = "contended"
+
+
+# One message in this many cancels an earlier one, and another rebooks it.
+_CANCEL_PERIOD = {Mix.ACCEPTED: 3, Mix.REFUSED: 20}
+
+
+class Workload(msgspec.Struct, frozen=True, kw_only=True):
+    """What all load generators of a run send together."""
+
+    mix: Mix
+    rate: float
+    site_count: int
+    duration_seconds: float
+    batch_size: int
+    seed: int
+    first_site: int = 0
+    # Half of the requests have a minimum power, a latest start, alternatives or a replaced shift.
+    is_flexible: bool = False
+    # The rate is multiplied by `burst_factor` for `burst_seconds` in the middle of the run.
+    burst_factor: float = 1.0
+    burst_seconds: float = 0.0
+
+    @property
+    def request_count(self) -> float:
+        return self.rate * (self.duration_seconds + (self.burst_factor - 1) * self.burst_seconds)
+
+
+class Partition(msgspec.Struct, frozen=True):
+    """The part of one load generator. Site `i` shifts load from region `i % region_count`."""
+
+    index: int
+    count: int
+    sites: list[int] = []
+    message_count: int = 0
+    uses_library: bool = False
+
+
+def split_workload(workload: Workload, region_count: int, generator_count: int) -> list[Partition]:
+    """Return `generator_count` partitions, and one for the client library if sites remain."""
+    groups = np.arange(workload.site_count) // region_count
+    sites = workload.first_site + np.arange(workload.site_count)
+    total_count = round(workload.request_count / workload.batch_size)
+    has_spare_sites = workload.site_count // region_count > 3 * generator_count
+    library_group_count = max(1, int(groups[-1] * _LIBRARY_SHARE)) * has_spare_sites
+    is_library = groups < library_group_count
+    max_rate = min(_MAX_LIBRARY_MESSAGE_RATE * workload.batch_size, _MAX_LIBRARY_REQUEST_RATE)
+    library_count = int(total_count * min(is_library.mean(), max_rate / workload.rate))
+    count = generator_count + has_spare_sites
+    partitions = [
+        Partition(
+            index,
+            count,
+            sites[~is_library & (groups % generator_count == index)].tolist(),
+            len(range(index, total_count - library_count, generator_count)),
+        )
+        for index in range(generator_count)
+    ]
+    library = Partition(generator_count, count, sites[is_library].tolist(), library_count, True)
+    return [*partitions, library][:count]
+
+
+def compute_site_keys(sites: Rows, operator_count: int) -> Rows:
+    """Return the keys of generated sites, which are spread evenly over the operators."""
+    # A prime block size decorrelates the operator from the site's region and load generator.
+    return np.asarray((sites // 7 % operator_count) << SITE_INDEX_BITS | sites)
+
+
+def assign_shift_ids(rows: Rows, partition: Partition, first_index: int = 0) -> None:
+    """Give each row a UUIDv7 of its own, dated at its time."""
+    rows["number"] = (first_index + np.arange(len(rows))) * partition.count + partition.index
+    suffixes = np.random.default_rng().integers(7 << 12, 8 << 12, len(rows))
+    rows["id_high"] = (rows["time"] * 1000).astype(np.int64) << 16 | suffixes
+
+
+def set_replaced_shifts(rows: Rows, replaced: Rows) -> None:
+    """Make `rows` replace those shifts. The generator fills in the run's marker."""
+    rows["replaced_id_high"], rows["replaced_number"] = replaced["id_high"], replaced["number"]
+    rows["replaced_marker"] = 1
+
+
+def add_options(
+    rows: Rows, share: float, max_delays: Rows, region_count: int, generator: np.random.Generator
+) -> None:
+    """Give `share` of `rows` any of a minimum power, a latest start and further destinations."""
+    size = len(rows)
+    bits = generator.integers(1, 8, size) * (generator.random(size) < share)
+    rows["min_power_kw"] = (bits & 1) * np.ceil(rows["power_kw"] * generator.uniform(0.1, 1, size))
+    rows["max_delay"] = (bits >> 1 & 1) * np.ceil(max_delays * generator.random(size))
+    counts = (bits >> 2) * np.minimum(generator.integers(1, 4, size), region_count - 2)
+    sources = rows["source"].astype(np.int64)
+    offsets = (rows["destination"] - sources - 1) % region_count
+    for index in range(3):
+        regions = (sources + 1 + (offsets + 1 + index) % (region_count - 1)) % region_count
+        rows["alternatives"][:, index] = regions * (index < counts)
+    rows["alternative_count"] = counts
+
+
+def compute_pair_shares(topology: Topology) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
+    """Return the share of requests by (source, destination), and by line direction."""
+    region_count = len(topology.regions)
+    uses_direction = np.zeros((region_count, region_count, 2 * len(topology.lines)))
+    for source in range(region_count):
+        for destination, routes in enumerate(compute_routes(topology, source)):
+            if routes:
+                uses_direction[source, destination, list(routes[0])] = 1
+    route_lengths = uses_direction.sum(axis=2)
+    shares = np.where(route_lengths > 0, 1 / np.maximum(route_lengths, 1), 0)
+    busiest_direction = np.tensordot(shares, uses_direction).argmax()
+    is_busiest = uses_direction[:, :, busiest_direction] > 0
+    shares[is_busiest] *= BUSIEST_LINE_SHARE / shares[is_busiest].sum()
+    shares[~is_busiest] *= (1 - BUSIEST_LINE_SHARE) / shares[~is_busiest].sum()
+    return shares, np.tensordot(shares, uses_direction)
+
+
+def _compute_start_shares(mix: Mix) -> NDArray[np.float64]:
+    """Return the distribution of start intervals: a peak in the second hour over a flat base."""
+    intervals = np.arange(288 if mix is Mix.ACCEPTED else 24)
+    shares = 1 + 10 * np.exp(-np.abs(intervals - 15) / 6)
+    result: NDArray[np.float64] = shares / shares.sum()
+    return result
+
+
+def _draw_powers_kw(
+    workload: Workload, topology: Topology, generator: np.random.Generator, count: int
+) -> NDArray[np.int64]:
+    limits_kw = np.array([direction.limit_kw for direction in topology.list_directions()])
+    if workload.mix is Mix.REFUSED:
+        # About 40 requests fill an interval of a typical line.
+        scale_kw = np.median(limits_kw) / 40
+        return generator.integers(int(0.2 * scale_kw) + 1, int(1.8 * scale_kw) + 2, count)
+    standing_count = workload.request_count / _CANCEL_PERIOD[Mix.ACCEPTED]
+    standing_count *= 1.5 if workload.is_flexible else 1
+    peak_share = _compute_start_shares(workload.mix).max() * _MEAN_INTERVAL_COUNT
+    peak_counts = compute_pair_shares(topology)[1] * standing_count * peak_share
+    mean_kw = _ACCEPTED_MIX_UTILIZATION * (limits_kw / np.maximum(peak_counts, 10)).min()
+    max_kw = int(np.clip(2 * mean_kw - 1, 1, _MAX_SMALL_POWER_KW))
+    return generator.integers(1, max_kw, count, endpoint=True)
+
+
+def _draw_send_times(workload: Workload, generator: np.random.Generator, count: int) -> Rows:
+    quiet_seconds = (workload.duration_seconds - workload.burst_seconds) / 2
+    lengths = np.array([0, quiet_seconds, workload.burst_seconds, quiet_seconds])
+    weights = np.cumsum(lengths * [0, 1, workload.burst_factor, 1])
+    quantiles = np.sort(generator.uniform(0, weights[-1], count))
+    return np.asarray(np.interp(quantiles, weights, np.cumsum(lengths)))
+
+
+def _pair_messages(
+    workload: Workload, generator: np.random.Generator, message_count: int
+) -> tuple[NDArray[np.int64], NDArray[np.int64], NDArray[np.int64]]:
+    """Return the indexes of cancelled messages, of their cancellations and of their rebookings."""
+    period = _CANCEL_PERIOD[workload.mix]
+    groups = np.arange(message_count // period)
+    mean_lag = _MEAN_CANCEL_DELAY_SECONDS * len(groups) / workload.duration_seconds
+    # A local shuffle varies the delay by up to two thirds and cancels each message at most once.
+    targets = np.argsort(groups + generator.uniform(0, 2 / 3 * mean_lag, len(groups)))
+    targets -= int(np.ceil(mean_lag))
+    rebookings = groups + int(mean_lag / 4)
+    is_valid = (targets >= 0) & (rebookings < len(groups))
+    return (
+        period * targets[is_valid],
+        period * groups[is_valid] + 1,
+        period * rebookings[is_valid] + 2,
+    )
+
+
+def generate_schedule(workload: Workload, topology: Topology, partition: Partition) -> Rows:
+    """Return the requests of one load generator. The arguments fix all but the IDs."""
+    generator = np.random.default_rng([workload.seed, partition.index])
+    batch_size, message_count = workload.batch_size, partition.message_count
+    pair_shares = compute_pair_shares(topology)[0]
+    region_count = len(pair_shares)
+
+    sites = np.array(partition.sites)
+    homes = sites % region_count
+    site_weights = (np.arange(len(sites)) // region_count + 1.0) ** -_SITE_ZIPF_EXPONENT
+    site_weights *= pair_shares.sum(axis=1)[homes] / np.bincount(homes, site_weights)[homes]
+    message_sites = generator.choice(sites, message_count, p=site_weights / site_weights.sum())
+    cancelled, cancelling, rebooking = _pair_messages(workload, generator, message_count)
+    message_sites[cancelling] = message_sites[rebooking] = message_sites[cancelled]
+
+    rows = np.zeros(message_count * batch_size, REQUEST_DTYPE)
+    messages = rows.reshape(message_count, batch_size)
+    sources = message_sites % region_count
+    messages["time"] = _draw_send_times(workload, generator, message_count)[:, None]
+    messages["source"] = sources[:, None]
+    messages["site_key"] = compute_site_keys(message_sites, len(topology.operators))[:, None]
+    assign_shift_ids(rows, partition)
+    rows["request_index"] = rows["number"]
+    for source, shares in enumerate(pair_shares):
+        indexes = np.flatnonzero(sources == source)
+        messages["destination"][indexes] = generator.choice(
+            region_count, (len(indexes), batch_size), p=shares / shares.sum()
+        )
+    rows["power_kw"] = _draw_powers_kw(workload, topology, generator, len(rows))
+    start_shares = _compute_start_shares(workload.mix)
+    starts = generator.choice(len(start_shares), len(rows), p=start_shares)
+    rows["start"] = starts + rows["time"] // INTERVAL_SECONDS
+    interval_counts = generator.geometric(1 / _MEAN_INTERVAL_COUNT, len(rows))
+    rows["interval_count"] = np.minimum(interval_counts, _MAX_INTERVAL_COUNT)
+    for field in ("destination", "power_kw"):
+        messages[field][rebooking] = messages[field][cancelled]
+
+    if workload.is_flexible:
+        max_delays = HORIZON_INTERVAL_COUNT - starts - rows["interval_count"]
+        add_options(rows, 0.5, max_delays.clip(0, _MAX_DELAY_INTERVALS), region_count, generator)
+        _replace_messages(messages, cancelling[::2], cancelled[::2], generator)
+        cancelling, cancelled = cancelling[1::2], cancelled[1::2]
+    cancellations = select_rows(messages, cancelled)
+    for field in ("time", "request_index"):
+        cancellations[field] = messages[field][cancelling]
+    cancellations["action"] = Action.CANCEL
+    get_row_bytes(messages)[cancelling] = get_row_bytes(cancellations)
+    return rows
+
+
+def _replace_messages(
+    messages: Rows, indexes: Rows, replaced_indexes: Rows, generator: np.random.Generator
+) -> None:
+    """Turn `messages[indexes]` into changes of the power and duration of earlier shifts."""
+    rows, replaced = select_rows(messages, indexes), select_rows(messages, replaced_indexes)
+    set_replaced_shifts(rows, replaced)
+    rows["destination"], rows["start"] = replaced["destination"], replaced["start"]
+    rows["power_kw"] = np.ceil(replaced["power_kw"] * generator.uniform(0.5, 1.5, rows.shape))
+    rows["min_power_kw"] = rows["max_delay"] = rows["alternative_count"] = rows["alternatives"] = 0
+    get_row_bytes(messages)[indexes] = get_row_bytes(rows)
