@@ -15,6 +15,7 @@ from cerise.protocol.records import (
     REQUEST_DTYPE,
     view_bytes,
 )
+from cerise.reservations.node.allocator import retain_freed_memory
 from cerise.reservations.precompile import load_kernels
 from cerise.reservations.state.batch import FORMAT_VERSION, Batch, Chunk, Configuration
 from cerise.reservations.state.state_machine import StateMachine
@@ -41,7 +42,7 @@ def read_chunks(sender, receiver):
         yield chunk
 
 
-def measure_apply(batch_size, batch_count, limit_kw):
+def measure_apply(batch_size, batch_count, limit_kw, max_delay_intervals=0):
     """Return the nanoseconds for each request in the source, the transit and the destination."""
     generator = np.random.default_rng()
     machines = [create_machine(region, limit_kw) for region in range(3)]
@@ -52,7 +53,7 @@ def measure_apply(batch_size, batch_count, limit_kw):
         start_ns = time.perf_counter_ns()
         if batch.count_operations() > machine.store.free_row_count:
             machine.freeze_table(batch.count_operations())
-            machine.store.replace_oldest_frozen_table(())
+            machine.store.replace_oldest_frozen_table(machine.store.file_set)
             machine.refresh_arrays()
         machine.apply_batch(batch, time_ms)
         elapsed_ns[machine.region] += time.perf_counter_ns() - start_ns
@@ -70,6 +71,7 @@ def measure_apply(batch_size, batch_count, limit_kw):
         requests["interval_count"] = generator.integers(1, 13, batch_size)
         requests["power_kw"] = generator.integers(1, 100, batch_size)
         requests["kind"], requests["destination"], requests["route_mask"] = Kind.RESERVE, 2, 1
+        requests["max_delay_intervals"] = max_delay_intervals
         votes = [chunk for sender in participants for chunk in read_chunks(sender, source)]
         apply_batch(source, time_ms, votes, view_bytes(requests))
         for participant in participants:
@@ -81,12 +83,15 @@ def measure_apply(batch_size, batch_count, limit_kw):
 
 
 def main():
+    retain_freed_memory()
     load_kernels()
     results = {}
     for name, arguments in {
         "accepted_batch_1": (1, 20_000, 2**31 - 1),
         "accepted_batch_1000": (1000, 2000, 2**31 - 1),
         "refused_batch_1000": (1000, 2000, 0),
+        "flexible_accepted_batch_1000": (1000, 500, 2**31 - 1, 270),
+        "flexible_refused_batch_1000": (1000, 500, 0, 270),
     }.items():
         results[f"{name}_ns"] = measure_apply(*arguments)
     print(json.dumps(results))

@@ -43,7 +43,7 @@ def load_kernels() -> None:
     move_times_to_stamps(rows)
     planning.add_route_hints(machine.routing.routes, np.empty((0, 0), np.int32), keys)
     planning.find_awaited_regions(
-        machine.store.table,
+        machine.table,
         machine.routing.importers,
         0,
         np.empty(0, KEY_DTYPE),

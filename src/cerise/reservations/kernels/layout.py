@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cerise.protocol.records import Records
+from cerise.reservations.kernels.reference import create_reference
 
 # Each line direction has a ring of cells: PAST_INTERVAL_COUNT past intervals, then future ones.
 # The margins on both sides of the booking horizon absorb clock differences between regions.
@@ -190,3 +191,8 @@ class State(NamedTuple):
     routing: Routing
     outboxes: Outboxes
     outputs: Outputs
+
+
+def create_references(state: State) -> tuple[State, Table]:
+    """Return `state` and its table in the form that makes a kernel call cheap."""
+    return create_reference(state), create_reference(state.table)

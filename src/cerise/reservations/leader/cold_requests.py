@@ -141,7 +141,7 @@ class ColdRequests:
         for timeout_seconds, rows in unreleased:
             self._unreleased_count -= len(rows)
             if now < timeout_seconds:
-                count = residency.retain_unreleased(machine.store.table, rows, *routing)
+                count = residency.retain_unreleased(machine.table, rows, *routing)
                 self._await_releases(timeout_seconds, rows[:count])
         self._start_group()
 
@@ -151,9 +151,7 @@ class ColdRequests:
         if len(self._request_indexes) < len(rows):
             self._request_indexes = np.empty(len(rows), np.int64)
         indexes = self._request_indexes
-        count = residency.find_cold_requests(
-            machine.store.table, requests, machine.region, rows, indexes
-        )
+        count = residency.find_cold_requests(machine.table, requests, machine.region, rows, indexes)
         return rows[:count], indexes[:count]
 
     def _await_releases(self, timeout_seconds: float, rows: Records) -> None:
@@ -202,7 +200,7 @@ class ColdRequests:
         if (
             machine.get_register("rebuilding_mask") == 0
             and machine.streams.get_own_epoch() == self._raft.epoch
-            and residency.refresh_rows(machine.store.table, rows, read_stamp)
+            and residency.refresh_rows(machine.table, rows, read_stamp)
         ):
             floor_ms = machine.get_register("admission_floor_ms")
             residency.mark_reads(requests, rows, indexes, floor_ms, is_read)

@@ -46,7 +46,7 @@ class Timeouts:
         keys = np.frombuffer(bytearray().join(part for _, part in due), KEY_DTYPE)
         awaited_masks = np.zeros(len(keys), np.int64)
         if not find_awaited_regions(
-            machine.store.table, machine.routing.importers, machine.region, keys, awaited_masks
+            machine.table, machine.routing.importers, machine.region, keys, awaited_masks
         ):
             return keys[:0]
         arrivals = np.repeat(

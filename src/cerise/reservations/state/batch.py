@@ -152,10 +152,14 @@ def check_format_version(data: bytes, description: str) -> None:
 
 
 def decode_batch(payload: bytes) -> Batch:
-    check_format_version(payload, "a log entry")
-    batch = _decode_batch(payload)
+    try:
+        batch = _decode_batch(payload)
+    except msgspec.ValidationError:
+        check_format_version(payload, "a log entry")
+        raise
     if batch.format_version == FORMAT_VERSION:
         return batch
+    check_format_version(payload, "a log entry")
     # The batch keeps its version, which selects the rules under which it was first applied.
     directives = [
         replace(each, keys=version_2.convert_keys(each.keys)) for each in batch.directives

@@ -34,6 +34,7 @@ from cerise.reservations.kernels.layout import (
     Outputs,
     Routing,
     State,
+    create_references,
 )
 from cerise.reservations.kernels.messages import apply_messages
 from cerise.reservations.kernels.rebuilding import resend_totals, revoke_undecided_shifts
@@ -82,7 +83,7 @@ def _create_routing(configuration: Configuration) -> Routing:
 
 
 class StateMachine:
-    """`arrays` is what the kernels see. Call `refresh_arrays` after a part has replaced its own."""
+    """Kernels take `arrays` or `table`. Call `refresh_arrays` after replacing any array."""
 
     def __init__(self, region: int) -> None:
         self.region = region
@@ -100,7 +101,7 @@ class StateMachine:
         self.refresh_arrays()
 
     def refresh_arrays(self) -> None:
-        self.arrays = State(
+        self._arrays = State(
             self.register_array,
             self.store.table,
             self.lines.ledger,
@@ -108,6 +109,7 @@ class StateMachine:
             self.streams.outboxes,
             self.outputs,
         )
+        self.arrays, self.table = create_references(self._arrays)
 
     def set_gateway_count(self, gateway_count: int) -> None:
         """Record answers for this many gateways in `outputs`, which the caller must empty."""
@@ -148,7 +150,7 @@ class StateMachine:
         table = create_table(len(rows))
         load_stored_rows(table, view_records(view_bytes(rows), ROW_DTYPE), 0)
         outputs = _create_outputs(len(self.outputs.answers), len(requests))
-        arrays = self.arrays._replace(table=table, outputs=outputs)
+        arrays, _ = create_references(self._arrays._replace(table=table, outputs=outputs))
         apply_requests(arrays, view_records(view_bytes(requests), REQUEST_DTYPE))
         counts = enumerate(outputs.answer_counts.tolist())
         return join_records(

@@ -59,6 +59,8 @@ class Streams:
         # By peer, the unacknowledged messages that precede those in the ring.
         self._segments: dict[int, deque[OutboxSegment]] = defaultdict(deque)
         self._unwritten_segments: list[tuple[int, OutboxSegment]] = []
+        # Every ring has room for at least this many more messages.
+        self._spare_count = 0
         self.outboxes = self._allocate(0, MIN_OUTBOX_CAPACITY)
 
     @staticmethod
@@ -94,8 +96,11 @@ class Streams:
 
     def reserve_capacity(self, message_count: int) -> bool:
         """Make room for `message_count` more messages to each peer. Return whether it grew."""
-        backlog = max([end - start for start, end in self._list_ring_ranges()])
-        if backlog + message_count <= self.outboxes.messages.shape[1]:
+        self._spare_count -= message_count
+        if self._spare_count < 0:
+            backlog = max(end - start for start, end in self._list_ring_ranges())
+            self._spare_count = self.outboxes.messages.shape[1] - backlog - message_count
+        if self._spare_count >= 0:
             return False
         self.load_images(self.create_images(), message_count)
         return True
@@ -194,7 +199,7 @@ class Streams:
     def load_images(self, images: list[StreamImage], spare_count: int = 0) -> None:
         backlog = max((len(image.hashes) // 8 for image in images), default=0)
         capacity = 1 << (max(2 * (backlog + spare_count), MIN_OUTBOX_CAPACITY) - 1).bit_length()
-        self.outboxes = self._allocate(len(images), capacity)
+        self.outboxes, self._spare_count = self._allocate(len(images), capacity), 0
         self.epochs = [image.epoch for image in images]
         self.halted_regions = {peer for peer, image in enumerate(images) if image.is_halted}
         for peer, image in enumerate(images):

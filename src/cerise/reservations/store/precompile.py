@@ -6,6 +6,7 @@ import numpy as np
 
 from cerise.protocol.records import REQUEST_DTYPE, view_records
 from cerise.reservations.kernels import residency, table
+from cerise.reservations.kernels.reference import create_reference
 from cerise.reservations.kernels.scanning import Selection
 from cerise.reservations.records import KEY_DTYPE, MESSAGE_DTYPE, ROW_DTYPE
 from cerise.reservations.store.kernels import groups, pages, totals, zones
@@ -18,13 +19,14 @@ def load_store_kernels() -> None:
     requests = view_records(b"", REQUEST_DTYPE)
     table.find_carried_rows(rows, 0, words)
     table.add_to_filter(np.empty(0, np.uint32), 0, rows)
-    residency.find_cold_keys(live, view_records(b"", KEY_DTYPE), 0, rows)
-    residency.find_cold_messages(live, view_records(b"", MESSAGE_DTYPE), 0, 0, rows)
-    residency.find_cold_requests(live, requests, 0, rows, words)
+    reference = create_reference(live)
+    residency.find_cold_keys(reference, view_records(b"", KEY_DTYPE), 0, rows)
+    residency.find_cold_messages(reference, view_records(b"", MESSAGE_DTYPE), 0, 0, rows)
+    residency.find_cold_requests(reference, requests, 0, rows, words)
     residency.mark_reads(requests, rows, words, 0, np.empty(0, np.bool_))
     residency.load_stored_rows(live, view_records(b"", ROW_DTYPE), 0)
-    residency.refresh_rows(live, rows, 0)
-    residency.retain_unreleased(live, rows, np.empty(0, np.uint8), 0)
+    residency.refresh_rows(reference, rows, 0)
+    residency.retain_unreleased(reference, rows, np.empty(0, np.uint8), 0)
 
     no_pages = pages.encode_pages(words, groups.ROW_COLUMNS)
     no_zones, no_path = zones.create_empty_zones(1), np.zeros(1, np.uint8)
