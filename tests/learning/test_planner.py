@@ -185,6 +185,18 @@ def test_battery_trades_only_when_the_spread_covers_its_losses() -> None:
     np.testing.assert_allclose([wide, narrow], [[100, -81], [0, 0]], atol=TOLERANCE)
 
 
+def test_alternatives_are_the_regions_that_keep_nine_tenths_of_the_saving() -> None:
+    prices = {"far": 11.0, "near": 9.0, "best": 0.0, "nearest": 1.0, "refused": 0.0}
+    outlook = Outlook(
+        3600, np.array([100.0]), np.zeros(1), {n: np.array([p]) for n, p in prices.items()}
+    )
+    site = DataCenterPark([Job(100, 100, 0, 1)], 100, movable_kw=100)
+
+    (shift,) = plan_site(site, outlook, refused=[Shift("refused", 0, 1, 100)]).shifts
+
+    assert (shift.region, shift.alternative_regions) == ("best", ("nearest", "near"))
+
+
 def test_refusals_lead_to_the_next_best_region_and_then_home() -> None:
     remote_prices = {"south": np.array([90.0, 10, 10, 90]), "east": np.array([20.0, 20, 90, 90])}
     outlook = Outlook(3600, np.array([60.0, 70, 80, 50]), np.zeros(4), remote_prices)

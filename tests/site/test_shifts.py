@@ -47,6 +47,7 @@ class Harness:
         self.start = (int(time.time()) // 3600 + 3 * number) * 3600
         self.token = issue_test_token(cluster, site_index=number)
         self.applied: list[list[Setpoint]] = []
+        self.prices = dict(PRICES)
         self.answers: list[Shift] = []
         self.is_equipment_ready = asyncio.Event()
         self.is_equipment_ready.set()
@@ -54,7 +55,7 @@ class Harness:
     def create_site(self, data_directory: Path | None = None) -> Site:
         prices = {
             name: Series(name, SeriesKind.PRICE, "", self.start - 3600, 3600, np.full(30, price))
-            for name, price in PRICES.items()
+            for name, price in self.prices.items()
         }
         site = Site(
             AllianceView(self.cluster.alliance),
@@ -69,15 +70,17 @@ class Harness:
             data_directory=data_directory,
         )
         if not site.decided_until:
-            job = Job(
-                name="job",
-                energy_kwh=20_000,
-                max_power_kw=10_000,
-                release=convert_time(self.start),
-                deadline=convert_time(self.start + 7200),
-            )
-            assert site.replace_jobs([job], self.start) == {}
+            assert site.replace_jobs([self.create_job(20_000)], self.start) == {}
         return site
+
+    def create_job(self, energy_kwh: float, hour_count: int = 2) -> Job:
+        return Job(
+            name="job",
+            energy_kwh=energy_kwh,
+            max_power_kw=10_000,
+            release=convert_time(self.start),
+            deadline=convert_time(self.start + 3600 * hour_count),
+        )
 
     async def _apply_setpoints(self, setpoints: list[Setpoint]) -> None:
         await self.is_equipment_ready.wait()
@@ -96,12 +99,12 @@ class Harness:
         async with AsyncClient(self.cluster.alliance, token, timeout_seconds=30) as client:
             await client.change_line(line, source, change_type(**window, **fields))
 
-    async def wait_for_reserved_kw(self, line: str, expected_kw: int) -> None:
+    async def wait_for_reserved_kw(self, line: str, expected_kw: int, hour: int = 0) -> None:
         token = issue_test_token(self.cluster, TokenRole.VIEWER)
         async with AsyncClient(self.cluster.alliance, token) as client, asyncio.timeout(30):
             while True:
                 listing = await client.list_lines(
-                    convert_time(self.start), 1, line.partition("-")[0]
+                    convert_time(self.start + 3600 * hour), 1, line.partition("-")[0]
                 )
                 (status,) = (each for each in listing.lines if each.line == line)
                 if status.intervals[0].booked_kw + status.intervals[0].held_kw == expected_kw:
@@ -146,6 +149,43 @@ async def test_refusal_leads_to_the_next_best_option(
         decision = await site.decide_interval(harness.start)
     assert [answer.status for answer in harness.answers] == statuses
     assert describe_setpoint(decision.setpoint) == expected
+
+
+@run_in_loop
+async def test_site_takes_what_fits_and_moves_the_rest_elsewhere(harness: Harness) -> None:
+    await harness.change_line("central-south", LimitChange, limit_kw=5900)
+    async with harness.create_site() as site:
+        decision = await site.decide_interval(harness.start)
+    assert describe_setpoint(decision.setpoint) == {"home": 4000, "south": 5900, "central": 100}
+    assert [answer.status for answer in harness.answers] == ["accepted"] * 2
+
+
+@run_in_loop
+async def test_load_goes_to_the_alternative_of_a_closed_region(harness: Harness) -> None:
+    """It takes one request or two, depending on whether north has heard of the closure."""
+    harness.prices["central"] = harness.prices["south"] + 1
+    await harness.change_line("central-south", ClosureChange, closed=True)
+    async with harness.create_site() as site:
+        decision = await site.decide_interval(harness.start)
+    assert describe_setpoint(decision.setpoint) == {"home": 4000, "central": 6000}
+
+
+@run_in_loop
+async def test_shift_is_shortened_without_interruption_when_its_job_shrinks(
+    harness: Harness,
+) -> None:
+    async with harness.create_site() as site:
+        for hour, energy_kwh in enumerate([30_000, 16_000]):
+            site.replace_jobs([harness.create_job(energy_kwh, 3)], harness.start + 3600 * hour)
+            await site.decide_interval(harness.start + 3600 * hour)
+        await harness.wait_for_reserved_kw("central-south", 0, hour=2)
+    first, second, ending = harness.answers
+    assert (ending.id, ending.reason) == (first.id, "replaced")
+    assert (first.end - second.end).seconds == 3600
+    assert {load.shift_id for each in harness.applied[-1] for load in each.remote_loads} == {
+        second.id
+    }
+    assert {round(each.home_kw) for update in harness.applied for each in update} == {4000, 0}
 
 
 @run_in_loop

@@ -29,6 +29,9 @@ _MAX_LOAD_KW = 1e8
 _ACCEPTED_COST = -4 * MAX_PRICE  # Below every price, so that accepted shifts are used first.
 _REQUEST_COST = 1e-5  # At equal prices the load stays at home.
 _ROUNDING_KW = 1e-6
+# An alternative region may lose this share of a shift's saving.
+_ALTERNATIVE_LOSS_SHARE = 0.1
+_MAX_ALTERNATIVE_COUNT = 3
 
 
 @dataclass(frozen=True)
@@ -121,7 +124,8 @@ def _plan_with_shifts(
     accepted_kw = np.zeros(count)
     for shift in accepted:
         accepted_kw[shift.intervals] += shift.power_kw
-    regions, remote_costs = _find_cheapest_regions(site, outlook, refused)
+    names, region_costs = _compute_region_costs(site, outlook, refused)
+    remote_costs = region_costs.min(axis=0)
     remote_kw = np.where(remote_costs < np.inf, np.maximum(site.movable_kw - accepted_kw, 0), 0)
     remote_costs = np.minimum(remote_costs, 2 * MAX_PRICE)
 
@@ -143,13 +147,16 @@ def _plan_with_shifts(
         - site.tariff.compute_cost_rate(outlook.prices, outlook.base_load_kw, home_kw - shift_kw)
         - remote_costs * shift_kw / 1000
     )
-    return Plan(power_kw, home_kw, job_power_kw, _merge_shifts(regions, shift_kw, savings))
+    shifts = _merge_shifts([names[row] for row in region_costs.argmin(axis=0)], shift_kw, savings)
+    costs_per_kw = region_costs * outlook.interval_hours / 1000
+    shifts = tuple(_add_alternatives(shift, names, costs_per_kw) for shift in shifts)
+    return Plan(power_kw, home_kw, job_power_kw, shifts)
 
 
-def _find_cheapest_regions(
+def _compute_region_costs(
     site: DataCenterPark, outlook: Outlook, refused: Sequence[Shift]
 ) -> tuple[list[str], Values]:
-    """Return each interval's cheapest region not yet refused, and its cost or infinity."""
+    """Return region names, and the cost of each (region, interval) or infinity if it is refused."""
     names = ["", *outlook.remote_prices]
     costs = np.full((len(names), len(outlook.prices)), np.inf)
     for row, prices in zip(costs[1:], outlook.remote_prices.values(), strict=True):
@@ -157,7 +164,16 @@ def _find_cheapest_regions(
     for shift in refused:
         if shift.region in names:
             costs[names.index(shift.region), shift.intervals] = np.inf
-    return [names[row] for row in costs.argmin(axis=0)], costs.min(axis=0) + site.shift_price
+    return names, costs + site.shift_price
+
+
+def _add_alternatives(shift: Shift, names: list[str], costs_per_kw: Values) -> Shift:
+    costs = shift.power_kw * costs_per_kw[:, shift.intervals].sum(axis=1)
+    limit = costs.min() + _ALTERNATIVE_LOSS_SHARE * shift.saving
+    regions = [
+        names[i] for i in np.argsort(costs) if costs[i] <= limit and names[i] != shift.region
+    ]
+    return replace(shift, alternative_regions=tuple(regions[:_MAX_ALTERNATIVE_COUNT]))
 
 
 def _merge_shifts(regions: list[str], shift_kw: Values, savings: Values) -> tuple[Shift, ...]:

@@ -150,13 +150,17 @@ Site = DataCenterPark | ChargingDepot | BatteryBank
 
 @dataclass(frozen=True)
 class Shift:
-    """`power_kw` of planned load that runs in `region`, and the saving expected from it."""
+    """`power_kw` of planned load that runs in `region`, and the saving expected from it.
+
+    `alternative_regions` would save nearly as much, the best first.
+    """
 
     region: str
     start_index: int
     interval_count: int
     power_kw: int
     saving: float = 0.0
+    alternative_regions: tuple[str, ...] = ()
 
     @property
     def intervals(self) -> slice:

@@ -3,10 +3,10 @@
 from collections.abc import Iterable
 from dataclasses import replace
 from datetime import datetime
-from zoneinfo import ZoneInfo
 
 import numpy as np
 
+from cerise.learning.history.formats.timezones import load_timezone
 from cerise.learning.history.series import Series
 from cerise.learning.series import convert_to_hourly
 from cerise.learning.sites import Tariff
@@ -18,7 +18,7 @@ _MAX_PERIOD_HOURS = 32 * 24
 
 def get_billing_period(settings: SiteSettings, seconds: int) -> tuple[int, int]:
     """Return the Unix times at which the billing period around `seconds` starts and ends."""
-    zone, day = ZoneInfo(settings.billing_timezone), settings.billing_day
+    zone, day = load_timezone(settings.billing_timezone), settings.billing_day
     now = datetime.fromtimestamp(seconds, zone)
     first_month = 12 * now.year + now.month - 1 - (now.day < day)
     start, end = (

@@ -33,7 +33,7 @@ from cerise.site.workload import HORIZON_SECONDS, Schedule, Workload, sum_by_nam
 
 # Later shifts are planned but not yet requested, because their forecasts will still change.
 BOOKING_WINDOW_SECONDS = 3600
-# After each refusal the planner tries its next best option, up to this many times per decision.
+# After a refusal or a partial grant the planner tries its next best option, up to this often.
 MAX_REQUEST_ROUND_COUNT = 3
 SHIFT_TIMEOUT_SECONDS = 2.0
 DECISION_LEAD_SECONDS = 15.0
@@ -251,12 +251,14 @@ class Site:
             self._bookings.remove_ended(start - self.settings.interval_seconds)
             await self._bookings.settle_bookings(self._client)
             selection, schedule = await self._negotiate_plan(start, [])
-            self._bookings.release_unused(start, schedule.plan.power_kw)
             commitment = self._workload.commit_interval(start, schedule)
             self._state.commitments = [*self._state.commitments[-1:], commitment]
             if self.settings.demand_price:
                 hours = self.settings.interval_seconds / 3600
                 record_home_energy(self._state, start, hours * self.get_setpoints()[-1].home_kw)
+            now, power_kw = self.follower.guard.get_time_seconds(), schedule.plan.power_kw
+            for answer in await self._bookings.release_unused(self._client, power_kw, now):
+                self._on_shift(answer)
             self._save_state()
         # Equipment that fails to follow must not hold up later decisions.
         publishing = self._start_task(self._publish_setpoints())
@@ -317,8 +319,7 @@ class Site:
             answers = await self._bookings.request_shifts(self._client, start, shifts)
             for shift, answer in zip(shifts, answers, strict=True):
                 self._on_shift(answer)
-                if answer.status != "accepted":
-                    refused.append(shift)
+                refused += self._bookings.list_exhausted(start, shift, answer)
                 if answer.status in ("unknown", "rejected"):
                     remaining_count = 0
 

@@ -3,12 +3,12 @@
 import math
 from datetime import datetime
 from typing import Annotated, Literal
-from zoneinfo import ZoneInfo
 
 import msgspec
 
 from cerise.errors import InputError
 from cerise.learning import sites
+from cerise.learning.history.formats.timezones import load_timezone
 
 _Time = Annotated[datetime, msgspec.Meta(tz=True)]
 
@@ -55,8 +55,8 @@ class SiteSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_o
         if bool(self.capacity_kwh) != (self.kind == "battery_bank"):
             raise InputError("a battery_bank, and no other kind, needs a capacity_kwh above 0")
         try:
-            ZoneInfo(self.billing_timezone)
-        except (KeyError, ValueError, OSError):
+            load_timezone(self.billing_timezone)
+        except InputError:
             raise InputError(
                 f"billing_timezone={self.billing_timezone!r} is not a name such as Europe/Berlin"
             ) from None
