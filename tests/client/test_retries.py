@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 
 from cerise.client import AsyncClient, Shift, ShiftRequest
+from cerise.client.revocations import RevocationHandler
 from cerise.cluster.local import LocalCluster
 from cerise.errors import InputError
 from cerise.gateway.request_frame import create_local_answers
@@ -216,6 +217,30 @@ def test_revocation_is_acknowledged_only_after_the_callback_succeeds(cluster: Lo
 
     assert shift.status == "revoked"
     assert calls == [shift.id] * 2
+
+
+def test_burst_of_revocations_runs_few_callbacks_at_once_and_is_acknowledged_in_batches() -> None:
+    task_counts, batches = [], []
+
+    async def acknowledge(keys: list[tuple[str, str]]) -> list[Shift]:
+        batches.append(keys)
+        await asyncio.sleep(0.01)
+        return [Shift(shift_id, "revoked") for _, shift_id in keys]
+
+    async def run() -> None:
+        handler = RevocationHandler(
+            lambda _: task_counts.append(len(asyncio.all_tasks())), acknowledge
+        )
+        for index in [*range(1000)] * 2:
+            handler.handle_revocation(Shift(str(index), "revoked", source="north"))
+        while sum(map(len, batches)) < 1000:
+            await asyncio.sleep(0.01)
+
+    asyncio.run(run())
+
+    assert len(task_counts) == 1000
+    assert max(task_counts) <= 130
+    assert len(batches) < 10
 
 
 def test_cancellation_wins_over_a_later_acceptance(cluster: LocalCluster) -> None:

@@ -19,6 +19,8 @@ ShiftKey = tuple[str | None, str]
 
 _RETRY_SECONDS = 1.0
 _BATCH_SIZE = 500
+# With more, a burst of revocations keeps the event loop from reading its connections in time.
+_MAX_CALLBACK_COUNT = 128
 _MAX_KNOWN_COUNT = 16_384
 _ENDED_STATUSES = frozenset(("cancelling", "cancelled", "revoked"))
 _logger = logging.getLogger("cerise.client")
@@ -76,6 +78,9 @@ class RevocationHandler:
         self._tasks: dict[object, asyncio.Task[None]] = {}
         # The latest shifts whose end the site knows. Both connections push each revocation.
         self._known_keys: OrderedDict[ShiftKey, None] = OrderedDict()
+        self._queued: OrderedDict[ShiftKey, Shift] = OrderedDict()
+        self._callback_keys: set[ShiftKey] = set()
+        self._workers: set[asyncio.Task[Any]] = set()
         self._unacknowledged_by_source: dict[str | None, dict[ShiftKey, None]] = {}
         # The shifts that calls in progress would replace, and their withheld revocations.
         self._replacement_counts: Counter[ShiftKey] = Counter()
@@ -87,12 +92,16 @@ class RevocationHandler:
         """Process a pushed revocation, which may be a repetition."""
         key = (shift.source, shift.id)
         self.endings.record_ending(shift)
-        if key in self._known_keys:
+        if key in self._known_keys or key in self._unacknowledged_by_source.get(key[0], ()):
             self._queue_acknowledgement(key)
         elif shift.reason == "replaced" and key in self._replacement_counts:
             self._withheld[key] = shift
-        elif (callback := self.callback) is not None:
-            self.start_task(key, lambda: self._notify_site(callback, shift))
+        elif (callback := self.callback) is not None and key not in self._callback_keys:
+            self._queued[key] = shift
+            if len(self._workers) < _MAX_CALLBACK_COUNT:
+                worker = asyncio.create_task(self._run_callbacks(callback))
+                self._workers.add(worker)
+                worker.add_done_callback(self._workers.discard)
 
     @contextlib.contextmanager
     def expect_replacements(self, keys: Collection[ShiftKey]) -> Iterator[None]:
@@ -139,7 +148,7 @@ class RevocationHandler:
         await self.wait_for_replacements(timeout_seconds)
         for _, shift_id in self._successors:
             _logger.warning("the replaced shift %s may still hold capacity; cancel it", shift_id)
-        await cancel_tasks(list(self._tasks.values()))
+        await cancel_tasks([*self._tasks.values(), *self._workers])
 
     async def _run_task(self, key: object, run: Callable[[], Coroutine[Any, Any, None]]) -> None:
         try:
@@ -148,6 +157,18 @@ class RevocationHandler:
             _logger.error("revocations can no longer be received: %s", error)
         finally:
             del self._tasks[key]
+
+    async def _run_callbacks(self, callback: RevocationCallback) -> None:
+        while self._queued:
+            key, shift = self._queued.popitem(last=False)
+            self._callback_keys.add(key)
+            try:
+                await self._notify_site(callback, shift)
+            finally:
+                self._callback_keys.remove(key)
+            await asyncio.sleep(0)
+        # The done callback runs later, and a revocation that arrives before it needs a worker.
+        self._workers -= {asyncio.current_task()}
 
     async def _notify_site(self, callback: RevocationCallback, shift: Shift) -> None:
         while True:

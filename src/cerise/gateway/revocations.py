@@ -12,49 +12,51 @@ from cerise.protocol.wire import ANSWER_RECORD, REVOCATION_KEY
 
 _RECORD_SIZE = ANSWER_RECORD.size
 _ID_SIZE = 16
+_UNACKNOWLEDGED = Flag.UNACKNOWLEDGED.value
 _MAX_PAGE_BYTES = 128 * _RECORD_SIZE
 _MAX_DELIVERIES_PER_TICK = 32
 _MAX_FREED_PAGES_PER_TICK = 256
 
 
-def _find_record(page: bytearray, shift_id: bytes) -> int:
-    """Return the offset of the record with `shift_id`, or the end of `page`."""
-    offset = page.find(shift_id)
-    while offset > 0 and offset % _RECORD_SIZE:
-        offset = page.find(shift_id, offset + 1)
-    return len(page) if offset < 0 else offset
-
-
 class _SiteRecords:
-    """One site's records, in pages that partition the IDs by their bytes."""
+    """One site's records, in unsorted pages that partition the IDs by their bytes."""
 
-    __slots__ = ("min_ids", "pages")
+    __slots__ = ("min_ids", "page_ids", "pages")
 
     def __init__(self) -> None:
         self.min_ids = [b""]
         self.pages = [bytearray()]
+        # The IDs of each page's records, which are a quarter as much to search.
+        self.page_ids = [bytearray()]
 
     def set_record(self, shift_id: bytes, record: bytes) -> int:
         """Store `record`, or delete the stored one if it is empty. Return the change in count."""
         index = bisect_right(self.min_ids, shift_id) - 1
-        page = self.pages[index]
-        previous_size = len(page)
-        offset = _find_record(page, shift_id)
-        page[offset : offset + _RECORD_SIZE] = record
-        if len(page) > _MAX_PAGE_BYTES:
-            self._split_page(index)
+        page, ids = self.pages[index], self.page_ids[index]
+        offset = ids.find(shift_id)
+        while offset > 0 and offset % _ID_SIZE:
+            offset = ids.find(shift_id, offset + 1)
+        if is_stored := offset >= 0:
+            start = offset // _ID_SIZE * _RECORD_SIZE
+            del ids[offset : offset + _ID_SIZE], page[start : start + _RECORD_SIZE]
+        if record:
+            ids += shift_id
+            page += record
+            if len(page) > _MAX_PAGE_BYTES:
+                self._split_page(index)
         elif not page and len(self.pages) > 1:
-            del self.pages[index], self.min_ids[max(index, 1)]
-        return (len(page) - previous_size) // _RECORD_SIZE
+            del self.pages[index], self.page_ids[index], self.min_ids[max(index, 1)]
+        return bool(record) - is_stored
 
     def _split_page(self, index: int) -> None:
         page = bytes(self.pages[index])
         offsets = range(0, len(page), _RECORD_SIZE)
-        records = sorted(page[offset : offset + _RECORD_SIZE] for offset in offsets)
+        records = sorted([page[offset : offset + _RECORD_SIZE] for offset in offsets])
         middle = len(records) // 2
-        halves = (records[:middle], records[middle:])
-        self.pages[index : index + 1] = [bytearray().join(half) for half in halves]
-        self.min_ids.insert(index + 1, records[middle][:_ID_SIZE])
+        ids = [record[:_ID_SIZE] for record in records]
+        for pages, items in ((self.pages, records), (self.page_ids, ids)):
+            pages[index : index + 1] = map(bytearray().join, (items[:middle], items[middle:]))
+        self.min_ids.insert(index + 1, ids[middle])
 
 
 class Subscription:
@@ -130,7 +132,7 @@ class RevocationRegistry:
             site = self._records_by_site.get(site_key)
             if site is None:
                 site = self._records_by_site[site_key] = _SiteRecords()
-            if flags & Flag.UNACKNOWLEDGED.value:
+            if flags & _UNACKNOWLEDGED:
                 record = payload[index * _RECORD_SIZE : (index + 1) * _RECORD_SIZE]
                 self.revocation_count += site.set_record(shift_id, record)
                 for subscription in self._subscriptions_by_site.get(site_key, ()):
@@ -149,9 +151,9 @@ class RevocationRegistry:
         for _ in range(_MAX_FREED_PAGES_PER_TICK):
             if not self._discarded_sites:
                 break
-            pages = self._discarded_sites[-1].pages
-            pages.pop()
-            if not pages:
+            site = self._discarded_sites[-1]
+            del site.pages[-1], site.page_ids[-1]
+            if not site.pages:
                 self._discarded_sites.pop()
 
     def _queue_record(self, subscription: Subscription, record: bytes) -> None:
