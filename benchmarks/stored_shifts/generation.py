@@ -12,7 +12,7 @@ from cerise.config.alliance import Role
 from cerise.protocol.codes import INTERVAL_MS, SITE_INDEX_BITS, Kind
 from cerise.protocol.records import REQUEST_DTYPE, Records, join_records
 from cerise.raft.core.messages import LogPosition
-from cerise.raft.driver import initialize_storage
+from cerise.raft.driver.driver import initialize_storage
 from cerise.raft.storage.directory import MemberDirectory
 from cerise.raft.storage.snapshots import SnapshotStore
 from cerise.reservations.store.directory import DirectoryStorage
@@ -47,14 +47,14 @@ def _create_requests(generator: np.random.Generator, time_ms: int, span_ms: int)
 
 def _install_snapshot(cluster: LocalCluster, region: ScriptedRegion, directory: Path) -> None:
     """Hard-link the files into each replica. Only the leader reads them in earnest."""
-    snapshot, manifest = region.take_snapshot(), None
+    snapshot, metadata = region.take_snapshot(), None
     position = LogPosition(_LOG_INDEX, 1, region.grid.time_ms)
     for node in cluster.alliance.list_nodes(Role.REPLICA, region.index):
         member = MemberDirectory(cluster.get_node_directory(node.name).raft_directory)
         initialize_storage(member.path)
         for name in snapshot.file_names:
             os.link(directory / name, member.files_directory / name)
-        manifest = SnapshotStore(member).save_snapshot(0, position, snapshot, manifest).manifest
+        metadata = SnapshotStore(member).save_snapshot(0, position, snapshot, metadata).metadata
     shutil.rmtree(directory)
 
 
