@@ -18,6 +18,8 @@ from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
+import numpy as np
+
 from benchmarks.stored_shifts.generation import NORTH, OPERATOR_COUNT, SOUTH, generate_history
 from benchmarks.stored_shifts.load import StoredSites, run_ordinary_load
 from cerise.bench.network import WideAreaNetwork
@@ -30,6 +32,7 @@ from cerise.errors import UnavailableError
 from cerise.identity.principal import TokenRole
 from cerise.protocol.codes import Kind
 from cerise.protocol.records import Records
+from cerise.reservations.node.allocator import retain_freed_memory
 from tests.gateway.support import create_client
 from tests.support.clusters import run_cerise_json, wait_until
 
@@ -244,15 +247,17 @@ def main() -> None:
     parser.add_argument("--shifts", type=int, default=3_075_000)
     parser.add_argument("--days", type=float, help=f"default: {HISTORY_RATE} shifts a second")
     parser.add_argument("--seconds", type=float, default=15, help="duration of each phase")
+    parser.add_argument("--directory", type=Path, help="keep the cluster here, or reuse it")
     arguments = parser.parse_args()
+    retain_freed_memory()
     with tempfile.TemporaryDirectory() as directory_name:
-        directory = Path(directory_name)
-        initialize_cluster(directory, parse_topology(TOPOLOGY))
-        cluster = LocalCluster(directory)
-        span_seconds = 86_400 * (arguments.days or 0) or arguments.shifts / HISTORY_RATE
-        run = Run(
-            cluster, generate_history(cluster, arguments.shifts, span_seconds), arguments.seconds
-        )
+        directory = arguments.directory or Path(directory_name)
+        cluster, sample_path = LocalCluster(directory), directory / "sample.npy"
+        if not sample_path.exists():
+            initialize_cluster(directory, parse_topology(TOPOLOGY))
+            span_seconds = 86_400 * (arguments.days or 0) or arguments.shifts / HISTORY_RATE
+            np.save(sample_path, generate_history(cluster, arguments.shifts, span_seconds))
+        run = Run(cluster, np.load(sample_path), arguments.seconds)
         sizes = [path.stat().st_size for path in run.list_files(run.list_names(NORTH)[0])]
         with WideAreaNetwork(directory, ROUND_TRIP_MS), cluster:
             start_seconds = time.monotonic()
@@ -262,6 +267,7 @@ def main() -> None:
             print("store", json.dumps(figures), flush=True)
             for name in arguments.scenarios:
                 SCENARIOS[name](run)
+        np.save(sample_path, run.sample)
 
 
 if __name__ == "__main__":

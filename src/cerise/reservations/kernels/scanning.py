@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from cerise.jit import compile_kernel, compile_subroutine
 from cerise.protocol.codes import SITE_INDEX_BITS, Status
 from cerise.protocol.records import Records
-from cerise.reservations.kernels.memory import Record
+from cerise.reservations.kernels.memory import Record, get_address, get_record_at, prefetch
 from cerise.reservations.kernels.shifts import (
     get_end_interval,
     get_id_time_ms,
@@ -18,6 +18,11 @@ from cerise.reservations.kernels.shifts import (
     uses_direction,
 )
 from cerise.reservations.kernels.table import compare_key, is_newer
+from cerise.reservations.records import ROW_DTYPE
+
+GATHER_DISTANCE = 8
+_ROW_SIZE = ROW_DTYPE.itemsize
+_CACHE_LINE_SIZE = 64
 
 ANY = -1
 MAX_INTEGER = 2**63 - 1
@@ -80,11 +85,19 @@ def copy_selected_rows(rows: Records, selection: Selection, output: Records) -> 
     return count
 
 
+@compile_subroutine
+def prefetch_row(rows: Records, row_index: int) -> None:
+    """Start loading every cache line of a row that a gather will copy."""
+    for offset in range(0, _ROW_SIZE, _CACHE_LINE_SIZE):
+        prefetch(get_record_at(rows, get_address(rows[row_index]) + offset, 0))
+
+
 @compile_kernel
 def gather_current_rows(rows: Records, order: NDArray[np.int64], output: Records) -> int:
-    """Copy `rows[order]`, keeping the highest revision of each key. Return the count."""
+    """Copy `rows[order]`, keeping the newest copy of each shift. Return the count."""
     count = 0
-    for row_index in order:
+    for position, row_index in enumerate(order):
+        prefetch_row(rows, order[min(position + GATHER_DISTANCE, len(order) - 1)])
         row = rows[row_index]
         if count == 0 or compare_key(output[count - 1], row, row.source) != 0:
             output[count] = row

@@ -19,7 +19,13 @@ from cerise.jit import compile_kernel, compile_subroutine
 from cerise.protocol.codes import SITE_INDEX_BITS, STAMP_COUNTER_BITS
 from cerise.protocol.records import Records
 from cerise.reservations.kernels.memory import Record, get_record_at, mix_word
-from cerise.reservations.kernels.scanning import ANY, Selection, is_selected
+from cerise.reservations.kernels.scanning import (
+    ANY,
+    GATHER_DISTANCE,
+    Selection,
+    is_selected,
+    prefetch_row,
+)
 from cerise.reservations.kernels.shifts import get_id_time_ms
 from cerise.reservations.kernels.table import compare_key, get_last_stamp, is_newer
 from cerise.reservations.records import ROW_DTYPE
@@ -113,6 +119,8 @@ def gather_rows(rows: Records, keys: Words, digest_seed: int) -> Records:
     """Return `rows` in the order of the sorted `keys`, which become the sort keys of the index."""
     output = np.empty(len(rows), ROW_DTYPE)
     for index in range(len(rows)):
+        ahead = keys[min(index + GATHER_DISTANCE, len(rows) - 1)]
+        prefetch_row(rows, ahead & (MAX_GROUP_ROW_COUNT - 1))
         output[index] = rows[keys[index] & (MAX_GROUP_ROW_COUNT - 1)]
         row = output[index]
         # The request that awaited the row has long been repeated, so no gateway is answered.

@@ -144,7 +144,11 @@ def _pack_page(words: Words, columns: Words, ranges: Words, page: Words) -> None
 def encode_pages(words: Words, columns: Words) -> Words:
     """Return the pages, without checksums, of the records that `words` is a view of."""
     records = words.reshape(-1, columns[-1, 0] + 1)
-    pages = np.empty((len(records) // MIN_PAGE_RECORD_COUNT + 1, PAGE_WORD_COUNT), np.int64)
+    # The checksum, bases and widths take less room than five records.
+    min_count = PAGE_WORD_COUNT // records.shape[1] - 5 - MIN_PAGE_RECORD_COUNT
+    pages = np.empty(
+        (len(records) // max(min_count, MIN_PAGE_RECORD_COUNT) + 1, PAGE_WORD_COUNT), np.int64
+    )
     ranges = np.empty((len(columns), 4), np.int64)
     start = page_count = 0
     while start < len(records):
