@@ -24,7 +24,7 @@ def measure_batches(frame_count: int, frame_size: int) -> float:
     dispatcher = Dispatcher(region_index=0, deadline_seconds=0.2, request_tick=lambda: None)
     sent: list[bytes] = []
     received: list[bytes] = []
-    dispatcher.set_leader(sent.append, 0.0)
+    dispatcher.set_leader(sent.append)
     senders = [Sender(index, received.append) for index in range(frame_count)]
     frame = b"".join(
         REQUEST_RECORD.pack(1, tag, tag, 1, 1, 1, Kind.RESERVE, 1) for tag in range(frame_size)

@@ -16,6 +16,13 @@ acknowledged. Returning `accepted` for it afterwards would start a load that has
 batch returns the revocation instead. Delaying the callback until the batch returns was considered,
 and would hold a curtailment behind an unrelated outage.
 
+**Replacements.** The old shift's revocation can arrive before the replacement's answer. Passing it to the
+callback would stop a load that is only changing, and acknowledging it would free capacity that the site still
+uses. So it is withheld while the call is open. After `accepted` the client acknowledges in the background;
+after anything else the callback gets it. A further replacement waits for that acknowledgement, since the region
+would refuse it. `replaced_not_accepted` first counted as a defect that time can remove, and a fault run showed a
+client repeating it for 60 s: only an ended shift gets that answer, so it is final.
+
 **Cancelling without a source.** The first version sent the cancellation to every region. Running
 the manual's examples showed five `cancelled` events for one shift, from the tombstones in the other
 regions. The client now looks the shift up first, and cancels everywhere only if nobody has it.

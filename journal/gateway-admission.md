@@ -1,5 +1,7 @@
 # Admission control
 
+## The first design
+
 **Problem.** A fixed limit on unanswered requests cannot bound latency: 49,152 in flight take 400 ms
 at a leader that decides 120,000 a second. The limit therefore adapts, by multiplicative decrease and
 additive increase. Above it, an operator is admitted only below an equal share, so one operator's
@@ -22,5 +24,38 @@ one, and the runs do not show that `unknown` answers became rarer. Those that re
 from the first burst, since the limit starts at its maximum. A slow start was considered and would
 shed the beginning of every legitimate burst.
 
-The limit never falls below 4,096. A gateway with 5,000 requests a second has at most 1,000 in
-flight, so timeouts during a partition cannot make it shed ordinary traffic.
+## A limit from the throughput
+
+Twice the saturation rate still gave 2 to 4% `unknown`. The limit started at 49,152 and never fell below
+4,096 *for each gateway*, so the region's queue grew with their number.
+
+The limit is now the number of decisions in the last 100 ms, plus a share of a fixed headroom for the
+region. By Little's law that bounds the latency without knowing the capacity. It also needs no rule for
+which slow answers mean overload: an election, a cold lookup or a dead participant had all lowered the old
+limit. The estimate decays with a half-life of 0.3 s, so it outlasts an election.
+
+`tests/gateway/test_overload.py` offers twice a region's capacity for 2 s, in frames of 200, to real
+dispatchers in simulated time. The region queues everything, as a saturated participant does.
+
+| Gateways, capacity a second | `unknown`: decrease and increase | 80 ms, headroom 8,192 | **100 ms, headroom 1,024 while shedding** |
+| --- | --- | --- | --- |
+| 2, 300,000 | 81,400 | 0 | 0 |
+| 14, 300,000 | 823,200 | 0 | 0 |
+| 14, 150,000 | 524,600 | 15,600 | 0 |
+| 2, 60,000 | 156,800 | 91,800 | 9,200 |
+
+A fixed headroom is a queue of 136 ms at the lowest capacity, hence the last column. The cost is a slow
+start: a jump from nothing to 800,000 a second sheds 58,000 requests, which clients repeat. The old limit
+shed none.
+
+With an equal share for every active operator, the heaviest flood took what a small operator left over:
+two flooders got 280,000 and 164,000. Max-min shares give 324,000 and 274,000 (in a longer run).
+
+## Refusal floods
+
+One site stored 757 MB of refusals on each replica in 8 s (design figure). No line bounds a refusal, or
+the cancellation of an unknown ID. Each gateway now gives each site a token bucket for those rows: a
+million, then 1,000 a second, which is 4.6 million rows in the hour that they are kept. The burst is large
+because the busiest site of a benchmark in batches has several hundred thousand refusals. A limit on all
+requests was considered, and would cap legitimate batches. Accepted shifts of 1 kW remain bounded only by
+the lines and the default share.

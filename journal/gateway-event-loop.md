@@ -31,7 +31,7 @@ Handshakes on a thread were only considered.
 
 ## Request path
 
-Unanswered requests live in a ring of NumPy arrays indexed by the tag. That costs 0.1-0.2 µs a
+In the first design, unanswered requests live in a ring of NumPy arrays indexed by the tag. That costs 0.1-0.2 µs a
 request in batches of 500, but 30 µs for a batch of one. A second, scalar path for single requests
 was considered: in a profile at 2,000 requests a second, the array code was about a third of the
 gateway's busy samples, and a second path would repeat the rules on `rejected` and `unknown`. Numba
@@ -50,6 +50,57 @@ gateways at 3,000/s each, alternately on a quiet machine:
 
 At that size it is a trade: 0.4 ms on a refusal for 6% of gateway CPU. It stays because it bounds
 the leader's frames at any gateway count. The gain at 14 gateways was not measured on its own here.
+
+## Closing the gap to a relay
+
+`benchmarks/gateway_cost.py` runs a gateway, and a relay with the same sockets and no logic, against a stub
+leader. Microseconds of CPU time for each request, old and new alternately on a quiet 32-core machine:
+
+| Requests a second | Ring of arrays | Relay beside it | **Frames in a dictionary** | Relay beside it |
+| --- | --- | --- | --- | --- |
+| 2,000 | 158, 168, 172 | 93, 103, 104 | 122, 134, 127 | 95, 103, 93 |
+| 20,000 | 41, 43, 44 | 30, 30, 29 | 34, 42, 35 | 31, 34, 29 |
+
+At the alliance's load a batch has one or two requests, so the ring was the wrong design, and wake-ups cost
+more than the requests. The steps, as multiples of the relay at 2,000 a second (shared machine, one run each):
+
+| Step | Ratio |
+| --- | --- |
+| Before | 1.58 |
+| No NumPy for a lone request, and a 0.5 ms sleep after a flush instead of a timer | 1.52 |
+| Encoding at admission, a direct path for a lone acceptance, and ticks only when something is due | 1.23 |
+
+I had expected the first step to be the large one. Without sockets it took a batch of one from 14 to 6 µs,
+but the real process runs with cold caches, where every function call and timer counts. The price is in
+large batches: 0.4 µs a request instead of 0.1 in frames of 500, and 2 to 4 instead of 1.4 for 128 singles.
+
+Letting the leader's frames clock the gateway's was considered. A leader that drains its sockets once an
+iteration already merges a gateway's frames into one read, and a wait in the gateway adds latency unless the
+two are in phase.
+
+**One TLS stream.** The listener had its own copy of the TLS code. Requests per CPU second, same method as above:
+
+| Option | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| uvloop `Protocol` | 16,200 | 14,500 | 16,900 |
+| uvloop `BufferedProtocol` | 32,800 | 26,700 | 31,200 |
+| The listener's own TLS code (`experiments/site_listener/inline_stream.py`) | 35,600 | 35,400 | 26,900 |
+| **The listener on the nodes' `TlsStream`** | 37,700 | 35,000 | 26,400 |
+| A bare epoll loop with `SSLSocket` | 52,500 | 41,600 | 29,800 |
+
+The copy gained nothing, so it is gone. The last row has no handlers, write buffer or event loop. An equally
+bare loop with `MemoryBIO` was 3 to 10% behind it on a shared machine, which does not pay for a second stack.
+
+## Many revocations
+
+A site with 300,000 unacknowledged revocations got them as one frame of 19 MB, and was dropped as a slow
+reader. They are now kept in pages of 128, and a tick sends at most one page to each of 32 connections.
+Three million take about 300 MB. Storing one costs 6 µs on a heavily loaded machine; searching whole records
+instead of their IDs cost 15 µs when the IDs were mostly zeros, and a sorted page gained nothing.
+
+Pacing alone was not enough. The Python client started a task for each revocation, fell behind its sockets,
+timed out and reconnected: after 80 s it had acknowledged 25,000 and lost 19 connections. With a queue and
+128 callbacks at once it acknowledged all 300,000 in 40 s, and got each exactly once.
 
 ## Found in review
 

@@ -6,7 +6,7 @@ from collections import Counter
 import numpy as np
 import pytest
 
-from cerise.gateway.admission import MAX_LIMIT, MIN_LIMIT, REFUSALS_PER_SECOND, AdmissionControl
+from cerise.gateway.admission import REFUSALS_PER_SECOND, REGION_HEADROOM, AdmissionControl
 from cerise.gateway.dispatcher import TICK_SECONDS, Dispatcher
 from cerise.gateway.request_frame import Sender
 from cerise.protocol.codes import Defect, Flag, Kind, Reason, Status
@@ -40,7 +40,7 @@ class Harness:
 
     def elect_leader(self) -> None:
         self.dispatcher.set_leader(
-            lambda frame: self.sent.append(np.frombuffer(bytes(frame), REQUEST_DTYPE)), self.now
+            lambda frame: self.sent.append(np.frombuffer(bytes(frame), REQUEST_DTYPE))
         )
 
     def submit_requests(
@@ -112,7 +112,7 @@ def test_sent_request_is_unknown_at_the_deadline() -> None:
     harness = Harness()
     harness.submit_requests(range(1))
     harness.send_answers(harness.sent[0], Status.PENDING)
-    harness.dispatcher.set_leader(None, harness.now)
+    harness.dispatcher.set_leader(None)
 
     harness.advance_time(0.18)
     assert not harness.answers
@@ -238,43 +238,26 @@ def test_site_that_floods_rows_without_capacity_is_limited(
 def test_flooding_operator_does_not_starve_another() -> None:
     harness = Harness()
     other_sender = harness.add_site(5 << 24)
-    for start in range(0, MAX_LIMIT + 4096, 4096):
+    for start in range(0, REGION_HEADROOM + 4096, 4096):
         harness.submit_requests(range(start, start + 4096))
 
     harness.submit_requests(range(500), sender=other_sender)
 
     assert Counter(harness.list_outcomes()) == {(Status.REJECTED, Reason.OVERLOADED): 4096}
-    assert harness.answers[0].tag == MAX_LIMIT
+    assert harness.answers[0].tag == REGION_HEADROOM
     assert harness.sent[-1]["site_key"].tolist() == [5 << 24] * 500
 
 
-@pytest.mark.parametrize(
-    ("kind", "latency_seconds", "is_lowered"),
-    [(Kind.RESERVE, 0.05, False), (Kind.RESERVE, 0.15, True), (Kind.LOOKUP, 0.15, False)],
-)
-def test_slow_decision_lowers_the_admission_limit(
-    kind: Kind, latency_seconds: float, is_lowered: bool
-) -> None:
-    harness = Harness()
-    harness.submit_requests(range(1), kind)
-    harness.advance_time(latency_seconds)
-
-    harness.send_answers(harness.sent[0], Status.ACCEPTED)
-
-    assert harness.dispatcher.admission.limit == (MIN_LIMIT if is_lowered else MAX_LIMIT)
-
-
-def test_admission_limit_follows_congestion_and_bounds_the_total() -> None:
-    admission = AdmissionControl()
-    assert admission.admit_requests(0, 1000)
-
-    admission.decrease_limit(now=0.0)
+def test_admission_limit_follows_the_throughput_and_bounds_the_total() -> None:
+    admission = AdmissionControl(target_seconds=0.08)
     for operator_index in list(range(32)) * 10:
         admission.admit_requests(operator_index, 1000)
+    assert REGION_HEADROOM < admission.in_flight_count <= 2 * REGION_HEADROOM
 
-    assert MIN_LIMIT < admission.in_flight_count <= 2 * MIN_LIMIT
-    admission.increase_limit(now=10)
+    admission.record_decisions(20_000, now=1.0)
     assert admission.admit_requests(0, 4096)
+    admission.record_decisions(1, now=3.0)
+    assert not admission.admit_requests(0, 1)
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -309,7 +292,7 @@ def test_every_request_gets_one_answer_within_the_deadline(
             status = generator.choices([Status.ACCEPTED, Status.PENDING], [30, 1])[0]
             harness.send_answers(np.concatenate([*frames, frames[0]]), status)
         if generator.random() < 0.01:
-            harness.dispatcher.set_leader(None, harness.now)
+            harness.dispatcher.set_leader(None)
         elif generator.random() < 0.05:
             harness.elect_leader()
         harness.advance_time(TICK_SECONDS)

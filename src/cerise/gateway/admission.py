@@ -1,38 +1,56 @@
 """Admission control: an adaptive limit on unanswered requests, shared fairly by operators."""
 
+from collections import deque
+
 from cerise.config.topology import MAX_OPERATOR_COUNT
 from cerise.gateway.request_frame import RequestFrame
 from cerise.protocol.codes import Kind, Status
 from cerise.protocol.wire import ANSWER_RECORD, ANSWER_STATUS_OFFSET, Answer
 
-# One frame of the largest size is always admitted to an idle gateway.
-MIN_LIMIT = 4096
-MAX_LIMIT = 49_152
-_DECREASE_FACTOR = 0.7
-_INCREASE_PER_SECOND = 16_384
-# Requests that were admitted before a decrease keep failing for about one deadline.
-_DECREASE_INTERVAL_SECONDS = 0.2
+# What a region's gateways together admit beyond their recent throughput. It absorbs a burst or
+# an election. Under overload it would only be a queue, so it shrinks while requests are shed.
+REGION_HEADROOM = 8192
+_OVERLOADED_HEADROOM = 1024
+_OVERLOAD_MEMORY_SECONDS = 0.5
+MAX_LIMIT = 65_536
+# The estimate of the throughput outlasts an election.
+_HALF_LIFE_SECONDS = 0.3
 MAX_REFUSAL_BURST = 1_000_000
 REFUSALS_PER_SECOND = 1000
 
 
 class AdmissionControl:
-    """Below the limit everything is admitted. Above it, only operators below an equal share are."""
+    """Below the limit everything is admitted. Above it, only operators below an equal share are.
 
-    def __init__(self) -> None:
-        self.limit = float(MAX_LIMIT)
+    The limit is about the number of decisions in the last `target_seconds`. By Little's law, an
+    admitted request then takes about that long, whatever the region's capacity is.
+    """
+
+    def __init__(self, target_seconds: float) -> None:
         self.in_flight_count = 0
         self._counts_by_operator = [0] * MAX_OPERATOR_COUNT
-        self._decrease_time = self._increase_time = float("-inf")
+        self._target_seconds = target_seconds
+        # The time and size of each group of decisions within `target_seconds`, and their sum.
+        self._decisions: deque[tuple[float, int]] = deque()
+        self._decision_count = 0
+        self._peak_count = self._peak_time = 0.0
+        self._has_shed = False
+        self._shed_time = float("-inf")
+        self.set_gateway_count(1)
+
+    def set_gateway_count(self, gateway_count: int) -> None:
+        """Take this gateway's share of the region's headroom."""
+        self._gateway_count = gateway_count
+        self._set_limit(REGION_HEADROOM)
 
     def admit_requests(self, operator_index: int, count: int) -> bool:
         """Count `count` requests as in flight and return True, or return False."""
         counts = self._counts_by_operator
-        if self.in_flight_count + count > self.limit:
+        if self.in_flight_count + count > self.limit and self.in_flight_count:
             own_count = counts[operator_index]
-            active_operator_count = len(counts) - counts.count(0) + (own_count == 0)
-            is_above_share = own_count and own_count + count > self.limit / active_operator_count
+            is_above_share = own_count and own_count + count > self._compute_share()
             if is_above_share or self.in_flight_count + count > 2 * self.limit:
+                self._has_shed = True
                 return False
         counts[operator_index] += count
         self.in_flight_count += count
@@ -43,17 +61,30 @@ class AdmissionControl:
         self._counts_by_operator[operator_index] -= count
         self.in_flight_count -= count
 
-    def decrease_limit(self, now: float) -> None:
-        """React to a sign that the leader has more requests than it can decide in time."""
-        if now - self._decrease_time >= _DECREASE_INTERVAL_SECONDS:
-            self._decrease_time = now
-            self.limit = max(MIN_LIMIT, _DECREASE_FACTOR * min(self.limit, self.in_flight_count))
+    def record_decisions(self, count: int, now: float) -> None:
+        """Adapt the limit after the leader has decided `count` requests in time."""
+        decisions = self._decisions
+        decisions.append((now, count))
+        self._decision_count += count
+        while decisions[0][0] < now - self._target_seconds:
+            self._decision_count -= decisions.popleft()[1]
+        decay = 0.5 ** ((now - self._peak_time) / _HALF_LIFE_SECONDS)
+        self._peak_count, self._peak_time = max(self._decision_count, self._peak_count * decay), now
+        if self._has_shed:
+            self._has_shed, self._shed_time = False, now
+        is_overloaded = now - self._shed_time < _OVERLOAD_MEMORY_SECONDS
+        self._set_limit(_OVERLOADED_HEADROOM if is_overloaded else REGION_HEADROOM)
 
-    def increase_limit(self, now: float) -> None:
-        """Probe for more throughput."""
-        elapsed_seconds = now - max(self._increase_time, self._decrease_time)
-        self._increase_time = now
-        self.limit = min(MAX_LIMIT, self.limit + _INCREASE_PER_SECOND * elapsed_seconds)
+    def _set_limit(self, headroom: int) -> None:
+        self.limit = min(self._peak_count + headroom / self._gateway_count, MAX_LIMIT)
+
+    def _compute_share(self) -> float:
+        """Return an equal share of what the operators that need less leave over."""
+        counts = sorted(filter(None, self._counts_by_operator), reverse=True)
+        remainder = self.limit
+        while len(counts) > 1 and counts[-1] * len(counts) < remainder:
+            remainder -= counts.pop()
+        return remainder / len(counts)
 
 
 class RefusalBudgets:

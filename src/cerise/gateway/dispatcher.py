@@ -22,7 +22,7 @@ from cerise.gateway.request_frame import (
     Sender,
     create_local_answers,
 )
-from cerise.protocol.codes import Flag, Kind, Reason, Status
+from cerise.protocol.codes import Flag, Reason, Status
 from cerise.protocol.outcomes import DECISIONS, is_final
 from cerise.protocol.replica_wire import MAX_REQUESTS_PER_FRAME
 from cerise.protocol.wire import (
@@ -39,8 +39,8 @@ TICK_SECONDS = 0.005
 _DEADLINE_MARGIN_SECONDS = 0.015
 # Most decisions take less, so that they need no receipt.
 _RECEIPT_DEADLINE_SHARE = 0.25
-# A slower answer lowers the admission limit before any request misses the deadline.
-_CONGESTED_DEADLINE_SHARE = 0.6
+# Under overload, admitted requests take a little longer than this.
+_TARGET_DEADLINE_SHARE = 0.5
 # A `cancelling` answer is already durable, so it waits only this long for `cancelled`. A request
 # waits no longer for a leader, because the rest of the deadline is too short for a decision.
 _EARLY_DEADLINE_SHARE = 0.75
@@ -70,7 +70,7 @@ class Dispatcher:
         self, region_index: int, deadline_seconds: float, request_tick: Callable[[], None]
     ) -> None:
         """`request_tick` follows an answer that makes `get_tick_time` earlier."""
-        self.admission = AdmissionControl()
+        self.admission = AdmissionControl(deadline_seconds * _TARGET_DEADLINE_SHARE)
         self.statistics = AnswerStatistics()
         self.receipt_seconds = deadline_seconds * _RECEIPT_DEADLINE_SHARE
         # When the leader last sent anything. The owner sets it.
@@ -82,11 +82,9 @@ class Dispatcher:
         self._timeout_seconds = max(
             deadline_seconds - _DEADLINE_MARGIN_SECONDS, deadline_seconds / 2
         )
-        self._congested_seconds = deadline_seconds * _CONGESTED_DEADLINE_SHARE
         self._early_seconds = min(deadline_seconds * _EARLY_DEADLINE_SHARE, self._timeout_seconds)
         self._refusals = RefusalBudgets()
         self._send: Callable[[bytearray], object] | None = None
-        self._leader_start_time = float("-inf")
         # A random start keeps answers to this gateway's previous process from matching.
         self._next_tag = secrets.randbits(32)
         self._frames_by_tag: dict[int, RequestFrame] = {}
@@ -146,9 +144,9 @@ class Dispatcher:
             self._send(requests[:_MAX_FRAME_BYTES])
             del requests[:_MAX_FRAME_BYTES]
 
-    def set_leader(self, send: Callable[[bytearray], object] | None, now: float) -> None:
+    def set_leader(self, send: Callable[[bytearray], object] | None) -> None:
         """Send every unanswered request to a new leader or connection. None holds them."""
-        self._send, self._leader_start_time = send, now
+        self._send = send
         self._queued_requests.clear()
         if send is None:
             return
@@ -183,7 +181,7 @@ class Dispatcher:
             else:
                 self._handle_answer(frame, payload[start:end], now)
             start = end
-        self._deliver_answers(now)
+        self.admission.record_decisions(self._deliver_answers(now), now)
 
     def handle_tick(self, now: float) -> None:
         """Send the receipts and repeats that are due, and answer requests at their deadline."""
@@ -199,7 +197,6 @@ class Dispatcher:
         self._send_receipts(now)
         if self._repeats:
             self._send_repeats(now)
-        self.admission.increase_limit(now)
 
     def _handle_batch_answers(
         self, frame: RequestFrame, payload: bytes, start: int, now: float
@@ -234,16 +231,13 @@ class Dispatcher:
         if status == _ACCEPTED:
             self._finish_requests(frame, [tag], answer, now)
             return
-        is_overloaded = reason == Reason.OVERLOADED
-        if is_overloaded and frame.get_kind(tag) == Kind.RESERVE:
-            self.admission.decrease_limit(now)
         repeat_count = self._repeat_counts.get(tag, 0)
         if is_final(status, reason, defect, has_other_copy=frame.send_count + repeat_count > 1):
             self._finish_requests(frame, [tag], answer, now)
             return
         if status == Status.CANCELLING:
             self._cancelling_answers[tag] = answer
-        if flags & _REPEAT_FLAG or (status == Status.REJECTED and not is_overloaded):
+        if flags & _REPEAT_FLAG or (status == Status.REJECTED and reason != Reason.OVERLOADED):
             self._repeat_counts[tag] = repeat_count + 1
             delay_seconds = _REPEAT_SECONDS * 2 ** min(repeat_count, _MAX_REPEAT_DOUBLING_COUNT)
             heapq.heappush(self._repeats, (now + delay_seconds, tag))
@@ -259,34 +253,29 @@ class Dispatcher:
                 self._repeat_counts.pop(tag, None)
                 self._cancelling_answers.pop(tag, None)
         frame.open_count -= len(tags)
-        latency_seconds = now - frame.arrival_time
-        self.statistics.record_latency(latency_seconds, len(tags))
-        # An election, a lookup on disk or a cancellation that awaits a dead region is no overload.
-        if (
-            latency_seconds > self._congested_seconds
-            and self._send is not None
-            and frame.arrival_time >= self._leader_start_time
-            and frame.get_kind(tags[0]) == Kind.RESERVE
-        ):
-            self.admission.decrease_limit(now)
+        self.statistics.record_latency(now - frame.arrival_time, len(tags))
         self._outputs.setdefault(frame.sender, []).append(answers)
 
-    def _deliver_answers(self, now: float) -> None:
-        """Give each sender its finished answers in one call, which may submit further requests."""
+    def _deliver_answers(self, now: float) -> int:
+        """Give each sender its answers in one call, and return how many are not rejections."""
+        decision_count = 0
         outputs, self._outputs = self._outputs, {}
         for sender, parts in outputs.items():
             answers = b"".join(parts)
             statuses = answers[ANSWER_STATUS_OFFSET::_ANSWER_SIZE]
             count = len(statuses)
+            decision_count += count
             sender.open_count -= count
             sender.quiet_start_time = now
             self.admission.release_requests(sender.operator_index, count)
             if statuses.count(_ACCEPTED) == count:
                 self.statistics.status_counts[_ACCEPTED] += count
             else:
+                decision_count -= statuses.count(Status.REJECTED)
                 self.statistics.count_statuses(statuses)
                 self._refusals.charge_site(sender.site_key, answers, now)
             sender.receive_answers(answers)
+        return decision_count
 
     @staticmethod
     def _pop_due_frames(frames: deque[RequestFrame], max_arrival_time: float) -> list[RequestFrame]:

@@ -170,6 +170,5 @@ class ReplicaGroup:
         self._dispatcher.set_leader(
             None
             if leader is None
-            else lambda records: leader.send(FrameKind.REQUESTS, memoryview(records)),
-            time.monotonic(),
+            else lambda records: leader.send(FrameKind.REQUESTS, memoryview(records))
         )

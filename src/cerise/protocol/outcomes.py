@@ -9,9 +9,7 @@ DECISIONS = bytes(
 # Rejections that a later attempt may not get.
 TRANSIENT_REASONS = frozenset((Reason.OVERLOADED, Reason.NO_LEADER, Reason.REBUILDING))
 # Defects that can disappear while another copy of the request is delayed.
-_UNSTABLE_DEFECTS = frozenset(
-    (Defect.DISTANT_WINDOW, Defect.REPLACED_UNKNOWN, Defect.REPLACED_NOT_ACCEPTED)
-)
+_UNSTABLE_DEFECTS = frozenset((Defect.DISTANT_WINDOW, Defect.REPLACED_UNKNOWN))
 
 
 def is_final(status: int, reason: int, defect: int, has_other_copy: bool) -> bool:

@@ -1,0 +1,68 @@
+"""Several gateways in front of one saturated region, in simulated time."""
+
+import random
+from collections import Counter, deque
+
+import numpy as np
+import pytest
+
+from cerise.gateway.dispatcher import Dispatcher
+from cerise.gateway.request_frame import Sender
+from cerise.protocol.codes import Kind, Reason, Status
+from cerise.protocol.records import REQUEST_DTYPE, create_answers
+from cerise.protocol.wire import ANSWER_RECORD, ANSWER_STATUS_OFFSET, REQUEST_RECORD
+
+STEP_SECONDS = 0.005
+FRAME_SIZE = 200
+FRAME = REQUEST_RECORD.pack(7, 0, 0, 1, 1, 1, Kind.RESERVE, 1) * FRAME_SIZE
+
+
+def simulate_load(gateway_count, capacity, rates, duration_seconds=1.5):
+    """Return each operator's answers by status. The region queues everything that it gets."""
+    generator, queue = random.Random(0), deque()
+    counts = [Counter() for _ in rates]
+    now = busy_time = 0.0
+
+    def receive_requests(dispatcher, payload):
+        nonlocal busy_time
+        requests = np.frombuffer(payload, REQUEST_DTYPE)
+        busy_time = max(busy_time, now) + len(requests) / capacity
+        answers = create_answers(requests, 0, Status.ACCEPTED, Reason.NONE)
+        queue.append((busy_time + 0.035, dispatcher, answers.tobytes()))
+
+    def create_sender(index):
+        status_bytes = slice(ANSWER_STATUS_OFFSET, None, ANSWER_RECORD.size)
+        return Sender(index << 24, lambda answers: counts[index].update(answers[status_bytes]))
+
+    dispatchers = [Dispatcher(0, 0.2, lambda: None) for _ in range(gateway_count)]
+    for each in dispatchers:
+        each.admission.set_gateway_count(gateway_count)
+        each.set_leader(lambda payload, dispatcher=each: receive_requests(dispatcher, payload))
+    frame_count = 0
+    while (now := now + STEP_SECONDS) < duration_seconds + 0.2:
+        while frame_count * FRAME_SIZE < sum(rates) * min(now, duration_seconds):
+            frame_count += 1
+            (index,) = generator.choices(range(len(rates)), rates)
+            generator.choice(dispatchers).submit_requests(create_sender(index), FRAME, now)
+        while queue and queue[0][0] <= now:
+            _, dispatcher, answers = queue.popleft()
+            dispatcher.handle_answers(answers, now)
+        for dispatcher in dispatchers:
+            dispatcher.flush_requests()
+            dispatcher.handle_tick(now)
+    return counts
+
+
+@pytest.mark.parametrize(("gateway_count", "capacity"), [(1, 300_000), (2, 60_000), (14, 300_000)])
+def test_twice_the_capacity_is_shed_as_rejected_and_from_the_flooding_operators(
+    gateway_count, capacity
+):
+    counts = simulate_load(
+        gateway_count, capacity, [capacity * share for share in (1.27, 0.7, 0.03)]
+    )
+
+    total = sum(counts, Counter())
+    assert total.keys() == {Status.ACCEPTED, Status.REJECTED}
+    assert total[Status.ACCEPTED] > 0.9 * 1.5 * capacity
+    assert counts[1][Status.ACCEPTED] > 0.7 * counts[0][Status.ACCEPTED]
+    assert counts[2][Status.REJECTED] <= FRAME_SIZE
