@@ -12,6 +12,7 @@ from cerise.bench.load.record import (
     ROUTE_PADDING,
     STORED_DTYPE,
     Action,
+    BudgetReading,
     LineUpdate,
     ModelUse,
     Origin,
@@ -253,6 +254,19 @@ def forge_site_version_order(record):
 @register_forgery
 def forge_site_model_age(record):
     record.observations.models.uses.append(ModelUse(0, 10_004, 10_000))
+
+
+@register_forgery
+def forge_privacy_budget(record):
+    record.observations.models.budgets["operator-alder"] = [BudgetReading(3, 3.01)]
+
+
+@register_forgery
+def forge_privacy_budget__refunded(record):
+    record.observations.models.budgets["operator-alder"] = [
+        BudgetReading(3, 2),
+        BudgetReading(3, 1),
+    ]
 
 
 @register_forgery

@@ -37,6 +37,10 @@ def check_models(models: ModelRecord) -> Iterator[Violation]:
     for (_, parent), (round_number, child) in pairwise(published):
         if not child.parent_digests <= parent.training_digests:
             yield Violation("model_parent", 1, f"round {round_number} has another parent")
+    for name, readings in models.budgets.items():
+        spent = [each.epsilon_spent or 0.0 for each in readings]
+        if spent != sorted(spent) or spent[-1] > (readings[-1].epsilon or 0.0):
+            yield Violation("privacy_budget", 1, f"{name}: {readings}")
     highest_versions: dict[int, int] = {}
     for use in models.uses:
         if use.version is not None:

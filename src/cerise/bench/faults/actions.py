@@ -12,6 +12,7 @@ from contextlib import AbstractContextManager, contextmanager, suppress
 import numpy as np
 
 from cerise.bench.checker.disks import read_shift_numbers
+from cerise.bench.faults.budgets import import_history, list_trainers, record_budget
 from cerise.bench.faults.hooks import Switch, map_switches
 from cerise.bench.faults.network import NodeNetwork
 from cerise.bench.faults.session import RECOVERY_TIMEOUT_SECONDS, ClientSession
@@ -87,7 +88,9 @@ class FaultActions:
     @contextmanager
     def wipe_disk(self, node: Node) -> Iterator[None]:
         with self.kill_nodes([node]):
-            shutil.rmtree(self._cluster.get_node_directory(node.name).data_directory, True)
+            self._delete_disk(node)
+            if node in list_trainers(self._cluster):
+                import_history(self._cluster, node)
             yield
 
     @contextmanager
@@ -109,7 +112,7 @@ class FaultActions:
             restore_copy()
             recover_group(self._cluster.get_node_directory(group[0].name), is_confirmed=True)
             for node in group[1:]:
-                shutil.rmtree(self._cluster.get_node_directory(node.name).data_directory)
+                self._delete_disk(node)
         self._session.run_call(control_room.repeat_and_confirm(region))
 
     @contextmanager
@@ -175,6 +178,11 @@ class FaultActions:
         except UnavailableError:
             self._session.observations.recovery_failures.append(f"no leader without {dead.name}")
 
+    def _delete_disk(self, node: Node) -> None:
+        if node in list_trainers(self._cluster):
+            record_budget(self._cluster, node, self._session.observations.models)
+        shutil.rmtree(self._cluster.get_node_directory(node.name).data_directory, True)
+
     def _copy_disk(self, node: Node) -> Callable[[], None]:
         """Return a function that replaces the stopped node's disk by its state of this moment."""
         data_directory = self._cluster.get_node_directory(node.name).data_directory
@@ -186,7 +194,7 @@ class FaultActions:
             shutil.copytree(data_directory, copy_directory)
 
         def restore_copy() -> None:
-            shutil.rmtree(data_directory)
+            self._delete_disk(node)
             copy_directory.rename(data_directory)
 
         return restore_copy

@@ -56,6 +56,7 @@ def _count_coverage(history: ShiftHistory) -> dict[str, int]:
         "published_rounds": outcomes["published"],
         "aborted_rounds": outcomes["aborted"],
         "recomputed_models": sum(bool(each.recomputed_digest) for each in models.rounds.values()),
+        "spent_budgets": sum(bool(each[-1].epsilon_spent) for each in models.budgets.values()),
         "model_uses": sum(use.version is not None for use in models.uses),
         "fallback_uses": sum(use.version is None for use in models.uses),
     }

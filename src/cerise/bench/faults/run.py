@@ -10,6 +10,7 @@ from unittest import mock
 
 from cerise.bench.checker.disks import compute_booking_digest, read_booking_digest
 from cerise.bench.faults.actions import FaultActions
+from cerise.bench.faults.budgets import import_history, list_trainers, record_budget
 from cerise.bench.faults.catalog import FAULT_KINDS
 from cerise.bench.faults.hooks import STARTUP_DIRECTORY
 from cerise.bench.faults.injector import FaultInjector
@@ -41,6 +42,8 @@ def run_local_faults(
         python_path = filter(None, (os.environ.get("PYTHONPATH"), str(STARTUP_DIRECTORY)))
         stack.enter_context(mock.patch.dict(os.environ, PYTHONPATH=os.pathsep.join(python_path)))
         cluster = LocalCluster(directory / "cluster", may_fork=False)
+        for node in list_trainers(cluster):
+            import_history(cluster, node)
         network = NodeNetwork(stack, cluster, _ROUND_TRIP_MS)
         stack.enter_context(cluster).start()
         session = ClientSession(stack, cluster.path, options)
@@ -52,6 +55,8 @@ def run_local_faults(
         record = session.finish_run()
         record.disk_audits = actions.disk_audits
         _read_final_disks(cluster, record)
+        for node in list_trainers(cluster):
+            record_budget(cluster, node, record.observations.models)
     return _keep_record(record, options)
 
 

@@ -125,9 +125,8 @@ class ClientSession:
         record = self.load.collect_record(observations)
         record.stored = self.run_call(self.control_room.read_shifts(), _SCAN_TIMEOUT_SECONDS)
         if self._observer is not None:
-            has_progress, observations.models = self._observer.receive_message(
-                tuple[bool, ModelRecord]
-            )
+            has_progress, models = self._observer.receive_message(tuple[bool, ModelRecord])
+            observations.models.rounds, observations.models.uses = models.rounds, models.uses
             if not has_progress:
                 failures.append("no new model reached every site")
         return record

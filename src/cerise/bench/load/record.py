@@ -187,9 +187,18 @@ class ModelUse(msgspec.Struct, frozen=True, array_like=True):
     version: int | None
 
 
+class BudgetReading(msgspec.Struct, frozen=True):
+    """Both are None if privacy is off."""
+
+    epsilon: float | None
+    epsilon_spent: float | None
+
+
 class ModelRecord(msgspec.Struct):
     rounds: dict[int, RoundObservation] = {}
     uses: list[ModelUse] = []
+    # By operator: before each loss of its disk, and after the run.
+    budgets: dict[str, list[BudgetReading]] = {}
 
 
 class Observations(msgspec.Struct, kw_only=True):
