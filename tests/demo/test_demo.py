@@ -43,6 +43,8 @@ def test_demo_keeps_the_promises_and_leaves_nothing() -> None:
     narration: list[str] = []
     report = run_demo(8, SCALE, narration.append)
     assert any("refused, line north-south has 100 MW free" in line for line in narration)
+    assert any("as much as fits: accepted, 100 MW" in line for line in narration)
+    assert any("within two hours: accepted, 300 MW" in line for line in narration)
     assert [check.status for check in report.promises] == ["held"] * 5
     assert "replica" in report.killed_leader
     assert sum(line.startswith("FAULT") for line in narration) == 2

@@ -224,7 +224,7 @@ class _Scenario:
             )
 
     async def _compete_for_line(self) -> None:
-        """Let two operators' sites each ask for three quarters of one line."""
+        """Let four sites ask for three quarters of one line. Two accept less, or a later start."""
         topology = self._alliance.topology
         direction = topology.get_direction(0)
         source, destination = (
@@ -232,19 +232,31 @@ class _Scenario:
         )
         power_kw = 3 * direction.limit_kw // 4
         start = get_interval_start(int(time.time()) // INTERVAL_SECONDS + _COMPETITION_INTERVAL)
-
-        for identity in issue_identities(self._cluster.path, self._alliance, range(2)):
+        variants = {
+            "": (None, None),
+            ", too": (None, None),
+            ", or as much as fits": (1, None),
+            ", within two hours": (None, start + timedelta(hours=2)),
+        }
+        identities = issue_identities(self._cluster.path, self._alliance, range(len(variants)))
+        for identity, terms in zip(identities, variants, strict=True):
+            min_power_kw, latest_start = variants[terms]
             request = ShiftRequest(
                 source=source,
                 destination=destination,
                 power_kw=power_kw,
                 start=start,
                 end=start + timedelta(minutes=15),
+                min_power_kw=min_power_kw,
+                latest_start=latest_start,
             )
             async with AsyncClient(self._alliance, identity.token) as client:
                 shift = await client.request_shift(request)
-            detail = shift.detail or f"over {' and '.join(shift.route)}"
+            detail = shift.detail or (
+                f"{format_power(shift.power_kw or 0)} at {shift.start:%H:%M} over "
+                + " and ".join(shift.route)
+            )
             self._narrate(
                 f"{identity.name} asks for {format_power(power_kw)} from {source} to "
-                f"{destination}: {shift.status}, {detail}"
+                f"{destination}{terms}: {shift.status}, {detail}"
             )
