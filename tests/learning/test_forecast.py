@@ -8,6 +8,7 @@ from cerise.learning.forecast import Policy, RuleForecaster, create_policy
 from cerise.learning.model.dimensions import MEDIAN_INDEX, QUANTILE_LEVELS
 from cerise.learning.model.layout import create_initial_parameters
 from cerise.learning.model.regression import compute_pinball_loss, fit_quantile_regression
+from cerise.learning.model.version1 import Version1Layout
 from cerise.learning.series import HourlySeries, convert_to_hourly
 from cerise.learning.synthetic import generate_meter
 from cerise.learning.tuning import SiteFit, tune_policy
@@ -120,3 +121,16 @@ def test_site_forecast_follows_a_late_import_and_forgets_an_expired_model() -> N
     assert not np.allclose(with_model, check_against_new_source(START_SECONDS))
     history["a"] = past
     check_against_new_source(START_SECONDS + 300)
+
+
+def test_version_1_model_forecasts_as_release_0_1_0_did() -> None:
+    layout = Version1Layout(4)
+    parameters = (np.sin(np.arange(layout.parameter_count) ** 2) / 4).astype(np.float32)
+
+    quantiles = create_policy(layout, parameters).meter.compute_quantiles(
+        [np.arange(672) % 31], 500_000
+    )
+
+    assert quantiles[0, :4, MEDIAN_INDEX] == pytest.approx(
+        [13.722, 14.597, 17.911, 8.453], abs=1e-3
+    )
