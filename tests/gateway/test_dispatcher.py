@@ -248,6 +248,17 @@ def test_flooding_operator_does_not_starve_another() -> None:
     assert harness.sent[-1]["site_key"].tolist() == [5 << 24] * 500
 
 
+def test_slow_lookups_leave_room_for_reservations() -> None:
+    harness = Harness()
+    for _ in range(100):
+        harness.submit_requests(range(100), Kind.LOOKUP)
+
+    harness.submit_requests(range(4000))
+
+    assert {answer.kind for answer in harness.answers} == {Kind.LOOKUP}
+    assert len(harness.sent[-1]) == 4000
+
+
 def test_admission_limit_follows_the_throughput_and_bounds_the_total() -> None:
     admission = AdmissionControl(target_seconds=0.08)
     for operator_index in list(range(32)) * 10:

@@ -43,14 +43,15 @@ class AdmissionControl:
         self._gateway_count = gateway_count
         self._set_limit(REGION_HEADROOM)
 
-    def admit_requests(self, operator_index: int, count: int) -> bool:
+    def admit_requests(self, operator_index: int, count: int, is_lookup: bool = False) -> bool:
         """Count `count` requests as in flight and return True, or return False."""
+        limit = self._lookup_limit if is_lookup else self.limit
         counts = self._counts_by_operator
-        if self.in_flight_count + count > self.limit and self.in_flight_count:
+        if self.in_flight_count + count > limit and self.in_flight_count:
             own_count = counts[operator_index]
-            is_above_share = own_count and own_count + count > self._compute_share()
-            if is_above_share or self.in_flight_count + count > 2 * self.limit:
-                self._has_shed = True
+            is_above_share = own_count and own_count + count > self._compute_share(limit)
+            if is_above_share or self.in_flight_count + count > 2 * limit:
+                self._has_shed |= not is_lookup
                 return False
         counts[operator_index] += count
         self.in_flight_count += count
@@ -77,11 +78,13 @@ class AdmissionControl:
 
     def _set_limit(self, headroom: int) -> None:
         self.limit = min(self._peak_count + headroom / self._gateway_count, MAX_LIMIT)
+        # After an outage every site looks up its shifts, which must leave room for new requests.
+        self._lookup_limit = self.limit - headroom / self._gateway_count / 2
 
-    def _compute_share(self) -> float:
+    def _compute_share(self, limit: float) -> float:
         """Return an equal share of what the operators that need less leave over."""
         counts = sorted(filter(None, self._counts_by_operator), reverse=True)
-        remainder = self.limit
+        remainder = limit
         while len(counts) > 1 and counts[-1] * len(counts) < remainder:
             remainder -= counts.pop()
         return remainder / len(counts)

@@ -18,11 +18,12 @@ from cerise.gateway.metrics import AnswerStatistics
 from cerise.gateway.request_frame import (
     FORWARDED_SIZE,
     ID_SIZE,
+    KIND_OFFSET,
     RequestFrame,
     Sender,
     create_local_answers,
 )
-from cerise.protocol.codes import Flag, Reason, Status
+from cerise.protocol.codes import Flag, Kind, Reason, Status
 from cerise.protocol.outcomes import DECISIONS, is_final
 from cerise.protocol.replica_wire import MAX_REQUESTS_PER_FRAME
 from cerise.protocol.wire import (
@@ -55,6 +56,7 @@ _ANSWER_SIZE = ANSWER_RECORD.size
 _ANSWER_WORD_COUNT = _ANSWER_SIZE // 4
 _MAX_FRAME_BYTES = MAX_REQUESTS_PER_FRAME * FORWARDED_SIZE
 _ACCEPTED = Status.ACCEPTED.value
+_LOOKUP = Kind.LOOKUP.value
 _PENDING = Status.PENDING.value
 _REPEAT_FLAG = Flag.REPEAT.value
 # The bytes before an answer's tag, the tag, and the bytes after it.
@@ -119,7 +121,9 @@ class Dispatcher:
         frame = RequestFrame(sender, records, record_size, tag, count, now)
         if (
             self._refusals.blocked_site_keys and self._refusals.is_blocked(frame, now)
-        ) or not self.admission.admit_requests(sender.operator_index, count):
+        ) or not self.admission.admit_requests(
+            sender.operator_index, count, records[KIND_OFFSET] == _LOOKUP
+        ):
             self.statistics.shed_count += count
             sender.receive_answers(self._create_answers(frame, records, Reason.OVERLOADED))
             return

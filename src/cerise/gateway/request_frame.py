@@ -18,7 +18,7 @@ from cerise.protocol.wire import ANSWER_RECORD, ANSWER_TAG_WORD, REQUEST_RECORD,
 
 FORWARDED_SIZE = REQUEST_DTYPE.itemsize
 ID_SIZE = 16
-_KIND_OFFSET = 30
+KIND_OFFSET = 30
 # The start of a forwarded request: ID, site key, the plain fields and the gateway's tag. The
 # replica sets the two bytes after those, and the options of a flexible request follow.
 _FORWARDED_PREFIX = struct.Struct("<16sI12sI2x")
@@ -77,7 +77,7 @@ class RequestFrame(msgspec.Struct, eq=False, gc=False):
         return self.records[start : start + self.record_size]
 
     def get_kind(self, tag: int) -> int:
-        return self.get_record(tag)[_KIND_OFFSET]
+        return self.get_record(tag)[KIND_OFFSET]
 
     def encode_request(self, tag: int) -> bytes:
         """Return one request for the leader."""

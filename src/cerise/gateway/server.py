@@ -143,8 +143,8 @@ class Gateway:
         is_small = dispatcher.queued_count < interval_seconds * _FULL_BATCH_RATE
         if interval_seconds < _MIN_TIMER_SECONDS:
             dispatcher.flush_requests()
-            if is_small:
-                # The requests and answers that arrive meanwhile share one wake-up.
+            # What arrives during the sleep shares one wake-up. Handshakes need that time more.
+            if is_small and not self._servers[0].accept_times:
                 time.sleep(interval_seconds)
         elif not is_small or time.monotonic() - self._flush_time >= interval_seconds:
             self._flush_time = time.monotonic()
