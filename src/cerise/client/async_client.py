@@ -33,7 +33,8 @@ from cerise.protocol.wire import ROW_RECORD
 
 DEFAULT_TIMEOUT_SECONDS = 5.0
 _BATCH_SIZE = 500
-_CONCURRENT_BATCH_COUNT = 4
+# As many requests as one of two idle gateways admits.
+_CONCURRENT_BATCH_COUNT = 8
 
 _Result = TypeVar("_Result")
 
