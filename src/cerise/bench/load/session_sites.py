@@ -178,9 +178,11 @@ class SessionGenerator(Generator):
         self.loop.handlers[sys.stdin.fileno()] = lambda _: self._answer_parent()
         self.loop.poller.epoll.register(sys.stdin, select.EPOLLIN)
         messages, get_time = self._messages, time.monotonic
+        now = get_time()
         while self.phase != "exit":
-            now = get_time()
-            poll_time = now + _POLL_INTERVAL_SECONDS
+            # Sending gets as much time as reading did, so that retries cannot starve the schedule.
+            previous_time, now = now, get_time()
+            poll_time = now + max(now - previous_time, _POLL_INTERVAL_SECONDS)
             while (messages or self._queue_messages()) and messages[0][0] <= now < poll_time:
                 due_time, session, kind, records = messages.popleft()
                 session.submit_requests(records, now, DEFAULT_TIMEOUT_SECONDS, kind)
