@@ -2,7 +2,8 @@
 
 Usage: python benchmarks/rolling_restart.py MODE [OPTIONS OF `cerise bench shifts`]
 
-MODE is replica, gateway, both, or wiped: one follower restarts with an empty disk.
+MODE is replica, gateway, both, wiped (one follower restarts with an empty disk) or outage (every
+node is killed and started again, so only the phase "after" is of interest).
 Prints the late answers by the node that was restarting when they were sent.
 Exits with 1 if an answer was late, or if the load ended before the last restart.
 """
@@ -60,11 +61,18 @@ def wipe_follower(cluster: LocalCluster, report_restart: ReportRestart) -> None:
     cluster.start_node(name)
 
 
+def restart_after_outage(cluster: LocalCluster, report_restart: ReportRestart) -> None:
+    report_restart("north-replica-0")
+    cluster.kill_node(*(node.name for node in cluster.list_nodes(RESERVATION_ROLES)))
+    cluster.start(RESERVATION_ROLES)
+
+
 RESTART_AND_LOAD_SECONDS_BY_MODE: dict[str, tuple[Restart, int]] = {
     "replica": (partial(restart_roles, [Role.REPLICA]), 60),
     "gateway": (partial(restart_roles, [Role.GATEWAY]), 90),
     "both": (partial(restart_roles, [Role.REPLICA, Role.GATEWAY]), 135),
     "wiped": (wipe_follower, 30),
+    "outage": (restart_after_outage, 20),
 }
 
 

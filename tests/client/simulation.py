@@ -60,7 +60,7 @@ class Gateway:
         self.node = Node(f"gateway-{index}", Role.GATEWAY, 0, index, host, index, 0, 0, 0)
         self.connections = {}
         self.is_listening = self.has_leader = self.knows_receipts = True
-        self.is_silent = False
+        self.is_silent = self.refuses_tokens = False
         self.decision_seconds = 0.04
         self.outcome = (Status.ACCEPTED, Reason.NONE)
         self.frame_counts = Counter()
@@ -115,7 +115,10 @@ class Connection:
         gateway = self._gateway
         for kind, payload in self._parser.parse_frames(data):
             gateway.frame_counts[kind] += 1
-            if kind == SiteFrame.HELLO:
+            if gateway.refuses_tokens:
+                failure = wire.Failure(wire.FailureCode.UNAUTHORIZED, "expired")
+                self.send_frame(SiteFrame.ERROR, msgspec.json.encode(failure))
+            elif kind == SiteFrame.HELLO:
                 interval_ms = round(1000 * RECEIPT_SECONDS) if gateway.knows_receipts else 0
                 welcome = wire.Welcome("north", 0, 0, interval_ms)
                 self.send_frame(SiteFrame.WELCOME, msgspec.json.encode(welcome))

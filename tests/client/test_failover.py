@@ -121,6 +121,20 @@ def test_rolling_restart_delays_and_repeats_no_request(hosts):
     assert count_frames(network, SiteFrame.REQUESTS) == len(site.statuses)
 
 
+@pytest.mark.parametrize("refusing_indexes", [[0], [1], [0, 1]])
+def test_token_is_refused_only_if_a_second_gateway_refuses_it(refusing_indexes):
+    network = Network("ab")
+    for index in refusing_indexes:
+        network.gateways[index].refuses_tokens = True
+    site = Site(network)
+
+    site.submit_requests()
+    network.advance_time(0.1)
+
+    expected_status = Status.ACCEPTED if len(refusing_indexes) == 1 else Status.REJECTED
+    assert list(site.statuses.values()) == [expected_status]
+
+
 def test_standby_is_on_another_machine():
     for site in Network("aaab").connect_sites(20):
         assert {link.gateway.host for link in site.session.pool.links} == {"a", "b"}

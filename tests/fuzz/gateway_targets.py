@@ -7,6 +7,7 @@ import asyncio
 import json
 import tempfile
 import time
+import types
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, cast
@@ -36,6 +37,7 @@ class _Replicas:
     """Accepts no call, after encoding it as the real group does."""
 
     has_leader = True
+    clock = types.SimpleNamespace(get_time_seconds=time.time)
 
     async def call_leader(self, call: control.ControlCall) -> bytes:
         msgspec.msgpack.encode(call)

@@ -61,7 +61,7 @@ class GatewayPool:
         self.links: list[Link] = []
         # The open link that new requests use.
         self.primary: Link | None = None
-        # False before `start`, after `close`, and once the last link was refused as unauthorized.
+        # False before `start`, after `close`, and once the gateways have refused the token.
         self.is_running = False
         self.error: CeriseError = UnavailableError("no gateway responded")
         self._driver = driver
@@ -69,7 +69,7 @@ class GatewayPool:
         self._handle_change = handle_change
         self._ranks: dict[str, float] = {}
         self._failed_names: set[str] = set()
-        self._attempt_count = self._failure_count = 0
+        self._attempt_count = self._failure_count = self._refusal_count = 0
         self._attempt_time = self._retry_time = -math.inf
         self._rebalance_time = self._timer_time = math.inf
         self.set_gateways(gateways, 0.0)
@@ -102,7 +102,7 @@ class GatewayPool:
         return min(links, key=self._rank_link, default=None)
 
     def handle_welcome(self, link: Link, welcome: Welcome, now: float) -> None:
-        link.state = LinkState.UNVERIFIED
+        link.state, self._refusal_count = LinkState.UNVERIFIED, 0
         if interval_seconds := welcome.receipt_interval_ms / 1000:
             link.receipt_timeout_seconds = _RECEIPT_TIMEOUT_FACTOR * interval_seconds
             # HELLO may have waited behind other handshakes, so this sample is capped.
@@ -146,7 +146,13 @@ class GatewayPool:
         self._failure_count += 1
         delay_seconds = compute_backoff_seconds(self._failure_count, self._random)
         self._retry_time = self._attempt_time + delay_seconds
-        if isinstance(error, AuthorizationError) and self.select_link() is None:
+        self._refusal_count += isinstance(error, AuthorizationError)
+        # One gateway can be wrong about a token, because of its clock or an old manifest.
+        if (
+            isinstance(error, AuthorizationError)
+            and self._refusal_count > 1
+            and not self.select_link()
+        ):
             self.close()
         self._report_change(link, now)
 
