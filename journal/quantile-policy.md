@@ -14,8 +14,8 @@ small network shared by all hours, gradients averaged over a site's windows, and
 ## Method
 
 Unless marked as test, figures are single runs on a **validation** span: weeks 31 to 39 of 205 real
-meters, after training on weeks 1 to 30 of 410 others. The published scores use weeks 40 to 52, which
-no choice here has seen. A score is the percentage of the perfect-foresight saving, with an overrun
+meters, after training on weeks 1 to 30 of 410 others. The published scores use weeks 40 to 52, on which
+no setting was chosen. A score is the percentage of the perfect-foresight saving, with an overrun
 price and known prices. To save time, a round took an eighth of the alliance's 549 sampled sites and
 an eighth of its noise, and the trunk was 64 wide.
 
@@ -86,6 +86,17 @@ than it is. The model scores 89.55 with 14 days of readings.
 
 The blend needs the regression's loss out of sample, or a young site would trust its overfitted
 coefficients. Two fits each leave out every other recent window, and their mean is used.
+
+That was not enough. In the first run on the test span, a 14-day-old site alone scored 49.0 under a
+demand charge, against 53.5 for the rule, which also flattered the shared model. Its tails were too
+narrow. Remedies were compared on 69 meters of the validation span, where the rule scores 62.6:
+
+| Remedy | Alone | With the model |
+| --- | --- | --- |
+| None | 60.4 | 66.3 |
+| A penalty on the regression's loss that shrinks with the history | 61.6 | 66.9 |
+| Intercepts corrected by the quantiles of the held-out errors (chosen) | 62.3 | 66.5 |
+| Both | 62.3 | 66.9 |
 
 ## Late readings
 

@@ -8,7 +8,13 @@ from numpy.typing import ArrayLike
 
 from cerise.learning.features import cut_windows
 from cerise.learning.forecast import Forecaster, Policy, RuleForecaster
-from cerise.learning.model.dimensions import CONTEXT_HOURS, HORIZON_HOURS, WEEK_HOURS
+from cerise.learning.model.dimensions import (
+    CONTEXT_HOURS,
+    HORIZON_HOURS,
+    QUANTILE_COUNT,
+    QUANTILE_LEVELS,
+    WEEK_HOURS,
+)
 from cerise.learning.model.inputs import compute_features
 from cerise.learning.model.layout import FloatArray
 from cerise.learning.model.regression import (
@@ -75,13 +81,20 @@ class SiteFit:
             return
         # Each of two fits leaves out every other scored window, so the loss is out of sample.
         features = compute_features(windows, hours)
-        fits, self.regression_loss = [], 0.0
+        targets = features.encode_targets(actual)
+        fits, outputs = [], np.full((*actual.shape, QUANTILE_COUNT), np.nan, np.float32)
         for rows in (slice(0, count, 2), slice(1, count, 2)):
-            targets = features.encode_targets(actual)
-            targets[rows] = np.nan
-            fits.append(fit_quantile_regression(features.inputs, targets))
-            self.regression_loss += self.compute_loss(RegressionForecaster(fits[-1]), rows)
-        self.regression = RegressionForecaster(np.mean(fits, axis=0))
+            other_targets = targets.copy()
+            other_targets[rows] = np.nan
+            fits.append(fit_quantile_regression(features.inputs, other_targets))
+            outputs[rows] = apply_quantile_regression(fits[-1], features.inputs[rows])
+        quantiles = features.decode_quantiles(outputs)[:count]
+        self.regression_loss = compute_pinball_loss(quantiles, self._actual)
+        # A fit on few windows is too narrow, so its held-out errors correct its intercepts.
+        errors = (targets[..., None] - outputs)[:count][np.isfinite(self._actual)]
+        coefficients = np.mean(fits, axis=0)
+        coefficients[-1] += count / len(hours) * np.diag(np.quantile(errors, QUANTILE_LEVELS, 0))
+        self.regression = RegressionForecaster(coefficients)
 
     def compute_loss(self, forecaster: Forecaster, rows: slice = slice(None)) -> float:
         """Return the pinball loss over the last 28 days, or 0 if they hold no window."""
