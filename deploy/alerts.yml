@@ -65,6 +65,16 @@ groups:
         expr: cerise_stream_halted == 1
         labels: {severity: critical}
         annotations: {summary: "The stream with region {{ $labels.peer }} has lost messages."}
+      - alert: CeriseLineNearlyFull
+        expr: cerise_line_utilization > 0.95 and on (instance) cerise_raft_is_leader == 1
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.line }} from {{ $labels.source }} is nearly full."}
+      - alert: CeriseLineOverLimit
+        expr: cerise_line_utilization > 1 and on (instance) cerise_raft_is_leader == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "A limit of {{ $labels.line }} from {{ $labels.source }} is pending."}
       - alert: CeriseLinesUnconfirmed
         expr: cerise_unconfirmed_lines > 0 and on (instance) cerise_raft_is_leader == 1
         labels: {severity: critical}

@@ -219,3 +219,13 @@ def test_acknowledgements_of_one_operator_do_not_fill_the_audit_trail(grid, monk
     check_change(create_change(AcknowledgeSite, site_key=1 << SITE_INDEX_BITS), lines)
     with pytest.raises(InputError, match="3 acknowledgements"):
         check_change(create_change(AcknowledgeSite, site_key=2), lines)
+
+
+def test_utilization_is_the_highest_of_the_next_hour(grid):
+    _, central, south = grid.regions
+    for offset, power_kw in ((0, 50_000), (11, 100_000), (12, 400_000)):
+        grid.book_shift(central, south, power_kw, start_interval=START_INTERVAL + offset)
+    assert central.machine.lines.compute_utilization(CENTRAL_TO_SOUTH) == 0.25
+
+    commit_change(central, create_change(SetLimit, limit_kw=0, curtail=True))
+    assert central.machine.lines.compute_utilization(CENTRAL_TO_SOUTH) > 1

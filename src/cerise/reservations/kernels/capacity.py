@@ -5,7 +5,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from cerise.config.sharing import UNLIMITED_PERCENT
-from cerise.jit import compile_subroutine
+from cerise.jit import compile_cold_subroutine, compile_subroutine
 from cerise.protocol.codes import Reason
 from cerise.reservations.kernels.layout import (
     CLOSED_BIT,
@@ -23,6 +23,7 @@ from cerise.reservations.kernels.shifts import (
     uses_direction,
 )
 from cerise.reservations.kernels.site_usage import find_site_row
+from cerise.reservations.kernels.table import view_as_booking
 
 
 class Credit(NamedTuple):
@@ -124,6 +125,42 @@ def check_capacity(
     start, end = clip_to_ring(state, shift.start_interval, get_end_interval(shift))
     if end - start != shift.interval_count:
         return Verdict(Reason.EXPIRED.value, shift.start_interval + 0, 0, 0)
+    if _compute_certain_room(state, direction, shift, start, end) >= shift.power_kw:
+        return Verdict(Reason.NONE.value, 0, 0, shift.power_kw + 0)
+    return _check_intervals(
+        state, direction, view_as_booking(shift), required_kw + 0, base_index + 0
+    )
+
+
+@compile_subroutine
+def _compute_certain_room(state: State, direction: int, shift: Record, start: int, end: int) -> Any:
+    """Return a lower bound of the window's room, which decides most acceptances cheaply."""
+    ledger, registers = state.ledger, state.registers[0]
+    owned_index, operator_index = ledger.owned_indexes[direction], get_operator_index(shift)
+    cells, operator_kw = ledger.cells[owned_index], ledger.operator_kw[owned_index, operator_index]
+    free_kw = limit_kw = NO_QUOTA_KW
+    used_kw = closed_bits = 0
+    for interval in range(start, end):
+        cell = cells[interval & RING_MASK]
+        free_kw = min(free_kw, cell.limit_kw - cell.booked_kw - cell.held_kw)
+        if free_kw < shift.power_kw:
+            return 0
+        limit_kw = min(limit_kw, cell.limit_kw)
+        used_kw = max(used_kw, operator_kw[interval & RING_MASK])
+        closed_bits |= cell.closed
+    quota_kw = ledger.quota_kw[owned_index, operator_index]
+    if end > registers.first_shared_interval:
+        # A site holds no more than its operator.
+        percent = min(registers.operator_share_percent, registers.site_share_percent)
+        quota_kw = min(quota_kw, limit_kw * percent // 100)
+    return 0 if closed_bits else min(free_kw, quota_kw - used_kw)
+
+
+@compile_cold_subroutine
+def _check_intervals(
+    state: State, direction: int, shift: Record, required_kw: int, base_index: int
+) -> Verdict:
+    start, end = shift.start_interval + 0, get_end_interval(shift)
     account = find_account(state, direction, shift, base_index)
     granted_kw = np.int64(shift.power_kw)
     contended_interval = contended_kw = -1

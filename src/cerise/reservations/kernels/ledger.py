@@ -114,8 +114,7 @@ def set_booking(state: State, shift: Record, status: Any, flags: Any, power_kw: 
     else:
         start, end = clip_to_ring(state, shift.start_interval, get_end_interval(shift))
         change = _subtract_usage(_measure_usage(shift), old_usage, Usage(0, 0, 0, 0, 0))
-        for interval in range(start, end):
-            _add_usage(state.ledger, shift, direction, interval, change)
+        _add_usage(state.ledger, shift, direction, start, end, change)
 
 
 @compile_subroutine
@@ -144,15 +143,21 @@ def _subtract_usage(new: Usage, old: Usage, partner: Usage) -> Usage:
 
 @compile_subroutine
 def _add_usage(
-    ledger: CapacityLedger, shift: Record, direction: int, interval: int, change: Usage
+    ledger: CapacityLedger, shift: Record, direction: int, start: int, end: int, change: Usage
 ) -> None:
-    owned_index, position = ledger.owned_indexes[direction], interval & RING_MASK
-    cell = ledger.cells[owned_index, position]
-    cell.booked_kw += change.decided_kw
-    cell.held_kw += change.reserved_kw - change.decided_kw
-    cell.curtailing_kw += change.reserved_kw - change.retained_kw
-    cell.revoked_kw += change.decided_kw - change.accepted_kw
-    ledger.operator_kw[owned_index, get_operator_index(shift), position] += change.reserved_kw
+    owned_index = ledger.owned_indexes[direction]
+    cells = ledger.cells[owned_index]
+    operator_kw = ledger.operator_kw[owned_index, get_operator_index(shift)]
+    curtailing_kw = change.reserved_kw - change.retained_kw
+    revoked_kw = change.decided_kw - change.accepted_kw
+    for interval in range(start, end):
+        cell = cells[interval & RING_MASK]
+        cell.booked_kw += change.decided_kw
+        cell.held_kw += change.reserved_kw - change.decided_kw
+        operator_kw[interval & RING_MASK] += change.reserved_kw
+        if curtailing_kw | revoked_kw:
+            cell.curtailing_kw += curtailing_kw
+            cell.revoked_kw += revoked_kw
 
 
 @compile_cold_subroutine
@@ -176,6 +181,6 @@ def _update_shared_usage(state: State, shift: Record, direction: int, old_usage:
     start, end = clip_to_ring(state, shift.start_interval, get_end_interval(shift))
     for interval in range(start, end):
         step = overlap_change if overlap_start <= interval < overlap_end else change
-        _add_usage(state.ledger, shift, direction, interval, step)
+        _add_usage(state.ledger, shift, direction, interval, interval + 1, step)
         if site_row >= 0:
             state.ledger.site_kw[site_row, interval & RING_MASK] += step.site_kw

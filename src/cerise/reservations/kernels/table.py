@@ -28,8 +28,9 @@ from cerise.reservations.kernels.memory import (
 )
 from cerise.reservations.kernels.shifts import get_id_time_ms, is_forgotten, is_open
 
-_view_as_booking = create_record_cast(np.dtype(BOOKING_FIELDS))
+view_as_booking = create_record_cast(np.dtype(BOOKING_FIELDS))
 _PREFETCH_DISTANCE = 8
+_CACHE_LINE_SIZE = 64
 
 
 class StoreCall(IntEnum):
@@ -264,7 +265,7 @@ def load_row(state: State, key: Record, source: Any) -> Any:
 def initialize_shift(shift: Record, operation: Record, source: int) -> None:
     """Give a row or an answer the key and booking of `operation`, with no status and no route."""
     clear_record(shift)
-    copy_prefix(shift, _view_as_booking(operation))
+    copy_prefix(shift, view_as_booking(operation))
     shift.source = source
     shift.route[:] = NO_DIRECTION
     shift.limiting_direction = NO_DIRECTION
@@ -274,6 +275,8 @@ def initialize_shift(shift: Record, operation: Record, source: int) -> None:
 def insert_row(table: Table, operation: Record, source: int) -> Record:
     """Return a new row, initialized from a request or message."""
     row = table.rows[allocate_row(table, operation, source)]
+    for offset in range(0, table.rows.itemsize, _CACHE_LINE_SIZE):
+        prefetch(get_record_at(table.rows, get_address(row) + offset, _PREFETCH_DISTANCE))
     initialize_shift(row, operation, source)
     return row
 

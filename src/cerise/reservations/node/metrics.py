@@ -69,7 +69,19 @@ class ReplicaCollector(Collector):
         for name, (description, value) in gauges.items():
             yield GaugeMetricFamily(f"cerise_{name}", description, value=float(value))
 
-        regions = self._replica.alliance.topology.regions
+        topology = self._replica.alliance.topology
+        utilization = GaugeMetricFamily(
+            "cerise_line_utilization",
+            "The highest ratio of reserved power to the limit in the next hour",
+            labels=["line", "source"],
+        )
+        regions = topology.regions
+        for direction, line in enumerate(topology.list_directions()):
+            if direction in machine.lines.initial_limits_kw:
+                labels = [line.line_name, regions[line.source].name]
+                utilization.add_metric(labels, machine.lines.compute_utilization(direction))
+        yield utilization
+
         for name, description in (
             ("backlog_count", "Messages that the peer region has not acknowledged"),
             ("reachable", "1 while new shifts are sent to the peer region"),

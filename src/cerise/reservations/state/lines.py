@@ -146,6 +146,12 @@ class OwnedLines:
         free_kw = cells["limit_kw"] - cells["booked_kw"] - cells["held_kw"]
         return np.where(cells["closed"], 0, free_kw.clip(0))
 
+    def compute_utilization(self, direction: int) -> float:
+        """Return the next hour's highest ratio of reserved power to a limit of at least 1 kW."""
+        start = self.current_interval
+        cells = self.read_cells(direction, start, start + 3_600_000 // INTERVAL_MS)
+        return float(np.max((cells["booked_kw"] + cells["held_kw"]) / cells["limit_kw"].clip(1)))
+
     def compute_excess_kw(
         self, direction: int, previewed: ChangeRecord | None = None
     ) -> NDArray[np.int64]:
