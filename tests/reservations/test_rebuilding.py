@@ -340,3 +340,18 @@ def test_shift_that_needs_a_lost_increase_of_the_limit_is_curtailed(grid):
 
     answer = central.submit(request, Kind.LOOKUP)[["status", "reason"]]
     assert answer.item() == (Status.REVOKED, Reason.CURTAILED)
+
+
+def test_old_disk_does_not_answer_that_a_cancelled_shift_is_accepted():
+    grid = ScriptedGrid()
+    north, central, south = grid.regions
+    cancelled, kept = (grid.book_shift(north, central, 1) for _ in range(2))
+    snapshot = north.take_snapshot()
+    grid.decide(north, cancelled, Kind.CANCEL)
+
+    force_recovery(north, snapshot)
+
+    for kind in (Kind.RESERVE, Kind.LOOKUP):
+        assert north.submit(cancelled, kind)["reason"] == Reason.REBUILDING
+    resend_records(grid, excluded=[south])
+    assert list(map(north.get_status, (cancelled, kept))) == [Status.CANCELLED, Status.ACCEPTED]

@@ -122,7 +122,8 @@ def test_acceptance_that_only_the_last_region_reports_is_restored(grid, has_hold
     assert north.get_status(request) == Status.PENDING
     resend_records(grid)
 
-    assert north.get_last_answer(request)["status"] == Status.ACCEPTED
+    assert north.get_last_answer(request)["reason"] == Reason.REBUILDING
+    assert north.submit(request)["status"] == Status.ACCEPTED
     assert read_exports(grid) == 3 * [expected]
     assert grid.count_open_shifts() == 0
 

@@ -3,7 +3,7 @@
 import pytest
 
 from cerise.protocol.codes import Kind, Status
-from cerise.raft import clock
+from cerise.raft.core import clock
 from tests.reservations.scripted import ScriptedGrid
 from tests.reservations.simulation.grid import SimulatedGrid
 from tests.simulation.faults import DAY_MS

@@ -3,7 +3,7 @@
 from typing import Any
 
 from cerise.jit import compile_subroutine
-from cerise.protocol.codes import Kind
+from cerise.protocol.codes import Kind, Reason, Status
 from cerise.reservations.kernels.capacity import Verdict
 from cerise.reservations.kernels.layout import State
 from cerise.reservations.kernels.memory import (
@@ -133,11 +133,22 @@ def copy_to_answer(answer: Record, shift: Record) -> None:
 
 
 @compile_subroutine
+def _may_have_lost_ending(state: State, shift: Record) -> Any:
+    """Return whether the shift is accepted here, but a region on its route has yet to report."""
+    for hop in range(count_hops(shift.route)):
+        if state.registers[0].rebuilding_mask >> state.routing.importers[shift.route[hop]] & 1:
+            return shift.status == Status.ACCEPTED
+    return False
+
+
+@compile_subroutine
 def answer_with_shift(
     state: State, request: Record, shift: Record, reason: int, flags: int
 ) -> None:
     """Answer `request` with the shift's state. A shift can stand for the request it awaits."""
-    if request.gateway_index < len(state.outputs.answers):
+    if state.registers[0].rebuilding_mask != 0 and _may_have_lost_ending(state, shift):
+        answer_without_shift(state, request, Status.REJECTED.value, Reason.REBUILDING.value, 0)
+    elif request.gateway_index < len(state.outputs.answers):
         answer = _append_answer(state, request.gateway_index)
         copy_to_answer(answer, shift)
         set_requester(answer, request)
