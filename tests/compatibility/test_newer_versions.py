@@ -82,7 +82,7 @@ def replace_snapshot(data: bytes) -> Editor:
 
     def edit_snapshot(path: Path) -> None:
         store = SnapshotStore(MemberDirectory(path))
-        manifest = store.read_manifest()
+        manifest = store.read_metadata()
         snapshot = store.read_snapshot(manifest)._replace(data=data)
         store.save_snapshot(manifest.epoch, manifest.position, snapshot, manifest)
 
