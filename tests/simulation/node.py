@@ -58,6 +58,8 @@ class SimulatedNode:
         self.failure: StorageError | None = None
         self._incarnation = 0
         self._timer_sequence = 0
+        self._is_input_paused = False
+        self._input: deque[tuple[str, Any]] = deque()
         self._deferred_calls: list[tuple[Callable[..., None], tuple[object, ...]]] = []
         self._background_jobs: deque[tuple[Callable[[], Any], Callable[..., None]]] = deque()
 
@@ -85,6 +87,15 @@ class SimulatedNode:
 
     def send_message(self, slot: int, message: Message) -> None:
         self.simulation.network.send(self.name, self.group.nodes[slot].name, message)
+
+    def set_input_paused(self, is_paused: bool) -> None:
+        self._is_input_paused = is_paused
+        if self._input and not is_paused:
+            self.call_later(_STEP_SECONDS, self.read_input)
+
+    def read_input(self) -> None:
+        while self._input:
+            self.application.handle_message(*self._input.popleft())
 
     def schedule_step(self) -> None:
         self.call_later(_STEP_SECONDS, self._run_step)
@@ -119,9 +130,10 @@ class SimulatedNode:
         """End the process. A power loss drops the unsynced write and resets no connection."""
         if not self.is_running:
             return
-        self.is_running = self.is_paused = False
+        self.is_running = self.is_paused = self._is_input_paused = False
         self._incarnation += 1
         self._deferred_calls.clear()
+        self._input.clear()
         if not is_power_loss and self.simulation.random.random() < 0.5:
             self.disk.finish_write()
         self.disk.unsynced_write = None
@@ -216,7 +228,9 @@ class SimulatedNode:
             if hasattr(self.application, "handle_disconnect"):
                 self.application.handle_disconnect(source_name)
         else:
-            self.application.handle_message(source_name, message)
+            self._input.append((source_name, message))
+            if not self._is_input_paused:
+                self.read_input()
 
     def _fire_timer(self, timer_sequence: int) -> None:
         if timer_sequence == self._timer_sequence:

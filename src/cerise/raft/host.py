@@ -16,7 +16,7 @@ def is_disk_full_error(error: OSError) -> bool:
 
 
 class MemberHost(Protocol):
-    """Network, clocks and scheduling. No method calls back before it returns."""
+    """Network, clocks and scheduling. Only `read_input` calls back before it returns."""
 
     def get_monotonic_seconds(self) -> float: ...
 
@@ -27,6 +27,12 @@ class MemberHost(Protocol):
 
     def send_message(self, slot: int, message: Message) -> None:
         """Send without any guarantee of delivery or order."""
+
+    def set_input_paused(self, is_paused: bool) -> None:
+        """While paused, the application's network input waits for `read_input`."""
+
+    def read_input(self) -> None:
+        """Hand the application its waiting network input now."""
 
     def schedule_step(self) -> None:
         """Call `RaftMember.run_step` as soon as possible."""

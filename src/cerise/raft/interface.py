@@ -58,7 +58,7 @@ class RaftHandle(Protocol):
         """Whether this member hears no leader, and could vote for another."""
 
     def request_proposal(self) -> None:
-        """Have `Application.take_proposal` called as soon as the log can take another entry."""
+        """Have `Application.take_proposal` called once, when the log can take another entry."""
 
     def request_read(self, callback: Callable[[bool], None]) -> None:
         """ReadIndex: call back with True once local state is current, or False if not leader."""

@@ -10,6 +10,7 @@ import structlog
 from cerise.errors import AuthorizationError, CeriseError, InputError
 from cerise.identity.tls import PeerIdentity, get_peer_identity
 from cerise.transport.calls import Buffer, CallTable
+from cerise.transport.connection_group import ConnectionGroup
 from cerise.transport.frames import (
     CALL_KIND,
     DEFAULT_MAX_PAYLOAD_BYTES,
@@ -111,7 +112,14 @@ class Connection:
         self._flushed = asyncio.Event()
         self._closed = asyncio.Event()
         self._timer = self._loop.call_later(KEEPALIVE_INTERVAL_SECONDS, self._check_liveness)
-        self._loop.add_reader(self._descriptor, self._handle_readable)
+        self._poller: asyncio.AbstractEventLoop | ConnectionGroup = self._loop
+        self._poller.add_reader(self._descriptor, self._handle_readable)
+
+    def join_group(self, group: ConnectionGroup) -> None:
+        """Have `group` read this connection from now on."""
+        self._poller.remove_reader(self._descriptor)
+        self._poller = group
+        group.add_reader(self._descriptor, self._handle_readable)
 
     def start(self) -> None:
         """Run the connect handlers, then deliver frames that arrived with the handshake."""
@@ -179,7 +187,7 @@ class Connection:
         self.is_closed = True
         self.close_reason = reason
         self._timer.cancel()
-        self._loop.remove_reader(self._descriptor)
+        self._poller.remove_reader(self._descriptor)
         self._loop.remove_writer(self._descriptor)
         self._stream.socket.close()
         self._flushed.set()

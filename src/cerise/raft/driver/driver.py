@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import math
 import random
 import ssl
 import time
@@ -27,6 +26,8 @@ from cerise.raft.storage.segmented_log import SegmentedLog
 from cerise.raft.storage.segments import append_hard_state, replay_segments
 from cerise.raft.storage.syncer import Syncer
 from cerise.transport import Connection, Limits, Link, ProtocolError, Router
+from cerise.transport.connection_group import ConnectionGroup
+from cerise.transport.timer import Timer
 
 # The frame kind is the version of the message encoding.
 _FRAME_KIND = 2
@@ -86,7 +87,6 @@ class RaftDriver:
         self.has_free_disk = has_free_disk
         self._links: dict[int, Link] = {}
         self._connections: dict[int, Connection] = {}
-        self._timer: asyncio.TimerHandle | None = None
         self._is_started = self._is_closed = False
         self._outcome: asyncio.Future[None] = self._loop.create_future()
         # A long snapshot must not delay the preparation of the next log segment.
@@ -96,6 +96,12 @@ class RaftDriver:
         self._directory = MemberDirectory(path)
         self._directory.acquire()
         self.files_directory = self._directory.files_directory
+        self._timer = Timer(lambda: self._run_guarded(self.member.handle_timer))
+        # The application adds its connections, which the member reads when it can use their frames.
+        self.input_group = ConnectionGroup()
+        self.set_input_paused = self.input_group.set_paused
+        self.read_input = self.input_group.read_connections
+        self.set_timer = self._timer.set_deadline
         self._log = SegmentedLog(self._directory, create_syncer(), self._log_scheduler)
         try:
             self.member = RaftMember(
@@ -143,6 +149,8 @@ class RaftDriver:
             link.close()
         for connection in self._connections.values():
             connection.close()
+        self._timer.close()
+        self.input_group.close()
         self._log.close()
         self._scheduler.close()
         self._log_scheduler.close()
@@ -160,15 +168,6 @@ class RaftDriver:
 
     def schedule_step(self) -> None:
         self._loop.call_soon(self._run_guarded, self.member.run_step)
-
-    def set_timer(self, deadline_seconds: float) -> None:
-        if self._timer is not None:
-            self._timer.cancel()
-        # uvloop rounds a delay to milliseconds, and a timer that fires early would spin.
-        delay_seconds = math.ceil(1000 * (deadline_seconds - time.monotonic())) / 1000
-        self._timer = self._loop.call_later(
-            delay_seconds, self._run_guarded, self.member.handle_timer
-        )
 
     def run_in_background(
         self, function: Callable[[], ResultT], callback: Callable[[Callable[[], ResultT]], None]

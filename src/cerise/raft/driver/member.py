@@ -63,7 +63,8 @@ class RaftMember:
         self.term = 0
         self._is_step_scheduled = True
         self._timer_deadline = float("inf")
-        self._is_timer_due = False
+        self._next_check_time = self._next_proposal_time = self._next_apply_time = 0.0
+        self._is_input_paused = False
         self._is_stopping = False
         self._is_disk_stalled = False
         self._is_proposal_requested = False
@@ -111,7 +112,7 @@ class RaftMember:
     def request_proposal(self) -> None:
         if not self._is_proposal_requested:
             self._is_proposal_requested = True
-            if self._write_start_time is None or self.state.commit_index == self._log.last_index:
+            if not self._is_input_paused:
                 self._wake()
 
     def request_read(self, callback: Callable[[bool], None]) -> None:
@@ -153,7 +154,8 @@ class RaftMember:
 
     def begin_stop(self) -> None:
         """Hand over leadership, if any, and never campaign again."""
-        self._is_stopping = self._is_timer_due = True
+        self._is_stopping = True
+        self._next_check_time = 0.0
         self._wake()
 
     def handle_message(self, message: Message) -> None:
@@ -174,45 +176,63 @@ class RaftMember:
     def handle_timer(self) -> None:
         self._read_clocks()
         self._timer_deadline = float("inf")
-        self._is_timer_due = True
         if not self._is_step_scheduled:
             self.run_step()
 
     def run_step(self) -> None:
-        """Apply, propose, send and write whatever the inputs so far permit."""
-        core = self.core
-        # The application's calls during this step need no further step unless they come late.
+        """Read, propose, send, write and apply whatever the inputs so far permit, each once."""
+        core, state = self.core, self.state
+        # The application's calls need no further step until the proposal has been taken.
         self._is_step_scheduled = True
         self._read_clocks()
-        if self._is_timer_due or core.leader is None:
-            self._is_timer_due = False
-            self._check_eligibility()
-            core.check_timeouts()
-        if core.leader is not None:
-            core.leader.advance_commit_index()
-        elif self.applied_index < self.state.commit_index:
-            # A follower's acknowledgement and write are on the critical path; its applying is not.
-            core.advance()
-            self._perform_io()
+        self._check_timeouts()
         self._publish_leadership()
-        self._apply_committed_entries()
+        if (leader := core.leader) is not None:
+            leader.advance_commit_index()
+            if state.now >= self._next_proposal_time:
+                self._read_paused_input()
+                if self._is_proposal_requested and self.is_leader:
+                    self._take_proposal(leader)
         self._is_step_scheduled = False
         if self._reads.pending:
             self._answer_reads()
-        if self._is_proposal_requested and self.is_leader and core.leader is not None:
-            self._take_proposal(core.leader)
         self._snapshots.advance()
         deadline = core.advance()
-        self._perform_io()
-        if core.leader is not None:
-            self._reader.serve_followers(core.leader)
-        if (
-            core.leader_slot != self.leader_slot
-            or self.state.hard_state.term != self.term
-            or (self.applied_index < self.state.commit_index and self._can_apply())
-        ):
+        # Sending first lets the followers' writes overlap this one, and all overlap the applying.
+        self._send_messages()
+        self._start_write()
+        if (leader := core.leader) is not None:
+            self._reader.serve_followers(leader)
+            self._apply_committed_entries()
+            is_waiting = state.now < self._next_proposal_time
+            is_busy = self.is_leader and (
+                self._is_proposal_requested or (self._is_input_paused and is_waiting)
+            )
+            if is_busy and is_waiting:
+                deadline = min(deadline, self._next_proposal_time)
+        else:
+            is_busy = core.follower is not None and (
+                state.now - core.follower.contact_time < self._options.heartbeat_seconds
+            )
+            if not is_busy or self._is_apply_due():
+                self._apply_committed_entries()
+                self._read_paused_input()
+        if is_busy != self._is_input_paused:
+            self._is_input_paused = is_busy
+            self._host.set_input_paused(is_busy)
+        if core.leader_slot != self.leader_slot or state.hard_state.term != self.term:
             self._wake()
         self._update_timer(deadline)
+
+    def _read_paused_input(self) -> None:
+        if self._is_input_paused:
+            self._host.read_input()
+
+    def _is_apply_due(self) -> bool:
+        """A follower applies several entries together, if it can just after acknowledging one."""
+        is_writing = self._write_start_time is not None
+        overdue_seconds = self.state.now - self._next_apply_time
+        return overdue_seconds >= (self._options.apply_interval_seconds if is_writing else 0.0)
 
     def _update_timer(self, deadline: float) -> None:
         now = self.state.now
@@ -278,6 +298,14 @@ class RaftMember:
             self._timer_deadline = state.now
             self.core.handle_local_stall(delay_seconds)
 
+    def _check_timeouts(self) -> None:
+        if self.state.now >= self._next_check_time:
+            self._next_check_time = self.state.now + self._options.heartbeat_seconds / 2
+            self._check_eligibility()
+            self.core.check_timeouts()
+        elif self.core.leader is None:
+            self.core.check_timeouts()
+
     def _check_eligibility(self) -> None:
         core = self.core
         self._is_disk_stalled = (
@@ -289,13 +317,14 @@ class RaftMember:
         if core.leader is not None and (not core.is_eligible or core.leader.has_better_successor()):
             core.leader.resign()
 
-    def _perform_io(self) -> None:
+    def _send_messages(self) -> None:
+        outbox = self.state.outbox
+        for slot, message in outbox:
+            self._host.send_message(slot, message)
+        outbox.clear()
+
+    def _start_write(self) -> None:
         state = self.state
-        # Sending first lets the followers' writes overlap the leader's.
-        if state.outbox:
-            for slot, message in state.outbox:
-                self._host.send_message(slot, message)
-            state.outbox.clear()
         if self._write_start_time is None and (
             self._log.has_unwritten_records or not state.is_hard_state_durable
         ):
@@ -332,13 +361,14 @@ class RaftMember:
             return
         if not leader.has_capacity():
             return
+        self._is_proposal_requested = False
         payload = self._application.take_proposal()
         if payload is None:
-            self._is_proposal_requested = False
             return
         if len(payload) > MAX_ENTRY_BYTES:
             raise ValueError(f"entry of {len(payload)} bytes exceeds {MAX_ENTRY_BYTES}")
         leader.append_entry(payload)
+        self._next_proposal_time = self.state.now + self._options.entry_interval_seconds
 
     def _answer_reads(self) -> None:
         if self.core.leader is None or not self.is_leader:
@@ -375,6 +405,10 @@ class RaftMember:
         self._application.apply_entries(entries)
         if not self.is_leader:
             self._publish_leadership()
+        if self.applied_index < self.state.commit_index or self._reads.pending:
+            self._wake()
+        else:
+            self._next_apply_time = self.state.now + self._options.apply_interval_seconds
 
     def _restore_snapshot(self, snapshot: Snapshot) -> None:
         self.applied_index = snapshot.log_index

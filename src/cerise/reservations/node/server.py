@@ -193,11 +193,7 @@ class ReplicaServer:
         """Keep a link to every replica of every other region, any of which may come to lead."""
         context = self._context
         router = Router()
-        router.add_connect_handler(
-            lambda connection: self._replica.handle_peer_connected(
-                connection.peer.region_index, connection.peer.index
-            )
-        )
+        router.add_connect_handler(self._handle_peer_connect)
         for node in alliance.list_nodes(Role.REPLICA):
             if node.region_index == self._region:
                 continue
@@ -212,10 +208,17 @@ class ReplicaServer:
         identity = get_node_identity(context.alliance, node)
         return Link(*context.get_address(node), identity, lambda: context.tls.peer_client, router)
 
+    def _handle_peer_connect(self, connection: Connection) -> None:
+        connection.join_group(self._driver.input_group)
+        self._replica.handle_peer_connected(connection.peer.region_index, connection.peer.index)
+
     def _handle_connect(self, connection: Connection) -> None:
         if connection.peer.role is Role.REPLICA:
+            if connection.peer.region_index != self._region:
+                connection.join_group(self._driver.input_group)
             return
         self._check_gateway(connection)
+        connection.join_group(self._driver.input_group)
         previous = self._gateways.get(connection.peer.index)
         if previous is not None:
             previous.close("replaced by a new connection")
