@@ -22,8 +22,12 @@ class RecordingHost:
         return True
 
 
-@pytest.mark.parametrize("silence_seconds", [0.0, 0.1])
-def test_followers_get_one_frame_for_each_tick_even_if_their_leader_is_silent(silence_seconds):
+@pytest.mark.parametrize(
+    ("silence_seconds", "expected_copies"), [(0.0, []), (0.1, [(0, 0, 3), (2, 0, 3)])]
+)
+def test_followers_get_a_frame_each_tick_only_if_their_leader_is_silent(
+    silence_seconds, expected_copies
+):
     grid, host, inbox = ScriptedGrid(), RecordingHost(), Inbox()
     north = grid.regions[NORTH]
     inbox.add_frame(1, StreamFrame(1, grid.regions[CENTRAL].create_chunk(north), None), 0.0)
@@ -42,4 +46,4 @@ def test_followers_get_one_frame_for_each_tick_even_if_their_leader_is_silent(si
         channel.send_new_messages(silence_seconds)
     channel.handle_tick(silence_seconds)
 
-    assert host.frames == [(1, 0, 1), (1, 1, 2), (1, 2, 3), (0, 0, 3), (2, 0, 3)]
+    assert host.frames == [(1, 0, 1), (1, 1, 2), (1, 2, 3), *expected_copies]

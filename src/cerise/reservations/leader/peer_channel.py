@@ -24,8 +24,6 @@ _REFUSAL_SECONDS = 0.025
 # These two bound the time that one entry, or one burst of sends, can block the loop.
 _MAX_CHUNK_MESSAGE_COUNT = 4096
 _MAX_BURST_MESSAGE_COUNT = 4 * _MAX_CHUNK_MESSAGE_COUNT
-# Followers get copies once a tick. They get none while a tick has more messages than this.
-_MAX_COPY_MESSAGE_COUNT = 1024
 _MAX_IN_FLIGHT_MESSAGE_COUNT = 2**18
 # New shifts avoid a peer that has this many unacknowledged messages, which bounds the outbox.
 _MAX_BACKLOG_MESSAGE_COUNT = 2**19
@@ -129,15 +127,11 @@ class PeerChannel:
             self._rewind_seconds = now
             self.rewind(self._inbox.leader_slot)
         is_heartbeat_due = now - self._send_seconds >= _HEARTBEAT_SECONDS
-        is_silent = now - self._inbox.last_contact_seconds >= _LEADER_SILENCE_SECONDS
-        for slot in self._slots:
-            unsent_count = next_sequence - max(
-                self._sent_sequences[slot], self._acknowledged_sequence
-            )
-            if is_silent or slot == self._inbox.leader_slot:
+        if now - self._inbox.last_contact_seconds >= _LEADER_SILENCE_SECONDS:
+            for slot in self._slots:
                 self._send_outbox(slot, now, is_heartbeat_due)
-            elif 0 < unsent_count <= _MAX_COPY_MESSAGE_COUNT:
-                self._send_outbox(slot, now, is_heartbeat_due=False)
+        else:
+            self._send_outbox(self._inbox.leader_slot, now, is_heartbeat_due)
 
     def has_messages(self) -> bool:
         """Return whether the inbox holds the next message for the log."""

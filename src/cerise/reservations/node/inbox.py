@@ -1,6 +1,6 @@
 """Buffers one peer region's messages until they are in the log.
 
-Followers keep a copy too, so that a new leader need not wait a round trip for them.
+Followers get copies while their leader is silent, so its successor need not wait a round trip.
 """
 
 import bisect
