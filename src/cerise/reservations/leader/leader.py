@@ -1,5 +1,6 @@
 """Turns requests, stream messages and timers into log entries, and delivers their results."""
 
+import math
 from collections import deque
 from collections.abc import Callable, Mapping, Sequence
 from operator import attrgetter
@@ -23,7 +24,7 @@ from cerise.reservations.kernels.planning import add_route_hints
 from cerise.reservations.leader.bulk_work import BulkWork, create_directives
 from cerise.reservations.leader.cold_requests import ColdRequests
 from cerise.reservations.leader.intake import Intake
-from cerise.reservations.leader.peer_channel import PeerChannel
+from cerise.reservations.leader.peer_channel import PeerChannel, is_awaited
 from cerise.reservations.leader.peer_clocks import PeerClocks
 from cerise.reservations.leader.revocations import Revocations
 from cerise.reservations.leader.stored_rows import ColdItems, RowReader
@@ -104,6 +105,8 @@ class RegionLeader:
         self._unreachable_mask = 0
         self._next_hint_seconds = self._next_periodic_entry_seconds = 0.0
         self._is_periodic_entry_due = True
+        # Messages that nobody awaits get an entry of their own only at this time.
+        self._message_deadline_seconds = math.inf
         self.update_alliance(alliance)
 
     def update_alliance(self, alliance: Alliance) -> None:
@@ -160,14 +163,17 @@ class RegionLeader:
             self._unlogged_hints[direction] = free_kw
         if frame.clock is not None:
             self._peer_clocks.record_reading(frame.chunk.sender, frame.clock, now)
-        if frame.chunk.messages:
+        if is_awaited(frame.chunk.messages):
             self._raft.request_proposal()
+        elif frame.chunk.messages:
+            self._message_deadline_seconds = min(self._message_deadline_seconds, now + TICK_SECONDS)
 
     def take_proposal(self) -> bytes | None:
         """Close the open batch."""
         if self.clock_state == "unknown":
             return None
         include_empty, self._is_periodic_entry_due = self._is_periodic_entry_due, False
+        self._message_deadline_seconds = math.inf
         # Without storage the streams stall, so the peers refuse the shifts that need this region.
         channels = self.channels.values() if self._has_storage() else ()
         chunks = [chunk for channel in channels if (chunk := channel.take_chunk(include_empty))]
@@ -263,7 +269,7 @@ class RegionLeader:
         if now >= self._next_periodic_entry_seconds:
             self._next_periodic_entry_seconds = now + _PERIODIC_ENTRY_SECONDS
             self._is_periodic_entry_due = True
-        if self._directives or self._is_periodic_entry_due:
+        if self._directives or self._is_periodic_entry_due or now >= self._message_deadline_seconds:
             self._raft.request_proposal()
 
     def _has_storage(self) -> bool:

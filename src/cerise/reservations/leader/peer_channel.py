@@ -5,6 +5,7 @@ from collections import defaultdict
 from msgspec.structs import replace
 
 from cerise.config.reservations import ReservationSettings
+from cerise.protocol.codes import Kind
 from cerise.raft.core.clock import ClockReading
 from cerise.reservations.node.host import ReplicaHost
 from cerise.reservations.node.inbox import Inbox
@@ -28,6 +29,14 @@ _MAX_IN_FLIGHT_MESSAGE_COUNT = 2**18
 # New shifts avoid a peer that has this many unacknowledged messages, which bounds the outbox.
 _MAX_BACKLOG_MESSAGE_COUNT = 2**19
 _NO_MESSAGES = memoryview(b"")
+_MESSAGE_SIZE = MESSAGE_DTYPE.itemsize
+_KIND_OFFSET = MESSAGE_DTYPE.fields["kind"][1]  # type: ignore[index]
+_COMMIT_KIND = bytes([Kind.COMMIT])
+
+
+def is_awaited(messages: memoryview) -> bool:
+    """Return False if all are of Kind.COMMIT, which delays no answer and frees no capacity."""
+    return bool(messages[_KIND_OFFSET::_MESSAGE_SIZE].tobytes().strip(_COMMIT_KIND))
 
 
 class PeerChannel:
@@ -171,10 +180,12 @@ class PeerChannel:
         while start < end and self._streams.load_messages(self._peer, start, self._host):
             limit = min(end, start + _MAX_CHUNK_MESSAGE_COUNT)
             messages, running_hash = self._streams.read_messages(self._peer, start, limit)
+            limit = start + len(messages) // _MESSAGE_SIZE
+            if limit == end and not (is_heartbeat_due or is_awaited(messages)):
+                return
             if not self._send_chunk(slot, start, messages, running_hash):
                 return
-            start += len(messages) // MESSAGE_DTYPE.itemsize
-            self._sent_sequences[slot] = start
+            self._sent_sequences[slot] = start = limit
             if slot == self._inbox.leader_slot:
                 self._send_seconds = now
                 self._sample = self._sample or (start, now)
