@@ -5,7 +5,7 @@ answered without the log. Any other enters the log together with its rows.
 """
 
 from collections import defaultdict, deque
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from functools import partial
 
 import numpy as np
@@ -85,14 +85,14 @@ class ColdRequests:
         raft: RaftHandle,
         host: ReplicaHost,
         reader: RowReader,
-        submit_requests: Callable[[int, bytes], None],
         max_wait_seconds: float,
     ) -> None:
         self._machine = machine
         self._raft = raft
         self._host = host
         self._reader = reader
-        self._submit_requests = submit_requests
+        # Their rows are attached to the next entry.
+        self._ready_requests = bytearray()
         self._max_wait_seconds = max_wait_seconds
         self._reads, self._releases = _SiteQueues(), _SiteQueues()
         self._request_indexes = np.empty(0, np.int64)
@@ -105,19 +105,21 @@ class ColdRequests:
         """Drop all requests. The gateways send them to the next leader."""
         self._is_closed = True
 
-    def add_requests(self, gateway_index: int, payload: bytes) -> None:
-        """Submit the requests that need no file, and queue or reject the others."""
-        rows, indexes = self._find_cold_rows(view_records(payload, REQUEST_DTYPE))
-        if len(rows) == 0:
-            self._submit_requests(gateway_index, payload)
-            return
-        requests = np.frombuffer(bytearray(payload), REQUEST_DTYPE)
-        requests["gateway_index"] = gateway_index
-        is_cold = np.zeros(len(requests), np.bool_)
-        is_cold[indexes] = True
-        cold = requests.compress(is_cold)
-        if len(cold) < len(requests):
-            self._submit_requests(gateway_index, requests.compress(~is_cold).tobytes())
+    def exchange_requests(self, payload: bytearray) -> bytearray:
+        """Take new requests. Return those, new or earlier, that can enter the log now."""
+        if payload:
+            requests = view_records(memoryview(payload), REQUEST_DTYPE)
+            rows, indexes = self._find_cold_rows(requests)
+            if len(rows) > 0:
+                is_cold = np.zeros(len(requests), np.bool_)
+                is_cold[indexes] = True
+                payload = bytearray(view_bytes(requests.compress(~is_cold)))
+                self._queue_requests(requests.compress(is_cold))
+        if self._ready_requests:
+            payload, self._ready_requests = self._ready_requests + payload, bytearray()
+        return payload
+
+    def _queue_requests(self, cold: Records) -> None:
         expiry_seconds = self._host.get_monotonic_seconds() + self._max_wait_seconds
         data, rejected = cold.tobytes(), []
         for index, (site_key, kind) in enumerate(cold[["site_key", "kind"]].tolist()):
@@ -213,8 +215,8 @@ class ColdRequests:
             self._reader.attach_rows(rows, read_stamp)
             timeout_seconds = self._host.get_monotonic_seconds() + self._max_wait_seconds
             self._await_releases(timeout_seconds, rows.copy())
-            for gateway_index, part in _split_by_gateway(requests.compress(~is_read)):
-                self._submit_requests(gateway_index, part.tobytes())
+            self._ready_requests += view_bytes(requests.compress(~is_read))
+            self._raft.request_proposal()
 
     def _reject_requests(self, payload: bytes | memoryview) -> None:
         region = self._machine.region

@@ -49,13 +49,17 @@ class Intake:
         )
         self._byte_count += len(payload)
 
-    def take_requests(self) -> bytearray:
-        """Close the oldest open batch and return its requests, or none."""
+    def take_requests(self, now: float) -> tuple[float, bytearray]:
+        """Close the oldest open batch. Return its arrival time and its requests, possibly none."""
         if not self._open:
-            return bytearray()
-        arrival_seconds, requests = self._open.popleft()
-        self._proposed.append((arrival_seconds, self._host.get_monotonic_seconds()))
-        return requests
+            return now, bytearray()
+        self._byte_count -= len(self._open[0][1])
+        return self._open.popleft()
+
+    def record_proposal(self, byte_count: int, arrival_seconds: float, now: float) -> None:
+        """Note that an entry with `byte_count` bytes of requests has entered the log."""
+        self._byte_count += byte_count
+        self._proposed.append((arrival_seconds, now))
 
     def finish_requests(self, byte_count: int) -> float:
         """Note that the oldest closed batch has been applied, and return its arrival time."""

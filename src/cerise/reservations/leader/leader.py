@@ -18,6 +18,7 @@ from cerise.protocol.records import (
     view_records,
 )
 from cerise.protocol.replica_wire import MAX_REQUESTS_PER_FRAME, FrameKind
+from cerise.raft.core.clock import UNUSABLE_CLOCK_STATES
 from cerise.raft.interface import RaftHandle
 from cerise.reservations.kernels.layout import RING_LENGTH
 from cerise.reservations.kernels.planning import add_route_hints
@@ -88,9 +89,7 @@ class RegionLeader:
             reader.find_directive_rows,
             raft.request_proposal,
         )
-        self.cold_requests = ColdRequests(
-            machine, raft, host, reader, self._submit_requests, settings.max_wait_seconds
-        )
+        self._cold_requests = ColdRequests(machine, raft, host, reader, settings.max_wait_seconds)
         self.queries = QueryScheduler(host)
         self.curtailed_sites = CurtailedSites(machine, host)
         self._directives: list[Directive] = []
@@ -120,24 +119,25 @@ class RegionLeader:
 
     def close(self) -> None:
         self._machine.set_gateway_count(0)
-        self.cold_requests.close()
+        self._cold_requests.close()
         self.queries.close()
         for callback in self._change_callbacks:
             callback(None)
 
-    def _submit_requests(self, gateway_index: int, payload: bytes) -> None:
+    def add_requests(self, gateway_index: int, payload: bytes) -> None:
+        """Add a gateway's frame to the open batch, or reject all of it."""
         now = self._host.get_monotonic_seconds()
-        if self._intake.is_overloaded(now) or not self._has_storage():
-            rejections = create_answers(
-                view_records(payload, REQUEST_DTYPE),
-                self._machine.region,
-                Status.REJECTED,
-                Reason.OVERLOADED,
-            )
-            self._send_records(gateway_index, FrameKind.ANSWERS, rejections)
+        if self.clock_state in UNUSABLE_CLOCK_STATES:
+            reason = Reason.NO_LEADER
+        elif self._intake.is_overloaded(now) or not self._has_storage():
+            reason = Reason.OVERLOADED
         else:
             self._intake.add_requests(gateway_index, payload, now)
             self._raft.request_proposal()
+            return
+        requests = view_records(payload, REQUEST_DTYPE)
+        answers = create_answers(requests, self._machine.region, Status.REJECTED, reason)
+        self._send_records(gateway_index, FrameKind.ANSWERS, answers)
 
     def submit_change(
         self, change: LineChange, callback: ChangeCallback, directives: Sequence[Directive] = ()
@@ -177,9 +177,17 @@ class RegionLeader:
         # Without storage the streams stall, so the peers refuse the shifts that need this region.
         channels = self.channels.values() if self._has_storage() else ()
         chunks = [chunk for channel in channels if (chunk := channel.take_chunk(include_empty))]
+        for chunk in chunks:
+            if self.channels[chunk.sender].has_messages():
+                self._raft.request_proposal()
         chunks = self._cold_chunks.exchange_items(chunks)
         directives, self._directives = self._cold_directives.exchange_items(self._directives), []
-        requests = self._intake.take_requests()
+        now = self._host.get_monotonic_seconds()
+        arrival_seconds, requests = self._intake.take_requests(now)
+        if requests := self._cold_requests.exchange_requests(requests):
+            self._intake.record_proposal(len(requests), arrival_seconds, now)
+        if self._intake.has_requests():
+            self._raft.request_proposal()
         if not (requests or chunks or directives or self._changes or include_empty):
             return None
         machine = self._machine
@@ -202,10 +210,6 @@ class RegionLeader:
             self._reader.take_rows(),
         )
         self._changes = []
-        if self._intake.has_requests() or any(
-            self.channels[chunk.sender].has_messages() for chunk in chunks
-        ):
-            self._raft.request_proposal()
         return encode_message(batch)
 
     def deliver_results(self, batch: Batch, change_results: list[ChangeResult]) -> None:
@@ -260,7 +264,7 @@ class RegionLeader:
             if directive := self._bulk_work.take_directive(now):
                 self._directives.append(directive)
         self._revocations.send_next_rows()
-        self.cold_requests.handle_tick()
+        self._cold_requests.handle_tick()
         if now >= self._next_hint_seconds:
             self._next_hint_seconds = now + _HINT_SECONDS
             self._peer_clocks.confirm_clock(self._raft.clock, self.channels, now)

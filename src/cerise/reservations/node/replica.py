@@ -12,15 +12,10 @@ from collections.abc import Sequence
 import msgspec
 
 from cerise.config.alliance import Alliance, Role
-from cerise.protocol.codes import Reason, Status
 from cerise.protocol.records import (
     REQUEST_DTYPE,
-    create_answers,
-    view_bytes,
-    view_records,
 )
 from cerise.protocol.replica_wire import MAX_REQUESTS_PER_FRAME, FrameKind, Leadership
-from cerise.raft.core.clock import UNUSABLE_CLOCK_STATES
 from cerise.raft.interface import Entry, RaftHandle, Snapshot
 from cerise.reservations.leader.leader import TICK_SECONDS, RegionLeader
 from cerise.reservations.node.host import ReplicaHost
@@ -63,16 +58,8 @@ class Replica:
                 f"a request frame of {len(payload)} bytes is not 1 to {MAX_REQUESTS_PER_FRAME} "
                 f"records of {REQUEST_DTYPE.itemsize} bytes"
             )
-        if self.leader is None:
-            return
-        if self.leader.clock_state in UNUSABLE_CLOCK_STATES:
-            requests = view_records(payload, REQUEST_DTYPE)
-            answers = create_answers(
-                requests, self.machine.region, Status.REJECTED, Reason.NO_LEADER
-            )
-            self.host.send_to_gateway(gateway_index, FrameKind.ANSWERS, view_bytes(answers))
-        else:
-            self.leader.cold_requests.add_requests(gateway_index, payload)
+        if self.leader is not None:
+            self.leader.add_requests(gateway_index, payload)
 
     def handle_stream_frame(self, peer: int, slot: int, payload: bytes) -> None:
         """Take a frame whose sender's certificate names the replica `slot` of the region `peer`."""
