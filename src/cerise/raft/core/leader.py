@@ -169,16 +169,16 @@ class Leader:
                 self._send_append(progress, *log.get_records(progress.next_index, max_bytes))
             if progress.next_index > log.last_index and not progress.is_probing:
                 progress.is_catching_up = False
-            interval_seconds = options.heartbeat_seconds
-            if not progress.is_probing and progress.sent_commit_index < state.commit_index:
-                interval_seconds = options.commit_delay_seconds
             if (
-                state.now >= progress.send_time + interval_seconds
+                state.now >= progress.send_time + options.heartbeat_seconds
                 or progress.sent_read_sequence < self.read_sequence
+                or (
+                    progress.sent_commit_index < state.commit_index
+                    and not (options.apply_interval_seconds or progress.is_probing)
+                )
             ):
                 self._send_append(progress, [], 0)
-                interval_seconds = options.heartbeat_seconds
-            deadline = min(deadline, progress.send_time + interval_seconds)
+            deadline = min(deadline, progress.send_time + options.heartbeat_seconds)
         if self._resignation_deadline is not None and not self._is_transfer_sent:
             self._continue_transfer()
         return deadline
