@@ -41,6 +41,8 @@ class Progress:
         self.needs_snapshot = False
         # From a probe until the last entry has been sent.
         self.is_catching_up = False
+        # New entries wait, because followers that acknowledge sooner make a majority.
+        self.is_delayed = False
         # What may be sent beyond `catch_up_window_bytes`, because the log has grown meanwhile.
         self.credit_bytes = 0
         # (last index, size) of each message whose entries are not yet acknowledged.
@@ -73,6 +75,7 @@ class Leader:
         self.progress_by_slot = {
             slot: Progress(slot, self.first_index, state.now) for slot in state.peer_slots
         }
+        # The one that was last the first to acknowledge an entry comes first.
         self._followers = list(self.progress_by_slot.values())
         for vote in votes.values():
             state.clock.record_wall_time(state.now, vote.slot, vote.wall_time_ms)
@@ -96,6 +99,7 @@ class Leader:
         state = self._state
         time_ms = max(state.log.last_time_ms, state.clock.get_time_ms(state.now))
         record = Record(state.hard_state.term, time_ms, payload, nonces, is_unanimous)
+        self._select_delayed_followers(bool(payload))
         state.log.append(record)
         for progress in self._followers:
             if progress.is_catching_up and not progress.is_probing:
@@ -118,6 +122,9 @@ class Leader:
         state.clock.record_wall_time(state.now, message.slot, message.wall_time_ms)
         progress.read_sequence = max(progress.read_sequence, message.read_sequence)
         if progress.match_index < message.match_index <= log.last_index:
+            if message.match_index > self._followers[0].match_index:
+                self._followers.remove(progress)
+                self._followers.insert(0, progress)
             progress.match_index = message.match_index
             progress.next_index = max(progress.next_index, message.match_index + 1)
             while progress.inflight and progress.inflight[0][0] <= message.match_index:
@@ -159,6 +166,11 @@ class Leader:
         options = state.options
         deadline = state.now + options.heartbeat_seconds
         for progress in self._followers:
+            if progress.is_delayed:
+                if state.now < (due_time := self._get_due_time(progress)):
+                    deadline = min(deadline, due_time)
+                    continue
+                progress.is_delayed = False
             if progress.next_index <= log.base.log_index:
                 progress.rewind(log.base.log_index + 1)
                 progress.needs_snapshot = True
@@ -191,7 +203,8 @@ class Leader:
         self.advance_commit_index()
         for progress in self._followers:
             if progress.send_time < 0 or (
-                progress.next_index <= last_index and not progress.is_probing
+                progress.next_index <= last_index
+                and not (progress.is_probing or progress.is_delayed)
             ):
                 return False
         return state.commit_index == commit_index and self._resignation_deadline is None
@@ -281,9 +294,31 @@ class Leader:
             if progress.is_voter
             and progress.is_fit_to_lead
             and not progress.is_probing
-            and progress.next_index > state.commit_index
+            and (progress.is_delayed or progress.next_index > state.commit_index)
             and state.now - progress.contact_time < state.options.election_timeout_seconds
         ]
+
+    def _select_delayed_followers(self, may_delay: bool) -> None:
+        """Before an append: have the followers beyond a majority write several entries at once."""
+        state, options = self._state, self._state.options
+        self._append_time = state.now
+        may_delay &= state.commit_index == state.log.durable_index == state.log.last_index
+        min_send_time = state.now + options.entry_interval_seconds - options.heartbeat_seconds
+        for rank, progress in enumerate(self._followers):
+            may_delay &= progress.is_voter and not progress.is_catching_up
+            progress.is_delayed = (
+                may_delay and rank >= state.member_count // 2 and progress.send_time > min_send_time
+            )
+
+    def _get_due_time(self, progress: Progress) -> float:
+        """Return when a delayed follower gets its entries: soon, unless they commit without it."""
+        state = self._state
+        if progress.sent_read_sequence < self.read_sequence or self._resignation_deadline:
+            return state.now
+        heartbeat_time = progress.send_time + state.options.heartbeat_seconds
+        if state.commit_index == state.log.last_index:
+            return heartbeat_time
+        return min(heartbeat_time, self._append_time + state.options.entry_interval_seconds)
 
     def _is_throttled(self, progress: Progress) -> bool:
         """Whether the follower is catching up while a majority commits without it."""

@@ -239,10 +239,9 @@ class RaftMember:
         # A near timer reveals a stall of this process before it is taken for a silent leader.
         horizon_seconds = self._options.election_timeout_seconds / 2
         deadline = max(now, min(deadline, now + horizon_seconds))
-        # Postponing a follower's timer costs less than letting it wake the process.
-        if deadline < self._timer_deadline or (
-            self.core.leader is None and deadline > self._timer_deadline + horizon_seconds / 2
-        ):
+        # Postponing the timer costs less than letting it wake the process.
+        slack_seconds = horizon_seconds / 2 if self.core.leader is None else 0.0
+        if not deadline - slack_seconds <= self._timer_deadline <= deadline:
             self._timer_deadline = deadline
             self._host.set_timer(deadline)
 
