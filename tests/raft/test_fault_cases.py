@@ -70,7 +70,7 @@ def test_leader_that_finds_its_file_damaged_during_a_transfer_is_repaired() -> N
     scenario.stop_load()
     scenario.run_for(0.1)
     leader, wiped, *_ = scenario.list_nodes_leader_first()
-    name = leader.application.state.file_names[0]
+    name = leader.application.state.file_names[-1]
     leader.files[name] = bytes(len(leader.files[name]))
     leader.is_corrupted = True
     wiped.wipe_disk()

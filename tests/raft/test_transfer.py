@@ -49,7 +49,7 @@ def test_leader_asks_its_application_to_replace_a_damaged_file() -> None:
     leader, wiped, _ = scenario.list_nodes_leader_first()
     damaged_names: set[str] = set()
     leader.raft.snapshot_store.request_repair = damaged_names.add
-    name = leader.application.state.file_names[0]
+    name = leader.application.state.file_names[-1]
     leader.files[name] = bytes(len(leader.files[name]))
     wiped.wipe_disk()
     wiped.start()
