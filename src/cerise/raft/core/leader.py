@@ -202,10 +202,8 @@ class Leader:
         commit_index = state.commit_index
         self.advance_commit_index()
         for progress in self._followers:
-            if progress.send_time < 0 or (
-                progress.next_index <= last_index
-                and not (progress.is_probing or progress.is_delayed)
-            ):
+            may_send = not (progress.is_probing or progress.is_delayed)
+            if progress.send_time < 0 or (may_send and progress.next_index <= last_index):
                 return False
         return state.commit_index == commit_index and self._resignation_deadline is None
 
