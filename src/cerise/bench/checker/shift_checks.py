@@ -100,8 +100,11 @@ def check_decisions(history: ShiftHistory) -> Iterator[Violation]:
     is_stale |= is_any(answers["reason"], Reason.NOT_FOUND, Reason.INVALID) & (
         history.get_answer_times(*RECORDED_STATUSES)[numbers] < sent_time
     )
-    is_stale |= (status == Status.CANCELLING) & (
-        history.get_answer_times(Status.CANCELLED)[numbers] < sent_time
+    # A rebuilt region asks the others to release a cancelled shift again.
+    is_stale |= (
+        (status == Status.CANCELLING)
+        & (not history.recoveries)
+        & (history.get_answer_times(Status.CANCELLED)[numbers] < sent_time)
     )
     yield from report_shifts("stale_answer", numbers[is_stale])
     is_cancellation = (

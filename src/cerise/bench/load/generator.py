@@ -154,11 +154,13 @@ class Generator:
         if command.start is not None:
             self.start = command.start
             self._start_chunks(self._iterate_load())
-        elif command.phase == "verify" != previous_phase:
-            self._start_chunks(_split_schedule(self._create_lookups(), _LOOKUP_BATCH_SIZE))
-        elif command.phase == "exit":
+        if command.phase in ("verify", "exit") and previous_phase != "verify":
+            # The lookups are not timed, so their lag does not count.
             lags_ms = 1000 * np.percentile(self.lags_seconds or [0.0], (99, 100))
             self.status.lag_p99_ms, self.status.lag_max_ms = lags_ms.round(2).tolist()
+        if command.phase == "verify" != previous_phase:
+            self._start_chunks(_split_schedule(self._create_lookups(), _LOOKUP_BATCH_SIZE))
+        elif command.phase == "exit":
             self.log.save(Path(self.plan.directory))
 
     def take_chunk(self) -> tuple[Rows, Rows] | None:
