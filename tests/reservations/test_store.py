@@ -11,11 +11,10 @@ from msgspec.structs import replace
 
 from cerise.errors import CeriseError, StorageError
 from cerise.protocol.codes import INTERVAL_MS, Kind, Reason, Status
-from cerise.protocol.records import SHIFT_DTYPE, join_records
+from cerise.protocol.control import ReadEvents, ScanShifts, ShiftFilter
+from cerise.protocol.records import SHIFT_DTYPE
 from cerise.reservations.queries import events
-from cerise.reservations.records import (
-    join_rows,
-)
+from cerise.reservations.queries.jobs import create_job
 from cerise.reservations.state.batch import create_configuration, decode_batch, encode_message
 from cerise.reservations.store.directory import DirectoryStorage
 from cerise.reservations.store.kernels.pages import PAGE_SIZE
@@ -28,27 +27,23 @@ def grid():
     return ScriptedGrid(refusal_retention_seconds=600, retention_seconds=3600)
 
 
-def scan_shifts(region, **conditions):
-    selection = region.machine.select_retained()._replace(**conditions)
-    return join_rows(list(region.machine.store.create_view(selection).iterate_pages()))
+def read_pages(region, call):
+    pages = [create_job(region.machine, call)()]
+    while pages[-1].has_more:
+        pages.append(create_job(region.machine, replace(call, cursor=pages[-1].next_cursor))())
+    return np.frombuffer(b"".join(page.rows for page in pages), SHIFT_DTYPE)
+
+
+def scan_shifts(region):
+    return read_pages(region, ScanShifts(filter=ShiftFilter(include_refused=True)))
 
 
 def list_categories(region):
     return {name.partition("-")[0] for name in region.take_snapshot().file_names}
 
 
-def read_all_events(region, cursor=0):
-    pages, has_more = [], True
-    while has_more:
-        selection = region.machine.select_retained()._replace(after_stamp=cursor)
-        page = events.read_events(
-            region.machine.store.create_view(selection),
-            region.machine.get_register("stamp"),
-            limit=11,
-        )
-        pages.append(np.frombuffer(page.rows, SHIFT_DTYPE))
-        cursor, has_more = page.next_cursor, page.has_more
-    return join_records(pages, SHIFT_DTYPE)
+def read_all_events(region):
+    return read_pages(region, ReadEvents(filter=ShiftFilter(include_refused=True), limit=11))
 
 
 @pytest.mark.parametrize(

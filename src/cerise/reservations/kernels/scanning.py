@@ -34,7 +34,7 @@ class Selection(NamedTuple):
 
     min_id_time_ms: int = 0
     max_id_time_ms: int = MAX_INTEGER
-    # At least one of the row's stamps is above the first of these. The second only skips pages.
+    # The row's last stamp is above the first of these, and its first is not above the second.
     after_stamp: int = ANY
     last_stamp: int = MAX_INTEGER
     source: int = ANY
@@ -60,6 +60,7 @@ def is_selected(row: Record, selection: Selection) -> Any:
         and (selection.include_open if is_open(row) else selection.include_settled)
         and (selection.include_released or is_holding(row))
         and np.int64(max(row.decided_stamp, row.ended_stamp)) > selection.after_stamp
+        and np.int64(row.decided_stamp or row.ended_stamp) <= selection.last_stamp
         and selection.min_id_time_ms <= get_id_time_ms(row) < selection.max_id_time_ms
         and (selection.source == ANY or row.source == selection.source)
         and (selection.site_key == ANY or row.site_key == selection.site_key)

@@ -58,7 +58,8 @@ def _extract_times(events: Records) -> bytes:
 
 def read_events(view: StoreView, latest_stamp: int, limit: int) -> EventPage:
     """Return the first events after `view.selection.after_stamp`, at most `limit`."""
-    after_stamp, last_stamp = view.selection.after_stamp, latest_stamp
+    after_stamp = view.selection.after_stamp
+    last_stamp = min(view.selection.last_stamp, latest_stamp)
     parts: list[Records] = []
     unmerged_count = 0
 

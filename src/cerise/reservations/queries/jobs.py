@@ -4,13 +4,14 @@ A read that deleted data would match is refused, so that no result is silently i
 """
 
 import struct
+from collections.abc import Callable
 from datetime import UTC, datetime
 from functools import partial
 
 from cerise.errors import InputError
 from cerise.protocol import control
 from cerise.protocol.codes import INTERVAL_SECONDS, STAMP_COUNTER_BITS
-from cerise.protocol.records import SHIFT_DTYPE, view_bytes
+from cerise.protocol.records import SHIFT_DTYPE, Records, view_bytes
 from cerise.reservations.kernels.scanning import ANY, MAX_INTEGER, REFUSED_MASK, Selection
 from cerise.reservations.kernels.source_times import move_times_to_stamps
 from cerise.reservations.node.validation import check_range
@@ -20,7 +21,6 @@ from cerise.reservations.queries.settlement import read_totals_page
 from cerise.reservations.records import convert_to_public, encode_terms
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.store.sealed_file import MIN_KEY, Key
-from cerise.reservations.store.view import StoreView
 
 Query = control.ScanShifts | control.ReadEvents | control.ReadTotals
 
@@ -94,11 +94,11 @@ def _create_scan_job(machine: StateMachine, call: control.ScanShifts, selection:
             "refusals for this period were deleted after refusal_retention_seconds; there is data "
             f"from {_format_time_after(zone.max_stamp)}, so pass that or a later time as --since"
         )
-    return partial(read_shift_page, machine.store.create_view(selection), start_key)
+    return partial(_read_shift_page, machine.store.create_page_reader(selection, start_key))
 
 
-def read_shift_page(view: StoreView, start_key: Key) -> control.ShiftPage:
-    rows, next_key = view.read_page(start_key)
+def _read_shift_page(read_page: Callable[[], tuple[Records, Key | None]]) -> control.ShiftPage:
+    rows, next_key = read_page()
     move_times_to_stamps(rows)
     cursor = b"" if next_key is None else _CURSOR.pack(*next_key)
     shifts = bytes(view_bytes(convert_to_public(rows, SHIFT_DTYPE)))
@@ -118,5 +118,9 @@ def _create_events_job(
                 f"{_format_time_after(zone.max_stamp)}, so pass that or a later time as since"
             )
         selection = selection._replace(after_stamp=zone.max_stamp)
+    old_stamp = machine.store.file_set.max_unfiltered_stamp
+    is_wide = selection.operator_index == ANY and machine.store.has_many_live_rows
+    if is_wide and selection.after_stamp < old_stamp:
+        selection = selection._replace(last_stamp=old_stamp)
     limit = min(call.limit, control.MAX_PAGE_ROW_COUNT)
     return partial(read_events, machine.store.create_view(selection), stamp, limit)

@@ -3,6 +3,8 @@
 import ctypes
 import os
 import weakref
+from collections.abc import Callable
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -14,7 +16,7 @@ from cerise.reservations.kernels.layout import SEGMENT_DTYPE, SLOT_DTYPE, TABLE_
 from cerise.reservations.kernels.scanning import ANY, MAX_INTEGER, Selection
 from cerise.reservations.records import ROW_DTYPE, TOTAL_MESSAGE_DTYPE
 from cerise.reservations.store.file_set import Catalog, FileSet
-from cerise.reservations.store.sealed_file import UnreadableFileError
+from cerise.reservations.store.sealed_file import Key, UnreadableFileError
 from cerise.reservations.store.totals import TableRecords, TotalsView
 from cerise.reservations.store.view import StoreView, select_rows, widen_selection
 
@@ -89,6 +91,11 @@ class ShiftStore:
         return len(self._frozen_tables)
 
     @property
+    def has_many_live_rows(self) -> bool:
+        """Whether copying them all would delay the event loop."""
+        return len(self.live_rows) > MAX_CARRIED_ROW_COUNT
+
+    @property
     def has_sealed_open_rows(self) -> bool:
         """Whether an open shift may be missing from the live table."""
         if self._frozen_tables:
@@ -124,6 +131,22 @@ class ShiftStore:
         live_rows = self._select_live_rows(widen_selection(selection))
         frozen_rows = [table.records.rows for table in self._frozen_tables]
         return StoreView(selection, self.file_set.rows, live_rows, frozen_rows)
+
+    def create_page_reader(
+        self, selection: Selection, start_key: Key
+    ) -> Callable[[], tuple[Records, Key | None]]:
+        """Return a job like `StoreView.read_page`. A page of old IDs copies no recent live rows."""
+        end_ms = self.file_set.max_unfiltered_id_time_ms + 1
+        selection = selection._replace(min_id_time_ms=start_key[0] >> 16)
+        if not self.has_many_live_rows or selection.min_id_time_ms >= end_ms:
+            return partial(self.create_view(selection).read_page, start_key)
+        view = self.create_view(selection._replace(max_id_time_ms=end_ms))
+
+        def read_page() -> tuple[Records, Key]:
+            rows, next_key = view.read_page(start_key)
+            return rows, next_key or (end_ms << 16, 0, 0, 0)
+
+        return read_page
 
     def create_open_view(self, selection: Selection) -> StoreView:
         """Return the selected open shifts, and perhaps some that the live table has settled."""
