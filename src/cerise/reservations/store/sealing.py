@@ -1,8 +1,12 @@
 """Turns a frozen table into files."""
 
+import bisect
 from collections.abc import Iterator, Sequence
+from itertools import chain
 
-from cerise.protocol.codes import Status
+import numpy as np
+
+from cerise.protocol.codes import STAMP_COUNTER_BITS, Status
 from cerise.protocol.records import Records
 from cerise.reservations.kernels.scanning import REFUSED_MASK, Selection
 from cerise.reservations.node.host import FileStorage
@@ -14,10 +18,12 @@ from cerise.reservations.store.retention import (
     find_expired_files,
 )
 from cerise.reservations.store.row_files import create_filter, encode_rows
-from cerise.reservations.store.sealed_file import FileWriter, RowCategory
+from cerise.reservations.store.sealed_file import FileWriter, RowCategory, get_key
 from cerise.reservations.store.shift_store import FrozenTable
 from cerise.reservations.store.totals import compute_table_totals, encode_totals
 from cerise.reservations.store.view import select_rows, sort_current_rows
+
+_USUAL_ID_AGE_MS = 500
 
 
 def split_rows(
@@ -37,6 +43,15 @@ def split_rows(
             yield category, sort_current_rows(selected)
 
 
+def _separate_old_rows(sorted_rows: Records, table_stamp: int) -> list[Records]:
+    """Split off the rows whose IDs are much older than their table.
+
+    They would stretch a full group over the key ranges of many others, which are then read at once.
+    """
+    start_key = ((table_stamp >> STAMP_COUNTER_BITS) - _USUAL_ID_AGE_MS << 16, 0, 0, 0)
+    return np.split(sorted_rows, [bisect.bisect_left(sorted_rows, start_key, key=get_key)])
+
+
 def seal_table(
     storage: FileStorage,
     previous: FileSet,
@@ -50,9 +65,9 @@ def seal_table(
     records = table.records
     with FileWriter(storage) as writer:
         for category, rows in split_rows(records.rows, times.recent_floor_ms, table.carried_index):
-            if file := writer.write_file(
-                category, encode_rows([rows], region, category), times.stamp
-            ):
+            parts = _separate_old_rows(rows, records.after_stamp)
+            groups = chain.from_iterable(encode_rows([part], region, category) for part in parts)
+            if file := writer.write_file(category, groups, times.stamp):
                 filters[file] = create_filter(file, [rows])
         writer.write_file("totals", encode_totals(compute_table_totals(records)), times.stamp)
 
