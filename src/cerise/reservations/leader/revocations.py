@@ -46,7 +46,7 @@ class _Scan:
         if len(self._rows) == 0 and self._next_key is not None and not self._is_reading:
             self._start_read(self._next_key)
         rows, self._rows = self._rows[:ROWS_PER_TICK], self._rows[ROWS_PER_TICK:]
-        if not refresh_rows(self._machine.store.table, rows, self._read_stamp):
+        if not refresh_rows(self._machine.table, rows, self._read_stamp):
             self._rows, self._next_key = _NO_ROWS, self._page_key
             return _NO_ROWS
         return rows.compress(rows["flags"] & Flag.UNACKNOWLEDGED.value != 0)
