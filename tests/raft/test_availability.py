@@ -250,3 +250,19 @@ def test_leadership_moves_to_the_only_member_with_free_disk(member_count: int) -
     scenario.run_until(lambda: spacious.raft.is_leader, timeout_seconds=0.06)
     scenario.run_for(0.5)
     assert len(scenario.group.checker.leaders) == 2
+
+
+def test_stopping_leader_avoids_a_successor_that_still_replays_its_log() -> None:
+    scenario = Scenario()
+    leader, current, restarted = scenario.list_nodes_leader_first()
+    scenario.start_load(mean_gap_seconds=0.002)
+    scenario.run_until(lambda: leader.raft.applied_index > 2000)
+    scenario.stop_load()
+    current.sync_seconds = 0.003
+    restarted.restart()
+    scenario.run_until(lambda: not restarted.raft.is_recovering)
+    scenario.commit_payload(b"acknowledged first by the restarted member")
+    leader.raft.begin_stop()
+    scenario.run_until(lambda: scenario.group.get_leader() not in (None, leader))
+
+    assert scenario.get_leader() is current

@@ -31,6 +31,8 @@ from cerise.raft.storage.startup import StoredState, discard_state, load_state
 
 # One step applies at most about this much, so that a long replay does not starve heartbeats.
 _MAX_APPLY_BYTES = 48 << 10
+# A member that is further behind, as after a restart, would delay its first decision as leader.
+_MAX_UNAPPLIED_ENTRY_COUNT = 100
 _SNAPSHOT_MESSAGE_TYPES = (SnapshotOffer, ChunkRequest, ChunkResponse)
 
 
@@ -312,7 +314,11 @@ class RaftMember:
             and self.state.now - self._write_start_time > self._options.disk_stall_seconds
         )
         core.is_eligible = not (self._is_stopping or self._is_disk_stalled)
-        self.state.is_fit_to_lead = core.is_eligible and self._host.has_free_disk()
+        self.state.is_fit_to_lead = (
+            core.is_eligible
+            and self._host.has_free_disk()
+            and self.state.commit_index - self.applied_index <= _MAX_UNAPPLIED_ENTRY_COUNT
+        )
         if core.leader is not None and (not core.is_eligible or core.leader.has_better_successor()):
             core.leader.resign()
 
