@@ -18,3 +18,31 @@ p99 and p99.9, in ms. *Short timers* are `TCP_RTO_MIN_US` and `TCP_DELACK_MAX_US
 | 30 ms apart, 300 B every 2 ms | 87, 116 | 87, 116 | 83, 126 | 73, 102 |
 
 Every socket now has the short timers. They need Linux 6.15.
+
+A busy stream has a worse problem: each loss shrinks the congestion window. At 0.5 MB/s the median round trip
+was 1.3 to 1.6 s with CUBIC or Reno, and 0.5 s with BBR. At 1.5 MB/s, about the busiest stream's rate, it
+was 12 to 14 s, which means that a connection carried 0.45 to 0.5 MB/s. BBR's median was then 132 ms, and its
+p99 5.4 s.
+
+## Options for the streams between regions
+| Option | Outcome |
+| --- | --- |
+| BBR | Stalls of seconds, above, and [5 ms slower](transport.md) without loss |
+| UDP or QUIC | Considered. A second transport, with its own encryption and Python for each packet |
+| Always use many connections | Considered. Every new leader would spend its first moments on handshakes |
+| **Send each frame twice over spare connections, once the kernel reports losses** | Chosen. The inbox already accepts duplicated and reordered chunks, and a healthy path pays nothing. The first moments of a loss still use one connection |
+
+## The whole system
+Three regions on nine virtual machines, 30 ms apart, 15,000 requests a second from 4,500 sites, and 1% loss
+from every machine, with an MTU of 60,000. Each run has 300,000 requests. The variants ran one after another,
+not alternately, before the replica's loop was rebuilt.
+
+| Variant | Late decisions | Refused as `timeout` | Acceptance p99, ms |
+| --- | --- | --- | --- |
+| No loss | 0 | 0 | 91 |
+| The kernel's timers, with the client's failover | 258, 1,052 | 0, 0 | 143, 154 |
+| Short timers | 0, 7, 1 | 0, 86, 0 | 121, 124, 115 |
+| Short timers and spare connections | 0, 111, 0 | 0, 222, 0 | 107, 114, 102 |
+
+Of the 111, 109 fell in one second, and their cause was not found. At this MTU the timers remove the late
+decisions, and the spare connections gain only 12 ms.

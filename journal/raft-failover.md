@@ -88,3 +88,17 @@ on sharing one. f05c64e leaves them alone, so that it measures what a deployment
 for the spread, but its gain is not established: four of b7875f3's six long gaps came while the host was
 short of CPU. Runs without a fault had gaps of 11 to 40 ms that day, so this measure cannot separate the
 failover from the machine's stalls. The time from the kill to the reset was not recorded.
+
+## Elections without a fault
+Runs on shared virtual machines had 13 leader changes that no fault explained. Their causes had not been
+recorded. Three possible ones are now gone:
+
+- The [handover on steal time](starved-leader.md) changed leaders on purpose.
+- A lost heartbeat could wait 200 ms for its [retransmission](packet-loss.md).
+- A kernel whose argument type differed from the precompiled one was compiled on the first leader's event
+  loop. On nine new machines that caused six extra terms within a second of the start. A test now compares
+  the loaded kernels with those that simulated replicas run.
+
+After their start, those nine machines had no election in the 120 s at 15,000 requests a second for which
+their terms were read, 100 s of them with 1% packet loss. A machine that stops for longer than the election
+timeout still loses its leadership, because that cannot be told from a failure within the deadline.

@@ -1,0 +1,21 @@
+# A participant's failover
+
+## Problem
+A source refused every shift whose votes took over 150 ms. A silent leader in a participant costs an election
+timeout of 60 to 108 ms, two synced writes and a round trip, on top of the usual 45 ms. So one silent machine
+refused up to 1,555 shifts that fitted (a figure from the design). A region that is cut off must still give a
+refusal within 200 ms, and at first both look like silence.
+
+## Options
+| Option | Outcome |
+| --- | --- |
+| A shorter election timeout | Considered. Virtual machines stall for longer, so leaders would change without a fault |
+| A longer timeout for every shift | Considered. It gains 25 ms before refusals become late, and a slow election still refuses |
+| **Followers tell the source that they have lost their leader** | Chosen. The source already sends to every replica after 50 ms of silence. Notices from a majority prove that the region is reachable and can elect, so its shifts may wait 450 ms. A slow election then makes an acceptance late, not a refusal |
+
+A region that acknowledged a message in the last 90 ms is slow rather than cut off, so its shifts wait until
+25 ms before the deadline.
+
+In the simulator, a paused leader in the source, the transit region or the destination delays no decision
+beyond 160 ms. With syncs of 30 ms the election takes over 200 ms, and every shift is still accepted. With two
+of three replicas silent, every shift is refused within 185 ms.
