@@ -96,7 +96,7 @@ recorded. Three possible ones are now gone:
 - The [handover on steal time](starved-leader.md) changed leaders on purpose.
 - A lost heartbeat could wait 200 ms for its [retransmission](packet-loss.md).
 - A kernel whose argument type differed from the precompiled one was compiled on the first leader's event
-  loop. On nine new machines that caused six extra terms within a second of the start. A test now compares
+  loop. That probably caused six extra terms in the first second on nine new machines. A test now compares
   the loaded kernels with those that simulated replicas run.
 
 After their start, those nine machines had no election in the 120 s at 15,000 requests a second for which

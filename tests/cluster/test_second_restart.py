@@ -1,7 +1,13 @@
 """A real region restarts replicas while another stays down."""
 
+import asyncio
+
 import pytest
 
+from cerise.cluster.recovery import _call_member
+from cerise.errors import AuthorizationError
+from cerise.raft.driver.operator_calls import Resume
+from cerise.runtime.context import NodeContext
 from tests.cluster.shifts import TWO_REGIONS, create_client, request_shift
 from tests.support.clusters import (
     format_topology,
@@ -59,3 +65,9 @@ def test_operator_resumes_region_after_power_loss(cluster):
         assert client.get_shift(shift.id, source="north").status == "accepted"
         assert run_cerise_json("node", "resume", node_path) == {"resumed": False}
     cluster.start_node(REPLICAS[2])
+
+
+def test_replica_of_another_region_cannot_resume_the_group(cluster):
+    context = NodeContext(cluster.get_node_directory("south-replica-0"))
+    with pytest.raises(AuthorizationError, match="not a member"):
+        asyncio.run(_call_member(context, cluster.alliance.get_node(REPLICAS[0]), Resume()))

@@ -18,6 +18,7 @@ from tests.raft.scripting import (
     permit_campaigns,
 )
 from tests.simulation.events import InvariantError
+from tests.simulation.faults import DAY_MS
 from tests.simulation.network import Packet
 
 
@@ -176,7 +177,16 @@ def run_deposed_leader_serves_read() -> None:
     finish_scenario(scenario)
 
 
+def run_group_restarts_with_wrong_clocks() -> None:
+    scenario = Scenario()
+    for node in scenario.nodes:
+        node.clock_offset_ms = 10 * DAY_MS
+        node.restart()
+    finish_scenario(scenario)
+
+
 TRAPS = [
+    (run_group_restarts_with_wrong_clocks, planted_bugs.trust_clocks_after_restart),
     (run_deposed_leader_serves_read, planted_bugs.read_without_quorum),
     (run_deposed_leader_overwrites_acknowledged_entry, planted_bugs.ignore_term_of_append),
     (run_stale_leader_restores_wiped_member, planted_bugs.count_recovering_acknowledgements),

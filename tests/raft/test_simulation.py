@@ -31,7 +31,6 @@ def test_same_seed_gives_same_run() -> None:
         planted_bugs.skip_recovery,
         planted_bugs.use_leader_clock,
         planted_bugs.follow_majority_clock_step,
-        planted_bugs.trust_clocks_after_restart,
         planted_bugs.let_log_time_decrease,
     ],
 )
