@@ -69,3 +69,7 @@ would fill every hour of today that is below the mean.
 A job that did not fit was rejected, and late jobs ran by a least-slack heuristic that ignored
 prices. Both now use one program that finds the most energy for each job in order of priority. The
 normal planner then places that energy.
+
+Admission uses that program too. Bisecting the new jobs took 117 s for 200 vehicles of which 77 did
+not fit, at every decision. Four passes of the program take about a second. A job behind more than three
+that conflict with others may then miss its admission, but it still runs.

@@ -17,6 +17,8 @@ from cerise.site.state import Commitment, Progress, SiteState
 
 HORIZON_SECONDS = 3600 * HORIZON_HOURS
 MAX_JOB_COUNT = 1000
+# Bounds the solver calls of one admission, so that an overloaded site still decides in time.
+_ADMISSION_PASS_COUNT = 4
 # The solver's rounding can leave this share of a job's energy undelivered.
 ENERGY_TOLERANCE = 1e-6
 # Without slack, rounding could make a plan with no spare time infeasible one step later.
@@ -205,30 +207,42 @@ class Workload:
         ]
 
     def _admit_jobs(self, candidates: Sequence[Progress], start: int) -> dict[str, str]:
-        """Admit `candidates` together, or else each half in order, which needs few solver calls."""
-        if not candidates:
-            return {}
-        new_jobs = {progress.job for progress in candidates}
-        planner_jobs = [
-            self._convert_job(each, start)
-            for each in self._list_unfinished()
-            if each.job in new_jobs or (each.is_admitted and not self._is_expired(each, start))
-        ]
+        """Admit, in order, the `candidates` that fit. Returns why the others do not."""
         zeros = np.zeros(HORIZON_SECONDS // self._settings.interval_seconds)
-        try:
-            plan_site(
-                replace(self._settings.create_planner_site(planner_jobs, 0), tariff=sites.Tariff()),
-                sites.Outlook(self._settings.interval_seconds, zeros, zeros),
-            )
-        except InputError as error:
-            if len(candidates) == 1:
-                return {candidates[0].job.name: str(error)}
-            middle = len(candidates) // 2
-            reasons = self._admit_jobs(candidates[:middle], start)
-            return reasons | self._admit_jobs(candidates[middle:], start)
+        outlook = sites.Outlook(self._settings.interval_seconds, zeros, zeros)
+        unfinished = {each.job: each for each in self._list_unfinished()}
+        reasons, pending = {}, []
         for progress in candidates:
-            progress.is_admitted = True
-        return {}
+            if progress.job not in unfinished:
+                continue
+            try:
+                plan_site(self._create_home_site([progress], start), outlook)
+                pending.append(progress)
+            except InputError as error:
+                reasons[progress.job.name] = str(error)
+        for pass_index in range(_ADMISSION_PASS_COUNT):
+            # Each pass leaves out one more job that does not fit, which frees its capacity.
+            if not (tried := pending[pass_index:]):
+                break
+            admitted = [each for each in unfinished.values() if each.is_admitted]
+            shares = compute_feasible_shares(
+                self._create_home_site(admitted + tried, start), outlook
+            )
+            for progress, share in zip(tried, shares[len(admitted) :].tolist(), strict=True):
+                progress.is_admitted = share >= 1 - _SLACK
+            pending = [each for each in pending if not each.is_admitted]
+        reason = (
+            f"the jobs cannot all meet their deadlines within "
+            f"power_cap_kw={self._settings.power_cap_kw:g}; extend a deadline or raise the cap"
+        )
+        return reasons | {progress.job.name: reason for progress in pending}
+
+    def _create_home_site(self, records: Sequence[Progress], start: int) -> sites.ChargingDepot:
+        """Return the constraints of running `records` at home, which a depot's can express."""
+        jobs, settings = [self._convert_job(each, start) for each in records], self._settings
+        return sites.ChargingDepot(
+            jobs, settings.power_cap_kw, sites.Tariff(), settings.job_efficiency
+        )
 
     def _convert_job(self, progress: Progress, start: int) -> sites.Job:
         """Return the remaining work, with its window shrunk to whole intervals."""
