@@ -43,6 +43,7 @@ def import_path(path: Path, **options) -> dict[str, tuple[int, list[float]]]:
         ("Zeit;Netzbezug [kWh];Einspeisung [kWh];Zählerstand [kWh]", "{time};{load};1;9{hour}"),
         ("time,EAN,Duration,Consumption,Cost", "{time},990000000000000017,60,{load},2.5"),
         ("time,Usage,Units,Cost,Outside", "{time},{load},kWh,($1.39),{hour}"),
+        ("time,Usage,Unit", "{time},{load},kWh."),
         ("time,Usage,Cost,Share", "{time},{load},$1.39,{hour}%"),
         ("time,Usage (kWh),Max Demand (kW),Net (kWh),Reading (kWh)", "{time},{load},9,1,9{hour}"),
         ("time,depot [kWh],Outdoor temperature", "{time},{load},21"),

@@ -1,6 +1,7 @@
 """Units in files, and their conversion to the store's units: kW, and currency per MWh."""
 
 import re
+import unicodedata
 from dataclasses import replace
 
 from cerise.errors import InputError
@@ -31,7 +32,7 @@ _BRACKETED_UNIT = re.compile(r"(.*?)\s*[\[(]([^\[\]()]*)[\])][^\[\]()]*")
 
 def parse_unit(text: str) -> str | None:
     """Return the standard spelling of the unit `text`, or None if it is not a known unit."""
-    text = text.strip().lower()
+    text = unicodedata.normalize("NFKC", text).strip().lower().removesuffix(".")
     match = _PRICE_UNIT.fullmatch(text)
     if match is None or match[1] not in _CURRENCIES:
         return _SPELLINGS.get(text)
