@@ -48,6 +48,10 @@ def apply_variants(settings):
     if "syncer" in settings:
         syncers = {"thread": syncer.ThreadSyncer, "inline": InlineSyncer}
         ring_syncer.RingSyncer = syncers[settings["syncer"]]
+    if "write" in settings:
+        from log_writes import select_writes
+
+        select_writes(settings["write"])
     if "no_snapshots" in settings:
         shift_store.MIN_TABLE_CAPACITY = 2**19
         Snapshotter.start_snapshot = lambda *_: None
