@@ -230,3 +230,27 @@ def test_grants_equal_those_of_an_exhaustive_search(seed):
             assert answer[GRANT].item() == (Status.ACCEPTED, *expected)
             load_kw.update(dict.fromkeys(cells, expected[0]))
     assert statuses == {Status.ACCEPTED, Status.REFUSED}
+
+
+@pytest.mark.parametrize("is_hint_current", [False, True])
+def test_starts_back_off_only_while_refusals_contradict_the_hints(grid, is_hint_current):
+    north, central, south = grid.regions
+    grid.book_shift(central, south, 100, interval_count=4)
+    if is_hint_current:
+        grid.log_hints(north)
+    for _ in range(10):
+        assert (
+            grid.decide(north, grid.create_request(SOUTH, 1, max_delay_intervals=3))["status"]
+            == Status.REFUSED
+        )
+    grid.log_hints(north)
+    north.restore_snapshot(north.take_snapshot())
+
+    def request_start():
+        return grid.decide(north, grid.create_request(SOUTH, 1, max_delay_intervals=50))[
+            "start_interval"
+        ]
+
+    assert (request_start() == START + 4) == is_hint_current
+    grid.time_ms += 1000
+    assert request_start() == START + 4

@@ -133,3 +133,5 @@ class Flag(IntFlag):
     UNACKNOWLEDGED = 2
     # The owner of this region's line has asked the source to revoke the shift.
     CURTAILING = 4
+    # Until the decision: the source chose the start among several, because hints showed room.
+    HINTED_START = 8

@@ -11,6 +11,7 @@ import numpy as np
 from cerise.config.routes import MAX_ROUTE_LENGTH
 from cerise.jit import compile_cold_subroutine, compile_subroutine
 from cerise.protocol.codes import MAX_DESTINATION_COUNT, NO_DIRECTION, Reason
+from cerise.reservations.kernels.backoff import draw_delay
 from cerise.reservations.kernels.capacity import (
     Account,
     Verdict,
@@ -23,6 +24,7 @@ from cerise.reservations.kernels.capacity import (
 from cerise.reservations.kernels.layout import RING_MASK, State
 from cerise.reservations.kernels.memory import Record
 from cerise.reservations.kernels.shifts import (
+    HINTED_START_FLAG,
     count_hops,
     get_end_interval,
     has_direction,
@@ -99,6 +101,8 @@ def choose_grant(state: State, shift: Record, base_index: int) -> int:
     """
     choice = _search_choices(state, shift, base_index, _Search.HINTED.value)
     expected_kw = choice.power_kw
+    has_later_start = shift.latest_start_interval > shift.earliest_start_interval
+    shift.flags = HINTED_START_FLAG if expected_kw > 0 and has_later_start else 0
     if choice.power_kw == 0:
         choice = _search_choices(state, shift, base_index, _Search.SHORTEST.value)
     if choice.power_kw == 0:
@@ -180,7 +184,7 @@ def _search_choices(state: State, shift: Record, base_index: int, search: int) -
             last_start = shift.latest_start_interval + 0
             if best.power_kw == shift.power_kw:
                 last_start = best.start_interval - 1
-            power_kw, start = _search_starts(state, shift, base_index, search, route, last_start)
+            power_kw, start = _search_route(state, shift, base_index, search, route, last_start)
             is_earlier = destination == best.destination and start < best.start_interval
             if power_kw > best.power_kw or (power_kw == best.power_kw and is_earlier):
                 best = _Choice(power_kw, destination, route_index, start)
@@ -192,8 +196,24 @@ def _search_choices(state: State, shift: Record, base_index: int, search: int) -
 
 
 @compile_subroutine
-def _search_starts(
+def _search_route(
     state: State, shift: Record, base_index: int, search: int, route: Any, last_start: int
+) -> tuple[Any, Any]:
+    """Return the route's most power and its start, which is after the backoff if it can be."""
+    starts = (shift.earliest_start_interval + 0, last_start)
+    power_kw, start = _search_starts(state, shift, base_index, search, route, starts)
+    if power_kw > 0 and search == _Search.HINTED:
+        delay = draw_delay(state, shift, route, shift.latest_start_interval - start)
+        if delay > 0:
+            starts = (start + delay, shift.latest_start_interval + 0)
+            later_kw, later_start = _search_starts(state, shift, base_index, search, route, starts)
+            start = later_start if later_kw == power_kw else start
+    return power_kw, start
+
+
+@compile_cold_subroutine
+def _search_starts(
+    state: State, shift: Record, base_index: int, search: int, route: Any, starts: tuple[Any, Any]
 ) -> tuple[Any, Any]:
     """Return the most power that `route` offers for the whole duration, and its earliest start.
 
@@ -206,7 +226,8 @@ def _search_starts(
     duration = np.int64(shift.interval_count)
     required_kw = np.int64(shift.min_power_kw)
     best_kw = best_start = head = tail = 0
-    start = interval = shift.earliest_start_interval + 0
+    start, last_start = starts
+    interval = start
     while start <= last_start and best_kw < shift.power_kw:
         last = start + duration - 1
         if head == tail and required_kw > _measure_route(

@@ -115,6 +115,7 @@ SEGMENT_DTYPE = np.dtype(
 # A hash slot. `row_number` is the row's index plus 1, or 0 in an empty slot.
 SLOT_DTYPE = np.dtype([("row_number", "<u4"), ("fingerprint", "<u4")])
 
+BACKOFF_DTYPE = np.dtype([("level", "<i8"), ("collision_time_ms", "<i8")])
 SEARCH_QUEUE_DTYPE = np.dtype([("interval", "<i8"), ("room_kw", "<i8")])
 OUTPUT_COUNTS_DTYPE = np.dtype([("revocation_count", "<i8"), ("hold_count", "<i8")])
 
@@ -156,6 +157,7 @@ class Routing(NamedTuple):
     routes: NDArray[np.uint8]  # [destination, route index, hop], padded with NO_DIRECTION
     # The hints that the log has carried, less what flexible shifts have taken since.
     remote_free_kw: NDArray[np.int32]  # [direction, ring position]
+    backoffs: Records  # [direction]
     # Scratch space.
     search_queue: Records
 

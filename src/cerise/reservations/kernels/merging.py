@@ -92,7 +92,7 @@ def merge_outcome(state: State, shift: Record, outcome: Outcome) -> bool:
 
     if adds_ending and known_ending_offset != 0:
         call_store(state.table, StoreCall.RECORD_SUPERSEDED_ROW.value, get_address(shift))
-    status, flags, power_kw = shift.status + 0, shift.flags + 0, shift.power_kw + 0
+    status, flags, power_kw = shift.status + 0, shift.flags & REVOKING_FLAGS, shift.power_kw + 0
     if adds_acceptance:
         power_kw = trim_power(shift, granted_kw)
         shift.acceptance_offset_ms = acceptance_offset

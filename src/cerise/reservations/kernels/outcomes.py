@@ -2,6 +2,7 @@
 
 from cerise.jit import compile_cold_subroutine, compile_subroutine
 from cerise.protocol.codes import Kind, Reason, Status
+from cerise.reservations.kernels.backoff import record_collision, record_success
 from cerise.reservations.kernels.choices import has_other_choice
 from cerise.reservations.kernels.effects import (
     announce_revocation,
@@ -13,6 +14,7 @@ from cerise.reservations.kernels.ledger import set_booking, set_status
 from cerise.reservations.kernels.memory import Record
 from cerise.reservations.kernels.replacement import load_base
 from cerise.reservations.kernels.shifts import (
+    HINTED_START_FLAG,
     REVOKING_FLAGS,
     count_hops,
     is_flexible,
@@ -35,6 +37,8 @@ def accept_shift(state: State, shift: Record) -> None:
     state.registers[0].accepted_count += 1
     send_to_participants(state, shift, Kind.COMMIT.value)
     answer_waiter(state, shift)
+    if shift.flags & HINTED_START_FLAG:
+        record_success(state, shift)
     if is_replacement(shift):
         _end_replaced_shift(state, shift)
 
@@ -63,6 +67,10 @@ def refuse_shift(state: State, shift: Record, reason: int) -> None:
 @compile_subroutine
 def refuse_for_line(state: State, shift: Record, reason: int) -> None:
     """Refuse a PENDING shift on its limiting line, which may not limit its other choices."""
+    if shift.flags & HINTED_START_FLAG and (
+        reason == Reason.CAPACITY or reason == Reason.CONTENDED
+    ):
+        record_collision(state, shift.limiting_direction + 0)
     if (
         reason == Reason.CAPACITY
         and is_flexible(shift)

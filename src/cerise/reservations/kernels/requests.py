@@ -200,7 +200,9 @@ def _decide_new_shift(state: State, request: Record) -> None:
     if reason != Reason.NONE:
         refuse_shift(state, shift, reason)
         return
-    set_status(state, shift, Status.PENDING.value, 0)
+    # The shift must not count as open before it has a status.
+    flags, shift.flags = shift.flags + 0, 0
+    set_status(state, shift, Status.PENDING.value, flags)
     await_participants(shift)
     send_to_participants(state, shift, Kind.PREPARE.value)
     announce_hold(state, shift)

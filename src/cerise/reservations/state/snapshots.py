@@ -45,6 +45,7 @@ class Image(msgspec.Struct, frozen=True, array_like=True):
     # A list of FileInfo, or of OldFileInfo in version 2.
     files: msgspec.Raw
     remote_free_kw: bytes = b""
+    backoffs: bytes = b""
     site_rows: tuple[bytes, bytes] = (b"", b"")
     deleted_zones: bytes = b""
     first_total_interval: int = 0
@@ -67,6 +68,7 @@ def create_image(machine: StateMachine) -> Image:
         bytes(view_bytes(machine.store.live_rows)),
         msgspec.Raw(),
         machine.routing.remote_free_kw.tobytes(),
+        machine.routing.backoffs.tobytes(),
         dump_site_rows(lines.ledger),
     )
 
@@ -105,6 +107,7 @@ def restore_machine(region: int, snapshot: Snapshot, storage: FileStorage) -> St
         open_rows = np.frombuffer(bytearray(image.open_rows), ROW_DTYPE)
         view_bytes(lines.ledger.cells.reshape(-1))[:] = image.cells
         view_bytes(machine.routing.remote_free_kw.reshape(-1))[:] = image.remote_free_kw
+        view_bytes(machine.routing.backoffs)[:] = image.backoffs
     else:
         open_rows = version_2.convert_rows(image.open_rows)
         version_2.load_cells(lines.ledger, image.cells, open_rows, lines.current_interval)

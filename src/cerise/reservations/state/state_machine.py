@@ -27,6 +27,7 @@ from cerise.protocol.records import (
 from cerise.reservations.kernels.clock import advance_log_time
 from cerise.reservations.kernels.directives import apply_directives
 from cerise.reservations.kernels.layout import (
+    BACKOFF_DTYPE,
     OUTPUT_COUNTS_DTYPE,
     REGISTERS_DTYPE,
     RING_LENGTH,
@@ -79,7 +80,10 @@ def _create_routing(configuration: Configuration) -> Routing:
         for route_index, route in enumerate(candidates):
             routes[destination, route_index, : len(route)] = route
     remote_free_kw = np.full((len(configuration.directions), RING_LENGTH), MAX_POWER_KW, np.int32)
-    return Routing(importers, routes, remote_free_kw, np.empty(RING_LENGTH, SEARCH_QUEUE_DTYPE))
+    backoffs = np.zeros(len(importers), BACKOFF_DTYPE)
+    return Routing(
+        importers, routes, remote_free_kw, backoffs, np.empty(RING_LENGTH, SEARCH_QUEUE_DTYPE)
+    )
 
 
 class StateMachine:
