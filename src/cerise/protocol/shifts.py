@@ -418,7 +418,9 @@ def _describe_limit(reason: int, line: str, interval: int, free_kw: int) -> str:
             "recovery; try later with a new id"
         )
     if reason == Reason.QUOTA:
-        return f"the operator's quota on line {line} leaves {format_power(free_kw)} at {moment}"
+        return (
+            f"the quota or default share on line {line} leaves {format_power(free_kw)} at {moment}"
+        )
     description = f"line {line} has {format_power(free_kw)} free at {moment}"
     if reason == Reason.CONTENDED:
         return f"{description} because of undecided requests; a new request may fit"

@@ -94,19 +94,19 @@ def choose_route(state: State, shift: Record, route_mask: int) -> int:
 
 
 @compile_subroutine
-def choose_grant(state: State, shift: Record, base_index: int) -> int:
-    """Set what a flexible shift will hold, and return why it must be refused or Reason.NONE.
+def choose_grant(state: State, shift: Record, base_index: int) -> tuple[int, int]:
+    """Set what a flexible shift will hold. Return a refusal's reason or Reason.NONE, and its flags.
 
     It holds all that its first line offers, so that an outdated hint does not reduce the grant.
     """
     choice = _search_choices(state, shift, base_index, _Search.HINTED.value)
     expected_kw = choice.power_kw
     has_later_start = shift.latest_start_interval > shift.earliest_start_interval
-    shift.flags = HINTED_START_FLAG if expected_kw > 0 and has_later_start else 0
+    flags = HINTED_START_FLAG if expected_kw > 0 and has_later_start else 0
     if choice.power_kw == 0:
         choice = _search_choices(state, shift, base_index, _Search.SHORTEST.value)
     if choice.power_kw == 0:
-        return _explain_refusal(state, shift, base_index)
+        return _explain_refusal(state, shift, base_index), 0
     shift.power_kw = _try_choice(state, shift, base_index, choice).granted_kw
     # Until the next hint, later requests must not count on the same remote capacity.
     for hop in range(1, count_hops(shift.route)):
@@ -114,7 +114,7 @@ def choose_grant(state: State, shift: Record, base_index: int) -> int:
         for interval in range(shift.start_interval, get_end_interval(shift)):
             added_kw = max(expected_kw - get_credit_kw(credit, interval), 0)
             state.routing.remote_free_kw[shift.route[hop], interval & RING_MASK] -= added_kw
-    return Reason.NONE.value
+    return Reason.NONE.value, flags
 
 
 @compile_subroutine

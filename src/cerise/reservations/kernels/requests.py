@@ -194,14 +194,12 @@ def _decide_new_shift(state: State, request: Record) -> None:
     set_requester(shift, request)
     if has_options(request):
         record_terms(shift, request)
-        reason = _plan_flexible_shift(state, shift, base_index)
+        reason, flags = _plan_flexible_shift(state, shift, base_index)
     else:
-        reason = choose_route(state, shift, request.route_mask)
+        reason, flags = choose_route(state, shift, request.route_mask), 0
     if reason != Reason.NONE:
         refuse_shift(state, shift, reason)
         return
-    # The shift must not count as open before it has a status.
-    flags, shift.flags = shift.flags + 0, 0
     set_status(state, shift, Status.PENDING.value, flags)
     await_participants(shift)
     send_to_participants(state, shift, Kind.PREPARE.value)
@@ -209,10 +207,10 @@ def _decide_new_shift(state: State, request: Record) -> None:
 
 
 @compile_cold_subroutine
-def _plan_flexible_shift(state: State, shift: Record, base_index: int) -> int:
+def _plan_flexible_shift(state: State, shift: Record, base_index: int) -> tuple[int, int]:
     if base_index >= 0 and not is_replaceable(state.table.rows[base_index]):
-        return Reason.REPLACEMENT_PENDING.value
-    reason = choose_grant(state, shift, base_index)
+        return Reason.REPLACEMENT_PENDING.value, 0
+    reason, flags = choose_grant(state, shift, base_index)
     if base_index >= 0 and reason == Reason.NONE:
         pair_shifts(state, state.table.rows[base_index], shift)
-    return reason
+    return reason, flags
