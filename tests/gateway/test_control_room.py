@@ -67,7 +67,7 @@ def test_limit_is_pending_until_the_reconnected_site_acknowledges(cluster: Local
 def test_operator_acknowledges_for_its_dead_site_on_the_audit_trail(cluster: LocalCluster) -> None:
     start = allocate_start()
     with create_client(cluster, site_index=12) as site:
-        site.request_shift(create_request(start, 150_000))
+        site.request_shifts([create_request(start, 250) for _ in range(600)])
     limit = LimitChange(limit_kw=0, start=start, end=start + timedelta(minutes=5), curtail=True)
     line, acknowledgement = ("north-central", "north"), SiteAcknowledgement(site_index=12)
     with create_client(cluster, TokenRole.CONTROL, get_owner_index(cluster, 2)) as owner:

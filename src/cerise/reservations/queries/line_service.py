@@ -1,6 +1,7 @@
 """Serves the calls that read and change line directions, on the leader."""
 
 import msgspec
+import numpy as np
 from msgspec.structs import replace
 
 from cerise.errors import UnavailableError
@@ -12,7 +13,7 @@ from cerise.protocol.codes import (
     Flag,
     Kind,
 )
-from cerise.protocol.records import Records
+from cerise.protocol.records import Records, copy_prefixes, join_records
 from cerise.reservations.kernels.layout import CLOSED_BIT, NO_QUOTA_KW, PAST_INTERVAL_COUNT
 from cerise.reservations.kernels.scanning import Selection
 from cerise.reservations.leader.bulk_work import create_directives
@@ -21,14 +22,15 @@ from cerise.reservations.leader.leader import RegionLeader
 from cerise.reservations.node.validation import check_range
 from cerise.reservations.queries.curtailed_sites import CurtailedSites
 from cerise.reservations.queries.scheduler import Caller, Job, Reply, Result
-from cerise.reservations.records import join_rows
+from cerise.reservations.records import KEY_DTYPE
+from cerise.reservations.state.batch import Directive
 from cerise.reservations.state.lines import FUTURE_INTERVAL_COUNT
 from cerise.reservations.state.state_machine import StateMachine
 
 _REPORTED_CHANGE_COUNT = 100
 _LISTED_VICTIM_COUNT = 10_000
-# An acknowledgement releases this many shifts in one entry, and is `pending` if more remain.
-_MAX_ACKNOWLEDGED_COUNT = 2048
+# An acknowledgement releases this many shifts, and is `pending` if more remain.
+_MAX_ACKNOWLEDGED_COUNT = 2**17
 _LEADER_CHANGED = "the leader changed; repeat the call with the same change_id"
 
 
@@ -36,7 +38,7 @@ class _Unacknowledged(msgspec.Struct):
     """How many revocations an acknowledgement covers, and the first of this region's own."""
 
     shift_count: int
-    own_rows: Records
+    own_keys: Records
 
 
 def serve_change(
@@ -80,20 +82,30 @@ def _acknowledge_for_site(
 ) -> None:
     """Record `change`, and release the site's revoked shifts that start with its direction."""
 
+    def submit_directives(directives: list[Directive], result: control.ChangeResult) -> None:
+        """Commit one directive at a time, so that prepares do not queue behind the releases."""
+
+        def finish_entry(outcome: control.ChangeResult | None) -> None:
+            if outcome is not None and len(directives) > 1:
+                submit_directives(directives[1:], result)
+            else:
+                reply(result if outcome else UnavailableError(_LEADER_CHANGED))
+
+        leader.submit_change(change, finish_entry, directives[:1])
+
     def submit_acknowledgement(found: Result) -> None:
         if not isinstance(found, _Unacknowledged):
             reply(found)
         elif change.preview:
             reply(control.ChangeResult("applied", (), found.shift_count))
         else:
-            keys = found.own_rows[:_MAX_ACKNOWLEDGED_COUNT]
-            is_complete = len(keys) == len(found.own_rows)
+            keys = found.own_keys[:_MAX_ACKNOWLEDGED_COUNT]
+            is_complete = len(keys) == len(found.own_keys)
             result = control.ChangeResult(
                 "applied" if is_complete else "pending", (), found.shift_count
             )
-            lost = UnavailableError(_LEADER_CHANGED)
             directives = create_directives(Kind.ACKNOWLEDGE_REVOCATION, machine.region, keys)
-            leader.submit_change(change, lambda done: reply(result if done else lost), directives)
+            submit_directives(directives, result)
 
     caller = Caller((change.site_key >> SITE_INDEX_BITS, None))
     leader.queries.add_query(
@@ -115,14 +127,15 @@ def _create_search(machine: StateMachine, change: control.AcknowledgeSite) -> Jo
     view = machine.store.create_view(selection)
 
     def find_unacknowledged() -> _Unacknowledged:
-        count, own_rows = 0, join_rows([])
+        count, own_keys = 0, np.empty(0, KEY_DTYPE)
         for page in view.iterate_pages():
             is_unacknowledged = page["flags"] & Flag.UNACKNOWLEDGED.value != 0
             rows = page.compress(is_unacknowledged & (page["ended_stamp"] <= last_stamp))
             count += len(rows)
-            if len(own_rows) <= _MAX_ACKNOWLEDGED_COUNT:
-                own_rows = join_rows([own_rows, rows.compress(rows["source"] == machine.region)])
-        return _Unacknowledged(count, own_rows)
+            if len(own_keys) <= _MAX_ACKNOWLEDGED_COUNT:
+                keys = copy_prefixes(rows.compress(rows["source"] == machine.region), KEY_DTYPE)
+                own_keys = join_records([own_keys, keys], KEY_DTYPE)
+        return _Unacknowledged(count, own_keys)
 
     return find_unacknowledged
 
