@@ -1,13 +1,12 @@
-"""Thousands of TLS connections and timers on one epoll loop, at half of asyncio's cost."""
+"""Thousands of TLS connections and timers on one epoll loop."""
 
+import contextlib
 import heapq
 import itertools
-import os
 import select
 import socket
 import ssl
 import time
-from collections import deque
 from collections.abc import Callable
 
 from cerise.bench.polling import PrecisePoller
@@ -15,8 +14,8 @@ from cerise.config.alliance import Node
 from cerise.identity.tls import get_server_name
 from cerise.transport.sockets import configure_tcp_socket
 
-# One TLS record, so that no plaintext remains buffered after a read.
-_RECEIVE_SIZE = 16_384
+_RECEIVE_SIZE = 65_536
+_RECORD_SIZE = 16_384
 # Timers that are this close share a wake-up.
 _TIMER_SLACK_SECONDS = 0.001
 
@@ -51,12 +50,14 @@ class SocketLoop:
 class TlsSocket:
     """A connection to `gateway`. A subclass implements the three `on_` methods."""
 
-    __slots__ = ("_is_open", "_loop", "_server_name", "_socket", "_tls", "_unsent")
+    __slots__ = ("_incoming", "_is_open", "_loop", "_outgoing", "_socket", "_tls", "_unsent")
 
     def __init__(self, loop: SocketLoop, tls_context: ssl.SSLContext, gateway: Node) -> None:
-        self._loop, self._tls, self._server_name = loop, tls_context, get_server_name(gateway)
-        self._is_open = False
-        self._unsent: deque[bytes] | None = None
+        self._loop, self._is_open, self._unsent = loop, False, bytearray()
+        self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+        self._tls = tls_context.wrap_bio(
+            self._incoming, self._outgoing, False, get_server_name(gateway)
+        )
         self._socket = socket.socket(socket.AF_INET6 if ":" in gateway.host else socket.AF_INET)
         self._socket.setblocking(False)
         configure_tcp_socket(self._socket)
@@ -64,7 +65,8 @@ class TlsSocket:
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         self._socket.connect_ex((gateway.host, gateway.port))
         loop.handlers[self._socket.fileno()] = self._handle_event
-        loop.poller.epoll.register(self._socket, select.EPOLLOUT)
+        loop.poller.epoll.register(self._socket, select.EPOLLIN)
+        self._continue_handshake()
 
     def on_open(self) -> None:
         raise NotImplementedError
@@ -76,62 +78,56 @@ class TlsSocket:
         raise NotImplementedError
 
     def write(self, data: bytes) -> None:
-        if self._unsent is not None:
-            self._unsent.append(data)
-        elif rest := self._send_data(data):
-            self._unsent = deque([rest])
-            self._loop.poller.epoll.modify(self._socket, select.EPOLLIN | select.EPOLLOUT)
+        self._tls.write(data)
+        self._send_output()
 
     def abort(self) -> None:
         self._loop.handlers.pop(self._socket.fileno(), None)
         self._socket.close()
-        self._is_open = False
 
-    def _send_data(self, data: bytes) -> bytes:
-        """Return what the socket did not take. The next read reports a failure."""
+    def _send_output(self) -> None:
+        data = self._outgoing.read()
+        if not self._unsent:
+            if not (data := data[self._send_data(data) :]):
+                return
+            self._loop.poller.epoll.modify(self._socket, select.EPOLLIN | select.EPOLLOUT)
+        self._unsent += data
+
+    def _send_data(self, data: bytes | bytearray) -> int:
         try:
-            while data:
-                data = data[self._socket.send(data) :]
-        except (ssl.SSLWantWriteError, ssl.SSLWantReadError):
-            return data
+            return self._socket.send(data)
+        except BlockingIOError:
+            return 0
         except OSError:
-            pass
-        return b""
+            # The next read reports the failure.
+            return len(data)
 
     def _handle_event(self, mask: int) -> None:
+        plaintext = b""
         try:
+            if mask & select.EPOLLOUT and self._socket.fileno() >= 0:
+                del self._unsent[: self._send_data(self._unsent)]
+                if not self._unsent:
+                    self._loop.poller.epoll.modify(self._socket, select.EPOLLIN)
+            if not self._incoming.write(self._socket.recv(_RECEIVE_SIZE)):
+                raise ConnectionResetError("the gateway refused or closed the connection")
             if not self._is_open:
                 self._continue_handshake()
-                return
-            if mask & select.EPOLLOUT:
-                self._flush_data()
-            data = self._socket.recv(_RECEIVE_SIZE)
-            if not data:
-                raise ConnectionResetError("the gateway closed the connection")
-        except (ssl.SSLWantReadError, ssl.SSLWantWriteError):
+            while self._is_open and self._incoming.pending:
+                plaintext += self._tls.read(_RECORD_SIZE)
+        except (BlockingIOError, ssl.SSLWantReadError):
             pass
         except OSError as error:
             self.abort()
             self.on_error(error)
-        else:
-            self.on_data(data)
+            return
+        if plaintext:
+            self.on_data(plaintext)
 
     def _continue_handshake(self) -> None:
-        if code := self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
-            raise OSError(code, os.strerror(code))
-        if not isinstance(self._socket, ssl.SSLSocket):
-            self._loop.poller.epoll.modify(self._socket, select.EPOLLIN)
-            self._socket = self._tls.wrap_socket(
-                self._socket, server_hostname=self._server_name, do_handshake_on_connect=False
-            )
-        self._socket.do_handshake()
-        self._is_open = True
-        self.on_open()
-
-    def _flush_data(self) -> None:
-        while self._unsent:
-            if rest := self._send_data(self._unsent.popleft()):
-                self._unsent.appendleft(rest)
-                return
-        self._unsent = None
-        self._loop.poller.epoll.modify(self._socket, select.EPOLLIN)
+        with contextlib.suppress(ssl.SSLWantReadError):
+            self._tls.do_handshake()
+            self._is_open = True
+        self._send_output()
+        if self._is_open:
+            self.on_open()
