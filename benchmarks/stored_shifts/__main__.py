@@ -14,14 +14,14 @@ import tempfile
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
 
 from benchmarks.stored_shifts.generation import NORTH, OPERATOR_COUNT, SOUTH, generate_history
-from benchmarks.stored_shifts.load import StoredSites, run_ordinary_load
+from benchmarks.stored_shifts.load import StoredSites, run_ordinary_load, use_server_cores
 from cerise.bench.network import WideAreaNetwork
 from cerise.client import LimitChange
 from cerise.cluster.local import LocalCluster
@@ -71,6 +71,10 @@ class Run:
 
     def list_names(self, region: int, role: Role = Role.REPLICA) -> list[str]:
         return [node.name for node in self.cluster.alliance.list_nodes(role, region)]
+
+    def start_node(self, name: str) -> None:
+        with use_server_cores():
+            self.cluster.start_node(name, wait=False)
 
     def find_leader(self) -> str:
         names = self.list_names(NORTH)
@@ -132,7 +136,6 @@ def run_lookups(run: Run) -> None:
 
 def run_polling(run: Run) -> None:
     """One site reads its events from the start with a short timeout, in a loop."""
-    end_seconds = time.monotonic() + run.seconds
 
     def poll_events() -> None:
         with create_client(run.cluster, timeout_seconds=0.1) as site:
@@ -145,6 +148,7 @@ def run_polling(run: Run) -> None:
         ThreadPoolExecutor() as executor,
         create_client(run.cluster, TokenRole.OPERATOR, 1) as operator,
     ):
+        end_seconds = time.monotonic() + run.seconds
         polling, durations_seconds, cursor = executor.submit(poll_events), [], None
         while (start_seconds := time.monotonic()) < end_seconds:
             cursor = operator.read_events(cursor, source="north").cursor
@@ -184,7 +188,7 @@ def run_wipe(run: Run) -> None:
     shutil.rmtree(run.cluster.get_node_directory(name).raft_directory)
     (run.cluster.get_node_directory(name).raft_directory / "files").mkdir(parents=True)
     with run.measure_phase("wipe"):
-        run.cluster.start_node(name, wait=False)
+        run.start_node(name)
         get_status = run.cluster.get_node_status
         wait_until(lambda: get_status(name).get("is_recovering") is False, TIMEOUT_SECONDS)
 
@@ -202,7 +206,7 @@ def run_revocations(run: Run) -> None:
         time.sleep(1)
         run.cluster.kill_node(leader := run.find_leader())
         time.sleep(run.seconds)
-        run.cluster.start_node(leader)
+        run.start_node(leader)
         time.sleep(run.seconds)
     with (
         closing(StoredSites(run.cluster, run.sample)) as sites,
@@ -226,7 +230,7 @@ def run_dead_region(run: Run) -> None:
         figures["open_count"] = run.count_open_shifts()
     with run.measure_phase("south_returns"):
         for name in run.list_names(SOUTH):
-            run.cluster.start_node(name, wait=False)
+            run.start_node(name)
         wait_until(lambda: run.count_open_shifts() < 1000, TIMEOUT_SECONDS)
 
 
@@ -259,9 +263,11 @@ def main() -> None:
             np.save(sample_path, generate_history(cluster, arguments.shifts, span_seconds))
         run = Run(cluster, np.load(sample_path), arguments.seconds)
         sizes = [path.stat().st_size for path in run.list_files(run.list_names(NORTH)[0])]
-        with WideAreaNetwork(directory, ROUND_TRIP_MS), cluster:
-            start_seconds = time.monotonic()
-            cluster.start()
+        with ExitStack() as stack:
+            with use_server_cores():
+                stack.enter_context(WideAreaNetwork(directory, ROUND_TRIP_MS))
+                start_seconds = time.monotonic()
+                stack.enter_context(cluster).start()
             figures = {"file_count": len(sizes), "mb": sum(sizes) // 10**6}
             figures["start_seconds"] = round(time.monotonic() - start_seconds, 1)
             print("store", json.dumps(figures), flush=True)

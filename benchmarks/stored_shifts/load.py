@@ -3,6 +3,7 @@
 import asyncio
 import gc
 import multiprocessing
+import os
 import time
 from collections import Counter
 from collections.abc import Iterator
@@ -27,6 +28,16 @@ from tests.support.clusters import issue_test_token
 ORDINARY_RATE = 2000
 _ORDINARY_SITE_COUNT = 20
 _DEADLINE_SECONDS = 0.2
+# The ordinary load has the first core, the other clients the second, and the servers the rest.
+_CORES = sorted(os.sched_getaffinity(0))
+
+
+@contextmanager
+def use_server_cores() -> Iterator[None]:
+    """Have the processes that the block starts run on the servers' cores."""
+    os.sched_setaffinity(0, _CORES[2:] or _CORES)
+    yield
+    os.sched_setaffinity(0, _CORES[1:2] or _CORES)
 
 
 async def _send_ordinary_load(cluster: LocalCluster, pipe: Connection) -> None:
@@ -65,7 +76,8 @@ async def _send_ordinary_load(cluster: LocalCluster, pipe: Connection) -> None:
     pipe.send(figures | {"late_count": late_count, "answers": statuses})
 
 
-def _run_ordinary_load(path: Path, pipe: Connection) -> None:
+def _run_ordinary_load(path: Path, cores: list[int], pipe: Connection) -> None:
+    os.sched_setaffinity(0, cores)
     uvloop.run(_send_ordinary_load(LocalCluster(path), pipe))
 
 
@@ -74,7 +86,9 @@ def run_ordinary_load(cluster: LocalCluster) -> Iterator[dict[str, object]]:
     """Book north to east with the Python client. The dictionary gets the figures at the end."""
     context = multiprocessing.get_context("spawn")
     pipe, child_pipe = context.Pipe()
-    process = context.Process(target=_run_ordinary_load, args=(cluster.path, child_pipe))
+    process = context.Process(
+        target=_run_ordinary_load, args=(cluster.path, _CORES[:1], child_pipe)
+    )
     process.start()
     child_pipe.close()
     try:

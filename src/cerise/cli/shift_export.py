@@ -25,6 +25,7 @@ from cerise.protocol.lines import select_directions
 from cerise.protocol.shifts import ShiftCodec
 
 MAX_JSON_ROW_COUNT = 100_000
+_SCANS_PER_REGION = 3
 _SUFFIXES = (".csv", ".parquet")
 
 
@@ -55,14 +56,14 @@ async def _run_scans(
     scans: list[_Scan],
     run_scan: Callable[[AsyncClient, str, int | None], Awaitable[None]],
 ) -> None:
-    """Call `run_scan(client, region, direction)` for each scan, the regions concurrently."""
+    """Call `run_scan(client, region, direction)` for each scan, a few at a time in each region."""
+    semaphores = {scan.region_index: asyncio.Semaphore(_SCANS_PER_REGION) for scan in scans}
 
-    async def scan_region(region_index: int) -> None:
-        for scan in (each for each in scans if each.region_index == region_index):
-            async with access.create_client(scan.token) as client:
-                await run_scan(client, access.topology.regions[region_index].name, scan.direction)
+    async def start_scan(scan: _Scan) -> None:
+        async with semaphores[scan.region_index], access.create_client(scan.token) as client:
+            await run_scan(client, access.topology.regions[scan.region_index].name, scan.direction)
 
-    await asyncio.gather(*map(scan_region, {scan.region_index for scan in scans}))
+    await asyncio.gather(*map(start_scan, scans))
 
 
 async def _scan_pages(

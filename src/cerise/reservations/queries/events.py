@@ -16,7 +16,9 @@ from cerise.reservations.records import (
     encode_terms,
     join_rows,
 )
-from cerise.reservations.store.view import MAX_READ_PAGE_COUNT, StoreView
+from cerise.reservations.store.view import MAX_READ_PAGE_COUNT, GroupReader, StoreView
+
+_MAX_AHEAD_COUNT = 8192
 
 
 def _get_stamps(events: Records) -> Records:
@@ -61,17 +63,16 @@ def read_events(view: StoreView, latest_stamp: int, limit: int) -> EventPage:
     after_stamp = view.selection.after_stamp
     last_stamp = min(view.selection.last_stamp, latest_stamp)
     parts: list[Records] = []
-    unmerged_count = 0
+    unmerged_count, events = 0, join_rows([])
 
-    def merge_events() -> Records:
-        nonlocal parts, unmerged_count, last_stamp
-        events = join_rows(parts)
+    def merge_events() -> None:
+        nonlocal events, parts, unmerged_count, last_stamp
+        events = join_rows([events, _expand_events(join_rows(parts), after_stamp, last_stamp)])
         # Several copies of a shift repeat its decision.
         stamps, order = np.unique(_get_stamps(events), return_index=True)
         if len(stamps) > limit:
             last_stamp = min(last_stamp, int(stamps[limit - 1]))
-        parts, unmerged_count = [events.take(order[stamps <= last_stamp])], 0
-        return parts[0]
+        events, parts, unmerged_count = events.take(order[stamps <= last_stamp]), [], 0
 
     def get_first_stamps(zones: Records) -> Records:
         decided, ended = (
@@ -81,21 +82,21 @@ def read_events(view: StoreView, latest_stamp: int, limit: int) -> EventPage:
         stamps: Records = np.minimum(decided, ended)
         return stamps
 
-    page_budget = MAX_READ_PAGE_COUNT
+    reader, selection, page_budget = GroupReader(), view.selection, MAX_READ_PAGE_COUNT
     for first_stamp, file, index in view.catalog.iterate_groups(view.selection, get_first_stamps):
         if page_budget <= 0 and first_stamp > after_stamp + 1:
             last_stamp = min(last_stamp, first_stamp - 1)
         if first_stamp > last_stamp:
             break
-        rows, page_count = file.scan_group(index, view.selection._replace(last_stamp=last_stamp))
+        read, page_count = reader.read_rows(file, index, selection, min(limit, _MAX_AHEAD_COUNT))
         page_budget -= page_count if first_stamp > after_stamp else 0
-        if len(rows) > 0:
-            parts.append(_expand_events(rows, after_stamp, last_stamp))
-            unmerged_count += len(parts[-1])
+        parts += read
+        unmerged_count += sum(map(len, read))
         if unmerged_count > limit:
             merge_events()
-    parts.append(_expand_events(view.select_table_rows(view.selection), after_stamp, last_stamp))
-    events = merge_events()
+            selection = selection._replace(last_stamp=last_stamp)
+    parts.append(view.select_table_rows(view.selection))
+    merge_events()
     times_ms = _extract_times(events)
     return EventPage(
         bytes(view_bytes(convert_to_public(events, SHIFT_DTYPE))),

@@ -36,7 +36,7 @@ def load_store_kernels() -> None:
     groups.gather_rows(rows, groups.compute_cluster_keys(rows, 0, False), 0)
     groups.index_rows(rows, no_pages, words, no_zones)
     groups.get_first_entries(no_pages)
-    groups.scan_group(no_path.ctypes.data, 0, group, Selection(), rows)
+    groups.scan_groups((no_path.ctypes.data, 0), group, np.ones(1, np.bool_), Selection(), rows)
     groups.search_files(files, rows)
     for records in (no_zones, group, files):
         zones.find_matching_zones(records, Selection())

@@ -14,6 +14,7 @@ from typing import Any, Literal, NamedTuple, NoReturn, get_args
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from cerise.errors import CeriseError, StorageError, UnavailableError
 from cerise.protocol.records import Records, view_bytes
@@ -142,11 +143,19 @@ class SealedFile:
 
     def scan_group(self, group_index: int, selection: Selection) -> tuple[Records, int]:
         """Return the group's selected rows, in no order, and the number of pages read."""
-        group = self.groups[group_index : group_index + 1]
-        rows = np.empty(group["record_count"][0], ROW_DTYPE)
-        row_count, page_count = groups.scan_group(
-            self._path_address, self.info.file_id, group, selection, rows
-        )
+        return self.scan_groups(group_index, np.zeros(1, np.bool_), selection, 0)
+
+    def scan_groups(
+        self, first_index: int, is_read: NDArray[np.bool_], selection: Selection, spare_count: int
+    ) -> tuple[Records, int]:
+        """Like `scan_group`, and continue with later groups until there are `spare_count` rows.
+
+        `is_read` marks the groups from `first_index` on that were, and now are, read.
+        """
+        selected = self.groups[first_index : first_index + len(is_read)]
+        rows = np.empty(int(selected["record_count"].max()) + spare_count, ROW_DTYPE)
+        file = (self._path_address, self.info.file_id)
+        row_count, page_count = groups.scan_groups(file, selected, is_read, selection, rows)
         if row_count < 0:
             self.report_damage()
         rows.resize(row_count, refcheck=False)

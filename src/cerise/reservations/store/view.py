@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from operator import itemgetter
 
 import numpy as np
+from numpy.typing import NDArray
 
 from cerise.protocol.codes import Status
 from cerise.protocol.records import Records, join_records
@@ -13,7 +14,7 @@ from cerise.reservations.kernels import scanning
 from cerise.reservations.kernels.scanning import REFUSED_MASK, Selection
 from cerise.reservations.records import ROW_DTYPE
 from cerise.reservations.store.file_set import Catalog
-from cerise.reservations.store.sealed_file import MIN_KEY, Key, get_key
+from cerise.reservations.store.sealed_file import MIN_KEY, Key, SealedFile, get_key
 
 _PAGE_ROW_COUNT = 32_768
 # A result ends early once this many 4 KiB pages were read for it, even if few rows have matched.
@@ -56,6 +57,28 @@ def widen_selection(selection: Selection) -> Selection:
     )
 
 
+class GroupReader:
+    """Reads each group once, and reads ahead while few rows match.
+
+    Each kernel call takes the GIL back from the event loop, so a sparse scan must make few.
+    """
+
+    def __init__(self) -> None:
+        self._is_read: dict[SealedFile, NDArray[np.bool_]] = {}
+
+    def read_rows(
+        self, file: SealedFile, index: int, selection: Selection, ahead_count: int
+    ) -> tuple[list[Records], int]:
+        """Return the group's rows unless it was read, about `ahead_count` more, and the pages."""
+        if (is_read := self._is_read.get(file)) is None:
+            is_read = self._is_read[file] = np.zeros(file.info.group_count, np.bool_)
+        if is_read[index]:
+            return [], 0
+        marks = is_read[index : None if ahead_count > 0 else index + 1]
+        rows, page_count = file.scan_groups(index, marks, selection, ahead_count)
+        return [rows], page_count
+
+
 @dataclass(frozen=True)
 class StoreView:
     """The shifts that match `selection`. Reading may raise UnreadableFileError."""
@@ -89,6 +112,7 @@ class StoreView:
         stored = widen_selection(self.selection)
         stored = stored._replace(min_id_time_ms=max(stored.min_id_time_ms, start_key[0] >> 16))
         parts: list[Records] = []
+        reader = GroupReader()
         row_budget, page_budget = _PAGE_ROW_COUNT, MAX_READ_PAGE_COUNT
         for fields, file, index in self.catalog.iterate_groups(stored, itemgetter("first_key")):
             if (first_key := tuple(fields)) > start_key and min(row_budget, page_budget) <= 0:
@@ -97,11 +121,17 @@ class StoreView:
                 start_key, parts = first_key, [later_rows]
                 row_budget, page_budget = max(_PAGE_ROW_COUNT, len(later_rows)), MAX_READ_PAGE_COUNT
             if tuple(file.groups["last_key"][index].tolist()) >= start_key:
-                rows, page_count = file.scan_group(index, stored)
-                parts.append(rows)
+                is_dense = file.info.category in ("accepted", "refused")
+                read, page_count = reader.read_rows(
+                    file, index, stored, is_dense * _PAGE_ROW_COUNT // 4
+                )
+                parts += read
                 # Groups that earlier ranges have read in part must not use up this one's budget.
                 if first_key >= start_key:
-                    row_budget, page_budget = row_budget - len(rows), page_budget - page_count
+                    row_budget, page_budget = (
+                        row_budget - sum(map(len, read)),
+                        page_budget - page_count,
+                    )
         yield self._merge_range(parts, stored, start_key, None)[0], None
 
     def _merge_range(

@@ -38,6 +38,7 @@ from cerise.reservations.store.kernels.pages import (
     get_record_count,
     open_file,
     read_pages,
+    request_pages,
     unpack_records,
 )
 from cerise.reservations.store.kernels.zones import ZONE_DTYPE, ZONE_FIELDS, add_row, may_match
@@ -46,6 +47,7 @@ from cerise.reservations.store.kernels.zones import ZONE_DTYPE, ZONE_FIELDS, add
 _INDEX_BITS = 16
 MAX_GROUP_ROW_COUNT = 1 << _INDEX_BITS
 _DIGEST_BITS = 15
+_MAX_SCAN_PAGE_COUNT = 1024
 # Even a site that fills a group has two IDs for each digest on average, each from every region.
 _MAX_CANDIDATE_COUNT = 512
 
@@ -223,43 +225,68 @@ def _scan_pages(
     zone_count = 0
     for index in range(page_count):
         zone_count += decode_page(pages[index], ZONE_COLUMNS, zones[zone_count:])
-    count = start = 0
+    runs = np.empty((len(zones), 2), np.int64)
+    count = run_count = start = 0
     for end in range(len(zones) + 1):
-        if end < len(zones) and may_match(zones[end], selection):
-            continue
-        if start < end and not read_pages(
-            descriptor, file_id, group.first_page + start, pages[: end - start]
-        ):
+        if end == len(zones) or not may_match(zones[end], selection):
+            if start < end:
+                runs[run_count, 0], runs[run_count, 1] = group.first_page + start, end - start
+                request_pages(descriptor, group.first_page + start, end - start)
+                run_count += 1
+            start = end + 1
+    for run in runs[:run_count]:
+        if not read_pages(descriptor, file_id, run[0], pages[: run[1]]):
             return -1, 0
-        for index in range(end - start):
+        for index in range(run[1]):
             row_count = decode_page(pages[index], ROW_COLUMNS, output[count:])
             count += _keep_selected(output[count : count + row_count], selection)
-        start, page_count = end + 1, page_count + end - start
+        page_count += run[1]
     return count, page_count
 
 
 @compile_kernel
-def scan_group(
-    path_address: int, file_id: int, groups: Records, selection: Selection, output: Records
+def _scan_group(
+    descriptor: int, file_id: int, group: Record, selection: Selection, output: Records
 ) -> tuple[int, int]:
-    """Read the selected rows of `groups[0]` into `output`, which has room for all of its rows.
-
-    Return their count, or -1 for damage, and about how many pages were read.
-    """
-    group, descriptor = groups[0], open_file(path_address)
     # A site with more rows than this is cheaper to scan for.
     max_count = count = (group.zone_page - group.first_page) // 4
     if selection.site_key != ANY and max_count > 0:
         digests = (selection.site_key << _DIGEST_BITS, (selection.site_key + 1) << _DIGEST_BITS)
         count = _read_indexed_rows(descriptor, file_id, group, digests, output[:max_count])
-    if 0 <= count < max_count:
-        result = _keep_selected(output[:count], selection), count + 2
-    elif count < 0:
-        result = -1, 0
-    else:
-        result = _scan_pages(descriptor, file_id, group, selection, output)
+    if count < 0:
+        return -1, 0
+    if count < max_count:
+        return _keep_selected(output[:count], selection), count + 2
+    return _scan_pages(descriptor, file_id, group, selection, output)
+
+
+@compile_kernel
+def scan_groups(
+    file: tuple[int, int],
+    groups: Records,
+    is_read: NDArray[np.bool_],
+    selection: Selection,
+    output: Records,
+) -> tuple[int, int]:
+    """Read the selected rows of the groups that are not marked `is_read`, and mark them.
+
+    `file` is the path's address and the file's ID. Stop at a group for whose rows `output` has no
+    room. Return the row count, or -1 for damage, and about how many pages were read.
+    """
+    descriptor = open_file(file[0])
+    row_count = page_count = 0
+    for index, group in enumerate(groups):
+        if row_count + group.record_count > len(output) or page_count >= _MAX_SCAN_PAGE_COUNT:
+            break
+        if not is_read[index] and may_match(group, selection):
+            counts = _scan_group(descriptor, file[1], group, selection, output[row_count:])
+            if counts[0] < 0:
+                row_count = -1
+                break
+            row_count, page_count = row_count + counts[0], page_count + counts[1]
+        is_read[index] = True
     close_file(descriptor)
-    return result
+    return row_count, page_count
 
 
 @compile_kernel

@@ -32,6 +32,9 @@ _OPEN_FLAGS = os.O_RDONLY | os.O_CLOEXEC
 
 _open = types.ExternalFunction("open", types.intc(types.intp, types.intc))
 _pread = types.ExternalFunction("pread", types.intp(types.intc, types.intp, types.intp, types.intp))
+_advise = types.ExternalFunction(
+    "posix_fadvise", types.intc(types.intc, types.intp, types.intp, types.intc)
+)
 close_file = types.ExternalFunction("close", types.intc(types.intc))
 
 
@@ -209,6 +212,14 @@ def write_checksums(pages: Words, file_id: int, first_page_index: int) -> None:
 def open_file(path_address: int) -> Any:
     """Return a descriptor, or -1, with which every read fails."""
     return _open(path_address, _OPEN_FLAGS)
+
+
+@compile_subroutine
+def request_pages(descriptor: int, first_page_index: int, page_count: int) -> None:
+    """Start reading pages into the page cache, so that several reads overlap."""
+    _advise(
+        descriptor, first_page_index * PAGE_SIZE, page_count * PAGE_SIZE, os.POSIX_FADV_WILLNEED
+    )
 
 
 @compile_kernel
