@@ -19,7 +19,7 @@ from cerise.runtime.process import raise_file_limit
 _MESSAGES_PER_PROCESS_SECOND = 25_000
 _REQUESTS_PER_PROCESS_SECOND = 500_000
 _MAX_SITES_PER_PROCESS = 7500
-_MAX_IDLE_GENERATOR_COUNT = 6
+_MAX_IDLE_GENERATOR_COUNT = 7
 _RESERVED_FILE_COUNT = 200
 # A site has two connections, and a third while it changes gateways.
 _MAX_SOCKETS_PER_SITE = 3
@@ -92,7 +92,7 @@ def count_generators(demand: Demand, options: RunOptions) -> int:
     count = max(
         count_processes(1.25 * rate, demand.batch_size, connection_count),
         # A generator's queueing counts as latency, so it stays mostly idle while cores are free.
-        min(count_processes(4 * rate, demand.batch_size, 0), _MAX_IDLE_GENERATOR_COUNT),
+        min(count_processes(7 * rate, demand.batch_size, 0), _MAX_IDLE_GENERATOR_COUNT),
     )
     return math.ceil(count / options.shard_count)
 
