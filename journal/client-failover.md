@@ -36,7 +36,7 @@ more copy of the requests that are open during an election.
 
 ## Handshakes
 The standby opens 50 ms after the first connection, whether or not that is ready, so a command gets past
-a silent gateway too. After a failure it is replaced 1 to 5 s later, at random, so that the surviving
+a silent gateway too. After a failure it is replaced 1 to 10 s later, at random, so that the surviving
 gateways do not get all handshakes at the moment of their highest load.
 
 ## A wrong guess

@@ -66,6 +66,19 @@ def test_slow_decision_is_not_repeated(delay_seconds, knows_receipts):
     assert count_frames(network, SiteFrame.REQUESTS) == 10
 
 
+def test_overloaded_gateways_get_no_further_handshake_or_copy():
+    network = Network("ab")
+    (site,) = network.connect_sites(1)
+    for gateway in network.gateways:
+        gateway.decision_seconds = 2.0
+
+    site.submit_requests()
+
+    assert_accepted_within(site, 2.1)
+    assert count_frames(network, SiteFrame.HELLO) == 2
+    assert count_frames(network, SiteFrame.REQUESTS) == 1
+
+
 def test_repeats_are_limited_while_every_receipt_is_late(monkeypatch):
     network = Network("ab")
     (site,) = network.connect_sites(1)
@@ -152,13 +165,13 @@ def test_sites_of_a_failed_gateway_spread_over_the_others_and_return(is_killed):
         failed.kill()
     network.advance_time(0.9)
     assert count_frames(network, SiteFrame.HELLO) == 180
-    network.advance_time(20)
+    network.advance_time(25)
     primary_counts = Counter(site.get_gateways()[0] for site in sites)
     assert min(primary_counts.values()) > 30
     assert not any(failed in site.get_gateways() for site in sites)
 
     failed.is_listening, failed.is_silent = True, False
-    network.advance_time(20)
+    network.advance_time(50)
     assert [site.get_gateways() for site in sites] == initial_gateways
     assert sum(len(gateway.connections) for gateway in network.gateways) == 180
 
@@ -191,7 +204,7 @@ def test_each_request_ends_once_and_truthfully_under_random_faults(seed):
         network.advance_time(generator.expovariate(5))
     for gateway in network.gateways:
         gateway.is_silent, gateway.has_leader, gateway.is_listening = False, True, True
-    network.advance_time(40)
+    network.advance_time(140)
 
     assert site.statuses.keys() == site.send_times.keys()
     assert max(site.latencies.values()) < 2 + 0.8

@@ -8,6 +8,7 @@ from typing import Protocol
 import msgspec
 
 from cerise.config.alliance import Node
+from cerise.errors import UnavailableError
 from cerise.protocol.frames import SiteFrameParser
 from cerise.protocol.wire import REQUEST_SIZES, REQUEST_TAG_WORD
 
@@ -123,3 +124,6 @@ class Link:
     @property
     def is_healthy(self) -> bool:
         return self.state is LinkState.RESPONSIVE and not self.is_leaving
+
+    def create_timeout_error(self) -> UnavailableError:
+        return UnavailableError(f"{self.gateway.name} did not respond")

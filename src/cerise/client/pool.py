@@ -16,9 +16,10 @@ CONNECT_TIMEOUT_SECONDS = 8.0
 _STANDBY_DELAY_SECONDS = 0.05
 _MIN_RETRY_SECONDS = 0.005
 _MAX_RETRY_SECONDS = 0.5
-# While one connection works, the next is opened after 20% to 100% of this. That spreads the
-# handshakes of a failed or returning gateway's sites.
-_REBALANCE_SECONDS = 5.0
+# While one connection works, the next is opened after 10% to 100% of this. That spreads the
+# handshakes of a failed gateway's sites. While two work, a better one is even less urgent.
+_REPLACE_SECONDS = 10.0
+_RETURN_SECONDS = 40.0
 # An idle connection gets a PING after one to two times this.
 _IDLE_SECONDS = 5.0
 _PING_TIMEOUT_SECONDS = 1.0
@@ -188,7 +189,7 @@ class GatewayPool:
         if not link.is_open or (
             link.state is LinkState.SILENT and idle_seconds > _MAX_SILENCE_SECONDS
         ):
-            self.fail_link(link, UnavailableError(f"{link.gateway.name} did not respond"), now)
+            self.fail_link(link, link.create_timeout_error(), now)
         elif is_ping_overdue or link.state is not LinkState.RESPONSIVE:
             link.state = LinkState.SILENT
             self._send_ping(link, now)
@@ -256,10 +257,12 @@ class GatewayPool:
             return self._retry_time
         if self._attempt_count == 1:
             return self._attempt_time + _STANDBY_DELAY_SECONDS
-        if not any(link.is_healthy for link in staying):
+        healthy_count = sum(link.is_healthy for link in staying)
+        if not healthy_count:
             return self._attempt_time + _PING_TIMEOUT_SECONDS
-        if self._rebalance_time == math.inf:
-            self._rebalance_time = now + _REBALANCE_SECONDS * self._random.uniform(0.2, 1.0)
+        max_delay_seconds = _REPLACE_SECONDS if healthy_count == 1 else _RETURN_SECONDS
+        if self._rebalance_time > now + max_delay_seconds:
+            self._rebalance_time = now + max_delay_seconds * self._random.uniform(0.1, 1.0)
         return self._rebalance_time
 
     def _open_link(self, gateway: Node, now: float) -> None:

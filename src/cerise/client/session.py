@@ -5,6 +5,7 @@ code. docs/site-protocol.md states its rules, and journal/client-failover.md the
 """
 
 import functools
+import struct
 from collections.abc import Iterable, Sequence
 from random import Random
 
@@ -18,17 +19,32 @@ from cerise.protocol import wire
 from cerise.protocol.codes import Reason, Status
 from cerise.protocol.frames import FrameError
 from cerise.protocol.outcomes import DECISIONS, TRANSIENT_REASONS, is_final
-from cerise.protocol.wire import ANSWER_STATUS_OFFSET, ANSWER_TAG_WORD, SiteFrame, encode_frame
+from cerise.protocol.wire import (
+    ANSWER_STATUS_OFFSET,
+    ANSWER_TAG_WORD,
+    REQUEST_TAG_WORD,
+    SiteFrame,
+    encode_frame,
+)
 
-# A connection closes if a request has no answer this long after the gateway's deadline.
+# A copy is overdue if it has no answer this long after the gateway's deadline.
 _NETWORK_MARGIN_SECONDS = 0.5
+# A link with unanswered requests closes only after this many attempts' time without any frame,
+# because the handshakes would keep an overloaded gateway overloaded.
+_MAX_SILENT_ATTEMPT_COUNT = 4
 # A token bucket limits how often silence makes the session send its open requests a second time.
 _MAX_FAILOVER_BURST = 5.0
 _FAILOVERS_PER_SECOND = 0.5
+# `overloaded` multiplies the backoff by eight, so a request is repeated after 20, 160 and 500 ms.
+_OVERLOAD_EXTRA_FAILURE_COUNT = 2
 _ANSWER_SIZE = wire.ANSWER_RECORD.size
 _REQUESTS = SiteFrame.REQUESTS.value
 _ANSWERS = SiteFrame.ANSWERS.value
 _RESPONSIVE = LinkState.RESPONSIVE
+_HEADER_SIZE = wire.FRAME_HEADER.size
+_LONE_REQUEST_SIZE = wire.REQUEST_RECORD.size
+_LONE_ANSWER_HEADER = encode_frame(SiteFrame.ANSWERS, bytes(_ANSWER_SIZE))[:_HEADER_SIZE]
+_unpack_tag = struct.Struct("<I").unpack_from
 
 
 class _Retry(msgspec.Struct, gc=False):
@@ -136,6 +152,17 @@ class SiteSession:
     def handle_data(self, link: Link, data: bytes, now: float) -> None:
         """Process plaintext from the gateway."""
         link.receive_time = now
+        # The usual case is one decision that no other copy competes with.
+        if (
+            len(data) == _HEADER_SIZE + _ANSWER_SIZE
+            and data[:_HEADER_SIZE] == _LONE_ANSWER_HEADER
+            and data[_HEADER_SIZE + ANSWER_STATUS_OFFSET] in DECISIONS
+            and link.state is _RESPONSIVE
+            and not (self._retries or link.parser.partial_frame)
+        ):
+            if link.pending.pop(_unpack_tag(data, _HEADER_SIZE + 4 * ANSWER_TAG_WORD)[0], None):
+                self._driver.deliver_answers(data[_HEADER_SIZE:])
+            return
         try:
             for kind, payload in link.parser.parse_frames(data):
                 if kind == _ANSWERS and not len(payload) % _ANSWER_SIZE:
@@ -165,7 +192,10 @@ class SiteSession:
             link.wait_start_time = frame.send_time
             if not link.has_silence_timer:
                 self._set_silence_timer(link, frame.send_time)
-        link.pending.update(dict.fromkeys(frame.list_tags(), frame))
+        if len(frame.records) == _LONE_REQUEST_SIZE:
+            link.pending[_unpack_tag(frame.records, 4 * REQUEST_TAG_WORD)[0]] = frame
+        else:
+            link.pending.update(dict.fromkeys(frame.list_tags(), frame))
         link.transport.write(encode_frame(frame.kind, frame.records))
 
     def _handle_answers(self, link: Link, answers: bytes, now: float) -> None:
@@ -198,6 +228,8 @@ class SiteSession:
             ):
                 failed.append(self._get_retry(tag, frame))
                 failed[-1].record_failure(answer)
+                if reason == Reason.OVERLOADED:
+                    failed[-1].failure_count += _OVERLOAD_EXTRA_FAILURE_COUNT
                 has_leader &= reason != Reason.NO_LEADER
             else:
                 final_answers.append(answer)
@@ -262,11 +294,7 @@ class SiteSession:
     def _handle_link_change(self, link: Link, now: float) -> None:
         if link.state is LinkState.CLOSED and link.pending:
             self.disconnect_count += 1
-            lost = [self._get_retry(tag, frame) for tag, frame in link.pending.items()]
-            link.pending.clear()
-            for retry in lost:
-                retry.record_failure(b"")
-            self._schedule_retries(lost, now)
+            self._record_lost_copies(link, list(link.pending), now)
         if self._unsent and (self.pool.primary is not None or not self.pool.is_running):
             unsent, self._unsent = self._unsent, {}
             self._resend_requests(list(unsent.values()), now)
@@ -289,15 +317,31 @@ class SiteSession:
         if not link.pending:
             return
         start_time = max(link.receive_time, link.wait_start_time)
-        if now >= next(iter(link.pending.values())).send_time + self.attempt_seconds:
-            message = f"{link.gateway.name} did not respond within {self.attempt_seconds:.3g} s"
-            self.pool.fail_link(link, UnavailableError(message), now)
-        elif now < start_time + self._get_silence_seconds(link):
+        if now < start_time + self._get_silence_seconds(link):
             self._set_silence_timer(link, start_time)
-        else:
+        elif now < start_time + _MAX_SILENT_ATTEMPT_COUNT * self.attempt_seconds:
             self._set_silence_timer(link, now)
             self.pool.mark_silent(link, now)
             self._repeat_requests(link, now)
+        else:
+            self.pool.fail_link(link, link.create_timeout_error(), now)
+        expired_tags = []
+        for tag, frame in link.pending.items():
+            if now < frame.send_time + self.attempt_seconds:
+                break
+            if now >= self._retries.get(tag, frame).deadline:
+                expired_tags.append(tag)
+        if expired_tags:
+            self.pool.error = link.create_timeout_error()
+            self.pool.mark_silent(link, now)
+            self._record_lost_copies(link, expired_tags, now)
+
+    def _record_lost_copies(self, link: Link, tags: list[int], now: float) -> None:
+        """Stop awaiting these answers on `link`."""
+        lost = [self._get_retry(tag, link.pending.pop(tag)) for tag in tags]
+        for retry in lost:
+            retry.record_failure(b"")
+        self._schedule_retries(lost, now)
 
     def _repeat_requests(self, silent_link: Link, now: float) -> None:
         """Send the silent link's requests on the best other link too, if the budget permits."""

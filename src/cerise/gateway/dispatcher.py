@@ -42,6 +42,8 @@ _DEADLINE_MARGIN_SECONDS = 0.015
 _RECEIPT_DEADLINE_SHARE = 0.25
 # Under overload, admitted requests take a little longer than this.
 _TARGET_DEADLINE_SHARE = 0.5
+# A slower decision does not count as throughput, or fast routes would hide a saturated one.
+_CONGESTED_DEADLINE_SHARE = 0.65
 # A `cancelling` answer is already durable, so it waits only this long for `cancelled`. A request
 # waits no longer for a leader, because the rest of the deadline is too short for a decision.
 _EARLY_DEADLINE_SHARE = 0.75
@@ -84,6 +86,8 @@ class Dispatcher:
         self._timeout_seconds = max(
             deadline_seconds - _DEADLINE_MARGIN_SECONDS, deadline_seconds / 2
         )
+        self._congested_seconds = deadline_seconds * _CONGESTED_DEADLINE_SHARE
+        self._congested_count = 0
         self._early_seconds = min(deadline_seconds * _EARLY_DEADLINE_SHARE, self._timeout_seconds)
         self._refusals = RefusalBudgets()
         self._send: Callable[[bytearray], object] | None = None
@@ -257,12 +261,15 @@ class Dispatcher:
                 self._repeat_counts.pop(tag, None)
                 self._cancelling_answers.pop(tag, None)
         frame.open_count -= len(tags)
-        self.statistics.record_latency(now - frame.arrival_time, len(tags))
+        latency_seconds = now - frame.arrival_time
+        self.statistics.record_latency(latency_seconds, len(tags))
+        if latency_seconds > self._congested_seconds:
+            self._congested_count += len(tags)
         self._outputs.setdefault(frame.sender, []).append(answers)
 
     def _deliver_answers(self, now: float) -> int:
-        """Give each sender its answers in one call, and return how many are not rejections."""
-        decision_count = 0
+        """Give each sender its answers in one call, and return how many are timely decisions."""
+        decision_count, self._congested_count = -self._congested_count, 0
         outputs, self._outputs = self._outputs, {}
         for sender, parts in outputs.items():
             answers = b"".join(parts)
@@ -279,7 +286,7 @@ class Dispatcher:
                 self.statistics.count_statuses(statuses)
                 self._refusals.charge_site(sender.site_key, answers, now)
             sender.receive_answers(answers)
-        return decision_count
+        return max(decision_count, 0)
 
     @staticmethod
     def _pop_due_frames(frames: deque[RequestFrame], max_arrival_time: float) -> list[RequestFrame]:
