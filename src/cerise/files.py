@@ -17,19 +17,27 @@ def sync_directory(directory: Path) -> None:
         os.close(descriptor)
 
 
-def write_file_atomically(path: Path, *parts: bytes | memoryview, mode: int = 0o600) -> None:
-    """Replace `path` with the concatenation of `parts`. A crash leaves the old or the new file."""
+def write_file_atomically(
+    path: Path, *parts: bytes | memoryview, mode: int = 0o600, is_durable: bool = True
+) -> None:
+    """Replace `path` with the concatenation of `parts`. A crash leaves the old or the new file.
+
+    With `is_durable=False` a power loss can damage the file, and one that is deleted within
+    seconds never reaches the disk.
+    """
     temporary_path = path.with_name(f".{path.name}.{os.urandom(4).hex()}.tmp")
     try:
         descriptor = os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode)
         with os.fdopen(descriptor, "wb") as file:
             file.writelines(parts)
             file.flush()
-            os.fsync(descriptor)
+            if is_durable:
+                os.fsync(descriptor)
         temporary_path.replace(path)
     finally:
         temporary_path.unlink(missing_ok=True)
-    sync_directory(path.parent)
+    if is_durable:
+        sync_directory(path.parent)
 
 
 def write_in_steps(

@@ -17,6 +17,7 @@ from unittest import mock
 
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
+from cerise.files import write_file_atomically
 from tests.simulation.disk import SimulatedCrash
 from tests.simulation.events import EventQueue, InvariantError
 
@@ -204,7 +205,14 @@ def simulate_environment(simulation: EventQueue) -> Iterator[None]:
         os.utime(descriptor, ns=(0, next(modification_times_ns)))
         asyncio.get_running_loop().handle_sync()
 
+    def write_file(path: Path, *parts: Any, is_durable: bool) -> None:
+        # Faults are injected in fsync, and an unsynced write can also fail or be interrupted.
+        write_file_atomically(path, *parts)
+
     with contextlib.ExitStack() as stack:
+        for name in ("aggregator.chunk_store", "operator.contributor"):
+            target = f"cerise.rounds.{name}.write_file_atomically"
+            stack.enter_context(mock.patch(target, write_file))
         for name, module in list(sys.modules.items()):
             if name.startswith("cerise.rounds.") and getattr(module, "time", None) is time:
                 stack.enter_context(mock.patch.object(module, "time", clock))

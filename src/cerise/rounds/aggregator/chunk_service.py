@@ -143,8 +143,11 @@ class ChunkService:
 
     async def _maintain_models(self) -> None:
         """Fetch what this slot lacks after a lost disk, or after a publication that it missed."""
+        retry_seconds = _RESTORE_POLL_SECONDS
         while not (self._replica.has_caught_up and await self._repair_models()):
-            await asyncio.sleep(_RESTORE_POLL_SECONDS)
+            await asyncio.sleep(retry_seconds)
+            if self._replica.has_caught_up:
+                retry_seconds = min(2 * retry_seconds, _REPAIR_INTERVAL_SECONDS)
         self.is_restored = True
         while True:
             await run_all(self._wait_for_publication(), self._repair_models())

@@ -29,16 +29,20 @@ class ChunkStore:
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
 
     def write_chunk(self, bucket: Bucket, digest: bytes, data: bytes | memoryview) -> None:
-        """Store `data` durably. Raise InputError if it is too large or not what `digest` names."""
+        """Store `data`. Raise InputError if it is too large or not what `digest` names.
+
+        Only model chunks are synced. A ciphertext lives for seconds, and its loss costs one round.
+        """
         if len(data) > MAX_CHUNK_SIZE:
             raise InputError(f"a chunk has at most {MAX_CHUNK_SIZE} bytes; got {len(data)}")
         if compute_digest(data) != digest:
             raise InputError(f"the chunk is corrupt: its content does not match {digest.hex()}")
         path = self._get_path(bucket, digest)
+        is_durable = bucket.kind == "model"
         if not path.parent.exists():
             path.parent.mkdir(mode=0o700, exist_ok=True)
             sync_directory(self._directory)
-        write_file_atomically(path, data)
+        write_file_atomically(path, data, is_durable=is_durable)
 
     def read_chunk(self, bucket: Bucket, digest: bytes) -> bytes | None:
         """Return the chunk, or None if it is absent. A damaged chunk is deleted and absent."""

@@ -57,7 +57,8 @@ def create_upload(session: RoundSession) -> Upload:
         chunk_digests=tuple(map(compute_digest, chunks)),
     )
     upload = Upload(services.signer.sign_statement(header), chunks)
-    write_file_atomically(services.upload_path, msgspec.msgpack.encode(upload))
+    # The signing record is durable, so a power loss costs only this round's contribution.
+    write_file_atomically(services.upload_path, msgspec.msgpack.encode(upload), is_durable=False)
     return upload
 
 

@@ -76,6 +76,7 @@ class ModelCache:
         self._mirror = mirror
         self._layout = layout
         self._path = path
+        self._saved_file: FileReference | None = None
         self._model: Model | None = None
         # None stands for the initial model.
         self._statement: ModelStatement | None = None
@@ -107,7 +108,7 @@ class ModelCache:
                 lambda: encode_model(create_initial_state(self._layout))
             )
             self._changes.notify_waiters()
-        served_statement = None
+        served_statement: ModelStatement | None = None
         while True:
             latest = self._mirror.latest_model
             if latest is None or latest[1] == served_statement:
@@ -119,14 +120,18 @@ class ModelCache:
                     self._model, self._statement = await self._obtain_model(statement), statement
                     self._changes.notify_waiters()
                 await serve_model(certificate, self._model.inference_data)
-                served_statement = statement
-                # Not atomic: the file only saves a download, and is verified when it is read.
-                await asyncio.to_thread(
-                    overwrite_file_in_steps, self._path, self._model.training_data
-                )
+                previous, served_statement = served_statement, statement
+                if previous is not None and previous.training_file == statement.training_file:
+                    await self._save_model(self._model)
             except (CeriseError, OSError) as error:
                 _logger.warning("cannot update the model", reason=str(error))
                 await asyncio.sleep(_RETRY_SECONDS)
+
+    async def _save_model(self, model: Model) -> None:
+        """Keep a local copy of a model that has stopped changing. It is verified when read."""
+        if self._saved_file != model.training_file:
+            await asyncio.to_thread(overwrite_file_in_steps, self._path, model.training_data)
+            self._saved_file = model.training_file
 
     def _get_latest_statement(self) -> ModelStatement | None:
         return None if self._mirror.latest_model is None else self._mirror.latest_model[1]
