@@ -84,6 +84,9 @@ SHIFT_DTYPE = np.dtype([*_ANSWER_FIELDS, *STAMP_FIELDS])
 TERMS_DTYPE = np.dtype(TERMS_FIELDS)
 
 
+_BYTE_DTYPE = np.dtype(np.uint8)
+
+
 def view_records(data: bytes | memoryview, dtype: np.dtype[Any]) -> Records:
     """Return `data` as records. They are always read-only, so a kernel compiles for one type."""
     return np.frombuffer(memoryview(data).toreadonly(), dtype)
@@ -91,7 +94,7 @@ def view_records(data: bytes | memoryview, dtype: np.dtype[Any]) -> Records:
 
 def view_bytes(records: Records) -> memoryview:
     """Return the bytes of contiguous records without copying them."""
-    return records.view(np.uint8).data
+    return np.frombuffer(records, _BYTE_DTYPE).data
 
 
 def join_records(parts: Sequence[Records], dtype: np.dtype[Any]) -> Records:

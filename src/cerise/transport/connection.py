@@ -1,6 +1,7 @@
 """An authenticated connection that carries frames and calls."""
 
 import asyncio
+import os
 from collections.abc import Awaitable, Callable, Iterable
 from dataclasses import dataclass
 
@@ -111,7 +112,7 @@ class Connection:
         self._is_flushing = False
         self._flushed = asyncio.Event()
         self._closed = asyncio.Event()
-        self._timer = self._loop.call_later(KEEPALIVE_INTERVAL_SECONDS, self._check_liveness)
+        self._schedule_liveness_check()
         self._poller: asyncio.AbstractEventLoop | ConnectionGroup = self._loop
         self._poller.add_reader(self._descriptor, self._handle_readable)
 
@@ -259,6 +260,12 @@ class Connection:
             self._loop.remove_writer(self._descriptor)
             self._flushed.set()
 
+    def _schedule_liveness_check(self) -> None:
+        # All connections of a process share one phase, so their checks cost one wake-up.
+        phase = (self._loop.time() / KEEPALIVE_INTERVAL_SECONDS + os.getpid() / 101) % 1
+        delay_seconds = KEEPALIVE_INTERVAL_SECONDS * (1.5 - phase)
+        self._timer = self._loop.call_later(delay_seconds, self._check_liveness)
+
     def _check_liveness(self) -> None:
         # Counting timer calls instead of reading a clock excludes this process's own pauses.
         self._idle_seconds += KEEPALIVE_INTERVAL_SECONDS
@@ -274,7 +281,7 @@ class Connection:
             except AuthorizationError as error:
                 self._close_after_handler_error(error)
                 return
-        self._timer = self._loop.call_later(KEEPALIVE_INTERVAL_SECONDS, self._check_liveness)
+        self._schedule_liveness_check()
         if not self._has_sent and not self._is_flushing:
             self.send(KEEPALIVE_KIND)
         self._has_sent = False

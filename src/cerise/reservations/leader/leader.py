@@ -25,7 +25,7 @@ from cerise.reservations.kernels.planning import add_route_hints
 from cerise.reservations.leader.bulk_work import BulkWork, create_directives
 from cerise.reservations.leader.cold_requests import ColdRequests
 from cerise.reservations.leader.intake import Intake
-from cerise.reservations.leader.peer_channel import PeerChannel, is_awaited
+from cerise.reservations.leader.peer_channel import FULL_CHUNK_BYTE_COUNT, PeerChannel, is_awaited
 from cerise.reservations.leader.peer_clocks import PeerClocks
 from cerise.reservations.leader.revocations import Revocations
 from cerise.reservations.leader.stored_rows import ColdItems, RowReader
@@ -100,7 +100,6 @@ class RegionLeader:
         self._remote_free_kw = np.full((NO_DIRECTION, RING_LENGTH), MAX_POWER_KW, np.int32)
         self._unlogged_hints: dict[int, bytes] = {}
         self.channels: dict[int, PeerChannel] = {}
-        self._next_sequences: list[int] = []
         self._unreachable_mask = 0
         self._next_hint_seconds = self._next_periodic_entry_seconds = 0.0
         self._is_periodic_entry_due = True
@@ -114,6 +113,7 @@ class RegionLeader:
         gateways = alliance.list_nodes(Role.GATEWAY, self._machine.region)
         self._machine.set_gateway_count(len(gateways))
         self._update_channels()
+        self._check_storage()
         self._is_periodic_entry_due = True
         self._raft.request_proposal()
 
@@ -129,7 +129,7 @@ class RegionLeader:
         now = self._host.get_monotonic_seconds()
         if self.clock_state in UNUSABLE_CLOCK_STATES:
             reason = Reason.NO_LEADER
-        elif self._intake.is_overloaded(now) or not self._has_storage():
+        elif self._intake.is_overloaded(now) or not self._has_storage:
             reason = Reason.OVERLOADED
         else:
             self._intake.add_requests(gateway_index, payload, now)
@@ -175,11 +175,12 @@ class RegionLeader:
         include_empty, self._is_periodic_entry_due = self._is_periodic_entry_due, False
         self._message_deadline_seconds = math.inf
         # Without storage the streams stall, so the peers refuse the shifts that need this region.
-        channels = self.channels.values() if self._has_storage() else ()
-        chunks = [chunk for channel in channels if (chunk := channel.take_chunk(include_empty))]
-        for chunk in chunks:
-            if self.channels[chunk.sender].has_messages():
-                self._raft.request_proposal()
+        chunks = []
+        for channel in self.channels.values() if self._has_storage else ():
+            if (chunk := channel.take_chunk(include_empty)) is not None:
+                chunks.append(chunk)
+                if len(chunk.messages) >= FULL_CHUNK_BYTE_COUNT:
+                    self._raft.request_proposal()
         chunks = self._cold_chunks.exchange_items(chunks)
         directives, self._directives = self._cold_directives.exchange_items(self._directives), []
         now = self._host.get_monotonic_seconds()
@@ -237,15 +238,11 @@ class RegionLeader:
 
     def send_stream_messages(self) -> None:
         """Send what the entries that were just applied have put in the outboxes."""
-        streams = self._machine.streams
-        if streams.epochs != self._epochs:
+        if self._machine.streams.epochs != self._epochs:
             self._update_channels()
         now = self._host.get_monotonic_seconds()
-        previous = self._next_sequences
-        self._next_sequences = streams.outboxes.streams["next_sequence"].tolist()
-        for peer, channel in self.channels.items():
-            if self._next_sequences[peer] != previous[peer]:
-                channel.send_new_messages(now)
+        for channel in self.channels.values():
+            channel.send_new_messages(now)
 
     def send_revocations(self, gateway_index: int) -> None:
         """Replace the gateway's set of unacknowledged revocations."""
@@ -257,6 +254,7 @@ class RegionLeader:
         for channel in self.channels.values():
             channel.handle_tick(now)
         self._update_reachability(now)
+        self._check_storage()
         # A hold ends at the last tick before its timeout, since the refusal must still commit.
         self._time_out_shifts(self._timeouts.take_expired_keys(now + TICK_SECONDS, self.channels))
         if not (self._directives or self._cold_directives.queues):
@@ -276,9 +274,9 @@ class RegionLeader:
         if self._directives or self._is_periodic_entry_due or now >= self._message_deadline_seconds:
             self._raft.request_proposal()
 
-    def _has_storage(self) -> bool:
+    def _check_storage(self) -> None:
         is_sealing_behind = self._machine.store.frozen_table_count > _MAX_FROZEN_TABLE_COUNT
-        return self._host.has_free_disk and not is_sealing_behind
+        self._has_storage = self._host.has_free_disk and not is_sealing_behind
 
     def _time_out_shifts(self, keys: Records) -> None:
         if len(keys) > 0:
@@ -305,7 +303,6 @@ class RegionLeader:
         """Have a channel to each region that both the log and the manifest know, for its epochs."""
         machine = self._machine
         self._epochs = list(machine.streams.epochs)
-        self._next_sequences = [-1] * len(self._epochs)
         for peer, region in enumerate(self._alliance.topology.regions[: len(self._epochs)]):
             channel = self.channels.get(peer)
             if peer != machine.region and (

@@ -31,6 +31,7 @@ _MAX_BACKLOG_MESSAGE_COUNT = 2**19
 _NO_MESSAGES = memoryview(b"")
 _MESSAGE_SIZE = MESSAGE_DTYPE.itemsize
 _KIND_OFFSET = MESSAGE_DTYPE.fields["kind"][1]  # type: ignore[index]
+FULL_CHUNK_BYTE_COUNT = _MAX_CHUNK_MESSAGE_COUNT * _MESSAGE_SIZE
 _COMMIT_KIND = bytes([Kind.COMMIT])
 
 
@@ -63,7 +64,9 @@ class PeerChannel:
         self._timeout_seconds = settings.prepare_timeout_ms / 1000
         self._slow_timeout_seconds = settings.deadline_ms / 1000 - _REFUSAL_SECONDS
         self.epochs = self._streams.get_epochs(peer)
-        self._acknowledged_sequence, _, self._proposed_sequence = self._streams.get_positions(peer)
+        self._read_positions()
+        self._acknowledged_sequence = self._trimmed_sequence
+        self._proposed_sequence = self._received_sequence
         self._sent_sequences: dict[int, int] = defaultdict(int)
         self._known_leadership = inbox.leadership
         now = host.get_monotonic_seconds()
@@ -74,7 +77,7 @@ class PeerChannel:
 
     @property
     def backlog_count(self) -> int:
-        return self._streams.get_positions(self._peer)[1] - self._acknowledged_sequence
+        return self._next_sequence - self._acknowledged_sequence
 
     def is_reachable(self, now: float) -> bool:
         """Return whether a prepare sent now can be expected to get its vote in time."""
@@ -97,8 +100,7 @@ class PeerChannel:
     def handle_frame(self, chunk: Chunk, now: float) -> None:
         """Note the acknowledgement of a frame that the inbox has taken."""
         if chunk.epochs == self.epochs and chunk.received_sequence > self._acknowledged_sequence:
-            next_sequence = self._streams.get_positions(self._peer)[1]
-            self._acknowledged_sequence = min(chunk.received_sequence, next_sequence)
+            self._acknowledged_sequence = min(chunk.received_sequence, self._next_sequence)
             self._progress_seconds = now
             if self._sample is not None and self._sample[0] <= self._acknowledged_sequence:
                 self._host.record_latency("peer", now - self._sample[1])
@@ -113,12 +115,14 @@ class PeerChannel:
         self._sent_sequences[slot] = 0
 
     def send_new_messages(self, now: float) -> None:
-        """Send to the peer's leader.
+        """After entries have been applied, send their messages to the peer's leader.
 
         The other replicas wait for the tick even if it is silent. Congestion causes silence too,
         and a frame for each entry and replica would prolong it (journal/gateway-balance.md).
         """
-        if self._inbox.leader_slot >= 0:
+        previous_sequence = self._next_sequence
+        self._read_positions()
+        if self._next_sequence != previous_sequence and self._inbox.leader_slot >= 0:
             self._send_outbox(self._inbox.leader_slot, now, is_heartbeat_due=False)
 
     def send_hint(self, free_kw: dict[int, bytes], clock: ClockReading) -> None:
@@ -126,8 +130,7 @@ class PeerChannel:
             self._send_chunk(self._inbox.leader_slot, 0, _NO_MESSAGES, 0, free_kw, clock)
 
     def handle_tick(self, now: float) -> None:
-        next_sequence = self._streams.get_positions(self._peer)[1]
-        if next_sequence == self._acknowledged_sequence:
+        if self._next_sequence == self._acknowledged_sequence:
             self._progress_seconds = now
         elif (
             now - max(self._progress_seconds, self._rewind_seconds) > self._timeout_seconds
@@ -139,29 +142,24 @@ class PeerChannel:
         if now - self._inbox.last_contact_seconds >= _LEADER_SILENCE_SECONDS:
             for slot in self._slots:
                 self._send_outbox(slot, now, is_heartbeat_due)
-        else:
+        elif now - self._send_seconds >= _HEARTBEAT_SECONDS / 4:
             self._send_outbox(self._inbox.leader_slot, now, is_heartbeat_due)
-
-    def has_messages(self) -> bool:
-        """Return whether the inbox holds the next message for the log."""
-        return self._inbox.get_chunk_at(self.epochs, self._proposed_sequence) is not None
 
     def take_chunk(self, include_empty: bool) -> Chunk | None:
         """Return the next messages for the log as one chunk, with the peer's latest positions."""
-        first_sequence = sequence = self._proposed_sequence
-        parts, last_chunk = [], None
-        while sequence - first_sequence < _MAX_CHUNK_MESSAGE_COUNT and (
-            chunk := self._inbox.get_chunk_at(self.epochs, sequence)
-        ):
-            parts.append(chunk.get_messages_from(sequence))
-            sequence, last_chunk = chunk.end_sequence, chunk
-        self._proposed_sequence = sequence
-        if last_chunk is not None:
-            messages = parts[0] if len(parts) == 1 else memoryview(b"".join(parts))
-            return replace(last_chunk, first_sequence=first_sequence, messages=messages)
+        chunk = self._inbox.take_chunk(
+            self.epochs, self._proposed_sequence, _MAX_CHUNK_MESSAGE_COUNT
+        )
+        if chunk is not None:
+            self._proposed_sequence += len(chunk.messages) // _MESSAGE_SIZE
+            return chunk
         if include_empty and self._inbox.latest_chunk is not None:
             return replace(self._inbox.latest_chunk, messages=_NO_MESSAGES)
         return None
+
+    def _read_positions(self) -> None:
+        positions = self._streams.get_positions(self._peer)
+        self._trimmed_sequence, self._next_sequence, self._received_sequence = positions
 
     def _is_failing_over(self, now: float) -> bool:
         """Return whether most of the peer's replicas have just been without a leader."""
@@ -171,9 +169,8 @@ class PeerChannel:
 
     def _send_outbox(self, slot: int, now: float, is_heartbeat_due: bool) -> None:
         start = max(self._sent_sequences[slot], self._acknowledged_sequence)
-        end = self._streams.get_positions(self._peer)[1]
         window_end = self._acknowledged_sequence + _MAX_IN_FLIGHT_MESSAGE_COUNT
-        end = min(end, window_end, start + _MAX_BURST_MESSAGE_COUNT)
+        end = min(self._next_sequence, window_end, start + _MAX_BURST_MESSAGE_COUNT)
         if start >= end and is_heartbeat_due:
             self._send_chunk(slot, start, _NO_MESSAGES, 0)
             self._send_seconds = now
@@ -199,12 +196,11 @@ class PeerChannel:
         free_kw: dict[int, bytes] | None = None,
         clock: ClockReading | None = None,
     ) -> bool:
-        trimmed_sequence, _, received_sequence = self._streams.get_positions(self._peer)
         chunk = Chunk(
             self._region,
             self.epochs[::-1],
-            received_sequence,
-            trimmed_sequence,
+            self._received_sequence,
+            self._trimmed_sequence,
             first_sequence,
             running_hash,
             messages,

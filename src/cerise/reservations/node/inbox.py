@@ -6,9 +6,13 @@ Followers get copies while their leader is silent, so its successor need not wai
 import bisect
 from operator import attrgetter
 
+from msgspec.structs import replace
+
+from cerise.reservations.records import MESSAGE_DTYPE
 from cerise.reservations.state.batch import Chunk, StreamFrame
 
 _MAX_BUFFERED_BYTE_COUNT = 32 << 20
+_MESSAGE_SIZE = MESSAGE_DTYPE.itemsize
 _get_first_sequence = attrgetter("first_sequence")
 
 
@@ -38,19 +42,29 @@ class Inbox:
         if chunk.messages:
             bisect.insort(self._chunks, chunk, key=_get_first_sequence)
             self._byte_count += len(chunk.messages)
+            while self._byte_count > _MAX_BUFFERED_BYTE_COUNT:
+                self._byte_count -= len(self._chunks.pop().messages)
 
     def drop_before(self, epochs: tuple[int, int], sequence: int) -> None:
-        """Drop the leading chunks that end by `sequence`, are of another stream or do not fit."""
+        """Drop the leading chunks that end by `sequence` or are of another stream."""
         chunks = self._chunks
-        while chunks and (
-            chunks[0].end_sequence <= sequence
-            or chunks[0].epochs != epochs
-            or self._byte_count > _MAX_BUFFERED_BYTE_COUNT
-        ):
+        while chunks and (chunks[0].end_sequence <= sequence or chunks[0].epochs != epochs):
             self._byte_count -= len(chunks.pop(0).messages)
 
-    def get_chunk_at(self, epochs: tuple[int, int], sequence: int) -> Chunk | None:
-        """Return a chunk that holds the message `sequence`, and drop those before it."""
-        self.drop_before(epochs, sequence)
-        chunks = self._chunks
-        return chunks[0] if chunks and chunks[0].first_sequence <= sequence else None
+    def take_chunk(self, epochs: tuple[int, int], sequence: int, max_count: int) -> Chunk | None:
+        """Remove and join the messages from `sequence` on, until they reach `max_count`."""
+        chunks, end_sequence = self._chunks, sequence
+        parts, last_chunk = [], None
+        while chunks and end_sequence - sequence < max_count:
+            chunk = chunks[0]
+            if chunk.epochs == epochs:
+                if (skipped_count := end_sequence - chunk.first_sequence) < 0:
+                    break
+                if messages := chunk.messages[skipped_count * _MESSAGE_SIZE :]:
+                    parts.append(messages)
+                    last_chunk = chunk
+                    end_sequence += len(messages) // _MESSAGE_SIZE
+            self._byte_count -= len(chunks.pop(0).messages)
+        if last_chunk is None or last_chunk.first_sequence == sequence:
+            return last_chunk
+        return replace(last_chunk, first_sequence=sequence, messages=memoryview(b"".join(parts)))

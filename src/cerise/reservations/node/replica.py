@@ -77,10 +77,11 @@ class Replica:
             return
         check_stream_frame(frame, peer, self.machine)
         inbox.add_frame(slot, frame, now)
-        inbox.drop_before(streams.get_epochs(peer), streams.get_positions(peer)[2])
         if self.leader is not None:
             self.leader.handle_stream_frame(frame, now)
-        elif self.raft.is_failing_over() and now - inbox.own_notice_seconds >= TICK_SECONDS:
+            return
+        inbox.drop_before(streams.get_epochs(peer), streams.get_positions(peer)[2])
+        if self.raft.is_failing_over() and now - inbox.own_notice_seconds >= TICK_SECONDS:
             inbox.own_notice_seconds = now
             self.host.send_to_peer(peer, slot, FAILOVER_NOTICE)
 

@@ -111,8 +111,7 @@ class ReplicaServer:
     def has_free_disk(self) -> bool:
         return self._context.has_free_disk
 
-    def get_monotonic_seconds(self) -> float:
-        return time.monotonic()
+    get_monotonic_seconds = staticmethod(time.monotonic)
 
     def record_latency(self, stage: Stage, seconds: float) -> None:
         self._stage_histograms[stage].observe(seconds)

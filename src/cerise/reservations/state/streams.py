@@ -61,19 +61,20 @@ class Streams:
         self._unwritten_segments: list[tuple[int, OutboxSegment]] = []
         # Every ring has room for at least this many more messages.
         self._spare_count = 0
-        self.outboxes = self._allocate(0, MIN_OUTBOX_CAPACITY)
+        self._allocate_outboxes(0, MIN_OUTBOX_CAPACITY)
 
-    @staticmethod
-    def _allocate(region_count: int, capacity: int) -> Outboxes:
+    def _allocate_outboxes(self, region_count: int, capacity: int) -> None:
         shape = (region_count, capacity)
-        streams = np.zeros(region_count, STREAM_DTYPE)
-        return Outboxes(
-            streams,
+        self.outboxes = outboxes = Outboxes(
+            np.zeros(region_count, STREAM_DTYPE),
             np.empty(shape, MESSAGE_DTYPE),
             np.empty(shape, np.uint64),
             np.zeros(region_count, TERMS_MESSAGE_DTYPE),
             np.zeros(region_count, np.int64),
         )
+        # Views that every entry uses.
+        self._acknowledged_sequences = outboxes.streams["acknowledged_sequence"]
+        self._ring_bytes = [view_bytes(ring) for ring in outboxes.messages]
 
     def get_own_epoch(self) -> int:
         """Return 0, or the epoch of the region's last forced recovery that this log has applied."""
@@ -106,7 +107,7 @@ class Streams:
         return True
 
     def trim_outbox(self, peer: int, acknowledged_sequence: int) -> None:
-        self.outboxes.streams["acknowledged_sequence"][peer] = acknowledged_sequence
+        self._acknowledged_sequences[peer] = acknowledged_sequence
         segments = self._segments[peer]
         while segments and segments[0].end_sequence <= acknowledged_sequence:
             segments.popleft().is_obsolete = True
@@ -178,9 +179,9 @@ class Streams:
         capacity = self.outboxes.messages.shape[1]
         first = start & (capacity - 1)
         last = min(first + end - start, capacity)
-        return view_bytes(self.outboxes.messages[peer, first:last]), self.outboxes.hashes.item(
-            peer, last - 1
-        )
+        size = MESSAGE_DTYPE.itemsize
+        running_hash = self.outboxes.hashes.item(peer, last - 1)
+        return self._ring_bytes[peer][first * size : last * size], running_hash
 
     def create_images(self) -> list[StreamImage]:
         images, ranges = [], self._list_ring_ranges()
@@ -199,7 +200,8 @@ class Streams:
     def load_images(self, images: list[StreamImage], spare_count: int = 0) -> None:
         backlog = max((len(image.hashes) // 8 for image in images), default=0)
         capacity = 1 << (max(2 * (backlog + spare_count), MIN_OUTBOX_CAPACITY) - 1).bit_length()
-        self.outboxes, self._spare_count = self._allocate(len(images), capacity), 0
+        self._allocate_outboxes(len(images), capacity)
+        self._spare_count = 0
         self.epochs = [image.epoch for image in images]
         self.halted_regions = {peer for peer, image in enumerate(images) if image.is_halted}
         for peer, image in enumerate(images):
