@@ -73,6 +73,9 @@ class SynchronousLog:
 
         self._calls.append(run_function)
 
+    def run_guarded(self, function: Callable[[], None]) -> None:
+        function()
+
     def call_later(self, _delay_seconds: float, callback: Callable[[], None]) -> None:
         self.timers.append(callback)
 

@@ -221,6 +221,7 @@ class SimulatedNode:
     def _dispatch_message(self, source_name: str, message: Any) -> None:
         if isinstance(message, BaseMessage):
             self.raft.handle_message(message)  # type: ignore[arg-type]
+            self._check_member()
         elif isinstance(message, ConnectionReset):
             for node in self.group.nodes:
                 if node.name == source_name:
@@ -259,6 +260,7 @@ class SimulatedNode:
         else:
             self.disk.finish_write()
             callback()
+            self._check_member()
 
     def _run_background_job(self) -> None:
         if self.is_disk_stalled:

@@ -11,6 +11,7 @@ from cerise.raft.core.leader import Leader
 from cerise.raft.core.log import HardState, LogWrite
 from cerise.raft.core.messages import (
     MAX_ENTRY_BYTES,
+    Append,
     AppendResponse,
     ChunkRequest,
     ChunkResponse,
@@ -37,7 +38,7 @@ _SNAPSHOT_MESSAGE_TYPES = (SnapshotOffer, ChunkRequest, ChunkResponse)
 
 
 class RaftMember:
-    """Implements `RaftHandle`. Inputs only record what happened; `run_step` acts on all of them.
+    """Implements `RaftHandle`. Inputs record what happened, and `run_step` acts on all of them.
 
     An exception from any method leaves the member unusable, and the process must stop.
     """
@@ -165,8 +166,8 @@ class RaftMember:
         self._read_clocks()
         if self.core.handle_message(message) and isinstance(message, _SNAPSHOT_MESSAGE_TYPES):
             self._snapshots.handle_message(message)
-        if type(message) is AppendResponse:
-            self._wake_unless_idle_leader()
+        if type(message) is Append or type(message) is AppendResponse:
+            self._run_step_unless_idle()
         else:
             self._wake()
 
@@ -189,12 +190,10 @@ class RaftMember:
         self._read_clocks()
         self._check_timeouts()
         self._publish_leadership()
-        if (leader := core.leader) is not None:
-            leader.advance_commit_index()
-            if state.now >= self._next_proposal_time:
-                self._read_paused_input()
-                if self._is_proposal_requested and self.is_leader:
-                    self._take_proposal(leader)
+        if (leader := core.leader) is not None and state.now >= self._next_proposal_time:
+            self._read_paused_input()
+            if self._is_proposal_requested and self.is_leader:
+                self._take_proposal(leader)
         self._is_step_scheduled = False
         if self._reads.pending:
             self._answer_reads()
@@ -278,17 +277,19 @@ class RaftMember:
             self._is_step_scheduled = True
             self._host.schedule_step()
 
-    def _wake_unless_idle_leader(self) -> None:
-        """Save the step after an acknowledgement that neither commits nor unblocks anything."""
-        leader = self.core.leader
-        if not self._is_step_scheduled and not (
-            leader is not None
-            and not (self._is_proposal_requested or self._reads.pending or self.state.outbox)
-            and not self._log.has_unwritten_records
-            and self.state.is_hard_state_durable
-            and leader.check_idle()
+    def _run_step_unless_idle(self) -> None:
+        """Skip the step after an acknowledgement that neither commits nor unblocks anything."""
+        leader, state = self.core.leader, self.state
+        if not self._is_step_scheduled and (
+            leader is None
+            or (self._is_proposal_requested and state.now >= self._next_proposal_time)
+            or self._reads.pending
+            or state.outbox
+            or not leader.check_idle()
+            or self._log.has_unwritten_records
+            or not state.is_hard_state_durable
         ):
-            self._wake()
+            self.run_step()
 
     def _read_clocks(self) -> None:
         state = self.state
@@ -340,11 +341,12 @@ class RaftMember:
     def _finish_write(self, write: LogWrite, start_time: float) -> None:
         self._write_start_time = None
         self._write_count += 1
-        self._write_seconds += self._host.get_monotonic_seconds() - start_time
+        self._read_clocks()
+        self._write_seconds += self.state.now - start_time
         self.state.durable_hard_state = write.hard_state
         self._log.finish_write()
         self._log.evict(self._options.max_cached_bytes)
-        self._wake_unless_idle_leader()
+        self._run_step_unless_idle()
 
     def _publish_leadership(self) -> None:
         core = self.core

@@ -42,6 +42,8 @@ class Scheduler(Protocol):
         self, function: Callable[[], ResultT], callback: Callable[[Callable[[], ResultT]], None]
     ) -> None: ...
 
+    def run_guarded(self, function: Callable[[], None]) -> None: ...
+
     def call_later(self, delay_seconds: float, callback: Callable[[], None]) -> None: ...
 
     def report_failure(self, error: Exception) -> None: ...
@@ -177,7 +179,7 @@ class SegmentedLog:
                 self._scheduler.report_failure(failure)
                 return
             self._index_frame(segment, write, offset, len(frame))
-            callback()
+            self._scheduler.run_guarded(callback)
 
         self._syncer.write_durably(self._descriptor, frame, offset, finish_write)
 
