@@ -110,7 +110,7 @@ class ColdRequests:
         if payload:
             requests = view_records(memoryview(payload), REQUEST_DTYPE)
             rows, indexes = self._find_cold_rows(requests)
-            if len(rows) > 0:
+            if len(rows) > 0 and not self._reader.attach_resident_rows(rows):
                 is_cold = np.zeros(len(requests), np.bool_)
                 is_cold[indexes] = True
                 payload = bytearray(view_bytes(requests.compress(~is_cold)))

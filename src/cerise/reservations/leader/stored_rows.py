@@ -10,7 +10,7 @@ import numpy as np
 
 from cerise.protocol.codes import Kind
 from cerise.protocol.records import Records, view_bytes, view_records
-from cerise.reservations.kernels.residency import find_cold_keys, find_cold_messages
+from cerise.reservations.kernels.residency import find_cold_keys, find_cold_messages, refresh_rows
 from cerise.reservations.node.host import ReplicaHost
 from cerise.reservations.records import KEY_DTYPE, MESSAGE_DTYPE, ROW_DTYPE
 from cerise.reservations.state.batch import Chunk, Directive
@@ -87,6 +87,18 @@ class RowReader:
         self._parts.append(rows)
         self.attached_count += len(rows)
 
+    def attach_resident_rows(self, rows: Records) -> bool:
+        """Fill and attach cold `rows` now, or return False if one is not in the last sealed table.
+
+        That table has the shifts of the last moments, which are the ones most often named again.
+        """
+        if self.attached_count + len(rows) > _MAX_ENTRY_ROW_COUNT:
+            return False
+        rows = np.frombuffer(bytearray(view_bytes(rows)), ROW_DTYPE)
+        if is_resident := refresh_rows(self._machine.table, rows, 0):
+            self.attach_rows(rows, self._machine.get_register("stamp"))
+        return is_resident
+
     def take_rows(self) -> bytes:
         """Return the `stored_rows` of the next entry."""
         if not self._parts:
@@ -130,7 +142,8 @@ class ColdItems(Generic[ItemT]):
                 del self.queues[key]
         for item in items:
             rows = self._find_cold_rows(item)
-            if len(rows) == 0 and not (self.queues and self._get_queue_key(item) in self.queues):
+            is_next = not (self.queues and self._get_queue_key(item) in self.queues)
+            if is_next and (len(rows) == 0 or self._reader.attach_resident_rows(rows)):
                 ready.append(item)
             else:
                 self.queues[self._get_queue_key(item)].append(delayed := _DelayedItem(item))
