@@ -113,7 +113,6 @@ class RegionLeader:
         gateways = alliance.list_nodes(Role.GATEWAY, self._machine.region)
         self._machine.set_gateway_count(len(gateways))
         self._update_channels()
-        self._check_storage()
         self._is_periodic_entry_due = True
         self._raft.request_proposal()
 
@@ -129,7 +128,7 @@ class RegionLeader:
         now = self._host.get_monotonic_seconds()
         if self.clock_state in UNUSABLE_CLOCK_STATES:
             reason = Reason.NO_LEADER
-        elif self._intake.is_overloaded(now) or not self._has_storage:
+        elif self._intake.is_overloaded(now) or not self._has_storage():
             reason = Reason.OVERLOADED
         else:
             self._intake.add_requests(gateway_index, payload, now)
@@ -176,7 +175,7 @@ class RegionLeader:
         self._message_deadline_seconds = math.inf
         # Without storage the streams stall, so the peers refuse the shifts that need this region.
         chunks = []
-        for channel in self.channels.values() if self._has_storage else ():
+        for channel in self.channels.values() if self._has_storage() else ():
             if (chunk := channel.take_chunk(include_empty)) is not None:
                 chunks.append(chunk)
                 if len(chunk.messages) >= FULL_CHUNK_BYTE_COUNT:
@@ -254,7 +253,6 @@ class RegionLeader:
         for channel in self.channels.values():
             channel.handle_tick(now)
         self._update_reachability(now)
-        self._check_storage()
         # A hold ends at the last tick before its timeout, since the refusal must still commit.
         self._time_out_shifts(self._timeouts.take_expired_keys(now + TICK_SECONDS, self.channels))
         if not (self._directives or self._cold_directives.queues):
@@ -274,9 +272,9 @@ class RegionLeader:
         if self._directives or self._is_periodic_entry_due or now >= self._message_deadline_seconds:
             self._raft.request_proposal()
 
-    def _check_storage(self) -> None:
+    def _has_storage(self) -> bool:
         is_sealing_behind = self._machine.store.frozen_table_count > _MAX_FROZEN_TABLE_COUNT
-        self._has_storage = self._host.has_free_disk and not is_sealing_behind
+        return self._host.has_free_disk and not is_sealing_behind
 
     def _time_out_shifts(self, keys: Records) -> None:
         if len(keys) > 0:
