@@ -22,24 +22,24 @@ class RecordingHost:
         return True
 
 
+def create_channel(grid, host):
+    """Return north's channel to central, whose leader has slot 1."""
+    north, inbox = grid.regions[NORTH], Inbox()
+    inbox.add_frame(1, StreamFrame(1, grid.regions[CENTRAL].create_chunk(north), None), 0.0)
+    settings = grid.alliance.topology.reservations
+    return PeerChannel(
+        north.machine, host, inbox, peer=CENTRAL, replica_count=3, term=1, settings=settings
+    )
+
+
 @pytest.mark.parametrize(
     ("silence_seconds", "expected_copies"), [(0.0, []), (0.1, [(0, 0, 3), (2, 0, 3)])]
 )
 def test_followers_get_a_frame_each_tick_only_if_their_leader_is_silent(
     silence_seconds, expected_copies
 ):
-    grid, host, inbox = ScriptedGrid(), RecordingHost(), Inbox()
-    north = grid.regions[NORTH]
-    inbox.add_frame(1, StreamFrame(1, grid.regions[CENTRAL].create_chunk(north), None), 0.0)
-    channel = PeerChannel(
-        north.machine,
-        host,
-        inbox,
-        peer=CENTRAL,
-        replica_count=3,
-        term=1,
-        settings=grid.alliance.topology.reservations,
-    )
+    grid, host = ScriptedGrid(), RecordingHost()
+    north, channel = grid.regions[NORTH], create_channel(grid, host)
 
     for _ in range(3):
         north.submit(grid.create_request(CENTRAL, 1))
@@ -47,3 +47,42 @@ def test_followers_get_a_frame_each_tick_only_if_their_leader_is_silent(
     channel.handle_tick(silence_seconds)
 
     assert host.frames == [(1, 0, 1), (1, 1, 2), (1, 2, 3), *expected_copies]
+
+
+def test_acknowledgement_that_only_the_log_has_seen_ends_the_backlog():
+    grid, host = ScriptedGrid(), RecordingHost()
+    grid.regions[NORTH].submit(grid.create_request(CENTRAL, 1))
+    channel = create_channel(grid, host)
+
+    grid.exchange_messages()
+    channel.send_new_messages(0.0)
+    channel.handle_tick(0.0)
+
+    assert (channel.backlog_count, host.frames) == (0, [(1, 2, 2)])
+
+
+def test_heartbeats_continue_while_messages_are_read_from_a_file(monkeypatch):
+    grid, host = ScriptedGrid(), RecordingHost()
+    north = grid.regions[NORTH]
+    north.submit(grid.create_request(CENTRAL, 1))
+    monkeypatch.setattr(north.machine.streams, "load_messages", lambda *_: False)
+
+    create_channel(grid, host).handle_tick(0.0)
+
+    assert host.frames == [(1, 0, 0)]
+
+
+def test_commit_message_waits_for_the_next_heartbeat():
+    grid, host = ScriptedGrid(), RecordingHost()
+    north, central, channel = grid.regions[NORTH], grid.regions[CENTRAL], create_channel(grid, host)
+    north.submit(grid.create_request(CENTRAL, 1))
+    channel.send_new_messages(0.0)
+    north.send_to(central)
+    central.send_to(north)
+
+    channel.send_new_messages(0.001)
+    channel.handle_tick(0.01)
+    assert host.frames == [(1, 0, 1)]
+
+    channel.handle_tick(0.02)
+    assert host.frames == [(1, 0, 1), (1, 1, 2)]

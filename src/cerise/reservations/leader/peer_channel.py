@@ -64,8 +64,8 @@ class PeerChannel:
         self._timeout_seconds = settings.prepare_timeout_ms / 1000
         self._slow_timeout_seconds = settings.deadline_ms / 1000 - _REFUSAL_SECONDS
         self.epochs = self._streams.get_epochs(peer)
+        self._acknowledged_sequence = 0
         self._read_positions()
-        self._acknowledged_sequence = self._trimmed_sequence
         self._proposed_sequence = self._received_sequence
         self._sent_sequences: dict[int, int] = defaultdict(int)
         self._known_leadership = inbox.leadership
@@ -160,6 +160,8 @@ class PeerChannel:
     def _read_positions(self) -> None:
         positions = self._streams.get_positions(self._peer)
         self._trimmed_sequence, self._next_sequence, self._received_sequence = positions
+        # An entry can carry an acknowledgement that arrived before this channel existed.
+        self._acknowledged_sequence = max(self._acknowledged_sequence, self._trimmed_sequence)
 
     def _is_failing_over(self, now: float) -> bool:
         """Return whether most of the peer's replicas have just been without a leader."""
@@ -171,9 +173,6 @@ class PeerChannel:
         start = max(self._sent_sequences[slot], self._acknowledged_sequence)
         window_end = self._acknowledged_sequence + _MAX_IN_FLIGHT_MESSAGE_COUNT
         end = min(self._next_sequence, window_end, start + _MAX_BURST_MESSAGE_COUNT)
-        if start >= end and is_heartbeat_due:
-            self._send_chunk(slot, start, _NO_MESSAGES, 0)
-            self._send_seconds = now
         while start < end and self._streams.load_messages(self._peer, start, self._host):
             limit = min(end, start + _MAX_CHUNK_MESSAGE_COUNT)
             messages, running_hash = self._streams.read_messages(self._peer, start, limit)
@@ -186,6 +185,10 @@ class PeerChannel:
             if slot == self._inbox.leader_slot:
                 self._send_seconds = now
                 self._sample = self._sample or (start, now)
+            is_heartbeat_due = False
+        if is_heartbeat_due:
+            self._send_chunk(slot, start, _NO_MESSAGES, 0)
+            self._send_seconds = now
 
     def _send_chunk(
         self,
