@@ -18,6 +18,11 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "The disk of {{ $labels.instance }} is nearly full or stalled."}
+      - alert: CeriseFilesDamaged
+        expr: cerise_damaged_files > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} cannot repair its damaged files."}
       - alert: CeriseCertificateExpiring
         expr: cerise_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

@@ -71,3 +71,18 @@ Three alternating runs of `benchmarks/shifts.py`, before and after this change t
 | `refused`, p99 at the source | 6.2, 5.9, 6.1 | 5.8, 7.2, 6.3 |
 | `singles` at 170,000 a second, p99.9 | 171, 112, 118 | 122, 124, 120 |
 | `batches` at 600,000 a second, p99 | 123, 105, 102 | 99, 114, 104 |
+
+## Later: rows in the entry
+All of the above was replaced, and its benchmark by `benchmarks/stored_shifts`. It served 350 to 700 cold
+lookups a second. By the review of release 0.1.0, 7,900 a second after a power loss made 158,477 ordinary
+requests late in 25 s, because every replica deferred its entries while it read.
+
+Now only the leader reads, with eight threads, before it proposes. It answers what changes nothing after a
+ReadIndex, by running the ordinary request kernel on a scratch table, so the answers' logic stands once.
+For anything else it puts the rows into the entry, with the stamp at which it read them. A replica ignores
+a row that its tables or a file sealed since then may have, so loading one never changes the state, and
+Raft needs no deferral. A row that the leader had in memory is not sent; each replica therefore keeps its
+last sealed table, because it may have frozen at another moment. If all that fails, the kernel reads the
+file itself, which is slow and still right.
+
+The pacing of cancellations by the participants' releases stayed, with 512 in flight instead of 16.

@@ -24,3 +24,27 @@ and takes 30 s for 10 million shifts against 9 s for the same rows through one l
 that reads every operator would remove that, and was rejected because the operators are competitors.
 Sending several tokens in one call was only considered, since one directory holds them all only in a
 local cluster.
+
+## Later: totals
+The summary added up rows, so 30 days of 100 MWh gave 800 MWh and exit code 0. It now reads totals by
+operator, route and interval, and [the files](sealed-files.md) no longer scan other operators' rows.
+
+| Where to add them up | Verdict |
+| --- | --- |
+| In each transition | Only considered. It costs the request path a hash lookup for each interval or step |
+| When a table is sealed, from the stamps that its rows got since the previous one | Built: 0.09 µs a row, in the background. An upgrade runs the same kernel over all rows |
+
+Replicas seal at different times, but each event has one stamp, so their sums agree. The simulator checks that
+on every replica against a plain loop over its rows. Two cases need more than the final row:
+
+- A forced recovery can replace an ending by an earlier one. The replaced row is kept until the table is
+  sealed, and its ending is subtracted if it was counted.
+- A peer can resend a shift that this region has forgotten, and so has counted. Such a row is marked.
+
+After a forced recovery, peers resend only retained rows, so they also send their totals. Overwriting the
+region's own would depend on the order of rows and totals, which differs between replicas' files. The two
+are stored apart instead, and the one that covers more events wins.
+
+A replaced shift adds no cancelled energy: its row does not know how much its replacement kept, and counting
+all of it would charge for an extension. A site can therefore give up capacity unnoticed by replacing a shift
+with a tiny one.

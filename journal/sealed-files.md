@@ -1,0 +1,62 @@
+# The format of sealed files
+
+## The problem
+Files were 80-byte rows in ID order, mapped into memory. These figures come from the review of release
+0.1.0 and were not repeated:
+
+- Nine days of the busiest region took 0.9 TB in about 9,000 files, each with two descriptors. A replica
+  with 3,000 files died at start under a limit of 4,096.
+- A read error ended the process with SIGBUS.
+- An export of 21 million shifts scanned every file once for each operator: 4.6 s for `--at`, 28 s for a
+  summary. One site that polled its events made the other operators' reads fail.
+
+## The design
+One codec bit-packs any record type into 4 KiB pages, by column. Rows, indexes, zone maps, totals and
+stream messages all use it, and a new field costs nothing while it is constant. A group of 65,536 rows
+covers one range of IDs, so files still merge and page by ID. Within the group, rows are clustered by
+operator and start, and an index by site finds a single row in three page reads. A row takes 23.5 bytes
+with its index, of which the random bits of its ID are 9.3.
+
+| Considered, not built | Why not |
+| --- | --- |
+| Parquet | A lookup decodes a whole page set in Python objects, and replicas would import Arrow |
+| A general compressor for each block | No access to one row, and IDs do not compress |
+| Sorting a file by site | Serves sites and operators, but `--at` would read everything |
+| A file for each range of lead times | Serves `--at`, but multiplies the reads of each lookup |
+| The same files on every replica | Would allow repair and catch-up by file, but all replicas would seal at one moment, and merges would need the log |
+| A cache of descriptors | Opening a file for each read is cheap beside the read, and needs no locking |
+
+Merges no longer drop forgotten rows; only whole files expire. That makes the record of what was deleted
+a small zone map, against which a query is checked like against any file. It errs towards refusing.
+
+## What each later change gained
+Single runs on a busy 32-core machine. CPU times are of generating 6 million shifts in two regions.
+
+| Change | Before | After |
+| --- | --- | --- |
+| Prefetching rows in the two gathers, together with the replica's allocator settings: sealing; merging | 8.5 s; 10.3 s | 6.8 s; 7.7 s |
+| No copy of recent rows for a page of a line's old events: time on the loop | 5.9 ms | 1.5 ms |
+| Overlapping a group's disk reads: cold `--at` of a line over 20 million shifts, with the command's start | 2.4 s | 1.8 s |
+| One kernel call for many groups: `--at` for 14 operators | 3.6 s | 1.8 s |
+| The same: median of other requests beside it (47 ms when idle) | 70 ms | 49 ms |
+
+Wrong guesses about that last delay: that the delay proxies shared the benchmark's process, and that the
+kernel put the busy client on the leader's core. Pinning changed nothing. The query threads held the GIL
+for under a fifth of the time, but took it back thousands of times a second, and each time the loop slept.
+
+A merge of 16 recent files first took 448 MB. A few cancellations stretched each file's first group over
+the other 15, so all were in memory at once. Those rows now get their own group.
+
+## What remains
+- Sealing costs about 0.55 µs a row on one thread, and each of two merges about as much.
+- `--at` reads about one page in fifteen of the 48 hours before it, however few rows it returns. Clustering
+  over more than one group would need a second copy of the rows or a slower lookup.
+- The sealing thread lists all files at each snapshot. That pauses the loop for 2 ms with the 1,400 files of
+  nine days, and 8 ms with 9,000.
+
+## Repair
+A damaged file used to cost the replica its whole store, and two replicas with one damaged file each cost
+the region. Since replicas have different files, the content is now fetched by query: the rows of the
+damaged groups' ranges, or the other replica's totals less this one's intact totals at the same stamp.
+Fetched rows may be newer than the local state, so they are adopted only once it has caught up. That is
+also why a replica whose apply itself needs the page cannot repair it, and takes a snapshot instead.
