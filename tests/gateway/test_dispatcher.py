@@ -189,6 +189,27 @@ def test_cancelling_waits_for_cancelled_for_most_of_the_deadline() -> None:
     ]
 
 
+@pytest.mark.parametrize("seed", range(5))
+def test_answers_have_the_same_effect_in_one_frame_as_one_by_one(seed: int) -> None:
+    def run(frame_size: int) -> tuple[list[tuple[int, int]], int]:
+        harness, generator = Harness(), np.random.default_rng(seed)
+        harness.submit_requests(range(100))
+        for _ in range(2):
+            answers = create_answers(generator.permutation(harness.sent[0]), 1, 0, Reason.NONE)
+            answers["status"] = generator.choice(list(Status), 100)
+            answers["flags"] = (generator.random(100) < 0.3) & np.isin(
+                answers["status"], [Status.PENDING, Status.CANCELLING]
+            )
+            for frame in answers.reshape(-1, frame_size):
+                harness.dispatcher.handle_answers(frame.tobytes(), harness.now)
+        harness.advance_time(0.2)
+        return sorted((each.tag, each.status) for each in harness.answers), sum(
+            map(len, harness.sent)
+        )
+
+    assert run(100) == run(1)
+
+
 def test_displaced_request_is_repeated_with_growing_delays() -> None:
     harness = Harness()
     harness.submit_requests(range(1), Kind.LOOKUP)

@@ -5,7 +5,7 @@ from collections import deque
 from cerise.config.topology import MAX_OPERATOR_COUNT
 from cerise.gateway.request_frame import RequestFrame
 from cerise.protocol.codes import Kind, Status
-from cerise.protocol.wire import ANSWER_RECORD, ANSWER_STATUS_OFFSET, Answer
+from cerise.protocol.wire import ANSWER_POWER_WORD, ANSWER_RECORD, ANSWER_STATUS_OFFSET
 
 # What a region's gateways together admit beyond their recent throughput. It absorbs a burst or
 # an election. Under overload it would only be a queue, so it shrinks while requests are shed.
@@ -17,6 +17,8 @@ MAX_LIMIT = 65_536
 _HALF_LIFE_SECONDS = 0.3
 MAX_REFUSAL_BURST = 1_000_000
 REFUSALS_PER_SECOND = 1000
+_REFUSED = Status.REFUSED.value
+_CANCELLED = Status.CANCELLED.value
 
 
 class AdmissionControl:
@@ -104,11 +106,12 @@ class RefusalBudgets:
     def charge_site(self, site_key: int, answers: bytes, now: float) -> None:
         """Count the rows that `answers` report."""
         statuses = answers[ANSWER_STATUS_OFFSET :: ANSWER_RECORD.size]
-        row_count = statuses.count(Status.REFUSED)
-        if Status.CANCELLED in statuses:
-            for fields in ANSWER_RECORD.iter_unpack(answers):
-                answer = Answer(*fields)
-                row_count += not answer.power_kw and answer.status == Status.CANCELLED
+        row_count = statuses.count(_REFUSED)
+        if _CANCELLED in statuses:
+            powers_kw = memoryview(answers).cast("I")[ANSWER_POWER_WORD :: ANSWER_RECORD.size // 4]
+            row_count += min(powers_kw.tolist().count(0), statuses.count(_CANCELLED))
+        if not row_count:
+            return
         full_time = max(self._full_times.get(site_key, now), now) + row_count / REFUSALS_PER_SECOND
         self._full_times[site_key] = full_time
         if self._is_empty(site_key, now):

@@ -13,6 +13,8 @@ import struct
 from collections import deque
 from collections.abc import Callable, Sequence
 
+import numpy as np
+
 from cerise.gateway.admission import AdmissionControl, RefusalBudgets
 from cerise.gateway.metrics import AnswerStatistics
 from cerise.gateway.request_frame import (
@@ -25,6 +27,7 @@ from cerise.gateway.request_frame import (
 )
 from cerise.protocol.codes import Flag, Kind, Reason, Status
 from cerise.protocol.outcomes import DECISIONS, is_final
+from cerise.protocol.records import ANSWER_DTYPE
 from cerise.protocol.replica_wire import MAX_REQUESTS_PER_FRAME
 from cerise.protocol.wire import (
     ANSWER_RECORD,
@@ -52,10 +55,12 @@ _EARLY_DEADLINE_SHARE = 0.75
 _REPEAT_SECONDS = 0.01
 _MAX_REPEAT_DOUBLING_COUNT = 2
 # From this many adjacent answers to one frame, array operations are faster than a loop.
-_MIN_ARRAY_SIZE = 12
+_MIN_ARRAY_SIZE = 16
 _TAG_COUNT = 1 << 32
 _ANSWER_SIZE = ANSWER_RECORD.size
 _ANSWER_WORD_COUNT = _ANSWER_SIZE // 4
+_ANSWER_BYTES = np.dtype((np.void, _ANSWER_SIZE))
+_IS_DECISION = np.isin(np.arange(256), list(DECISIONS))
 _MAX_FRAME_BYTES = MAX_REQUESTS_PER_FRAME * FORWARDED_SIZE
 _ACCEPTED = Status.ACCEPTED.value
 _LOOKUP = Kind.LOOKUP.value
@@ -181,7 +186,7 @@ class Dispatcher:
             if frame is None:
                 pass
             elif (
-                payload[start + ANSWER_STATUS_OFFSET] == _ACCEPTED
+                payload[start + ANSWER_STATUS_OFFSET] in DECISIONS
                 and frame.records[:ID_SIZE] == prefix[:ID_SIZE]
             ):
                 answer = prefix + frame.records[ID_SIZE : ID_SIZE + 4] + suffix
@@ -216,18 +221,34 @@ class Dispatcher:
                 frame.tags.__contains__, words[ANSWER_TAG_WORD::_ANSWER_WORD_COUNT]
             )
         ]
-        answers = payload[start : start + len(tags) * _ANSWER_SIZE]
-        if (
-            len(tags) >= _MIN_ARRAY_SIZE
-            and not answers[ANSWER_STATUS_OFFSET::_ANSWER_SIZE].translate(None, DECISIONS)
-            and len(self._frames_by_tag.keys() & tags) == len(tags)
-            and (restored := frame.restore_tags(answers))
+        end = start + len(tags) * _ANSWER_SIZE
+        answers = payload[start:end]
+        if len(tags) >= _MIN_ARRAY_SIZE and (restored := frame.restore_tags(answers)):
+            answers = self._handle_array(frame, answers, restored, now)
+        for offset in range(0, len(answers), _ANSWER_SIZE):
+            self._handle_answer(frame, answers[offset : offset + _ANSWER_SIZE], now)
+        return end
+
+    def _handle_array(
+        self, frame: RequestFrame, answers: bytes, restored: bytes, now: float
+    ) -> bytes:
+        """Process the usual answers at once, and return those that need `_handle_answer`."""
+        records, rows = np.frombuffer(answers, ANSWER_DTYPE), np.frombuffer(restored, _ANSWER_BYTES)
+        tags, statuses = records["tag"], records["status"]
+        is_decision = _IS_DECISION[statuses]
+        decided_tags = tags[is_decision].tolist()
+        if len(self._frames_by_tag.keys() & decided_tags) < len(decided_tags):
+            return answers
+        is_cancelling = statuses == Status.CANCELLING.value
+        for tag, row in zip(
+            tags[is_cancelling].tolist(), rows[is_cancelling].tolist(), strict=True
         ):
-            self._finish_requests(frame, tags, restored, now)
-        else:
-            for offset in range(0, len(answers), _ANSWER_SIZE):
-                self._handle_answer(frame, answers[offset : offset + _ANSWER_SIZE], now)
-        return start + len(answers)
+            if tag in self._frames_by_tag:
+                self._cancelling_answers[tag] = row
+        if decided_tags:
+            self._finish_requests(frame, decided_tags, rows[is_decision].tobytes(), now)
+        is_unusual = (statuses == Status.REJECTED.value) | (records["flags"] & _REPEAT_FLAG > 0)
+        return bytes(records.view(_ANSWER_BYTES)[is_unusual].tobytes())
 
     def _handle_answer(self, frame: RequestFrame, record: bytes, now: float) -> None:
         tag, reason, status, flags, defect = ANSWER_VERDICT.unpack(record)
@@ -236,7 +257,7 @@ class Dispatcher:
         answer = frame.restore_tag(tag, record)
         if answer is None:
             return
-        if status == _ACCEPTED:
+        if status in DECISIONS:
             self._finish_requests(frame, [tag], answer, now)
             return
         repeat_count = self._repeat_counts.get(tag, 0)

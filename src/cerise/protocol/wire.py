@@ -33,7 +33,8 @@ ANSWER_VERDICT = struct.Struct("<32xIxB10xBxB11xBx")
 # The ID as bytes, the site key and the flags of an ANSWER_RECORD.
 REVOCATION_KEY = struct.Struct("<16sI30xB13x")
 ANSWER_STATUS_OFFSET = 48
-# The index of the tag among the 32-bit words of a request, and of an answer.
+# The indexes of fields among a record's 32-bit words.
+ANSWER_POWER_WORD = 5
 REQUEST_TAG_WORD = 4
 ANSWER_TAG_WORD = 8
 # The call number that starts a CALL, RESULT or CALL_ERROR payload.
