@@ -1,90 +1,103 @@
-"""A simulated wide-area network for a local cluster: delay and partitions between regions."""
+"""A simulated network for a local cluster: delay between regions, and partitions."""
 
-from collections.abc import Iterable
-from contextlib import ExitStack
+import itertools
+import threading
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
+from typing import Self
 
-import msgspec
-
-from cerise.bench.proxy import ProxyPlan, ProxyRoute, RegionPair
+from cerise.bench.proxy import ProxyPlan, ProxyRoute
 from cerise.bench.workers import WorkerProcess
-from cerise.config.alliance import LOOPBACK_HOST, Role, load_alliance
-from cerise.config.layout import ClusterDirectory
+from cerise.cluster.local import LocalCluster
+from cerise.config.alliance import LOOPBACK_HOST, Node, Role
+
+NodePair = tuple[Node, Node]
+
+
+def _is_dialed_by(target: Node, source: Node) -> bool:
+    if target.role is Role.AGGREGATOR:
+        return source is not target and source.role is not Role.REPLICA
+    is_own_gateway = source.role is Role.GATEWAY and source.region_index == target.region_index
+    is_peer = source.role is Role.REPLICA and source is not target
+    return target.role is Role.REPLICA and (is_peer or is_own_gateway)
 
 
 class WideAreaNetwork:
-    """Routes all traffic between nodes of different regions through delay proxies.
+    """Routes the traffic between regions through delay proxies, which can also hold it back.
 
-    Enter the context before the cluster starts: it rewrites each node's `address_overrides`.
+    Enter the context before the cluster starts: it rewrites each node's `address_overrides`. With
+    `has_local_proxies`, the links inside a region can fail too.
     """
 
-    def __init__(self, cluster_directory: Path, round_trip_ms: float) -> None:
-        self._directory = ClusterDirectory(cluster_directory)
-        self._alliance = load_alliance(cluster_directory)
-        self._region_indexes = range(len(self._alliance.topology.regions))
-        self._one_way_delay_seconds = round_trip_ms / 2000
-        self._proxies: dict[WorkerProcess, Role] = {}
+    def __init__(
+        self, cluster_directory: Path, round_trip_ms: float, *, has_local_proxies: bool = False
+    ) -> None:
+        self._cluster = LocalCluster(cluster_directory)
+        self._round_trip_ms = round_trip_ms
+        nodes = self._cluster.alliance.nodes
+        # The proxy's "regions" are only labels of a route's two ends. Here each node has its own.
+        self._labels = {node.name: index for index, node in enumerate(nodes)}
+        self._blocked: Counter[tuple[int, int]] = Counter()
+        self._lock = threading.Lock()
+        self._proxies: list[WorkerProcess] = []
         self._exit_stack = ExitStack()
-
-    def __enter__(self) -> "WideAreaNetwork":
-        with ExitStack() as stack:
-            for region_index in self._region_indexes:
-                overrides: dict[str, tuple[str, int]] = {}
+        self._pairs_by_proxy: dict[tuple[int, bool, Role | None], list[NodePair]] = {}
+        for source, target in itertools.product(nodes, nodes):
+            is_wide_area = source.region_index != target.region_index
+            if _is_dialed_by(target, source) and (is_wide_area or has_local_proxies):
                 # Separate processes keep a round's uploads from delaying the prepares and votes.
-                for role in (Role.REPLICA, Role.AGGREGATOR):
-                    overrides |= self._start_proxy(region_index, role, stack)
-                self._save_overrides(region_index, overrides)
-            self._exit_stack = stack.pop_all()
+                key = source.region_index, is_wide_area, None if has_local_proxies else target.role
+                self._pairs_by_proxy.setdefault(key, []).append((source, target))
+
+    def __enter__(self) -> Self:
+        overrides: dict[str, dict[str, tuple[str, int]]] = {name: {} for name in self._labels}
+        for (_, is_wide_area, _), pairs in self._pairs_by_proxy.items():
+            proxy = self._exit_stack.enter_context(WorkerProcess("cerise.bench.proxy"))
+            routes = [
+                ProxyRoute(*self._get_labels(pair), pair[1].host, pair[1].port) for pair in pairs
+            ]
+            proxy.send_message(ProxyPlan(is_wide_area * self._round_trip_ms / 2000, routes))
+            self._proxies.append(proxy)
+        for proxy, pairs in zip(self._proxies, self._pairs_by_proxy.values(), strict=True):
+            for (source, target), port in zip(pairs, proxy.receive_message(list[int]), strict=True):
+                overrides[source.name][target.name] = (LOOPBACK_HOST, port)
+        for name, addresses in overrides.items():
+            self._cluster.set_address_overrides(name, addresses)
         return self
 
     def __exit__(self, *_exception: object) -> None:
         self._exit_stack.close()
 
     def list_pids(self, role: Role) -> list[int]:
-        """Return the proxies that carry the traffic to nodes of `role`."""
-        return [proxy.pid for proxy, target in self._proxies.items() if target is role]
+        """Return the proxies that carry only traffic to nodes of `role`."""
+        proxies = zip(self._proxies, self._pairs_by_proxy, strict=True)
+        return [proxy.pid for proxy, (*_, target_role) in proxies if target_role is role]
 
-    def set_blocked_pairs(self, pairs: Iterable[RegionPair]) -> None:
-        """Hold back exactly the traffic of these `(sending region, receiving region)` pairs."""
-        blocked_pairs = list(pairs)
-        for proxy in self._proxies:
-            proxy.send_message(blocked_pairs)
-        for proxy in self._proxies:
-            proxy.receive_message(bool)
+    @contextmanager
+    def block_links(
+        self, senders: list[Node], receivers: list[Node], *, is_one_way: bool = False
+    ) -> Iterator[None]:
+        """Hold back the traffic between these nodes. Blocks may overlap."""
+        pairs = list(itertools.product(senders, receivers))
+        pairs += [] if is_one_way else itertools.product(receivers, senders)
+        labels = Counter(map(self._get_labels, pairs))
+        self._update_proxies(labels, Counter())
+        try:
+            yield
+        finally:
+            self._update_proxies(Counter(), labels)
 
-    def isolate_region(self, region_index: int) -> None:
-        """Partition one region from all others, in both directions."""
-        self.set_blocked_pairs(
-            pair
-            for other_index in self._region_indexes
-            for pair in ((region_index, other_index), (other_index, region_index))
-        )
+    def _get_labels(self, pair: NodePair) -> tuple[int, int]:
+        return self._labels[pair[0].name], self._labels[pair[1].name]
 
-    def heal_partitions(self) -> None:
-        self.set_blocked_pairs([])
-
-    def _start_proxy(
-        self, region_index: int, role: Role, stack: ExitStack
-    ) -> dict[str, tuple[str, int]]:
-        """Return the address at which the region reaches each remote node of `role`."""
-        nodes = [
-            node for node in self._alliance.list_nodes(role) if node.region_index != region_index
-        ]
-        if not nodes:
-            return {}
-        proxy = stack.enter_context(WorkerProcess("cerise.bench.proxy"))
-        self._proxies[proxy] = role
-        routes = [
-            ProxyRoute(region_index, node.region_index, node.host, node.port) for node in nodes
-        ]
-        proxy.send_message(ProxyPlan(self._one_way_delay_seconds, routes))
-        ports = proxy.receive_message(list[int])
-        return {node.name: (LOOPBACK_HOST, port) for node, port in zip(nodes, ports, strict=True)}
-
-    def _save_overrides(self, region_index: int, overrides: dict[str, tuple[str, int]]) -> None:
-        for node in self._alliance.nodes:
-            if node.region_index == region_index:
-                directory = self._directory.get_node_directory(node.name)
-                directory.save_settings(
-                    msgspec.structs.replace(directory.load_settings(), address_overrides=overrides)
-                )
+    def _update_proxies(
+        self, added: Counter[tuple[int, int]], removed: Counter[tuple[int, int]]
+    ) -> None:
+        with self._lock:
+            self._blocked = self._blocked + added - removed
+            for proxy in self._proxies:
+                proxy.send_message(list(self._blocked))
+            for proxy in self._proxies:
+                proxy.receive_message(bool)

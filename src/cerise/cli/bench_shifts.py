@@ -27,8 +27,8 @@ from cerise.protocol.wire import MAX_RECORDS_PER_FRAME
 _DEFAULT_DURATION_SECONDS = 20.0
 _DEFAULT_ROUND_TRIP_MS = 30.0
 _MAX_DURATION_SECONDS = 86_400
-# The checker needs about 700 bytes of memory for each.
-_MAX_REQUEST_COUNT = 200_000_000
+# The checker needs about 1 kB of memory for each.
+_MAX_REQUEST_COUNT = 100_000_000
 _BURST_SECONDS = 10.0
 _INPUT_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 _INPUT_DIRECTORY = click.Path(exists=True, file_okay=False, path_type=Path)

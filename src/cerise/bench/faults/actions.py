@@ -1,22 +1,21 @@
 """The faults of a local cluster. Each is a context manager that injects and then repairs."""
 
-import itertools
 import os
 import random
 import shutil
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager, contextmanager, suppress
+from contextlib import contextmanager, suppress
 
 import numpy as np
 
 from cerise.bench.checker.disks import read_shift_numbers
 from cerise.bench.faults.budgets import import_history, list_trainers, record_budget
 from cerise.bench.faults.hooks import Switch, map_switches
-from cerise.bench.faults.network import NodeNetwork
 from cerise.bench.faults.session import RECOVERY_TIMEOUT_SECONDS, ClientSession
 from cerise.bench.load.record import Rows
+from cerise.bench.network import WideAreaNetwork
 from cerise.cluster.local import LocalCluster
 from cerise.cluster.recovery import recover_group
 from cerise.config.alliance import Node, Role
@@ -29,13 +28,15 @@ _FENCE_SECONDS = 2.0
 class FaultActions:
     """The caller makes sure that no two faults use the process of one node at a time."""
 
-    def __init__(self, cluster: LocalCluster, network: NodeNetwork, session: ClientSession) -> None:
+    def __init__(
+        self, cluster: LocalCluster, network: WideAreaNetwork, session: ClientSession
+    ) -> None:
         self.disk_audits: list[tuple[float, list[Rows]]] = []
         # By node, how many exits the faults so far explain.
         self.explained_exit_counts: Counter[str] = Counter()
         self._cluster = cluster
         self._alliance = cluster.alliance
-        self._network = network
+        self.block_links = network.block_links
         self._session = session
 
     @contextmanager
@@ -68,13 +69,6 @@ class FaultActions:
             regions = range(len(self._alliance.topology.regions))
             self.disk_audits.append((audit_time, list(map(self._read_majority, regions))))
             yield
-
-    def block_links(
-        self, senders: list[Node], receivers: list[Node], *, is_one_way: bool = False
-    ) -> AbstractContextManager[None]:
-        pairs = list(itertools.product(senders, receivers))
-        reverse_pairs = [] if is_one_way else list(itertools.product(receivers, senders))
-        return self._network.block_pairs(pairs + reverse_pairs)
 
     @contextmanager
     def set_switch(self, nodes: list[Node], switch: Switch, value: float) -> Iterator[None]:

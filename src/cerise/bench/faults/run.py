@@ -14,9 +14,9 @@ from cerise.bench.faults.budgets import import_history, list_trainers, record_bu
 from cerise.bench.faults.catalog import FAULT_KINDS
 from cerise.bench.faults.hooks import STARTUP_DIRECTORY
 from cerise.bench.faults.injector import FaultInjector
-from cerise.bench.faults.network import NodeNetwork
 from cerise.bench.faults.session import ClientSession, RunOptions
 from cerise.bench.load.record import Record, save_record
+from cerise.bench.network import WideAreaNetwork
 from cerise.cluster.local import LocalCluster
 from cerise.cluster.provisioning import initialize_cluster
 from cerise.config.alliance import Role
@@ -44,7 +44,8 @@ def run_local_faults(
         cluster = LocalCluster(directory / "cluster", may_fork=False)
         for node in list_trainers(cluster):
             import_history(cluster, node)
-        network = NodeNetwork(stack, cluster, _ROUND_TRIP_MS)
+        network = WideAreaNetwork(cluster.path, _ROUND_TRIP_MS, has_local_proxies=True)
+        stack.enter_context(network)
         stack.enter_context(cluster).start()
         session = ClientSession(stack, cluster.path, options)
         actions = FaultActions(cluster, network, session)

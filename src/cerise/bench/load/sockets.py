@@ -65,8 +65,7 @@ class TlsSocket:
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         self._socket.connect_ex((gateway.host, gateway.port))
         loop.handlers[self._socket.fileno()] = self._handle_event
-        loop.poller.epoll.register(self._socket, select.EPOLLIN)
-        self._continue_handshake()
+        loop.poller.epoll.register(self._socket, select.EPOLLOUT)
 
     def on_open(self) -> None:
         raise NotImplementedError
@@ -105,10 +104,15 @@ class TlsSocket:
     def _handle_event(self, mask: int) -> None:
         plaintext = b""
         try:
-            if mask & select.EPOLLOUT and self._socket.fileno() >= 0:
+            if (
+                mask & (select.EPOLLOUT | select.EPOLLERR) == select.EPOLLOUT
+                and self._socket.fileno() >= 0
+            ):
                 del self._unsent[: self._send_data(self._unsent)]
                 if not self._unsent:
                     self._loop.poller.epoll.modify(self._socket, select.EPOLLIN)
+                if not self._is_open:
+                    self._continue_handshake()
             if not self._incoming.write(self._socket.recv(_RECEIVE_SIZE)):
                 raise ConnectionResetError("the gateway refused or closed the connection")
             if not self._is_open:

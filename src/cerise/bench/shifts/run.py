@@ -58,9 +58,10 @@ def _inject_fault(
     gateway_name = cluster.alliance.list_nodes(Role.GATEWAY, region_index)[0].name
     if fault is Fault.PARTITION_REGION:
         assert network is not None
-        network.isolate_region(region_index)
-        yield cluster.alliance.topology.regions[region_index].name
-        network.heal_partitions()
+        nodes = cluster.alliance.nodes
+        inside = [node for node in nodes if node.region_index == region_index]
+        with network.block_links(inside, [node for node in nodes if node not in inside]):
+            yield cluster.alliance.topology.regions[region_index].name
     elif fault in (Fault.PAUSE_LEADER, Fault.PAUSE_MACHINE):
         names = [cluster.wait_for_leader(region_index)]
         names += [gateway_name] * (fault is Fault.PAUSE_MACHINE)
