@@ -37,7 +37,9 @@ def _inflate_limits():
 
     authorize_change = authorization.authorize_change
     authorization.authorize_change = lambda principal, topology, change: authorize_change(
-        principal, topology, replace(change, limit_kw=change.limit_kw * 20)
+        principal,
+        topology,
+        replace(change, limit_kw=change.limit_kw * 20) if hasattr(change, "limit_kw") else change,
     )
 
 
