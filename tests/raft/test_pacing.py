@@ -1,0 +1,84 @@
+"""When a region's leader makes entries, reads its input and sends to each follower."""
+
+import pytest
+
+from cerise.raft.core.timing import RaftOptions
+from tests.raft.scenario import Scenario
+
+INTERVAL_SECONDS = RaftOptions().entry_interval_seconds
+member_counts = pytest.mark.parametrize("member_count", [3, 5])
+
+
+def create_fast_scenario(member_count: int = 3) -> Scenario:
+    scenario = Scenario(member_count=member_count, options=RaftOptions())
+    for node in scenario.nodes:
+        node.sync_seconds = 0.0002
+    scenario.run_for(0.1)
+    return scenario
+
+
+def count_writes_under_load(scenario: Scenario, duration_seconds: float) -> list[int]:
+    """Return the log writes of each member, the leader's first."""
+    nodes = scenario.list_nodes_leader_first()
+    start_counts = [node.raft.get_status().write_count for node in nodes]
+    for _ in range(round(duration_seconds / 0.0002)):
+        nodes[0].application.propose(b".")
+        scenario.run_for(0.0002)
+    return [
+        node.raft.get_status().write_count - count
+        for node, count in zip(nodes, start_counts, strict=True)
+    ]
+
+
+@member_counts
+def test_only_a_majority_writes_at_each_entry_interval(member_count: int) -> None:
+    scenario = create_fast_scenario(member_count)
+
+    leader_count, *follower_counts = count_writes_under_load(scenario, 100 * INTERVAL_SECONDS)
+
+    assert 95 <= leader_count <= 101
+    assert sum(follower_counts) < 0.7 * leader_count * len(follower_counts)
+    scenario.check_progress()
+
+
+def test_idle_leader_proposes_at_once() -> None:
+    scenario = create_fast_scenario()
+    leader = scenario.get_leader()
+    count_writes_under_load(scenario, 0.02)
+    scenario.run_for(3 * INTERVAL_SECONDS)
+    last_index = leader.raft.state.log.last_index
+    leader.application.handle_message = lambda _, payload: leader.application.propose(payload)
+
+    leader.receive_message("gateway", b"request")
+    scenario.run_for(0.0001)
+
+    assert leader.raft.state.log.last_index == last_index + 1
+
+
+@member_counts
+@pytest.mark.parametrize("stalled_index", range(3))
+def test_stalled_disk_delays_a_commit_by_one_interval(
+    member_count: int, stalled_index: int
+) -> None:
+    scenario = create_fast_scenario(member_count)
+    count_writes_under_load(scenario, 0.02)
+    scenario.list_nodes_leader_first()[stalled_index].is_disk_stalled = True
+
+    for number in range(20):
+        scenario.run_for(INTERVAL_SECONDS)
+        scenario.commit_payload(b"<%d>" % number, timeout_seconds=INTERVAL_SECONDS + 0.002)
+
+
+@pytest.mark.parametrize("is_leader_silent", [False, True])
+def test_follower_reads_its_input_before_an_election_timeout(is_leader_silent: bool) -> None:
+    scenario = create_fast_scenario()
+    leader, follower, _ = scenario.list_nodes_leader_first()
+    messages = []
+    follower.application.handle_message = lambda _, message: messages.append(message)
+    if is_leader_silent:
+        leader.pause()
+
+    follower.receive_message("peer", b"frame")
+
+    assert not messages
+    scenario.run_until(lambda: messages, timeout_seconds=0.031)
