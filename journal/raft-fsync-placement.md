@@ -44,8 +44,8 @@ io_uring, with the thread where it is unavailable.
 - The child process is as good in the first table, but adds a process per replica, and the write to the
   page cache can still block the loop on a hung disk.
 
-The measured io_uring variant wrote to the page cache inline and submitted only the sync. The shipped
-one submits one write with `RWF_DSYNC`, so the loop never touches the disk. On a shared machine it had
+The measured io_uring variant wrote to the page cache inline and submitted only the sync. The next
+one submitted one write with `RWF_DSYNC`, so the loop never touches the disk. On a shared machine it had
 a p50 of 1.85 ms, beside 2.31 ms for the thread and 2.19 ms inline (one run each).
 
 In a profile of a loaded leader, 16% of the samples were Raft's sends and write submissions, mostly
@@ -55,3 +55,21 @@ inside system calls, and about 5% the rest of its step. Little is left to gain i
 A leader makes an entry whenever the previous write ends, so it is nearly saturated even at 2,000
 requests a second. A least interval of 1 ms between proposals was built (commit a492c37) and showed no
 gain above: a loaded leader's cycle is already longer than that. It was removed.
+
+## Direct writes
+With entries 2 ms apart, the write was 1.0 ms of a 1.7 ms commit, and io_uring's worker took a fifth of a
+follower's time. Four variants ran in turn on a dedicated 32-core machine, at 25,000 requests a second for 6 s
+(`experiments/replica_loop/run.py`). Runs in which the host withheld over 1 s of CPU time are in italics.
+
+| Write | Write p50, ms | Acceptance p50, ms | Replicas' cores |
+| --- | --- | --- | --- |
+| io_uring worker, through the page cache | *1.0*, 0.9, *1.4* | *45.1*, 43.8, *48.4* | *7.8*, 7.4, *7.8* |
+| Thread | 1.1, 1.1, *1.2* | 44.8, 45.2, *46.1* | 7.7, 7.8, *8.0* |
+| Thread on leaders, inline on followers | 0.9, 0.9, *1.1* | 43.4, 44.6, *48.0* | 7.2, 7.5, *7.9* |
+| **io_uring with `O_DIRECT`, started by the loop's thread** | 0.7, *0.9*, 0.7 | 41.9, *44.4*, 42.2 | 6.5, *7.2*, 6.6 |
+
+The last is now shipped. It saves waking a worker before the write. Part of the saving only moves to a kernel
+thread that no process is charged for: the whole machine's CPU time fell from 245 s to 236 and 242 s a run.
+
+Wrong guess: that zero-filling in 256 KiB steps made large folios, which are synced whole. Alone, a synced write
+of 5,000 bytes took 294 µs after such a fill, 285 µs after one in pages, and 272 µs with `O_DIRECT`.

@@ -25,7 +25,6 @@ class SynchronousLog:
         self.sync_error: OSError | None = None
         self.failure: Exception | None = None
         self.timers: list[Callable[[], None]] = []
-        self.last_write = 0, 0
         self._calls: deque[Callable[[], None]] = deque()
         self._is_closed = False
         self.store = SegmentedLog(self.directory, self, self)
@@ -45,15 +44,18 @@ class SynchronousLog:
             records += self.store.prepare_read(first_index + len(records), max_bytes)()
         return records
 
+    def get_last_frame(self) -> tuple[int, int]:
+        """Return the offset and size of the bytes that the last write changed."""
+        return self.store._locations[-1][2:]
+
     def run_calls(self) -> None:
         while self._calls:
             self._calls.popleft()()
 
     def write_durably(
-        self, descriptor: int, data: bytearray, offset: int, callback: SyncCallback
+        self, descriptor: int, data: memoryview, offset: int, callback: SyncCallback
     ) -> None:
         write_fully(descriptor, data, offset)
-        self.last_write = offset, len(data)
         self.last_path = Path(os.readlink(f"/proc/self/fd/{descriptor}"))  # noqa: PTH115
         self._calls.append(lambda: callback(self.sync_error))
 

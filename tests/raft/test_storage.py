@@ -88,7 +88,7 @@ def test_log_equals_a_list_after_any_operations(
 @pytest.mark.parametrize(("start", "end"), [(0, 1), (0, 200), (10, 14), (200, 300), (300, 9999)])
 def test_torn_last_write_is_dropped_and_is_no_damage(tmp_path: Path, start: int, end: int) -> None:
     log = create_log(tmp_path)
-    offset, size = log.last_write
+    offset, size = log.get_last_frame()
     torn_bytes = log.last_path.read_bytes()[offset + start : offset + min(end, size)]
     overwrite_bytes(log.last_path, offset + start, bytes(byte ^ 255 for byte in torn_bytes))
 

@@ -1,5 +1,6 @@
 """Plants two bugs in the nodes of a test: lost log writes, and limits above the requested ones."""
 
+import fcntl
 import itertools
 import os
 import sys
@@ -18,6 +19,8 @@ def _acknowledge_before_writing():
         is_log = os.path.realpath(f"/proc/self/fd/{descriptor}").endswith(".log")
         if not is_log or next(write_numbers) < 50:
             return write_buffers(descriptor, buffers, offset, flags)
+        # The copy is not aligned for O_DIRECT.
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, 0)
         data = b"".join(buffers)
         queued_writes.append((os.dup(descriptor), data, offset))
         if len(queued_writes) > 100:

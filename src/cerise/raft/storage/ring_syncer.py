@@ -16,11 +16,10 @@ _SYSCALL_SETUP = 425
 _SYSCALL_ENTER = 426
 _ENTER_GETEVENTS = 1
 _OPERATION_WRITE = 23
-_SQE_ASYNC = 1 << 4
 _OFFSET_SQES = 0x10000000
 # From <linux/fs.h>. Python builds without pwritev2 lack os.RWF_DSYNC.
 _RWF_DSYNC = 2
-# SINGLE_MMAP, and RW_CUR_POS, which came with _OPERATION_WRITE and _SQE_ASYNC in Linux 5.6.
+# SINGLE_MMAP, and RW_CUR_POS, which came with _OPERATION_WRITE in Linux 5.6.
 _REQUIRED_FEATURES = 1 << 0 | 1 << 3
 # Of io_uring_params: features, sq_off.tail, and cq_off's head, tail, ring_mask and cqes.
 _PARAMETERS = struct.Struct("=20xI20xI32xIII8xI16x")
@@ -43,7 +42,7 @@ def create_syncer() -> Syncer:
 
 
 class RingSyncer:
-    """A ring of one entry. A kernel worker writes and syncs, and the loop polls the ring."""
+    """A ring of one entry. The kernel starts a direct write at once, and syncs by itself."""
 
     def __init__(self) -> None:
         self._syscall = ctypes.CDLL(None, use_errno=True).syscall
@@ -64,16 +63,15 @@ class RingSyncer:
         # Requests so far, modulo 2**32 like the ring's counters.
         self._request_count = 0
         # Keeps the buffer alive while the kernel reads it.
-        self._request: tuple[int, bytearray, int, SyncCallback] | None = None
+        self._request: tuple[int, memoryview, int, SyncCallback] | None = None
         self._loop = asyncio.get_running_loop()
         self._loop.add_reader(self._descriptor, self._handle_completion)
 
     def write_durably(
-        self, descriptor: int, data: bytearray, offset: int, callback: SyncCallback
+        self, descriptor: int, data: memoryview, offset: int, callback: SyncCallback
     ) -> None:
         address = ctypes.addressof(ctypes.c_char.from_buffer(data))
-        # Without _SQE_ASYNC, some file systems would perform the write in this thread.
-        fields = _OPERATION_WRITE, _SQE_ASYNC, descriptor, offset, address, len(data), _RWF_DSYNC
+        fields = _OPERATION_WRITE, 0, descriptor, offset, address, len(data), _RWF_DSYNC
         _SUBMISSION.pack_into(self._submission, 0, *fields)
         self._request_count = (self._request_count + 1) % 2**32
         _COUNTER.pack_into(self._ring, self._submission_tail, self._request_count)

@@ -1,5 +1,7 @@
 """The log store of a real member: group commits appended to preallocated segment files."""
 
+import contextlib
+import fcntl
 import os
 from bisect import bisect_left, bisect_right
 from collections import deque
@@ -15,6 +17,7 @@ from cerise.raft.core.log import HardState, LogWrite, RaftLog
 from cerise.raft.core.messages import Record
 from cerise.raft.host import ResultT, StoredLog, is_disk_full_error
 from cerise.raft.storage import segments
+from cerise.raft.storage.block_buffer import BlockBuffer
 from cerise.raft.storage.directory import MemberDirectory
 from cerise.raft.storage.segment_format import HEADER_BYTES, decode_frame, encode_frame, seal_frame
 from cerise.raft.storage.segments import DamagedSegmentError, Segment
@@ -62,6 +65,7 @@ class SegmentedLog:
         self._current: Segment | None = None
         self._descriptor = -1
         self._offset = 0
+        self._blocks = BlockBuffer()
         self._mean_frame_size = 0.0
         self._prepared: deque[Segment] = deque()
         self._is_preparing = False
@@ -181,7 +185,8 @@ class SegmentedLog:
             self._index_frame(segment, write, offset, len(frame))
             self._scheduler.run_guarded(callback)
 
-        self._syncer.write_durably(self._descriptor, frame, offset, finish_write)
+        blocks, block_offset = self._blocks.align_append(frame, offset)
+        self._syncer.write_durably(self._descriptor, blocks, block_offset, finish_write)
 
     def _open_next_segment(self, min_size: int) -> Segment | None:
         while self._prepared and self._prepared[0].header.size < min_size:
@@ -197,6 +202,9 @@ class SegmentedLog:
         if self._descriptor >= 0:
             os.close(self._descriptor)
         self._descriptor = os.open(segment.path, os.O_WRONLY)
+        # Not every file system can bypass the page cache (journal/raft-fsync-placement.md).
+        with contextlib.suppress(OSError):
+            fcntl.fcntl(self._descriptor, fcntl.F_SETFL, os.O_DIRECT)
         self._offset = HEADER_BYTES
         self._add_segment(segment)
         self._next_size = min(2 * segment.header.size, MAX_SEGMENT_BYTES)

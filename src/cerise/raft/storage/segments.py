@@ -8,6 +8,7 @@ from typing import NamedTuple
 from cerise.errors import StorageError
 from cerise.files import sync_directory
 from cerise.raft.core.log import HardState, LogWrite
+from cerise.raft.storage.block_buffer import BLOCK_BYTES, round_up_to_block
 from cerise.raft.storage.directory import write_fully
 from cerise.raft.storage.segment_format import (
     HEADER_BYTES,
@@ -64,10 +65,9 @@ def create_segment(
     spare_path = next(log_directory.glob(f"*{SPARE_SUFFIX}"), path.with_suffix(SPARE_SUFFIX))
     descriptor = os.open(spare_path, os.O_WRONLY | os.O_CREAT | os.O_DSYNC, 0o600)
     try:
-        existing_size = os.fstat(descriptor).st_size
+        size = round_up_to_block(size)
+        existing_size = os.fstat(descriptor).st_size // BLOCK_BYTES * BLOCK_BYTES
         if is_zero_filled:
-            # A partial write to a page that is not cached would first have to read it.
-            os.posix_fadvise(descriptor, 0, existing_size, os.POSIX_FADV_WILLNEED)
             zeros = memoryview(bytes(_ZERO_FILL_STEP_BYTES))
             for offset in range(existing_size, size, len(zeros)):
                 write_fully(descriptor, zeros[: size - offset], offset)
@@ -76,6 +76,8 @@ def create_segment(
             os.fsync(descriptor)
         header = SegmentHeader(sequence, max(size, existing_size), os.urandom(SALT_BYTES))
         write_fully(descriptor, encode_header(header), 0)
+        # A direct write would otherwise have to evict each page first.
+        os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
     finally:
         os.close(descriptor)
     spare_path.rename(path)

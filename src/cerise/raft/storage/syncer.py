@@ -19,7 +19,7 @@ class Syncer(Protocol):
     """Performs one durable write at a time."""
 
     def write_durably(
-        self, descriptor: int, data: bytearray, offset: int, callback: SyncCallback
+        self, descriptor: int, data: memoryview, offset: int, callback: SyncCallback
     ) -> None:
         """Call back later on the event loop, with None once `data` is durable or with the error."""
 
@@ -32,14 +32,14 @@ class ThreadSyncer:
 
     def __init__(self) -> None:
         self._loop = asyncio.get_running_loop()
-        self._requests: queue.SimpleQueue[tuple[int, bytearray, int, SyncCallback] | None] = (
+        self._requests: queue.SimpleQueue[tuple[int, memoryview, int, SyncCallback] | None] = (
             queue.SimpleQueue()
         )
         self._thread = threading.Thread(target=self._serve_requests, name="raft-log", daemon=True)
         self._thread.start()
 
     def write_durably(
-        self, descriptor: int, data: bytearray, offset: int, callback: SyncCallback
+        self, descriptor: int, data: memoryview, offset: int, callback: SyncCallback
     ) -> None:
         self._requests.put((descriptor, data, offset, callback))
 
