@@ -360,6 +360,8 @@ class RaftMember:
 
     def _take_proposal(self, leader: Leader) -> None:
         log = self._log
+        if self._write_start_time is not None:
+            leader.advance_commit_index()
         # A batch stays open until the previous entry is durable here or committed without it.
         if self._write_start_time is not None and (
             self.state.commit_index < log.last_index
