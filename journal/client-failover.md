@@ -43,3 +43,15 @@ gateways do not get all handshakes at the moment of their highest load.
 I expected a failover to cost at most the timeout plus one decision. The first simulation gave 159 ms for
 a busy site with decisions of 40 ms: a request can be almost decided when the last frame arrives, and the
 silence counts from that frame. Its repeat then usually finds the decision recorded.
+
+## A collapse after a total outage
+The first version still closed a connection whose request had no answer after 0.7 s. When every node was killed
+and restarted under 25,000 requests a second, the load generators fell behind on handshakes, timed out and
+reconnected: 139,228 connections closed with open requests, and the service had not recovered after a minute. The
+generators were the bottleneck, at about 2 ms for each handshake, but a saturated gateway would start the same loop.
+
+A slow connection now stays open, and closes only after 2.8 s without any frame. `overloaded` is repeated after 20,
+160 and 500 ms instead of 5, 10 and 20.
+
+Sites also returned to a restarted gateway within 5 s. On 18 machines a rolling restart had one burst of 5,397
+late decisions at about that time. A site that has two working connections now returns after 4 to 40 s.

@@ -51,11 +51,16 @@ shed none.
 With an equal share for every active operator, the heaviest flood took what a small operator left over:
 two flooders got 280,000 and 164,000. Max-min shares give 324,000 and 274,000 (in a longer run).
 
+The first real run, at 1,700,000 requests a second in batches, still had 5% `unknown` and as many timeouts. Little's
+law bounds the mean, and a source's fast routes hide a saturated one. Decisions that take over 130 ms therefore do not
+count. Lookups may use only half of the headroom, so that those of every site after an outage leave room for new requests.
+
 ## Refusal floods
 
 One site stored 757 MB of refusals on each replica in 8 s (design figure). No line bounds a refusal, or
 the cancellation of an unknown ID. Each gateway now gives each site a token bucket for those rows: a
-million, then 1,000 a second, which is 4.6 million rows in the hour that they are kept. The burst is large
+million, then 1,000 a second, which is 4.6 million rows in the hour that they are kept. Of 4 million requests to a closed line in 94 s, 1,094,000
+were refused and the rest rejected. The burst is large
 because the busiest site of a benchmark in batches has several hundred thousand refusals. A limit on all
 requests was considered, and would cap legitimate batches. Accepted shifts of 1 kW remain bounded only by
 the lines and the default share.
