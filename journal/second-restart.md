@@ -38,3 +38,8 @@ the checker must report a lost entry.
 All but the last half of the last rule came from reasoning. That one was a bug in the first version, which
 seed 198 of 1,500 random runs with frequent fencing found. The 2,000 general runs before them had missed it.
 After the fix, 40,000 such runs, with 28,199 elections that needed a fence or an operator, found nothing.
+
+The winner waits for a voter that is still catching up, because an election every 0.2 s would disturb its
+transfer. A simulation of whole regions then found one down for good: the winner's snapshot was damaged, and
+the third member, which had returned, could not rejoin without a commit. The wait now ends once every member
+answers.

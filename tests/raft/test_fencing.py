@@ -384,3 +384,19 @@ def test_operator_resumes_with_fenced_member_after_another_died():
     vouch_for_members(survivor.raft.state)
     scenario.commit_payload(b"resumed")
     finish_scenario(scenario)
+
+
+def test_returning_member_ends_the_wait_for_a_voter_that_cannot_catch_up():
+    scenario, a, b, _ = lose_power_while_b_lags()
+    a.start()
+    scenario.run_for(0.5)
+    vouch_for_members(a.raft.state)
+    scenario.network.should_hold = lambda packet: (
+        packet.destination == b.name
+        and isinstance(packet.message, Append)
+        and packet.message.records
+    )
+    scenario.run_until(lambda: a.raft.core.leader is not None)
+    for node in scenario.nodes:
+        node.start()
+    scenario.commit_payload(b"resumed")

@@ -363,6 +363,9 @@ class Leader:
         state = self._state
         if state.log.is_admitted(message.slot, message.nonce):
             progress.is_voter = not message.is_recovering
+            if message.nonce not in self._founding_nonces and all(p.nonce for p in self._followers):
+                # If nobody can commit its Rejoin, a unanimous election admits it sooner.
+                self._founding_nonces.clear()
         elif not message.is_recovering:
             # It would count before its Rejoin is committed, and so could bypass a fence.
             state.outbox.append((message.slot, NonceSuperseded(*state.get_header(), message.nonce)))
