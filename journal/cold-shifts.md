@@ -85,4 +85,9 @@ Raft needs no deferral. A row that the leader had in memory is not sent; each re
 last sealed table, because it may have frozen at another moment. If all that fails, the kernel reads the
 file itself, which is slow and still right.
 
+One table was not enough. At 500,000 requests a second a table fills in about a second, so cancellations
+that follow their shifts by 0.6 s took the paced path for cold rows and were rejected as overloaded. A row
+that changed in the last 3 s of log time now counts as being in memory, and each replica keeps the sealed
+tables of a slightly longer time, at most eight. At usual rates that is still one table.
+
 The pacing of cancellations by the participants' releases stayed, with 512 in flight instead of 16.

@@ -102,6 +102,7 @@ def shrink_store(max_carried_row_count=0):
         patch.dict(compaction.MERGE_LIMITS, dict.fromkeys(compaction.MERGE_LIMITS, (2, 2**20))),
         patch.dict(row_files.GROUP_ROW_COUNTS, dict.fromkeys(row_files.GROUP_ROW_COUNTS, 16)),
         patch.object(compaction, "OPEN_REWRITE_MS", 500),
+        patch.object(shift_store, "WARM_PERIOD_MS", 3 * max_carried_row_count),
         patch.object(retention, "RECENT_FILE_MS", 300),
         patch.object(shift_store, "MAX_CARRIED_ROW_COUNT", max_carried_row_count),
         patch.object(streams, "MAX_RING_BACKLOG_COUNT", max_carried_row_count),

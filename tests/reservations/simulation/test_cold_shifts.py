@@ -117,3 +117,17 @@ def test_flood_of_lookups_is_shed_and_another_site_is_served(grid, old_shift):
     assert Counter(int(answer["tag"]) for answer in answers) == Counter(range(4001))
     assert [answer["status"] for answer in answers if answer["tag"] == 0] == [Status.ACCEPTED]
     assert {answer["reason"] for answer in answers if answer["tag"] > 2048} == {Reason.OVERLOADED}
+
+
+def test_recent_shift_needs_no_read_however_many_tables_were_sealed_since():
+    grid = SimulatedGrid(0, snapshot_interval_seconds=0.4)
+    shift = grid.request_shift(NORTH, SOUTH, 1)
+    grid.simulation.run_for(2.5)
+    nodes = [node for group in grid.groups for node in group.nodes]
+    stall_reads(nodes, 1.0)
+
+    grid.submit(shift, Kind.CANCEL)
+    grid.simulation.run_for(0.2)
+
+    assert shift.last_status == Status.CANCELLED
+    assert {node.application.machine.store.blocking_read_count for node in nodes} == {0}

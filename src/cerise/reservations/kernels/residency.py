@@ -21,57 +21,73 @@ from cerise.reservations.kernels.table import (
     clear_row,
     find_frozen_row,
     find_live_row,
+    get_last_stamp,
     may_be_in_file,
 )
 
 
 @compile_subroutine
-def _add_if_cold(table: Table, key: Record, source: int, rows: Records, count: Any) -> Any:
-    if (
-        may_be_in_file(table, key, 0)
-        and find_live_row(table, key, source) < 0
-        and find_frozen_row(table, key, source, False) == 0
-    ):
+def _is_warm(table: Table, key: Record, source: int, warm_stamp: int) -> Any:
+    """Return whether every replica can be expected to have the key's row in memory."""
+    if find_live_row(table, key, source) >= 0:
+        return True
+    address = find_frozen_row(table, key, source, True)
+    return address != 0 and (
+        get_last_stamp(get_record_at(table.rows, address, 0)) > warm_stamp
+        or find_frozen_row(table, key, source, False) != 0
+    )
+
+
+@compile_subroutine
+def _add_if_cold(
+    table: Table, warm_stamp: int, key: Record, source: int, rows: Records, count: Any
+) -> Any:
+    if may_be_in_file(table, key, 0) and not _is_warm(table, key, source, warm_stamp):
         clear_row(rows[count], key, source)
         return count + 1
     return count
 
 
 @compile_loop_kernel
-def find_cold_keys(table: Table, keys: Records, source: int, rows: Records) -> int:
+def find_cold_keys(table: Table, warm_stamp: int, keys: Records, source: int, rows: Records) -> int:
     """Put a row without a status into `rows` for each cold key, and return their count."""
     count = 0
     for key in keys:
-        count = _add_if_cold(table, key, source, rows, count)
+        count = _add_if_cold(table, warm_stamp, key, source, rows, count)
     return count
 
 
 @compile_loop_kernel
 def find_cold_messages(
-    table: Table, messages: Records, peer: int, region: int, rows: Records
+    table: Table, warm_stamp: int, messages: Records, peer: int, region: int, rows: Records
 ) -> int:
     """Like `find_cold_keys`, for the messages of `peer` to `region`."""
     count = 0
     for message in messages:
         if message.kind < Kind.VOTE or (message.kind == Kind.TERMS and message.id_high != 0):
-            count = _add_if_cold(table, message, peer, rows, count)
+            count = _add_if_cold(table, warm_stamp, message, peer, rows, count)
         elif Kind.VOTE < message.kind < Kind.RESEND_FINISHED:
-            count = _add_if_cold(table, message, region, rows, count)
+            count = _add_if_cold(table, warm_stamp, message, region, rows, count)
     return count
 
 
 @compile_loop_kernel
 def find_cold_requests(
-    table: Table, requests: Records, region: int, rows: Records, request_indexes: NDArray[np.int64]
+    table: Table,
+    warm_stamp: int,
+    requests: Records,
+    region: int,
+    rows: Records,
+    request_indexes: NDArray[np.int64],
 ) -> int:
     """Like `find_cold_keys`, also for replaced shifts. Record the request of each row."""
     count = 0
     for request_index, request in enumerate(requests):
         request_indexes[count] = request_indexes[count + 1] = request_index
-        count = _add_if_cold(table, request, region, rows, count)
+        count = _add_if_cold(table, warm_stamp, request, region, rows, count)
         if request.replaced_id_high != 0:
             key = Key(request.replaced_id_high, request.replaced_id_low, request.site_key)
-            count = _add_if_cold(table, key, region, rows, count)
+            count = _add_if_cold(table, warm_stamp, key, region, rows, count)
     return count
 
 

@@ -121,7 +121,13 @@ class ColdRequests:
 
     def _queue_requests(self, cold: Records) -> None:
         expiry_seconds = self._host.get_monotonic_seconds() + self._max_wait_seconds
-        data, rejected = cold.tobytes(), []
+        # A flood must not cost a Python step for each request that finds its queues full.
+        is_release = np.isin(cold["kind"], _RELEASING_KINDS)
+        is_excess = np.zeros(len(cold), np.bool_)
+        for queues, is_member in ((self._releases, is_release), (self._reads, ~is_release)):
+            is_excess |= is_member & (queues.request_count >= _MAX_WAITING_COUNT)
+        rejected, cold = [cold.compress(is_excess).tobytes()], cold.compress(~is_excess)
+        data = cold.tobytes()
         for index, (site_key, kind) in enumerate(cold[["site_key", "kind"]].tolist()):
             request = data[index * _REQUEST_SIZE : (index + 1) * _REQUEST_SIZE]
             queues = self._releases if kind in _RELEASING_KINDS else self._reads
@@ -153,7 +159,9 @@ class ColdRequests:
         if len(self._request_indexes) < len(rows):
             self._request_indexes = np.empty(len(rows), np.int64)
         indexes = self._request_indexes
-        count = residency.find_cold_requests(machine.table, requests, machine.region, rows, indexes)
+        count = residency.find_cold_requests(
+            machine.table, machine.warm_stamp, requests, machine.region, rows, indexes
+        )
         return rows[:count], indexes[:count]
 
     def _await_releases(self, timeout_seconds: float, rows: Records) -> None:

@@ -55,7 +55,11 @@ class RowReader:
         machine, messages = self._machine, view_records(chunk.messages, MESSAGE_DTYPE)
         rows = self.get_scratch_rows(len(messages))
         table = machine.table
-        return rows[: find_cold_messages(table, messages, chunk.sender, machine.region, rows)]
+        return rows[
+            : find_cold_messages(
+                table, machine.warm_stamp, messages, chunk.sender, machine.region, rows
+            )
+        ]
 
     def find_directive_rows(self, directive: Directive) -> Records:
         if directive.kind in (Kind.RESEND_TOTALS, Kind.FINISH_RESEND):
@@ -63,7 +67,7 @@ class RowReader:
         machine, keys = self._machine, view_records(directive.keys, KEY_DTYPE)
         source = machine.region if directive.kind == Kind.RESEND_AS_SOURCE else directive.region
         rows = self.get_scratch_rows(len(keys))
-        return rows[: find_cold_keys(machine.table, keys, source, rows)]
+        return rows[: find_cold_keys(machine.table, machine.warm_stamp, keys, source, rows)]
 
     def read_rows(self, rows: Records, callback: Callable[[int | None], None]) -> None:
         """Fill `rows`, which are cold now. Call back with the current stamp, or None for damage."""

@@ -53,7 +53,12 @@ from cerise.reservations.state.losses import close_loss, open_loss
 from cerise.reservations.state.streams import Streams
 from cerise.reservations.store.file_set import FileSet
 from cerise.reservations.store.retention import StoreTimes
-from cerise.reservations.store.shift_store import FrozenTable, ShiftStore, create_table
+from cerise.reservations.store.shift_store import (
+    FrozenTable,
+    ShiftStore,
+    compute_warm_stamp,
+    create_table,
+)
 from cerise.reservations.store.view import select_rows, sort_current_rows
 
 _REGISTER_INDEXES = {name: field[1] // 8 for name, field in (REGISTERS_DTYPE.fields or {}).items()}
@@ -132,6 +137,11 @@ class StateMachine:
             refusal_floor_ms=self.get_register("refusal_floor_ms"),
             retention_floor_interval=self.get_register("retention_floor_interval"),
         )
+
+    @property
+    def warm_stamp(self) -> int:
+        """Every replica has the rows with a later stamp in memory, even if they are sealed."""
+        return compute_warm_stamp(self.get_register("stamp"))
 
     def get_store_times(self) -> StoreTimes:
         return StoreTimes(*map(self.get_register, StoreTimes._fields))

@@ -3,13 +3,14 @@
 import ctypes
 import os
 import weakref
+from collections import deque
 from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
 
 import numpy as np
 
-from cerise.protocol.codes import SITE_INDEX_BITS
+from cerise.protocol.codes import SITE_INDEX_BITS, STAMP_COUNTER_BITS
 from cerise.protocol.records import Records
 from cerise.reservations.kernels import table as kernels
 from cerise.reservations.kernels.layout import SEGMENT_DTYPE, SLOT_DTYPE, TABLE_HEADER_DTYPE, Table
@@ -25,6 +26,9 @@ MIN_TABLE_CAPACITY = 2**15
 _MAX_TABLE_CAPACITY = 2**19
 # A new table takes over the undecided shifts and this many other open ones. The rest are sealed.
 MAX_CARRIED_ROW_COUNT = 8192
+# Sealed tables stay in memory for this long, and a little longer for entries that are on their way.
+WARM_PERIOD_MS = 3000
+_MAX_SEALED_TABLE_COUNT = 8
 
 _Callback = ctypes.PYFUNCTYPE(ctypes.c_int64, ctypes.c_int64, ctypes.c_int64)
 
@@ -49,6 +53,10 @@ class FrozenTable(NamedTuple):
         )
 
 
+def compute_warm_stamp(stamp: int, period_factor: float = 1) -> int:
+    return stamp - (int(period_factor * WARM_PERIOD_MS) << STAMP_COUNTER_BITS)
+
+
 def create_table(row_count: int) -> Table:
     """Return an empty table without segments or files."""
     capacity = 1 << (row_count - 1).bit_length()
@@ -67,7 +75,7 @@ class ShiftStore:
         self._frozen_tables: list[FrozenTable] = []
         # Replicas freeze at different times. A row that the leader had in memory, and so did not
         # put into an entry, must still be in memory here.
-        self._last_sealed_table: FrozenTable | None = None
+        self._sealed_tables: deque[FrozenTable] = deque(maxlen=_MAX_SEALED_TABLE_COUNT)
         # Rows that an entry needed and did not carry.
         self.blocking_read_count = 0
         self._site_key_count = 0
@@ -117,7 +125,10 @@ class ShiftStore:
 
     def replace_oldest_frozen_table(self, file_set: FileSet) -> None:
         """Switch to `file_set`, which holds the earlier files' rows and that table's."""
-        self._last_sealed_table = self._frozen_tables.pop(0)
+        tables, kept_stamp = self._sealed_tables, compute_warm_stamp(self._start_stamp, 1.25)
+        tables.append(self._frozen_tables.pop(0))
+        while len(tables) > 1 and tables[1].records.after_stamp <= kept_stamp:
+            tables.popleft()
         self.file_set = file_set
         self._index_segments()
 
@@ -205,8 +216,7 @@ class ShiftStore:
     def _index_segments(self) -> None:
         file_set = self.file_set
         descriptors = [table.describe_segment(is_sealed=False) for table in self._frozen_tables]
-        if self._last_sealed_table is not None:
-            descriptors.append(self._last_sealed_table.describe_segment(is_sealed=True))
+        descriptors += [table.describe_segment(is_sealed=True) for table in self._sealed_tables]
         segments = np.concatenate([np.array(descriptors, SEGMENT_DTYPE), file_set.filter_segments])
         self.table.header["max_unfiltered_id_time_ms"] = file_set.max_unfiltered_id_time_ms
         self.table.header["max_unfiltered_stamp"] = file_set.max_unfiltered_stamp
