@@ -46,6 +46,7 @@ VALID_HISTORIES = {
         create_request(100, Status.CANCELLED, latency_ms=100, **CANCEL),
         create_request(101),
     ],
+    "unfinished cancellation": [create_request(0), create_request(50, Status.CANCELLING, **CANCEL)],
     "retry": [create_request(0), create_request(1, **RETRY)],
     "overtaking cancellation": [
         create_request(0, Status.CANCELLED, action=Action.CANCEL, number=1),

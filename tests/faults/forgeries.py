@@ -270,5 +270,23 @@ def forge_privacy_budget__refunded(record):
 
 
 @register_forgery
+def forge_event_feed(record):
+    (events,) = record.observations.events_by_operator.values()
+    events.append(events[0])
+
+
+@register_forgery
+def forge_event_feed__with_a_gap(record):
+    (events,) = record.observations.events_by_operator.values()
+    accept_time = ShiftHistory(record).accept_time
+    events.remove(next(event for event in events if np.isfinite(accept_time[event[0]])))
+
+
+@register_forgery
+def forge_settlement_total(record):
+    record.observations.settled_mwh[0] += 1 / 12_000
+
+
+@register_forgery
 def forge_no_recovery(record):
     record.observations.recovery_failures.append("north-replica-0 is not ready")

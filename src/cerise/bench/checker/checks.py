@@ -2,7 +2,7 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-from cerise.bench.checker import line_checks, shift_checks
+from cerise.bench.checker import line_checks, operator_checks, shift_checks
 from cerise.bench.checker.history import ShiftHistory
 from cerise.bench.checker.model_checks import check_models
 from cerise.bench.checker.replacement_checks import check_replacements
@@ -16,6 +16,8 @@ _HISTORY_CHECKS = (
     shift_checks.check_stored_shifts,
     shift_checks.check_disks,
     check_replacements,
+    operator_checks.check_events,
+    operator_checks.check_settlement,
     line_checks.check_closures_and_quotas,
     line_checks.check_line_totals,
     line_checks.check_line_updates,

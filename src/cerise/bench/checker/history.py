@@ -42,10 +42,12 @@ class ShiftHistory:
             each for each in self.observations.faults if each.kind == "forced-recovery"
         ]
         for fault in self.recoveries:
-            # The refusals in a lost log are not restored.
+            # No other region knows of a refusal, or of a cancellation that found no shift.
             is_lost = (answers["source"] == fault.regions[0]) & (answers["time"] < fault.end)
             is_lost &= answers["time"] > fault.start - _MAX_REPLICATION_LAG_SECONDS
-            self._statuses[is_lost & (answers["status"] == Status.REFUSED)] = 0
+            self._statuses[
+                is_lost & ((answers["status"] == Status.REFUSED) | (answers["power_kw"] == 0))
+            ] = 0
         self.reserve_time, self.cancel_time, self.acknowledge_time = (
             self._get_first_times(requests, requests["kind"] == kind)
             for kind in (Kind.RESERVE, Kind.CANCEL, Kind.ACKNOWLEDGE_REVOCATION)

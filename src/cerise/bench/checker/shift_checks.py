@@ -5,7 +5,7 @@ from collections.abc import Iterator
 import numpy as np
 
 from cerise.bench.checker.disks import compute_booking_digest
-from cerise.bench.checker.history import RECORDED_STATUSES, ShiftHistory, is_any
+from cerise.bench.checker.history import ENDED_STATUSES, RECORDED_STATUSES, ShiftHistory, is_any
 from cerise.bench.checker.violations import Violation, report_shifts
 from cerise.bench.load.record import NO_GATEWAY, ROUTE_PADDING, Origin, Rows, select_rows
 from cerise.protocol.codes import Defect, Kind, Reason, Status
@@ -119,7 +119,7 @@ def check_decisions(history: ShiftHistory) -> Iterator[Violation]:
 def check_stored_shifts(history: ShiftHistory) -> Iterator[Violation]:
     """After the run, each source region lists exactly what its answers said."""
     record, final_status = history.record, history.final_status
-    is_kept = np.isin(final_status, (Status.ACCEPTED, Status.CANCELLED, Status.REVOKED))
+    is_kept = is_any(final_status, Status.ACCEPTED, *ENDED_STATUSES)
     yield from report_shifts(
         "acceptance_lost", np.flatnonzero(np.isfinite(history.accept_time) & ~is_kept)
     )

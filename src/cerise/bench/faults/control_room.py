@@ -1,4 +1,4 @@
-"""The control room of a run: it changes limits, closures and quotas, and lists the shifts."""
+"""The control room of a run: it changes limits, closures and quotas."""
 
 import asyncio
 import contextlib
@@ -8,18 +8,13 @@ from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import TypeVar
 
-import numpy as np
 from msgspec.structs import replace
 
 from cerise.bench.load.contended_mix import CONTENDED_INTERVAL_COUNT, WINDOW_INTERVAL_COUNT
 from cerise.bench.load.line_state import get_interval_time
 from cerise.bench.load.record import (
-    STORED_DTYPE,
     LineUpdate,
     Observations,
-    Rows,
-    concatenate_rows,
-    select_rows,
 )
 from cerise.client import AsyncClient
 from cerise.config.alliance import load_alliance
@@ -34,7 +29,6 @@ from cerise.protocol.changes import (
     QuotaChange,
 )
 from cerise.protocol.codes import INTERVAL_SECONDS
-from cerise.protocol.control import ShiftFilter
 from cerise.protocol.lines import LineStatus
 
 _Result = TypeVar("_Result")
@@ -56,7 +50,14 @@ def locate_window(window_index: int) -> range:
     return range(first, first + WINDOW_INTERVAL_COUNT)
 
 
-async def _retry_call(call: Callable[[], Awaitable[_Result]]) -> _Result:
+def create_client(cluster_directory: Path, role: TokenRole, operator_index: int) -> AsyncClient:
+    alliance = load_alliance(cluster_directory)
+    return AsyncClient(
+        alliance, load_default_token(cluster_directory, alliance, role, operator_index)
+    )
+
+
+async def retry_call(call: Callable[[], Awaitable[_Result]]) -> _Result:
     while True:
         with contextlib.suppress(UnavailableError):
             return await call()
@@ -69,8 +70,7 @@ class ControlRoom:
     def __init__(self, cluster_directory: Path, observations: Observations) -> None:
         self._directory = cluster_directory
         self._observations = observations
-        self._alliance = load_alliance(cluster_directory)
-        self._topology = self._alliance.topology
+        self._topology = observations.topology
         self._directions = range(self._topology.direction_count)
         self._locks = [asyncio.Lock() for _ in self._directions]
 
@@ -120,29 +120,6 @@ class ControlRoom:
                 )
             self._locks[direction].release()
 
-    async def read_shifts(self) -> Rows:
-        """Return the run's shifts, refused ones included, as their source regions list them."""
-        selection = ShiftFilter(include_refused=True)
-
-        async def read_region(client: AsyncClient, region: str) -> list[Rows]:
-            pages = []
-            async for page in client.scan_shifts(region, selection):
-                rows = np.frombuffer(page, STORED_DTYPE)
-                pages.append(select_rows(rows, rows["marker"] == self._observations.marker))
-            return pages
-
-        async def read_operators(region: str) -> list[Rows]:
-            pages = []
-            for operator_index in range(len(self._topology.operators)):
-                async with self._connect_client(TokenRole.OPERATOR, operator_index) as client:
-                    pages += await _retry_call(lambda: read_region(client, region))
-            return pages
-
-        regions = await asyncio.gather(
-            *(read_operators(region.name) for region in self._topology.regions)
-        )
-        return concatenate_rows([page for pages in regions for page in pages], STORED_DTYPE)
-
     async def _change_direction(self, direction: int, seed: int, gap_seconds: float) -> None:
         generator = random.Random(f"{seed}-{direction}")
         first, count = self._observations.first_interval, CONTENDED_INTERVAL_COUNT
@@ -177,13 +154,9 @@ class ControlRoom:
             await asyncio.sleep(0.05)
         return not self._observations.end
 
-    def _connect_client(self, role: TokenRole, operator_index: int) -> AsyncClient:
-        token = load_default_token(self._directory, self._alliance, role, operator_index)
-        return AsyncClient(self._alliance, token)
-
     def _connect_owner(self, direction: int) -> AsyncClient:
         owner_index = self._topology.get_direction(direction).owner_index
-        return self._connect_client(TokenRole.CONTROL, owner_index)
+        return create_client(self._directory, TokenRole.CONTROL, owner_index)
 
     def _get_names(self, direction: int) -> tuple[str, str]:
         line = self._topology.get_direction(direction)
@@ -198,14 +171,14 @@ class ControlRoom:
         self, client: AsyncClient, direction: int, first: int, count: int
     ) -> LineStatus:
         name, source = self._get_names(direction)
-        listing = await _retry_call(
+        listing = await retry_call(
             lambda: client.list_lines(get_interval_time(first), count, source)
         )
         return next(line for line in listing.lines if line.line == name)
 
     async def _change_line(self, client: AsyncClient, direction: int, change: LineChange) -> str:
         names, change = self._get_names(direction), replace(change, reason="Fault benchmark")
-        return (await _retry_call(lambda: client.change_line(*names, change))).status
+        return (await retry_call(lambda: client.change_line(*names, change))).status
 
     async def _apply_update(
         self, client: AsyncClient, update: LineUpdate, *, curtail: bool = True

@@ -66,13 +66,11 @@ class FaultInjector:
     def _wait_for_recovery(self, moment: str) -> None:
         self._supervise_until(lambda: not self._running)
         deadline = time.monotonic() + RECOVERY_TIMEOUT_SECONDS
-        self._supervise_until(lambda: time.monotonic() > deadline or not self._list_unready())
-        self._observations.recovery_failures += [
-            f"{name} is not ready {moment}" for name in self._list_unready()
-        ]
-
-    def _list_unready(self) -> list[str]:
-        return [status.name for status in self._cluster.get_status() if not status.ready]
+        while names := [status.name for status in self._cluster.get_status() if not status.ready]:
+            if time.monotonic() > deadline:
+                self._observations.recovery_failures.append(f"{names} are not ready {moment}")
+                return
+            self._wait_for_turn(frozenset(), _POLL_SECONDS)
 
     def _wait_for_turn(self, claims: frozenset[str], delay_seconds: float) -> None:
         start_time = time.monotonic() + delay_seconds

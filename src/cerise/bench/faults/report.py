@@ -50,6 +50,7 @@ def _count_coverage(history: ShiftHistory) -> dict[str, int]:
             f"{reason.name.lower()}_refusals": int((record.answers["reason"] == reason).sum())
             for reason in (Reason.LINE_CLOSED, Reason.QUOTA)
         },
+        "events": sum(map(len, observations.events_by_operator.values())),
         "limit_changes": len(observations.line_updates),
         "disk_audits": len(record.disk_audits),
         "final_disks": len(observations.disk_digests),

@@ -15,14 +15,16 @@ from typing import Any, TypeVar
 import numpy as np
 
 from cerise.bench.faults.control_room import MAX_RUN_SECONDS, ControlRoom, locate_window
+from cerise.bench.faults.operator_reads import OperatorReader
 from cerise.bench.load.generator import GeneratorPlan
 from cerise.bench.load.line_state import read_line_state
 from cerise.bench.load.pool import LoadPool
 from cerise.bench.load.record import ModelRecord, Observations, Record, create_marker
-from cerise.bench.load.workload import Mix, Workload, split_workload
+from cerise.bench.load.workload import Mix, Workload, compute_site_keys, split_workload
 from cerise.bench.workers import WorkerProcess
 from cerise.config.alliance import load_alliance
 from cerise.errors import InputError, UnavailableError
+from cerise.protocol.codes import SITE_INDEX_BITS
 
 _Result = TypeVar("_Result")
 RECOVERY_TIMEOUT_SECONDS = 120.0
@@ -93,7 +95,17 @@ class ClientSession:
         )
         self.control_room = ControlRoom(cluster_directory, observations)
         region_count = len(observations.topology.regions)
-        self.load = LoadPool(stack, _plan_load(options, region_count, cluster_directory, directory))
+        plans = _plan_load(options, region_count, cluster_directory, directory)
+        self.load = LoadPool(stack, plans)
+        # Release 0.1.0 has neither flexible requests nor settlement totals.
+        self._has_totals = options.is_flexible
+        self._reader = OperatorReader(cluster_directory, observations)
+        site_keys = compute_site_keys(
+            np.array(plans[0].partition.sites), len(observations.topology.operators)
+        )
+        self._event_feed = asyncio.run_coroutine_threadsafe(
+            self._reader.follow_events(int(site_keys[0]) >> SITE_INDEX_BITS), self._loop
+        )
         self._observer = None
         if observations.topology.training.enabled and options.should_check_models:
             self._observer = stack.enter_context(WorkerProcess("cerise.bench.faults.models"))
@@ -114,22 +126,29 @@ class ClientSession:
         if self._observer is not None:
             period_seconds = observations.topology.training.period_seconds
             self._observer.send_message(RECOVERY_TIMEOUT_SECONDS + 3 * period_seconds)
-        try:
-            self._limit_changes.result(RECOVERY_TIMEOUT_SECONDS)
-        except TimeoutError:
-            failures.append("a change of a limit got no answer")
+        self._wait_for_task(self._limit_changes, "a change of a line got no answer")
         deadline = time.monotonic() + SETTLE_TIMEOUT_SECONDS
         observations.final_lines = self.load.wait_for_settled_lines(self._window, deadline)
         if not self.load.wait_for_answers("drain", deadline):
             failures.append("some shifts got no final answer")
         record = self.load.collect_record(observations)
-        record.stored = self.run_call(self.control_room.read_shifts(), _SCAN_TIMEOUT_SECONDS)
+        record.stored = self.run_call(self._reader.read_shifts(), _SCAN_TIMEOUT_SECONDS)
+        if self._has_totals:
+            observations.settled_mwh = self.run_call(self._reader.read_settlement(self._window))
+        self._reader.is_settled = True
+        self._wait_for_task(self._event_feed, "the event feed did not catch up")
         if self._observer is not None:
             has_progress, models = self._observer.receive_message(tuple[bool, ModelRecord])
             observations.models.rounds, observations.models.uses = models.rounds, models.uses
             if not has_progress:
                 failures.append("no new model reached every site")
         return record
+
+    def _wait_for_task(self, task: Future[None], failure: str) -> None:
+        try:
+            task.result(RECOVERY_TIMEOUT_SECONDS)
+        except TimeoutError:
+            self.observations.recovery_failures.append(failure)
 
     def run_call(
         self, call: Coroutine[Any, Any, _Result], timeout_seconds: float = RECOVERY_TIMEOUT_SECONDS

@@ -226,6 +226,10 @@ class Observations(msgspec.Struct, kw_only=True):
     details: dict[str, Any] = {}
     faults: list[Fault] = []
     line_updates: list[LineUpdate] = []
+    # The shift number of each event, and whether it is an acceptance.
+    events_by_operator: dict[int, list[tuple[int, bool]]] = {}
+    # By operator, the settlement total of the run's intervals.
+    settled_mwh: list[float] = []
     models: ModelRecord = msgspec.field(default_factory=ModelRecord)
     # By replica, the `compute_booking_digest` of its disk after the run.
     disk_digests: dict[str, str] = {}

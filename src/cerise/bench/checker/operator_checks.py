@@ -1,0 +1,40 @@
+"""Checks that the event feed and the settlement totals agree with what the sites saw."""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+from cerise.bench.checker.history import ShiftHistory
+from cerise.bench.checker.violations import Violation, report_shifts
+from cerise.bench.load.record import select_rows
+from cerise.protocol.codes import SITE_INDEX_BITS, Status
+
+_KW_INTERVALS_PER_MWH = 12_000
+
+
+def check_events(history: ShiftHistory) -> Iterator[Violation]:
+    """The feed has each acceptance and each ending once. A forced recovery repeats events."""
+    for operator_index, events in history.observations.events_by_operator.items():
+        numbers, is_acceptance = np.array(events, np.int64).reshape(-1, 2).T
+        is_own = history.shifts["site_key"] >> SITE_INDEX_BITS == operator_index
+        was_accepted = is_own & np.isfinite(history.accept_time)
+        is_booked = history.final_status == Status.ACCEPTED
+        for kind, is_required, is_forbidden in (
+            (1, was_accepted, history.final_status == Status.REFUSED),
+            (0, was_accepted & ~is_booked, is_booked),
+        ):
+            counts = np.bincount(numbers[is_acceptance == kind], minlength=history.size)
+            is_wrong = np.where(counts, is_forbidden | ~is_own, is_required)
+            is_wrong |= (counts > 1) & (not history.recoveries)
+            yield from report_shifts("event_feed", np.flatnonzero(is_wrong))
+
+
+def check_settlement(history: ShiftHistory) -> Iterator[Violation]:
+    """No interval of a run has begun, so exactly the shifts that stand are settled, in full."""
+    rows = select_rows(history.stored, history.stored["status"] == Status.ACCEPTED)
+    energies_mwh = rows["power_kw"] / _KW_INTERVALS_PER_MWH * rows["interval_count"]
+    for index, actual_mwh in enumerate(history.observations.settled_mwh):
+        expected_mwh = energies_mwh[rows["site_key"] >> SITE_INDEX_BITS == index].sum()
+        if abs(actual_mwh - expected_mwh) > 1e-6:
+            detail = f"operator {index}: {actual_mwh} MWh, expected {expected_mwh}"
+            yield Violation("settlement_total", 1, detail)
