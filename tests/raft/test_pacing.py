@@ -6,6 +6,8 @@ from cerise.raft.core.timing import RaftOptions
 from tests.raft.scenario import Scenario
 
 INTERVAL_SECONDS = RaftOptions().entry_interval_seconds
+# Two messages of at most 1 ms, a write of at most 0.4 ms, and the steps between them.
+MAX_COMMIT_SECONDS = 0.0025
 member_counts = pytest.mark.parametrize("member_count", [3, 5])
 
 
@@ -66,7 +68,9 @@ def test_stalled_disk_delays_a_commit_by_one_interval(
 
     for number in range(20):
         scenario.run_for(INTERVAL_SECONDS)
-        scenario.commit_payload(b"<%d>" % number, timeout_seconds=INTERVAL_SECONDS + 0.002)
+        scenario.commit_payload(
+            b"<%d>" % number, timeout_seconds=INTERVAL_SECONDS + MAX_COMMIT_SECONDS
+        )
 
 
 @pytest.mark.parametrize("is_leader_silent", [False, True])
