@@ -1,4 +1,9 @@
-"""The body of the hybrid layout: a_i * k + e_i + scale * m_i in Z_(2**32)[X] / (X**n + 1)."""
+"""The body of the hybrid layout: a_i * k + e_i + scale * m_i in Z_(2**32)[X] / (X**n + 1).
+
+See Bell et al., "ACORN: Input Validation for Secure Aggregation" (USENIX Security 2023) for
+adding under one-time RLWE keys, and Kim, Lee, Seo and Song, "Toward Practical Lattice-Based Proof
+of Knowledge from Hint-MLWE" (CRYPTO 2023) for what the sums of keys and errors reveal.
+"""
 
 from functools import cache
 

@@ -2,6 +2,9 @@
 
 docs/cryptography.md derives each formula. All tail bounds use the sub-Gaussian inequality
 P(|X| > t * sigma) <= 2 * exp(-t**2 / 2).
+
+See Li, Micciancio, Schultz and Sorrell, "Securing Approximate Homomorphic Encryption Using
+Differential Privacy" (CRYPTO 2022), for why decryptions need flooding.
 """
 
 import math

@@ -4,6 +4,10 @@ Fiat-Shamir with aborts and monomial challenges. Repetition i commits to a * y_i
 responds with y_i + sum(X**c_ij * u_j) and y'_i + sum(X**c_ij * e_j), so the size does not depend
 on the block count. A valid proof implies a witness for 2 * c1_j within
 `NoiseBudget.proof_slack_bits`. A proof is the 32-byte challenge followed by int32 responses.
+
+See Lyubashevsky, "Fiat-Shamir with Aborts" (ASIACRYPT 2009), and Benhamouda, Camenisch, Krenn,
+Lyubashevsky and Neven, "Better Zero-Knowledge Proofs for Lattice Encryption and Their Application
+to Group Signatures" (ASIACRYPT 2014).
 """
 
 import numpy as np

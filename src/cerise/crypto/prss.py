@@ -4,6 +4,9 @@ Every set A of `holder_count - threshold + 1` holders has one seed, which expand
 polynomial x_A for each label. Holder j computes sum(x_A * f_A(j)) over its sets, where f_A is 1
 at 0 and 0 at each holder outside A. That is a Shamir share of sum(x_A). Any `threshold - 1`
 holders lack the seed of exactly one set.
+
+See Cramer, Damgård and Ishai, "Share Conversion, Pseudorandom Secret-Sharing and Applications to
+Secure Computation" (TCC 2005).
 """
 
 import math

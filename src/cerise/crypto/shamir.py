@@ -1,4 +1,7 @@
-"""Shamir interpolation. The holder at position `i` has the evaluation point `i + 1`."""
+"""Shamir interpolation. The holder at position `i` has the evaluation point `i + 1`.
+
+See Shamir, "How to Share a Secret" (Communications of the ACM, 1979).
+"""
 
 import math
 import random

@@ -3,6 +3,10 @@
 A block is c0 = b * u + e0 + scale * m and c1 = a * u + e1. `c0` and the partial decryptions keep
 only the `width` coefficients that carry a message. The scale is the product of all primes but
 the first, so messages add exactly modulo the first prime.
+
+See Cheon, Kim, Kim and Song, "Homomorphic Encryption for Arithmetic of Approximate Numbers"
+(ASIACRYPT 2017), with the flooded decryption of Bendlin and Damgård, "Threshold Decryption and
+Zero-Knowledge Proofs for Lattice-Based Cryptosystems" (TCC 2010).
 """
 
 from collections.abc import Mapping
