@@ -83,8 +83,8 @@ def test_load_costs_two_messages_for_each_entry_and_follower() -> None:
         scenario.commit_payload(b"%d." % number)
     assert scenario.network.sent_count - sent_count <= 1.2 * 200 * 2 * 2
 
-    # The next heartbeat carries the commit index, and a follower applies at most one later.
-    scenario.run_until(scenario.group.is_converged, timeout_seconds=0.021)
+    # The next heartbeat carries the commit index.
+    scenario.run_until(scenario.group.is_converged, timeout_seconds=0.011)
 
 
 @member_counts

@@ -186,7 +186,7 @@ class Leader:
                 or progress.sent_read_sequence < self.read_sequence
                 or (
                     progress.sent_commit_index < state.commit_index
-                    and not (options.apply_interval_seconds or progress.is_probing)
+                    and not (options.entry_interval_seconds or progress.is_probing)
                 )
             ):
                 self._send_append(progress, [], 0)

@@ -23,10 +23,8 @@ class RaftOptions:
     max_election_timeout_seconds: float = 1.5
     # The least time between two of the application's entries. An entry costs as much as hundreds
     # of requests, so without it a leader is saturated at any rate (journal/replica-loop.md).
+    # Unless it is 0, a new commit index waits for the next entry or heartbeat to carry it.
     entry_interval_seconds: float = 0.002
-    # A follower that hears its leader applies at most this often. Unless it is 0, a new commit
-    # index waits for the next entry or heartbeat to carry it.
-    apply_interval_seconds: float = 0.008
     # A member whose log write takes longer gives up leadership and does not campaign.
     disk_stall_seconds: float = 1.0
     # A member of a group of three is fenced after this long a silence, or sooner if its process
@@ -55,7 +53,6 @@ WIDE_AREA_OPTIONS = RaftOptions(
     election_timeout_seconds=0.8,
     max_election_timeout_seconds=5.0,
     entry_interval_seconds=0.0,
-    apply_interval_seconds=0.0,
     disk_stall_seconds=5.0,
     confirms_own_clock=True,
     transfer_retry_seconds=1.0,

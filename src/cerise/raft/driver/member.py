@@ -1,5 +1,6 @@
 """One member of a group: joins the core to its application, its storage and its host."""
 
+import math
 import random
 from collections.abc import Callable
 from functools import partial
@@ -65,8 +66,8 @@ class RaftMember:
         self.leader_slot: int | None = None
         self.term = 0
         self._is_step_scheduled = True
-        self._timer_deadline = float("inf")
-        self._next_check_time = self._next_proposal_time = self._next_apply_time = 0.0
+        self._timer_deadline = math.inf
+        self._next_check_time = self._next_proposal_time = self._next_read_time = 0.0
         self._is_input_paused = False
         self._is_stopping = False
         self._is_disk_stalled = False
@@ -178,7 +179,7 @@ class RaftMember:
 
     def handle_timer(self) -> None:
         self._read_clocks()
-        self._timer_deadline = float("inf")
+        self._timer_deadline = math.inf
         if not self._is_step_scheduled:
             self.run_step()
 
@@ -190,10 +191,11 @@ class RaftMember:
         self._read_clocks()
         self._check_timeouts()
         self._publish_leadership()
-        if (leader := core.leader) is not None and state.now >= self._next_proposal_time:
-            self._read_paused_input()
+        if core.leader is not None and state.now >= self._next_proposal_time:
+            if self._is_input_paused:
+                self._host.read_input()
             if self._is_proposal_requested and self.is_leader:
-                self._take_proposal(leader)
+                self._take_proposal(core.leader)
         self._is_step_scheduled = False
         if self._reads.pending:
             self._answer_reads()
@@ -202,38 +204,40 @@ class RaftMember:
         # Sending first lets the followers' writes overlap this one, and all overlap the applying.
         self._send_messages()
         self._start_write()
-        if (leader := core.leader) is not None:
-            self._reader.serve_followers(leader)
-            self._apply_committed_entries()
-            is_waiting = state.now < self._next_proposal_time
-            is_busy = self.is_leader and (
-                self._is_proposal_requested or (self._is_input_paused and is_waiting)
-            )
-            if is_busy and is_waiting:
-                deadline = min(deadline, self._next_proposal_time)
+        self._apply_committed_entries()
+        if core.leader is None:
+            self._pace_follower()
         else:
-            is_busy = core.follower is not None and (
-                state.now - core.follower.contact_time < self._options.heartbeat_seconds
-            )
-            if not is_busy or self._is_apply_due():
-                self._apply_committed_entries()
-                self._read_paused_input()
-        if is_busy != self._is_input_paused:
-            self._is_input_paused = is_busy
-            self._host.set_input_paused(is_busy)
+            self._reader.serve_followers(core.leader)
+            deadline = min(deadline, self._pace_leader())
         if core.leader_slot != self.leader_slot or state.hard_state.term != self.term:
             self._wake()
         self._update_timer(deadline)
 
-    def _read_paused_input(self) -> None:
-        if self._is_input_paused:
+    def _pace_leader(self) -> float:
+        """Pause the input while entries follow each other. Return when the next one is due."""
+        is_waiting = self.state.now < self._next_proposal_time
+        is_busy = self.is_leader and (
+            self._is_proposal_requested or (self._is_input_paused and is_waiting)
+        )
+        self._set_input_paused(is_busy)
+        return self._next_proposal_time if is_busy and is_waiting else math.inf
+
+    def _pace_follower(self) -> None:
+        """While the leader is heard, no input is urgent, so it waits for a step."""
+        follower, now = self.core.follower, self.state.now
+        interval_seconds = self._options.heartbeat_seconds
+        self._set_input_paused(
+            follower is not None and now - follower.contact_time < interval_seconds
+        )
+        if self._is_input_paused and now >= self._next_read_time:
+            self._next_read_time = now + interval_seconds / 2
             self._host.read_input()
 
-    def _is_apply_due(self) -> bool:
-        """A follower applies several entries together, if it can just after acknowledging one."""
-        is_writing = self._write_start_time is not None
-        overdue_seconds = self.state.now - self._next_apply_time
-        return overdue_seconds >= (self._options.apply_interval_seconds if is_writing else 0.0)
+    def _set_input_paused(self, is_paused: bool) -> None:
+        if is_paused != self._is_input_paused:
+            self._is_input_paused = is_paused
+            self._host.set_input_paused(is_paused)
 
     def _update_timer(self, deadline: float) -> None:
         now = self.state.now
@@ -416,8 +420,6 @@ class RaftMember:
             self._publish_leadership()
         if self.applied_index < self.state.commit_index or self._reads.pending:
             self._wake()
-        else:
-            self._next_apply_time = self.state.now + self._options.apply_interval_seconds
 
     def _restore_snapshot(self, snapshot: Snapshot) -> None:
         self.applied_index = snapshot.log_index
