@@ -1,5 +1,6 @@
 """Flexible requests and replacements, racing with cancellation, curtailment and faults."""
 
+import re
 from collections import Counter
 
 import numpy as np
@@ -122,6 +123,11 @@ def plant_wrapping_revision(monkeypatch):
 def test_planted_bug_is_caught(plant_bug, expected_message, monkeypatch):
     plant_bug(monkeypatch)
 
-    with pytest.raises(AssertionError, match=expected_message):
-        for seed in range(20):
+    # On some seeds another check detects the bug first.
+    for seed in range(20):
+        try:
             run_random_scenario(seed, is_flexible=True)
+        except AssertionError as error:
+            if re.search(expected_message, str(error)):
+                return
+    pytest.fail(f"no seed fails with {expected_message=}")
