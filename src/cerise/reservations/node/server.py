@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import sys
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -39,6 +40,8 @@ from cerise.transport.redundant_link import RedundantLink
 _MAX_PEER_BUFFER_BYTE_COUNT = 4 << 20
 _MAX_CALL_BYTE_COUNT = 64 << 10
 _MAX_CONCURRENT_CALL_COUNT = 1024
+# A step releases the GIL about 40 times, and by default a thread may keep it for 5 ms each time.
+_GIL_SWITCH_SECONDS = 0.0002
 _FETCH_METHOD = 49
 _FETCH_TIMEOUT_SECONDS = 10.0
 
@@ -46,6 +49,7 @@ _FETCH_TIMEOUT_SECONDS = 10.0
 async def run_replica(context: NodeContext) -> None:
     """Serve one slot of a region's reservation log until the node is stopped."""
     retain_freed_memory()
+    sys.setswitchinterval(_GIL_SWITCH_SECONDS)
     load_kernels()
     load_store_kernels()
     # A full collection of Numba's object graph would pause the loop for tens of milliseconds.
