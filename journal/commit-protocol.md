@@ -38,7 +38,8 @@ The first three were considered on paper only, and their drawbacks come from the
   sequence numbers and the running hash run in apply.
 - **Followers get coalesced copies.** Sending each chunk to three replicas triples the TLS writes on
   the latency path. The peer's leader gets it at once, and followers once in each 10 ms tick, and not
-  at all above 100,000 messages a second, where a new leader asks again instead.
+  at all above 100,000 messages a second, where a new leader asks again instead. Later the copies
+  were [limited to a silent leader](replica-loop.md).
 
 ## Forced recovery
 After a majority of disks is lost, the region may have forgotten decisions that sites have heard.

@@ -1,5 +1,7 @@
 # The slowest requests at 25,000 a second
 
+[The replica's loop](replica-loop.md) later revised several of these verdicts, without pinning.
+
 ## Problem
 Acceptance p99 was 65 to 85 ms against a target of 45 ms, with a p50 of 43 to 50 ms. The suspects were
 snapshots, new log segments, garbage collection, hand-offs of the GIL, the leader's tick and Numba's

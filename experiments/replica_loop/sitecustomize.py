@@ -1,8 +1,10 @@
 """Changes and times the replicas of a benchmark that `run.py` starts."""
 
+import ctypes
 import gc
 import json
 import os
+import struct
 import sys
 import time
 from collections import defaultdict
@@ -57,6 +59,11 @@ def apply_variants(settings):
         Snapshotter.start_snapshot = lambda *_: None
     if "one_segment" in settings:
         segmented_log.MIN_SEGMENT_BYTES = segmented_log.MAX_SEGMENT_BYTES = 48 << 20
+    if "short_slice" in settings:
+        # sched_setattr on x86-64: a slice of 0.1 ms for this thread, and not for its children.
+        attributes = struct.pack("IIQiIQQQ", 48, 0, 1, 0, 0, 100_000, 0, 0)
+        if ctypes.CDLL(None).syscall(314, 0, attributes, 0) != 0:
+            raise OSError("sched_setattr failed")
     if "switch_interval" in settings:
         sys.setswitchinterval(float(settings["switch_interval"]))
 
