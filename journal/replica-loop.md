@@ -1,0 +1,74 @@
+# The replica's loop
+
+## Problem
+Started as users start it, without pinning, release 0.1.0 had an acceptance p50 of 56 to 66 ms and a p99
+of 80 to 95 ms, on 12.5 to 14.3 cores. *The floor* is a plain CPython program with the same processes,
+TLS sockets and synced writes, three commits and no logic. It has a p50 of 39 ms and a p99 of 42 ms, on 6
+cores. The target was 1.1 times its p99 and 1.35 times its cores.
+
+Unless stated, figures are from a dedicated 32-core virtual machine: 25,000 requests a second for 8 s,
+30 ms between regions, one run for each variant. In *italic* runs the host withheld over 5 s of CPU time,
+which inflates latencies much more than cores. Differences under 2 ms or 0.3 cores are noise.
+
+## What an entry costs
+The floor's busiest leader spends 0.95 ms on an entry, and a follower 0.25 ms. Deciding an entry's 70
+requests and messages takes about 0.01 ms. The rest is fixed: 8 frames out, 9 in, one write, 4 wake-ups.
+Code that runs after a sleep is also slow here: one function took 58 µs in a loop, 116 µs after sleeping
+1 ms and 179 µs after 3 ms. A leader's profile is flat: socket writes have 13% and nothing else over 5%.
+So the gains come from fewer entries, frames and wake-ups.
+
+## Each change alone
+Each row undoes one change of the finished loop (`experiments/replica_loop/run.py`, whose timers add about
+0.1 cores).
+
+| Variant | p50, ms | p99, ms | Replicas' cores | Busiest |
+| --- | --- | --- | --- | --- |
+| Finished loop, without and with the timers | 41.7, 42.9 | 50.6, 51.8 | 6.2, 6.5 | 0.67, 0.70 |
+| An entry whenever the disk is free | 41.8 | 53.6 | 9.5 | 0.94 |
+| Entries 3 ms apart, not 2 | 44.3 | 52.6 | 5.4 | 0.58 |
+| Waking for every frame | *43.4* | *56.5* | *6.9* | *0.76* |
+| Both followers get each entry at once | *45.7* | *58.7* | *7.2* | *0.72* |
+
+- **Spacing** saves a third of the CPU time and costs no latency, because a saturated leader queues as
+  long. 2 ms was chosen over 3 since latency matters most.
+- **Paused input.** Gateways' and peers' sockets are in an epoll set of their own, which a busy leader
+  reads just before it proposes. An interval without input returns the set to the event loop. The timer is
+  a timerfd, because uvloop's timers count whole milliseconds.
+- **One follower at once.** A commit needs one follower, so the other gets about five entries in one
+  frame and write. If the leader's disk or the chosen follower stalls, one commit takes 2 ms longer. The
+  follower that acknowledges first takes over.
+- [Direct log writes](raft-fsync-placement.md) took about 2 ms off the p50.
+
+These were not measured alone. Each only removes work: no copies of stream messages to a peer's followers
+while its leader is heard (a quarter of a leader's frames); outcomes and commit indexes that wait for the
+next frame; one search for cold requests for each entry; a step that runs at once after an
+acknowledgement; keepalive timers that share a wake-up.
+
+## The tail was the snapshots
+With all of the above but direct writes, p50 was 45 ms and p99 still 75 ms. Entries were 2.5 ms apart.
+
+| Variant | p50, ms | p99, ms |
+| --- | --- | --- |
+| Unchanged | 45.0 | 75.4 |
+| All files in tmpfs | 43.0 | 75.1 |
+| No new log segments | 44.8 | 78.7 |
+| No snapshots | 44.3 | 51.5 |
+
+So it was not the disk. The next guess, the sealing thread's hold on the GIL, was wrong too: it holds the
+GIL for 7 ms of its 70. A trace of every background job showed row reads for 0.6 s after each snapshot.
+A third of the requests cancel a shift of that age. Once its table was sealed, the leader read the row
+from the file on a thread, and every message behind it in that stream waited, although the table was
+still in memory. Using that table took p99 from 82 to 50 ms with two regions on a shared machine.
+
+## No gain
+| Idea | Result |
+| --- | --- |
+| Followers apply every 8 ms, just after an acknowledgement | 6.3 and 6.5 cores, against 6.4 when they apply during each write. Removed (commit 39af9e2 has it) |
+| Huge pages for the interpreter's heap (`MADV_COLLAPSE`) | The simulator, with sleeps between its steps, took 6% and 0% less CPU time |
+| One kernel call for each entry | Not built. With the state passed by reference a call costs 2.5 µs, so it would save under 1% of a core |
+| A core that the application polls, with no calls back | Considered only. The application's calls only set a flag or queue a read for the next step |
+
+## A bug that a test found
+When both followers committed an entry before the leader's own write ended, the step tested the old commit
+index, proposed nothing, and slept until the next heartbeat: 10 ms instead of 2. Benchmarks hid it in the
+tail. A simulated test that stalls each member's disk in turn and bounds every commit showed it at once.
