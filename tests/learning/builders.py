@@ -8,7 +8,7 @@ from cerise.config.privacy import PrivacySettings
 from cerise.learning.features import Examples, create_examples
 from cerise.learning.model.layout import ModelLayout
 from cerise.learning.privacy.eligibility import PrivacySchedule
-from cerise.learning.series import TrainingHistory, convert_to_hourly
+from cerise.learning.series import HourlySeries, convert_to_hourly
 from cerise.learning.synthetic import generate_history
 from cerise.learning.training.optimizer import ModelState, create_initial_state
 
@@ -21,10 +21,9 @@ def create_schedule(period_seconds: float = 300, **settings) -> PrivacySchedule:
     return PrivacySchedule(PrivacySettings(**settings), START_SECONDS, period_seconds)
 
 
-def create_history(site_count: int = 5, day_count: int = 40, name: str = "a") -> TrainingHistory:
+def create_history(site_count: int = 5, day_count: int = 40, name: str = "a") -> list[HourlySeries]:
     series_list = generate_history(name, "north", START_SECONDS, site_count, day_count)
-    prices, *meters = map(convert_to_hourly, series_list)
-    return TrainingHistory(meters, [prices])
+    return list(map(convert_to_hourly, series_list[1:]))
 
 
 def create_random_state(layout: ModelLayout = LAYOUT) -> ModelState:
@@ -35,7 +34,7 @@ def create_random_state(layout: ModelLayout = LAYOUT) -> ModelState:
 
 def create_random_examples(count: int, window_count: int = 3) -> Examples:
     positions = np.random.default_rng(2).random((count, window_count))
-    return create_examples(create_history(count).meters, positions)
+    return create_examples(create_history(count), positions)
 
 
 def flatten_arrays(arrays) -> np.ndarray:

@@ -16,9 +16,11 @@ from cerise.learning.evaluation.task import SiteDays, Task
 from cerise.learning.forecast import create_policy
 from cerise.learning.history.series import Series
 from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
+from cerise.learning.privacy.ledger import LedgerConfirmation
 from cerise.learning.series import convert_to_hourly
 from cerise.learning.synthetic import generate_history, generate_meter, generate_prices
 from cerise.learning.training.update import UpdateProducer
+from cerise.rounds.operator.trainers import create_privacy_schedule
 from tests.learning.builders import LAYOUT, START_HOUR, START_SECONDS, create_random_state
 from tests.support.clusters import create_cluster, format_topology, run_cerise, run_cerise_json
 
@@ -144,13 +146,16 @@ def test_budget_command_shows_what_an_operator_has_spent(tmp_path: Path) -> None
     start_seconds = alliance.start_time_seconds
     history = generate_history("op0", "north", start_seconds, 4, 40)
     HistoryStore(directory / DIRECTORY_NAME).append_series(history)
-    producer = UpdateProducer(directory, alliance.topology.privacy, start_seconds, 300)
-    producer.compute_update(create_random_state(), 143)
+    producer = UpdateProducer(
+        directory, create_privacy_schedule(alliance), LedgerConfirmation(True)
+    )
+    producer.compute_update(create_random_state(), 0)
+    producer.compute_update(create_random_state(), 144)
     arguments = ("policy", "budget", "--cluster", tmp_path, "--operator")
 
     budget = run_cerise_json(*arguments, "op0")
 
-    assert (budget["epsilon"], budget["last_charged_round"], budget["site_count"]) == (3, 143, 4)
+    assert (budget["epsilon"], budget["last_charged_round"], budget["site_count"]) == (3, 144, 4)
     assert budget["cohorts"][0]["charged_round_count"] == 144
     assert 2 < budget["epsilon_spent"] < 2.3
     assert "no complete 8-day block" in run_cerise(*arguments, "op1").stdout

@@ -21,7 +21,7 @@ from cerise.learning.privacy.ledger import (
 from tests.learning.builders import START_HOUR, create_schedule
 
 # A live block has 8 rounds of one day.
-SCHEDULE = create_schedule(86_400, backlog_round_count=5)
+SCHEDULE = create_schedule(86_400, backlog_round_count=5, unit="block", budget_start="backlog")
 
 
 def create_meter(start_day: int, end_day: int) -> SeriesSummary:
@@ -81,7 +81,7 @@ def test_readings_under_another_name_get_no_second_budget(tmp_path: Path) -> Non
 
 
 def test_whole_site_has_one_budget_for_all_of_its_imports(tmp_path: Path) -> None:
-    schedule = create_schedule(86_400, backlog_round_count=5, unit="site")
+    schedule = create_schedule(86_400, backlog_round_count=5, unit="site", budget_start="backlog")
     count_uses(tmp_path, range(10), [], schedule=schedule)
 
     uses = count_uses(tmp_path, range(10, 20), [create_meter(-16, 0)], schedule=schedule)
@@ -90,18 +90,18 @@ def test_whole_site_has_one_budget_for_all_of_its_imports(tmp_path: Path) -> Non
     assert not count_uses(tmp_path, range(20, 30), [create_meter(-64, 0)], schedule=schedule)
 
 
-def test_version_1_ledger_keeps_its_rounds_charged(tmp_path: Path) -> None:
+def test_version_2_ledger_keeps_its_rounds_charged(tmp_path: Path) -> None:
     schedule = msgspec.to_builtins(SCHEDULE)
-    del schedule["exemptions"]
+    del schedule["settings"]["budget_start"], schedule["first_round_by_site"]
     path = get_ledger_path(tmp_path)
     path.parent.mkdir()
     path.write_bytes(
-        msgspec.json.encode({"format_version": 1, "schedule": schedule, "last_round": 2})
+        msgspec.json.encode({"format_version": 2, "schedule": schedule, "last_round": 2})
     )
 
     assert charge_round(tmp_path, SCHEDULE, 2, []) is None
     assert list(count_uses(tmp_path, range(3, 20), [create_meter(-16, 0)]).values()) == [2]
-    assert load_ledger(tmp_path).format_version == 2
+    assert load_ledger(tmp_path).format_version == 3
 
 
 @pytest.mark.parametrize("seed", range(20))

@@ -14,7 +14,7 @@ from cerise.learning.model.compact import (
 )
 from cerise.learning.model.layout import ModelLayout, Network
 from cerise.learning.training.optimizer import (
-    STEP_SETTINGS,
+    LEARNING_RATES,
     apply_update_sum,
     create_initial_state,
     decode_state,
@@ -23,11 +23,9 @@ from cerise.learning.training.optimizer import (
 from tests.learning.builders import LAYOUT, create_random_state
 
 
-def create_update(seed: int, step_weight: float = 1.0) -> np.ndarray:
-    digest = hashlib.shake_128(bytes([seed])).digest(LAYOUT.update_length)
-    update = np.frombuffer(digest, np.int8) / 4096
-    update[-2:] = step_weight * LAYOUT.full_step_weight
-    return update
+def create_update(seed: int) -> np.ndarray:
+    digest = hashlib.shake_128(bytes([seed])).digest(LAYOUT.parameter_count)
+    return np.frombuffer(digest, np.int8) / 4096
 
 
 def test_default_layout_has_three_million_parameters() -> None:
@@ -37,14 +35,14 @@ def test_default_layout_has_three_million_parameters() -> None:
 
 def test_steps_match_reference_adam() -> None:
     state = create_random_state()
-    span, settings = LAYOUT.get_network_slice(Network.HEAD), STEP_SETTINGS[Network.HEAD]
+    span = LAYOUT.get_network_slice(Network.HEAD)
     expected, first, second = state.parameters[span].astype(np.float64), 0.0, 0.0
     for step in range(1, 6):
         gradient = create_update(step)[span]
         first, second = 0.9 * first + 0.1 * gradient, 0.99 * second + 0.01 * gradient**2
         direction = first / (1 - 0.9**step) / (np.sqrt(second / (1 - 0.99**step)) + 1e-9)
-        expected -= settings.learning_rate * (direction + settings.weight_decay * expected)
-        state = apply_update_sum(state, 12 * create_update(step), 12)
+        expected -= LEARNING_RATES[Network.HEAD] * direction
+        state = apply_update_sum(state, 12 * create_update(step), [1.0] * 12)
 
     np.testing.assert_allclose(state.parameters[span], expected, atol=2e-6)
 
@@ -53,15 +51,15 @@ def test_model_bytes_are_the_same_on_every_machine() -> None:
     """Key holders sign these bytes, so a change here needs a new format version."""
     state = create_initial_state(LAYOUT)
     for step in range(3):
-        state = apply_update_sum(decode_state(encode_state(state)), create_update(step), 1)
+        state = apply_update_sum(decode_state(encode_state(state)), create_update(step), [1.0] * 14)
 
     digest = hashlib.sha256(encode_state(state) + encode_compact_model(state)).hexdigest()
-    assert digest[:32] == "b732baeb975fe69ad6fec2d5f02f8de8"
+    assert digest[:32] == "e195e622aa8553011f47425c48e25017"
 
 
-def test_step_weight_scales_the_step_and_zero_changes_nothing() -> None:
+def test_activity_scales_the_step_and_zero_changes_nothing() -> None:
     state = create_random_state()
-    full, tenth, none = (apply_update_sum(state, create_update(1, w), 1) for w in (1, 0.1, 0))
+    full, tenth, none = (apply_update_sum(state, create_update(1), [w] * 14) for w in (1, 0.1, 0))
 
     np.testing.assert_allclose(
         tenth.parameters - state.parameters, (full.parameters - state.parameters) / 10, atol=1e-7
@@ -70,7 +68,7 @@ def test_step_weight_scales_the_step_and_zero_changes_nothing() -> None:
 
 
 def test_safetensors_library_reads_both_files() -> None:
-    state = apply_update_sum(create_random_state(), create_update(1), 1)
+    state = apply_update_sum(create_random_state(), create_update(1), [1.0] * 14)
     expected = LAYOUT.get_arrays(state.average_parameters)["head.layer1.weight"]
     compact_model = encode_compact_model(state)
 

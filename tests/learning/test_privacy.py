@@ -16,20 +16,19 @@ from cerise.errors import AuthorizationError, InputError, StorageError
 from cerise.identity.authority import Authority
 from cerise.identity.keys import load_tls_key
 from cerise.identity.manifests import install_manifest
+from cerise.learning.evaluation.training import SimulatedOperator
 from cerise.learning.history.series import SeriesKind
 from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore, SeriesSummary
-from cerise.learning.model.layout import UPDATE_NORM_BOUND, ModelLayout, Network
 from cerise.learning.privacy.accounting import calibrate_sampling_rate, compute_epsilon
 from cerise.learning.privacy.budget import compute_budget
 from cerise.learning.privacy.eligibility import BLOCK_HOURS
-from cerise.learning.privacy.ledger import get_ledger_path, load_ledger
+from cerise.learning.privacy.ledger import LedgerConfirmation, get_ledger_path, load_ledger
 from cerise.learning.privacy.noise import SecureRandom
-from cerise.learning.privacy.sampling import sample_private_units
-from cerise.learning.series import TrainingHistory
+from cerise.learning.privacy.sampling import Span, sample_units
 from cerise.learning.synthetic import generate_history
-from cerise.learning.trainer import compute_gradient, compute_gradient_sum
-from cerise.learning.training import update as update_module
-from cerise.learning.training.gradient import CLIP_NORM, compute_update
+from cerise.learning.trainer import compute_gradient_sum
+from cerise.learning.training import bounds
+from cerise.learning.training.gradient import CLIP_NORM, UpdateMechanism
 from cerise.learning.training.update import UpdateProducer
 from tests.learning.builders import (
     LAYOUT,
@@ -43,8 +42,6 @@ from tests.support.clusters import create_cluster, format_topology
 
 KEY = bytes(range(32))
 STATE = create_random_state()
-METER_SLICE = slice(LAYOUT.parameter_count)
-METER_WEIGHT_INDEX = LAYOUT.get_weight_index(Network.TRUNK)
 # With this budget every eligible unit is sampled in the single backlog round.
 FULL_SAMPLING = {"backlog_round_count": 1, "epsilon": 5.0}
 
@@ -82,7 +79,9 @@ def test_calibrated_rate_spends_nearly_all_of_the_budget(round_count: int) -> No
 
 @pytest.mark.parametrize("period_seconds", [3600, 5000, 1234.5])
 def test_blocks_are_disjoint_and_retire_within_their_round_count(period_seconds: float) -> None:
-    schedule = create_schedule(period_seconds, backlog_first_round=7, backlog_round_count=30)
+    schedule = create_schedule(
+        period_seconds, unit="block", backlog_first_round=7, backlog_round_count=30
+    )
     round_counts, lifetimes = Counter(), {}
     for round_number in range(6 * schedule.live_round_count):
         for cohort in schedule.list_cohorts(round_number):
@@ -104,23 +103,35 @@ def test_importing_older_history_does_not_move_the_blocks() -> None:
     assert short and short < long
 
 
+def test_charges_do_not_grow_with_the_age_of_the_alliance() -> None:
+    schedule = create_schedule(unit="block")
+
+    _, live = schedule.list_charges(288 * 3650)
+
+    assert len(live.hours) < 2 * BLOCK_HOURS
+    (cohort,) = live.select_cohorts(live.is_eligible)
+    assert cohort.last_hour - cohort.after_hour == BLOCK_HOURS
+
+
 def test_units_are_sampled_independently_at_the_calibrated_rate() -> None:
-    schedule, meters, random = create_schedule(), create_history(50).meters, SecureRandom(KEY)
-    samples = [sample_private_units(meters, schedule, n, random) for n in range(200)]
+    schedule, random = create_schedule(unit="block"), SecureRandom(KEY)
+    sites = [Span(str(index), START_HOUR - 960, START_HOUR) for index in range(50)]
+    samples = [sample_units(sites, schedule, number, random) for number in range(200)]
     counts = [len(sample.units) for sample in samples]
 
-    rate = calibrate_sampling_rate(schedule.settings, 288)
-    assert 200 * rate <= samples[0].expected_count <= 250 * rate
-    assert np.mean(counts) == pytest.approx(samples[0].expected_count, rel=0.06)
-    assert np.var(counts) == pytest.approx(samples[0].expected_count * (1 - rate), rel=0.3)
+    rate, eligible_count = (
+        calibrate_sampling_rate(schedule.settings, 288),
+        samples[0].eligible_count,
+    )
+    assert 200 <= eligible_count <= 250
+    assert np.mean(counts) == pytest.approx(eligible_count * rate, rel=0.06)
+    assert np.var(counts) == pytest.approx(eligible_count * rate * (1 - rate), rel=0.3)
 
 
 @pytest.mark.parametrize("unit", ["block", "site"])
 @pytest.mark.parametrize("replacement", [1e11, np.nan])
-def test_one_unit_changes_one_example_and_moves_the_sum_by_the_clip_norm(
-    unit: str, replacement: float
-) -> None:
-    schedule, meters = create_schedule(unit=unit, **FULL_SAMPLING), create_history().meters
+def test_one_unit_moves_the_update_by_at_most_the_clip_norm(unit: str, replacement: float) -> None:
+    schedule, meters = create_schedule(unit=unit, **FULL_SAMPLING), create_history()
     (cohort,) = schedule.list_cohorts(0)
     end_hour = cohort.list_block_ends(meters[0].name, meters[0].start_hour, START_HOUR)[1]
     end_index = end_hour - meters[0].start_hour
@@ -130,62 +141,13 @@ def test_one_unit_changes_one_example_and_moves_the_sum_by_the_clip_norm(
         values = meters[0].values.copy()
         values[span] = factor * np.random.default_rng(0).random(len(values[span]))
         changed = [replace(meters[0], values=values), *meters[1:]]
-        sample = sample_private_units(changed, schedule, 0, SecureRandom(KEY))
-        return compute_gradient(
-            LAYOUT,
-            STATE.parameters,
-            sample.units,
-            4,
-            CLIP_NORM,
-            SecureRandom(KEY),
-            compute_gradient_sum,
+        update = SimulatedOperator(changed, schedule, compute_gradient_sum, "").compute_update(
+            STATE, 0
         )
+        return update.values * 2 / bounds.get_noise_scale(LAYOUT)
 
     reference = compute_sum(np.nan if np.isfinite(replacement) else 1.0)
     assert 0.5 < np.linalg.norm(compute_sum(replacement) - reference) <= 1.0001 * CLIP_NORM
-
-
-def test_update_carries_noise_of_the_stated_size() -> None:
-    layout = ModelLayout(64)
-    schedule = create_schedule(**FULL_SAMPLING)
-
-    def return_constant(parameters, _examples, _clip_norm):
-        return {name: np.ones_like(array) for name, array in parameters.items()}
-
-    update = compute_update(
-        create_random_state(layout),
-        create_history(),
-        schedule,
-        0,
-        SecureRandom(KEY),
-        return_constant,
-    )
-
-    gradient = update[layout.get_network_slice(Network.TRUNK)]
-    assert gradient.std() / gradient.mean() == pytest.approx(2.0 * CLIP_NORM, rel=0.04)
-
-
-def test_step_weights_do_not_depend_on_readings() -> None:
-    history = create_history()
-    emptied = [replace(meter, values=meter.values * np.nan) for meter in history.meters]
-    first, second = (
-        compute_update(STATE, h, create_schedule(**FULL_SAMPLING), 0, SecureRandom(KEY))
-        for h in (history, replace(history, meters=emptied))
-    )
-
-    assert not np.array_equal(first[METER_SLICE], second[METER_SLICE])
-    first[METER_SLICE] = second[METER_SLICE]
-    np.testing.assert_array_equal(first, second)
-
-
-@pytest.mark.parametrize("unit", ["block", "site", "none"])
-@pytest.mark.parametrize("history", [TrainingHistory(), create_history()])
-def test_update_is_within_the_public_bounds(unit: str, history: TrainingHistory) -> None:
-    update = compute_update(STATE, history, create_schedule(unit=unit), 0, SecureRandom())
-
-    assert np.linalg.norm(update) <= UPDATE_NORM_BOUND
-    assert np.abs(update).max() <= LAYOUT.coordinate_bound
-    assert (update[METER_WEIGHT_INDEX] > 0) == bool(history.meters)
 
 
 def import_history(directory: Path, end: int = START_SECONDS) -> None:
@@ -194,13 +156,15 @@ def import_history(directory: Path, end: int = START_SECONDS) -> None:
 
 
 def start_producer(directory: Path, **settings) -> UpdateProducer:
-    return UpdateProducer(directory, PrivacySettings(**settings), START_SECONDS, 300)
+    return UpdateProducer(
+        directory, create_schedule(unit="block", **settings), LedgerConfirmation()
+    )
 
 
 def is_meter_data_used(producer: UpdateProducer, round_number: int) -> bool:
     update = producer.compute_update(STATE, round_number)
-    assert update[METER_SLICE].all()
-    return update[METER_WEIGHT_INDEX] > 0
+    assert update.values.all()
+    return producer.eligible_count > 0
 
 
 def test_round_is_charged_once_even_across_a_restart(tmp_path: Path) -> None:
@@ -215,7 +179,7 @@ def test_round_is_charged_once_even_across_a_restart(tmp_path: Path) -> None:
 
 def test_charge_is_on_disk_before_the_update_is_computed(tmp_path: Path, monkeypatch) -> None:
     import_history(tmp_path)
-    monkeypatch.setattr(update_module, "compute_update", lambda *_: load_ledger(tmp_path))
+    monkeypatch.setattr(UpdateMechanism, "compute_update", lambda *_: load_ledger(tmp_path))
 
     assert start_producer(tmp_path).compute_update(STATE, 9).last_round == 9
 
@@ -295,7 +259,7 @@ def test_damaged_ledger_is_not_taken_for_an_empty_one(tmp_path: Path) -> None:
 
 @pytest.mark.parametrize("round_number", [0, 20, 100, 260, 500])
 def test_budget_report_matches_the_rounds_in_which_blocks_were_eligible(round_number: int) -> None:
-    schedule = create_schedule(3600, backlog_round_count=30)
+    schedule = create_schedule(3600, unit="block", backlog_round_count=30)
     span = (START_HOUR - 700, START_HOUR + 700)
     meter = SeriesSummary("a", SeriesKind.LOAD, "kW", "", 3600, 3600 * span[0], 3600 * span[1])
     charges = Counter(

@@ -76,7 +76,7 @@ def test_ghost_clipping_matches_clipping_each_example(clip_norm: float, window_c
     ],
 )
 def test_any_one_unit_changes_the_sum_by_at_most_the_clip_norm(values, expected_change) -> None:
-    meters, parameters = create_history().meters, create_random_state().parameters
+    meters, parameters = create_history(), create_random_state().parameters
     added = HourlySeries("added", 0, values.astype(np.float32))
 
     before, after = (

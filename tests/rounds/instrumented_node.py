@@ -21,6 +21,7 @@ from cerise.config.layout import NodeDirectory
 from cerise.crypto import RoundCipher
 from cerise.crypto.precompile import compile_kernels
 from cerise.errors import CeriseError
+from cerise.learning.training.gradient import Update
 from cerise.rounds import protocol
 from cerise.rounds.aggregator import chunk_service, leader, run_aggregator, server
 from cerise.rounds.certificates import compute_digest
@@ -160,8 +161,8 @@ class Hooks:
     def _compute_update(self, original: Any, *arguments: Any) -> Any:
         update = original(*arguments)
         if self.is_deviating("nan update"):
-            update[3] = np.nan
-        return update[:-1] if self.is_deviating("short update") else update
+            update.values[3] = np.nan
+        return Update(update.values[:-1]) if self.is_deviating("short update") else update
 
     def _decrypt_partially(self, original: Any, *arguments: Any) -> bytes:
         data: bytes = original(*arguments)
@@ -195,7 +196,7 @@ class Hooks:
 
         def compute_update(operator_index: int = session.key_share.operator_index) -> Any:
             trainer = RegressionTrainer(operator_index)
-            return trainer.compute_update(session.parent.state, session.round_number)
+            return trainer.compute_update(session.parent.state, session.round_number).values
 
         match deviation:
             case "bad proof":

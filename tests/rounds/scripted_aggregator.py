@@ -131,7 +131,7 @@ class ScriptedAggregator:
     def get_quantized_update(self, operator_index: int, round_number: int) -> NDArray[np.int32]:
         """Return an operator's secret, for comparison with what the aggregator learned."""
         update = RegressionTrainer(operator_index).compute_update(self.parent.state, round_number)
-        return self.create_cipher(round_number).quantize(update).values
+        return self.create_cipher(round_number).quantize(update.values).values
 
     async def collect_headers(
         self, round_number: int, operators: Iterable[int] = OPERATORS

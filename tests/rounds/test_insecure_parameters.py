@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from cerise.config.alliance import Alliance, Role
 from cerise.config.topology_file import load_topology
 from cerise.errors import InputError
+from cerise.learning.privacy.ledger import LedgerConfirmation
 from cerise.rounds.operator.trainers import create_trainer
 from tests.support.clusters import create_cluster, format_topology
 
@@ -33,7 +34,7 @@ def test_private_data_is_not_sent_to_another_machine_under_test_parameters(
     alliance = create_alliance(tmp_path, 'parameter_set = "insecure-test"', remote_role)
 
     with pytest.raises(InputError, match="gives no privacy"):
-        create_trainer(alliance, 0, tmp_path)
+        create_trainer(alliance, 0, tmp_path, LedgerConfirmation())
 
 
 @pytest.mark.parametrize(
@@ -53,4 +54,7 @@ def test_other_combinations_are_permitted(
 ) -> None:
     alliance = create_alliance(tmp_path, training_table, remote_role)
 
-    assert type(create_trainer(alliance, 0, tmp_path)).__name__ == expected_type_name
+    assert (
+        type(create_trainer(alliance, 0, tmp_path, LedgerConfirmation())).__name__
+        == expected_type_name
+    )

@@ -22,7 +22,8 @@ def test_width_limit_of_the_direct_layout_is_that_of_the_noise_budget(operator_c
     max_width = max(
         width
         for width in range(1, MAX_HIDDEN_WIDTH + 1)
-        if RESERVED_COUNT + ModelLayout(width).update_length <= block_count * parameters.ring_degree
+        if RESERVED_COUNT + ModelLayout(width).parameter_count
+        <= block_count * parameters.ring_degree
     )
 
     TrainingSettings(hidden_width=MAX_HIDDEN_WIDTH).check_operator_count(operator_count)

@@ -110,7 +110,7 @@ def record_round(cluster: TrainingCluster, deviations: dict[str, str]) -> tuple[
     traffic = take_traffic(cluster)
     assert summary.phase == "published"
     updates = [
-        RegressionTrainer(operator_index).compute_update(parent, summary.round_number)
+        RegressionTrainer(operator_index).compute_update(parent, summary.round_number).values
         for operator_index in summary.contributor_indexes
     ]
     grid = create_grid(cluster.settings, 14)
@@ -197,7 +197,7 @@ def test_logs_and_metrics_hold_no_key_and_no_update(training_cluster: TrainingCl
         for path in directory.data_directory.glob("keys/*.share"):
             share = KeyShare.from_bytes(path.read_bytes())
             secrets += [share.seeds, share.tag_seed]
-        update = RegressionTrainer(index).compute_update(parent, summary.round_number)
+        update = RegressionTrainer(index).compute_update(parent, summary.round_number).values
         secrets += [update.tobytes(), str(update[:3]).encode(), str(update[:3].tolist()).encode()]
 
     text = read_diagnostics(cluster, cluster.aggregator_names + cluster.operator_names)

@@ -112,3 +112,13 @@ def test_signing_record_survives_a_restart_and_refuses_a_damaged_file(tmp_path: 
     path.write_bytes(path.read_bytes()[:-3])
     with pytest.raises(StorageError):
         SigningRecord(path)
+
+
+def test_former_member_does_not_count_for_a_round_after_it_left() -> None:
+    def create_roster(departure_round: int) -> Roster:
+        indexes = ROSTER.active_indexes[1:]
+        return Roster(ROSTER.alliance_id, ROSTER.public_keys, indexes, {0: departure_round})
+
+    assert verify_model_certificate(CERTIFICATE, create_roster(STATEMENT.round_number)) == STATEMENT
+    with pytest.raises(VerificationError, match="9 valid signatures"):
+        verify_model_certificate(CERTIFICATE, create_roster(STATEMENT.round_number - 1))

@@ -15,7 +15,8 @@ from cerise.crypto.opening import SumOpener
 from cerise.crypto.threshold import combine_partials
 from cerise.learning.history.store import HistoryStore
 from cerise.learning.model.layout import Network
-from cerise.learning.privacy.ledger import load_ledger
+from cerise.learning.privacy.eligibility import PrivacySchedule
+from cerise.learning.privacy.ledger import LedgerConfirmation, load_ledger
 from cerise.learning.privacy.noise import SecureRandom
 from cerise.learning.synthetic import generate_history
 from cerise.learning.training import update as update_module
@@ -272,7 +273,9 @@ def test_withheld_round_does_not_isolate_the_victim(
             HistoryStore(directory / "history").append_series(history)
             self._operator_index = operator_index
             self._producer = update_module.UpdateProducer(
-                directory, PrivacySettings(), start_seconds, 300
+                directory,
+                PrivacySchedule(PrivacySettings(unit="block"), start_seconds, 300),
+                LedgerConfirmation(),
             )
 
         def compute_update(self, state: Any, round_number: int) -> Any:
@@ -281,7 +284,7 @@ def test_withheld_round_does_not_isolate_the_victim(
                     key = bytes([self._operator_index + 1]) * 32
                     patch.setattr(update_module, "SecureRandom", lambda: SecureRandom(key))
                 update = self._producer.compute_update(state, round_number)
-            updates[self._operator_index, round_number] = update
+            updates[self._operator_index, round_number] = update.values
             return update
 
     async def script(aggregator: ScriptedAggregator) -> float:

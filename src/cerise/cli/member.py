@@ -196,8 +196,8 @@ def apply_topology_file(cluster_directory: Path, topology_path: Path | None, pre
     directory = ClusterDirectory(cluster_directory)
     source_path = topology_path or directory.topology_path
     content = read_topology_file(source_path)
-    topology = parse_topology_file(content, source_path)
     current = load_alliance(cluster_directory)
+    topology = parse_topology_file(content, source_path, current.topology)
     changes = check_topology_change(current.topology, topology)
     if preview:
         place_nodes(topology, current.nodes)

@@ -38,12 +38,13 @@ command.add_command(score_model)
 
 def create_quantizer(layout: "ModelLayout", operator_count: int) -> "Quantizer":
     """Return the fixed-point encoding that a real round uses."""
-    from cerise.crypto import PARAMETER_SETS, UpdateFormat
+    from cerise.config.training import TrainingSettings
+    from cerise.crypto import PARAMETER_SETS
     from cerise.crypto.encoding import FixedPointGrid
     from cerise.learning.evaluation.training import Quantizer
-    from cerise.learning.model.layout import UPDATE_NORM_BOUND
+    from cerise.rounds.update_format import create_update_format
 
-    update_format = UpdateFormat(layout.update_length, UPDATE_NORM_BOUND, layout.coordinate_bound)
+    update_format = create_update_format(TrainingSettings(hidden_width=layout.hidden_width))
     grid = FixedPointGrid(update_format, PARAMETER_SETS["secure"].sum_bound, operator_count)
     return Quantizer(lambda update: grid.quantize_values(update).values, grid.step)
 

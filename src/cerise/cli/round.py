@@ -128,6 +128,9 @@ def _format_rounds(summaries: Sequence[RoundSummary], cluster_directory: Path) -
             notes.append(f"{prefix} aborted: {summary.abort_reason}.")
         elif absent and summary.sealed_ms is not None:
             notes.append(f"{prefix} lacks {', '.join(absent)}.")
+        if (index := summary.faulty_operator_index) is not None:
+            name = name_by_index.get(index, index)
+            notes.append(f"{prefix} identified {name} as the likely cause of the failed openings.")
         notes += [
             f"{prefix} refused {name_by_index.get(index, index)}: {reason}."
             for index, reason in summary.refusals.items()

@@ -1,5 +1,6 @@
 """The authority's side of membership. Each change yields the next signed manifest revision."""
 
+import time
 from collections.abc import Callable, Sequence
 from datetime import timedelta
 
@@ -34,6 +35,7 @@ from cerise.identity.keys import (
     load_tls_key,
 )
 from cerise.identity.manifests import lock_public_files
+from cerise.rounds.schedule import create_schedule
 
 
 def approve_requests(
@@ -119,7 +121,7 @@ def _revise_manifest(
                 f"{current.cluster_id}; restore the matching key or manifest"
             )
         authority = Authority(key, current.ca_certificate_pem)
-        revised = revise(authority, current)
+        revised = _record_departures(revise(authority, current))
         if admin_key is not None:
             fingerprint = compute_key_fingerprint(admin_key.public_key())
             revised = replace(revised, admin_key_fingerprint=fingerprint)
@@ -135,6 +137,17 @@ def _revise_manifest(
             # After the manifest: a key that no revision lists could never be revoked.
             write_admin_credential(directory, authority, revised, admin_key)
         return revised
+
+
+def _record_departures(alliance: Alliance) -> Alliance:
+    """Keep the keys of inactive operators from certifying later rounds than the current one."""
+    round_number = create_schedule(alliance).get_round_number(time.time())
+    departure_rounds = {
+        index: alliance.departure_rounds.get(index, round_number)
+        for index, operator in enumerate(alliance.topology.operators)
+        if not operator.active
+    }
+    return replace(alliance, departure_rounds=departure_rounds)
 
 
 def _collect_fingerprints(alliance: Alliance) -> set[str]:

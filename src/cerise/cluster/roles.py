@@ -26,6 +26,7 @@ _KERNEL_LOADER_BY_ROLE = {
 }
 # An operator imports these when it first trains.
 _TRAINER_MODULE_NAMES = ("cerise.learning.training.update", "dp_accounting")
+_TRAINING_NICENESS = 10
 
 
 def get_group_key(node: Node) -> tuple[Role, int | None]:
@@ -63,9 +64,7 @@ def preload_role(role: Role) -> None:
 def load_role(context: "NodeContext") -> "RoleFunction":
     """Configure this process for the node's role, then import the role."""
     if context.node.role in TRAINING_ROLES:
-        # Unlike a nice value, this makes the scheduler treat their cores as idle, so a replica or
-        # gateway that wakes up runs at once (journal/round-interference.md).
-        os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+        os.nice(_TRAINING_NICENESS)
         if not context.alliance.topology.training.enabled:
             return _run_without_role
     return _import_role(context.node.role)

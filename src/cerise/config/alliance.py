@@ -90,6 +90,8 @@ class Alliance(msgspec.Struct, frozen=True):
     admin_key_fingerprint: str = ""
     # Every TLS key that an earlier revision listed and this one does not.
     revoked_key_fingerprints: tuple[str, ...] = ()
+    # The round in which each former operator left, by operator index.
+    departure_rounds: dict[int, int] = {}
 
     def list_nodes(self, role: Role, region_index: int | None = None) -> list[Node]:
         """Return the nodes of `role` by region and index, optionally those of one region."""
@@ -130,7 +132,7 @@ def decode_alliance(manifest_file: ManifestFile, source: object) -> Alliance:
         document = msgspec.json.decode(manifest_file.alliance, type=dict[str, Any])
         document["topology"] = msgspec.convert(document.get("topology"), dict[str, Any])
         merge_added_settings(document["topology"])
-        return msgspec.convert(document, Alliance)
+        return msgspec.convert(document, Alliance, str_keys=True)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise StorageError(f"{source}: {error}; replace it with an intact copy") from None
 

@@ -97,10 +97,10 @@ def read_topology_file(path: Path) -> bytes:
     return content
 
 
-def parse_topology_file(content: bytes, path: Path) -> Topology:
+def parse_topology_file(content: bytes, path: Path, current: Topology | None = None) -> Topology:
     """Like `parse_topology`, with `path` in each error."""
     try:
-        return parse_topology(content.decode("utf-8-sig"))
+        return parse_topology(content.decode("utf-8-sig"), current)
     except UnicodeDecodeError:
         raise InputError(f"{path}: the file is not UTF-8; save it as UTF-8") from None
     except InputError as error:
@@ -113,8 +113,11 @@ def load_topology(path: Path | None = None) -> Topology:
     return parse_topology_file(read_topology_file(path), path)
 
 
-def parse_topology(text: str) -> Topology:
-    """Validate the TOML document `text`. An InputError names the field and the correction."""
+def parse_topology(text: str, current: Topology | None = None) -> Topology:
+    """Validate the TOML document `text`. An InputError names the field and the correction.
+
+    An existing alliance with the topology `current` keeps the privacy defaults of its release.
+    """
     try:
         document = tomllib.loads(text)
     except (ValueError, RecursionError) as error:
@@ -129,6 +132,10 @@ def parse_topology(text: str) -> Topology:
     except msgspec.ValidationError as error:
         raise InputError(_describe_validation_error(error)) from None
 
+    privacy = file.privacy
+    if current is not None and current.privacy.budget_start == "backlog":
+        defaults = {"unit": current.privacy.unit, "budget_start": "backlog"}
+        privacy = msgspec.convert(defaults | document.get("privacy", {}), PrivacySettings)
     region_names = _normalize_names("region", file.region, 2, MAX_REGION_COUNT)
     line_names = _normalize_names("line", file.line, 1, MAX_LINE_COUNT)
     operators = _build_operators(file, region_names)
@@ -148,7 +155,7 @@ def parse_topology(text: str) -> Topology:
         reservations=file.reservations,
         raft=file.raft,
         training=training,
-        privacy=file.privacy,
+        privacy=privacy,
         sharing=file.sharing,
     )
     _check_every_region_has_line(topology)

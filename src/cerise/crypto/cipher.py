@@ -89,8 +89,17 @@ class RoundCipher:
         if codec.body_length:
             body_cipher = BodyCipher(parameters, codec.round_digest, payload)
             for index in range(self.threshold_chunk_count, self.chunk_count):
-                body = body_cipher.encrypt_chunk(index, update.values[codec.get_body_slice(index)])
-                yield codec.encode_header(ChunkKind.CONTRIBUTION, index, operators) + body.data
+                values = update.values[codec.get_body_slice(index)]
+                header = codec.encode_header(ChunkKind.CONTRIBUTION, index, operators)
+                data = header + body_cipher.encrypt_chunk(index, values).data
+                # Nobody else can check a body, and one wrong bit in it aborts the round.
+                decrypted = np.empty_like(values)
+                body_cipher.decrypt_chunk(index, codec.decode_body(data), decrypted)
+                if not np.array_equal(decrypted, values):
+                    raise CiphertextError(
+                        f"chunk {index} does not decrypt to the update; test this machine's memory"
+                    )
+                yield data
 
     def verify_chunk(self, operator_index: int, chunk_index: int, data: bytes) -> None:
         """Raise `CiphertextError` unless `data` is that operator's valid chunk for this round."""

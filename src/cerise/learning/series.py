@@ -1,6 +1,5 @@
 """Hourly series: the form in which training and forecasting receive history."""
 
-from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -50,14 +49,6 @@ class HourlySeries:
         first_hour = int(start_hours.min())
         values = self.get_window(first_hour, int(start_hours.max()) + hour_count)
         return sliding_window_view(values, hour_count)[start_hours - first_hour]
-
-
-@dataclass(frozen=True)
-class TrainingHistory:
-    """One operator's data: exactly one meter series per site, and market prices per zone."""
-
-    meters: Sequence[HourlySeries] = ()
-    prices: Sequence[HourlySeries] = ()
 
 
 def convert_to_hourly(series: Series) -> HourlySeries:

@@ -8,7 +8,13 @@ import msgspec
 from blake3 import blake3
 
 from cerise.errors import StorageError
-from cerise.rounds.signing import Certificate, Roster, Statement, VerificationError
+from cerise.rounds.signing import (
+    Certificate,
+    Roster,
+    Statement,
+    VerificationError,
+    decode_statement,
+)
 from cerise.versioning import decode_versioned_json
 
 CERTIFICATE_FORMAT_VERSION = 1
@@ -76,7 +82,9 @@ class ModelStatement(Statement, frozen=True, kw_only=True):
 
 def verify_model_certificate(certificate: Certificate, roster: Roster) -> ModelStatement:
     """Return the certified statement, or raise VerificationError."""
-    return roster.verify_certificate(certificate, ModelStatement)
+    statement = decode_statement(certificate.payload, ModelStatement)
+    roster.verify_certificate(certificate, ModelStatement, statement.round_number)
+    return statement
 
 
 class _CertificateDocument(msgspec.Struct):

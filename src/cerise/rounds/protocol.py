@@ -88,8 +88,12 @@ class GetCertificate(_Call, frozen=True):
     round_number: Count | None
 
 
+class GetLedger(_Call, frozen=True):
+    """Leader, linearizable. Returns the caller's encrypted site ledger, or empty bytes."""
+
+
 class PutChunk(_Call, frozen=True):
-    """Stores a chunk of the active round durably. Returns None."""
+    """Stores a chunk of the active round. Returns None."""
 
     bucket: Bucket
     digest: Digest
@@ -132,6 +136,7 @@ Call = (
     | RotateKey
     | ListRounds
     | GetCertificate
+    | GetLedger
     | PutChunk
     | GetChunk
     | InspectChunks

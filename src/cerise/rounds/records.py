@@ -17,6 +17,8 @@ class RoundSummary(msgspec.Struct, frozen=True, kw_only=True):
     contributor_indexes: tuple[int, ...] = ()
     # Why the log refused an operator's contribution, by operator index.
     refusals: dict[int, str] = {}
+    # The operator that this round identified as the cause of sums that failed to open.
+    faulty_operator_index: int | None = None
     abort_reason: str | None = None
     opened_ms: int
     sealed_ms: int | None = None

@@ -20,7 +20,7 @@ def create_roster(alliance: Alliance) -> Roster:
     }
     operators = alliance.topology.operators
     active_indexes = tuple(index for index in public_keys if operators[index].active)
-    return Roster(alliance.cluster_id, public_keys, active_indexes)
+    return Roster(alliance.cluster_id, public_keys, active_indexes, alliance.departure_rounds)
 
 
 def create_signer(context: "NodeContext") -> Signer:

@@ -5,7 +5,7 @@ valid for one kind of statement in one alliance.
 """
 
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import TypeVar
 
 import msgspec
@@ -76,6 +76,8 @@ class Roster:
     alliance_id: str
     public_keys: Mapping[int, Ed25519PublicKey]
     active_indexes: tuple[int, ...]
+    # The last round for which a former member's signature counts, by operator index.
+    departure_rounds: Mapping[int, int] = field(default_factory=dict)
 
     def is_signature_valid(self, operator_index: int, payload: bytes, signature: bytes) -> bool:
         """Return whether the operator, current or former, signed `payload`."""
@@ -100,14 +102,17 @@ class Roster:
         return decode_statement(signed.payload, statement_type)
 
     def verify_certificate(
-        self, certificate: Certificate, statement_type: type[StatementType]
-    ) -> StatementType:
-        """Return the statement if THRESHOLD operators signed it, or raise VerificationError."""
+        self, certificate: Certificate, statement_type: type[Statement], round_number: int
+    ) -> None:
+        """Raise VerificationError unless THRESHOLD members as of `round_number` signed it."""
         valid_count = 0
         for operator_index, signature in certificate.signatures.items():
-            valid_count += self.is_signature_valid(operator_index, certificate.payload, signature)
+            if round_number <= self.departure_rounds.get(operator_index, round_number):
+                valid_count += self.is_signature_valid(
+                    operator_index, certificate.payload, signature
+                )
             if valid_count >= THRESHOLD:
-                return decode_statement(certificate.payload, statement_type)
+                return
         raise VerificationError(
             f"the {statement_type.__name__} certificate has {valid_count} valid signatures by "
             f"operators of alliance {self.alliance_id} and needs {THRESHOLD}"

@@ -5,14 +5,17 @@ from typing import Annotated
 
 import msgspec
 
+from cerise.learning.training.step_size import Activity
 from cerise.rounds.certificates import ChunkDigests, Count, Digest, compute_digest
-from cerise.rounds.signing import Signed, Statement
+from cerise.rounds.signing import Roster, Signed, Statement, encode_statement
 
 NONCE_SIZE = 16
+Signature = Annotated[bytes, msgspec.Meta(max_length=64)]
 Nonce = Annotated[bytes, msgspec.Meta(min_length=NONCE_SIZE, max_length=NONCE_SIZE)]
 
 
-class Header(Statement, frozen=True, kw_only=True):
+# Without its defaults, a statement that release 0.1.0 signed keeps its canonical encoding.
+class Header(Statement, frozen=True, kw_only=True, omit_defaults=True):
     """A contribution: the threshold chunks with their proofs, then the chunks of the body."""
 
     operator_index: Count
@@ -21,6 +24,26 @@ class Header(Statement, frozen=True, kw_only=True):
     round_number: Count
     parent_digest: Digest
     chunk_digests: ChunkDigests
+    activity: Activity = 1.0
+    # Over the LedgerRound of this round. Empty without a site ledger.
+    ledger_signature: Signature = b""
+
+
+class LedgerRound(Statement, frozen=True, kw_only=True):
+    """The signer has written its site ledger in this round."""
+
+    round_number: Count
+
+
+class LedgerReceipt(msgspec.Struct, frozen=True, array_like=True):
+    """An operator's signed LedgerRound, as another operator records it."""
+
+    round_number: Count
+    signature: Signature
+
+    def is_signed_by(self, operator_index: int, roster: Roster) -> bool:
+        payload = encode_statement(LedgerRound(round_number=self.round_number))
+        return roster.is_signature_valid(operator_index, payload, self.signature)
 
 
 class Endorsement(Statement, frozen=True, kw_only=True):
@@ -39,11 +62,23 @@ class PartialDecryption(Statement, frozen=True, kw_only=True):
     chunk_digests: ChunkDigests
 
 
-class Attestation(Statement, frozen=True, kw_only=True):
+class OpeningFailure(Statement, frozen=True, kw_only=True):
+    """Why a holder obtained no valid sum from any quorum and any aggregator."""
+
+    round_number: Count
+    manifest_digest: Digest
+    reason: Annotated[str, msgspec.Meta(pattern=r"\A[ -~]{0,400}\Z")]
+
+
+class Attestation(Statement, frozen=True, kw_only=True, omit_defaults=True):
     """After it saw `nonces`, neither the signer's clock nor its disk was past `latest_round`."""
 
     nonces: Annotated[tuple[Nonce, ...], msgspec.Meta(max_length=64)]
     latest_round: Count
+    # Operator indexes, each with the latest receipt that the signer has recorded.
+    ledger_receipts: Annotated[
+        tuple[tuple[int, LedgerReceipt], ...], msgspec.Meta(max_length=256)
+    ] = ()
 
 
 def compute_manifest_digest(headers: Mapping[int, Signed]) -> bytes:

@@ -50,6 +50,8 @@ class ExpectedModel(NamedTuple):
 class PromiseChecker(RoundChecker):
     """Adds the checks that need real operators to those of the round log."""
 
+    are_operators_honest = True
+
     def __init__(self, simulation: Simulation, manifest: Alliance) -> None:
         super().__init__(simulation, create_schedule(manifest))
         self._settings = manifest.topology.training
@@ -99,7 +101,10 @@ class PromiseChecker(RoundChecker):
             self._holder_count_by_epoch[epoch.summary.epoch] = len(epoch.summary.holder_indexes)
         # The simulated operators are honest, so only a late contribution may be refused.
         for index, reason in state.active.summary.refusals.items() if state.active else ():
-            require("already sealed" in reason, f"honest operator {index} is refused: {reason}")
+            require(
+                "already sealed" in reason or not self.are_operators_honest,
+                f"honest operator {index} is refused: {reason}",
+            )
         if (model := state.find_model()) is not None:
             if model.round_number not in self.model_by_round:
                 self._check_new_model(model)

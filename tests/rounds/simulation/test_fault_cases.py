@@ -116,7 +116,7 @@ def test_exception_in_one_trainer_costs_only_its_update(monkeypatch: pytest.Monk
         SimpleNamespace(compute_update=fail_training),
         *map(RegressionTrainer, range(1, 11)),
     ]
-    monkeypatch.setattr(process, "create_trainer", lambda _alliance, index, _path: trainers[index])
+    monkeypatch.setattr(process, "create_trainer", lambda _alliance, index, *_: trainers[index])
     with simulate_alliance(0, 3, 11) as alliance:
         alliance.simulation.run_until(lambda: alliance.get_phase() == "endorsing")
         # The round now needs operator 0 as its tenth holder.
@@ -142,9 +142,9 @@ def test_only_the_operator_without_history_reports_it() -> None:
         for operator in alliance.operators:
             with operator.loop.enter_loop():
                 status = alliance.status_callback_by_name[operator.name]()
-            expected = ["trunk", "head"] if operator is newcomer else []
+            expected = ["meter"] if operator is newcomer else []
             assert status["networks_without_data"] == expected
-        (warning,) = [line for line in alliance.log_lines if "trunk, head" in line]
+        (warning,) = [line for line in alliance.log_lines if "no training data" in line]
         assert newcomer.name in warning and "cerise data import" in warning
         # To the aggregators it is a contributor like the others.
         summary = alliance.get_leader_state().active.summary

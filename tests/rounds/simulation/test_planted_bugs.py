@@ -21,6 +21,9 @@ from tests.rounds.simulation.alliance import SETTINGS, SimulatedAlliance, simula
 from tests.rounds.simulation.scenario import start_administrator, wait_for_model
 from tests.simulation.events import InvariantError
 
+# The scripts need all 11 contributions, however long the simulated steps happen to take.
+LONG_GRACE_SETTINGS = msgspec.structs.replace(SETTINGS, grace_seconds=2.0)
+
 Plant = Callable[[pytest.MonkeyPatch], None]
 Script = Callable[[SimulatedAlliance], object]
 
@@ -98,7 +101,9 @@ def plant_zero_body_key(monkeypatch: pytest.MonkeyPatch) -> None:
 def plant_plaintext_upload(monkeypatch: pytest.MonkeyPatch) -> None:
     async def send_update(session: Any, _upload: object) -> None:
         services = session.services
-        data = services.trainer.compute_update(session.parent.state, session.round_number).tobytes()
+        data = services.trainer.compute_update(
+            session.parent.state, session.round_number
+        ).values.tobytes()
         call = PutChunk(session.ciphertext_bucket, compute_digest(data), memoryview(data))
         await services.links.call_slot(0, call, None)
 
@@ -194,12 +199,15 @@ def test_planted_bug_is_caught(
 ) -> None:
     plant_bug(monkeypatch)
 
-    with pytest.raises(InvariantError, match=message), simulate_alliance(0, 3, 11) as alliance:
+    with (
+        pytest.raises(InvariantError, match=message),
+        simulate_alliance(0, 3, 11, LONG_GRACE_SETTINGS) as alliance,
+    ):
         run_script(alliance)
 
 
 def test_second_manifest_and_old_disk_reveal_nothing_without_a_planted_bug() -> None:
-    with simulate_alliance(0, 3, 11) as alliance:
+    with simulate_alliance(0, 3, 11, LONG_GRACE_SETTINGS) as alliance:
         show_second_manifest(alliance, has_old_disk=True)
 
         forged = alliance.adversary.forged_log.active

@@ -26,11 +26,11 @@ def compute_expected_state(
     The first moment keeps the mean update in float32, so a sum that is off by one grid step in one
     coordinate gives other bytes.
     """
-    integer_sum = np.zeros(parent.layout.update_length, np.int64)
-    contributor_count = 0
+    integer_sum = np.zeros(parent.layout.parameter_count, np.int64)
+    activities = []
     for operator_index in contributor_indexes:
         update = RegressionTrainer(operator_index).compute_update(parent, round_number)
-        integer_sum += grid.quantize_values(update).values
-        contributor_count += 1
+        integer_sum += grid.quantize_values(update.values).values
+        activities.append(update.activity)
     update_sum = integer_sum.astype(np.float32) * np.float32(grid.step)
-    return apply_update_sum(parent, update_sum, contributor_count)
+    return apply_update_sum(parent, update_sum, activities)

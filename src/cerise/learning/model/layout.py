@@ -31,12 +31,6 @@ LINEAR_LAYER = "head.linear"
 # Typical quantiles of the rule's error, in the network's unit.
 _INITIAL_QUANTILES = (-0.5, -0.2, -0.1, 0.0, 0.1, 0.2, 0.35, 0.5, 0.65, 0.8)
 
-UPDATE_NORM_BOUND = 1.0
-"""The public bound B on the L2 norm of one operator's update, before quantization."""
-
-COORDINATE_BOUND_RATIO = 16.0
-"""No coordinate of an update exceeds this multiple of `B / sqrt(update_length)`."""
-
 
 class Network(StrEnum):
     """The two parts of the model, in parameter order. Each has its own learning rate."""
@@ -91,27 +85,10 @@ class ModelLayout:
     def parameter_count(self) -> int:
         return sum(math.prod(shape) for _, shape in self.list_tensors())
 
-    @property
-    def update_length(self) -> int:
-        return self.parameter_count + len(Network)
-
-    @property
-    def full_step_weight(self) -> float:
-        """The step weight of a contributor with a full batch."""
-        return UPDATE_NORM_BOUND / math.sqrt(self.update_length)
-
-    @property
-    def coordinate_bound(self) -> float:
-        """The largest magnitude of one coordinate of one operator's update."""
-        return COORDINATE_BOUND_RATIO * self.full_step_weight
-
     def get_network_slice(self, network: Network) -> slice:
         tensors = self.list_tensors()[: 2 * len(TRUNK_LAYERS)]
         count = sum(math.prod(shape) for _, shape in tensors)
         return slice(0, count) if network is Network.TRUNK else slice(count, self.parameter_count)
-
-    def get_weight_index(self, network: Network) -> int:
-        return self.parameter_count + list(Network).index(network)
 
     def get_arrays(self, vector: FloatArray) -> NamedArrays:
         """Return views of the arrays in a flat parameter or gradient `vector`."""

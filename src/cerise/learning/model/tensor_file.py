@@ -18,7 +18,7 @@ FORMAT_VERSION = 2
 _LAYOUT_TYPE_BY_VERSION = {"1": Version1Layout, str(FORMAT_VERSION): ModelLayout}
 _LENGTH = struct.Struct("<Q")
 _MAX_HEADER_BYTES = 65_536
-_ITEM_SIZES = {"I64": 8, "F32": 4, "I8": 1}
+_ITEM_SIZES = {"I64": 8, "F64": 8, "F32": 4, "I8": 1}
 
 TensorLister = Callable[[ModelLayout], Iterator[tuple[str, str, tuple[int, ...]]]]
 """Yields each tensor's name, safetensors type and shape, in file order."""

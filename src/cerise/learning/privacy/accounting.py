@@ -11,11 +11,12 @@ _SMALLEST_RATE = 1e-7
 _RATE_TOLERANCE = 1.01
 
 
+@functools.lru_cache(maxsize=4096)
 def compute_epsilon(settings: PrivacySettings, sampling_rate: float, round_count: int) -> float:
     """Return the epsilon, at `settings.delta`, of a unit eligible in `round_count` rounds."""
     if round_count == 0 or sampling_rate == 0:
         return 0.0
-    # The import takes about a second, and an operator with no eligible block never needs it.
+    # The import takes about a second, and most commands never need it.
     from dp_accounting import GaussianDpEvent, PoissonSampledDpEvent, pld
 
     accountant = pld.PLDAccountant(value_discretization_interval=_LOSS_GRID_STEP)

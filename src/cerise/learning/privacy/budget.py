@@ -4,10 +4,16 @@ from collections.abc import Sequence
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
+from cerise.config.privacy import PrivacySettings
 from cerise.learning.history.store import SeriesSummary
-from cerise.learning.privacy.accounting import calibrate_sampling_rate, compute_epsilon
-from cerise.learning.privacy.eligibility import Cohort, PrivacySchedule
+from cerise.learning.privacy.accounting import (
+    calibrate_sampling_rate,
+    compute_epsilon,
+)
+from cerise.learning.privacy.eligibility import Charges, Cohort, PrivacySchedule, compute_site_id
+from cerise.learning.privacy.sampling import Span
 
 
 class CohortBudget(msgspec.Struct, frozen=True):
@@ -33,39 +39,48 @@ def compute_budget(
     settings = schedule.settings
     if settings.unit == "none":
         return []
+    if settings.has_site_ledger:
+        counts = np.array([_count_site_rounds(meter, schedule, round_number) for meter in meters])
+        return _group_by_state(settings, "site", counts, settings.backlog_round_count)
     budgets = []
     for charges in schedule.list_charges(round_number):
-        counts, round_count = charges.counts, charges.round_count
-        for state, mask in (
-            ("retired", counts == round_count),
-            ("eligible", (counts > 0) & (counts < round_count)),
-            ("waiting", counts == 0),
-        ):
-            cohorts = charges.select_cohorts(mask)
-            blocks = [ends for cohort in cohorts for ends in _list_blocks(meters, cohort)]
-            if not blocks:
-                continue
-            end_hours = np.concatenate(blocks)
-            charged_count = int(counts[np.searchsorted(charges.hours[1:], end_hours)].max())
-            rate = calibrate_sampling_rate(settings, round_count)
-            budgets.append(
-                CohortBudget(
-                    origin=charges.origin,
-                    state=state,
-                    unit_count=len(blocks if settings.unit == "site" else end_hours),
-                    charged_round_count=charged_count,
-                    lifetime_round_count=round_count,
-                    sampling_rate=rate,
-                    epsilon_spent=compute_epsilon(settings, rate, charged_count),
-                )
-            )
+        parts = [_count_block_rounds(meter, settings, charges) for meter in meters]
+        counts = np.concatenate([[], *parts])
+        budgets += _group_by_state(settings, charges.origin, counts, charges.round_count)
     return budgets
 
 
-def _list_blocks(meters: Sequence[SeriesSummary], cohort: Cohort) -> list[range]:
-    """Return the block ends of each site that has a block in `cohort`."""
-    blocks = (
-        cohort.list_block_ends(meter.name, meter.first_start // 3600, -(-meter.end // 3600))
-        for meter in meters
-    )
-    return [ends for ends in blocks if ends]
+def _count_site_rounds(meter: SeriesSummary, schedule: PrivacySchedule, round_number: int) -> int:
+    first_round = schedule.first_round_by_site.get(compute_site_id(meter.name), round_number + 1)
+    return min(max(round_number + 1 - first_round, 0), schedule.settings.backlog_round_count)
+
+
+def _count_block_rounds(
+    meter: SeriesSummary, settings: PrivacySettings, charges: Charges
+) -> NDArray[np.int64]:
+    """Return the charged rounds of each of the meter's units within the hours of `charges`."""
+    cohort = Cohort(int(charges.hours[0]), int(charges.hours[-1]), charges.round_count)
+    end_hours = cohort.list_block_ends(*Span.from_summary(meter))
+    counts = np.sort(charges.counts[np.searchsorted(charges.hours[1:], end_hours)])
+    return counts[-1:] if settings.unit == "site" else counts
+
+
+def _group_by_state(
+    settings: PrivacySettings, origin: str, counts: NDArray[np.int64], round_count: int
+) -> list[CohortBudget]:
+    budgets = []
+    for state, mask in (
+        ("retired", counts == round_count),
+        ("eligible", (counts > 0) & (counts < round_count)),
+        ("waiting", counts == 0),
+    ):
+        if mask.any():
+            charged_count = int(counts[mask].max())
+            rate = calibrate_sampling_rate(settings, round_count)
+            epsilon = compute_epsilon(settings, rate, charged_count)
+            budgets.append(
+                CohortBudget(
+                    origin, state, int(mask.sum()), charged_count, round_count, rate, epsilon
+                )
+            )
+    return budgets

@@ -1,8 +1,8 @@
-"""Which blocks may be used in which round.
+"""Which sites and blocks may be used in which round.
 
-A block is charged for every round from a first round that its end fixes, until its budget is spent.
-The only stored state is the exemptions. An old or empty disk has fewer of them, so neither it nor a
-second import can make a retired block eligible.
+A unit is charged for every round from its first, until its budget is spent. A site's first round is
+in the ledger. A block's follows from its end and from the exemptions, of which an old or empty disk
+has fewer, so that neither it nor a second import can make a retired block eligible.
 """
 
 import hashlib
@@ -19,6 +19,12 @@ from cerise.learning.features import EXAMPLE_HOURS
 BLOCK_HOURS = EXAMPLE_HOURS
 # Later than the end of any block.
 MAX_HOUR = 2**31
+SITE_ID_SIZE = 6
+
+
+def compute_site_id(site_name: str) -> str:
+    """Return a site's hexadecimal ID in the ledger. Sites with equal IDs share their rounds."""
+    return hashlib.blake2b(site_name.encode(), digest_size=SITE_ID_SIZE).hexdigest()
 
 
 @dataclass(frozen=True)
@@ -81,6 +87,10 @@ class PrivacySchedule(msgspec.Struct, frozen=True):
     start_seconds: float
     period_seconds: float
     exemptions: tuple[Exemption, ...] = ()
+    # By site ID. A site is entered in the round before its first.
+    first_round_by_site: dict[str, int] = {}
+    # The latest round whose ledger a quorum of operators has recorded.
+    confirmed_round: int = -1
 
     @property
     def start_hour(self) -> int:
@@ -95,6 +105,15 @@ class PrivacySchedule(msgspec.Struct, frozen=True):
     def backlog_rounds(self) -> range:
         first_round = self.settings.backlog_first_round
         return range(first_round, first_round + self.settings.backlog_round_count)
+
+    def is_site_eligible(self, site_name: str, round_number: int) -> bool:
+        """Return whether `round_number` is one of the site's, and no disk can lose that fact."""
+        first_round = self.first_round_by_site.get(compute_site_id(site_name))
+        return (
+            first_round is not None
+            and first_round - 1 <= self.confirmed_round
+            and 0 <= round_number - first_round < self.settings.backlog_round_count
+        )
 
     def get_released_hour(self, round_number: int) -> int:
         """Return the latest block end that has become eligible by `round_number`."""
@@ -114,21 +133,49 @@ class PrivacySchedule(msgspec.Struct, frozen=True):
         bounds = [hour for each in self.exemptions for hour in (each.after_hour, each.last_hour)]
         hours = np.unique(np.clip([0, MAX_HOUR, *bounds], 0, self.start_hour))
         rounds = self.backlog_rounds
-        groups = [("backlog", len(rounds), hours, np.full(len(hours) - 1, rounds.start))]
+        groups = [("backlog", len(rounds), hours)]
         if self.settings.unit == "block":
-            released_hour = max(self.start_hour, self.get_released_hour(round_number))
-            hours = np.append(np.arange(self.start_hour, released_hour + 1), MAX_HOUR)
-            release_seconds = 3600 * (hours[1:] + self.settings.import_delay_hours)
-            first_rounds = np.ceil((release_seconds - self.start_seconds) / self.period_seconds)
-            groups.append(("live", self.live_round_count, hours, first_rounds.astype(np.int64)))
-        charges = []
-        for origin, round_count, hours, first_rounds in groups:
-            previous, counts = (
-                np.minimum(self._count_charged_rounds(hours[1:], first_rounds, number), round_count)
-                for number in (round_number - 1, round_number)
+            groups.append(
+                ("live", self.live_round_count, self._split_live_hours(bounds, round_number))
             )
+        charges = []
+        for origin, round_count, hours in groups:
+            previous, counts = self._count_latest_charges(hours[1:], round_number, round_count)
             charges.append(Charges(origin, round_count, hours, counts, counts > previous))
         return charges
+
+    def _split_live_hours(self, bounds: list[int], round_number: int) -> NDArray[np.int64]:
+        """Return the bounds of ranges of live blocks with equal charges.
+
+        Between the `bounds` of exemptions a later block has no more charges than an earlier one,
+        so only a range whose first and last block differ is split.
+        """
+        released_hour = self.get_released_hour(round_number)
+        hours = np.unique(np.clip([0, released_hour, MAX_HOUR, *bounds], self.start_hour, MAX_HOUR))
+        while True:
+            first, last = (
+                self._count_latest_charges(end_hours, round_number, self.live_round_count)
+                for end_hours in (hours[:-1] + 1, hours[1:])
+            )
+            if not (is_mixed := (first != last).any(axis=0)).any():
+                return hours
+            hours = np.union1d(hours, (hours[:-1] + hours[1:])[is_mixed] // 2)
+
+    def _count_latest_charges(
+        self, end_hours: NDArray[np.int64], round_number: int, round_count: int
+    ) -> NDArray[np.int64]:
+        """Return two rows: each block's charges before `round_number`, and including it."""
+        release_seconds = 3600 * (end_hours + self.settings.import_delay_hours)
+        first_rounds = np.where(
+            end_hours > self.start_hour,
+            np.ceil((release_seconds - self.start_seconds) / self.period_seconds).astype(np.int64),
+            self.settings.backlog_first_round,
+        )
+        counts = [
+            self._count_charged_rounds(end_hours, first_rounds, last_round)
+            for last_round in (round_number - 1, round_number)
+        ]
+        return np.stack(counts).clip(max=round_count)
 
     def _count_charged_rounds(
         self, end_hours: NDArray[np.int64], first_rounds: NDArray[np.int64], last_round: int

@@ -1,6 +1,7 @@
 """The durable record of the rounds in which an operator has used its meter readings."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
@@ -9,11 +10,14 @@ from msgspec.structs import replace
 from cerise.errors import InputError
 from cerise.files import sync_directory, write_file_atomically
 from cerise.learning.history.store import SeriesSummary
-from cerise.learning.privacy.eligibility import PrivacySchedule
+from cerise.learning.privacy.eligibility import PrivacySchedule, compute_site_id
 from cerise.learning.privacy.exemptions import exempt_absent_hours
+from cerise.learning.privacy.sampling import Span
 from cerise.versioning import decode_versioned_json
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
+# The capacity of the encrypted copy, whose size must not depend on the sites.
+MAX_SITE_COUNT = 16_384
 
 
 class Ledger(msgspec.Struct, frozen=True, kw_only=True):
@@ -27,6 +31,16 @@ class Ledger(msgspec.Struct, frozen=True, kw_only=True):
     last_round: int
 
 
+@dataclass
+class LedgerConfirmation:
+    """What the other operators have confirmed to this process about its site ledger."""
+
+    # Whether the ledger on disk has every site that ever trained.
+    is_current: bool = False
+    # The latest round whose ledger, written by this process, a quorum has recorded.
+    round_number: int = -1
+
+
 def get_ledger_path(data_directory: Path) -> Path:
     return data_directory / "privacy" / "ledger.json"
 
@@ -36,9 +50,28 @@ def load_ledger(data_directory: Path) -> Ledger | None:
     path = get_ledger_path(data_directory)
     if not path.exists():
         return None
-    return decode_versioned_json(
-        path.read_bytes(), path, Ledger, FORMAT_VERSION, earlier_versions=(1,)
+    ledger = decode_versioned_json(
+        path.read_bytes(), path, Ledger, FORMAT_VERSION, earlier_versions=(2,)
     )
+    if ledger.format_version == 2:
+        settings = replace(ledger.schedule.settings, budget_start="backlog")
+        return Ledger(
+            schedule=replace(ledger.schedule, settings=settings), last_round=ledger.last_round
+        )
+    return ledger
+
+
+def register_sites(
+    schedule: PrivacySchedule, round_number: int, sites: Iterable[Span], confirmed_round: int
+) -> PrivacySchedule:
+    """Let each new site that has an example start in the round after `round_number`."""
+    first_rounds = dict(schedule.first_round_by_site)
+    if round_number + 1 >= schedule.settings.backlog_first_round:
+        for site in sites:
+            if site.has_example and len(first_rounds) < MAX_SITE_COUNT:
+                first_rounds.setdefault(compute_site_id(site.name), round_number + 1)
+    confirmed_round = max(confirmed_round, schedule.confirmed_round)
+    return replace(schedule, first_round_by_site=first_rounds, confirmed_round=confirmed_round)
 
 
 def charge_round(
@@ -46,8 +79,9 @@ def charge_round(
     schedule: PrivacySchedule,
     round_number: int,
     meters: Sequence[SeriesSummary],
+    confirmed_round: int = -1,
 ) -> PrivacySchedule | None:
-    """Durably charge `round_number`, and return `schedule` with the operator's exemptions.
+    """Durably charge `round_number`, and return `schedule` with the ledger's entries.
 
     Returns None if that or a later round is already charged.
 
@@ -55,7 +89,8 @@ def charge_round(
     schedule could make retired blocks eligible again.
     """
     ledger = load_ledger(data_directory) or Ledger(schedule=schedule, last_round=-1)
-    if (recorded := replace(ledger.schedule, exemptions=())) != schedule:
+    recorded = replace(ledger.schedule, exemptions=(), first_round_by_site={}, confirmed_round=-1)
+    if recorded != schedule:
         raise InputError(
             f"{get_ledger_path(data_directory)}: the budget was spent under "
             f"{msgspec.json.encode(recorded).decode()}, but the alliance now has "
@@ -63,12 +98,17 @@ def charge_round(
         )
     if round_number <= ledger.last_round:
         return None
-    schedule = exempt_absent_hours(ledger.schedule, round_number, meters)
-    _save_ledger(data_directory, Ledger(schedule=schedule, last_round=round_number))
+    if schedule.settings.has_site_ledger:
+        sites = map(Span.from_summary, meters)
+        schedule = register_sites(ledger.schedule, round_number, sites, confirmed_round)
+    else:
+        schedule = exempt_absent_hours(ledger.schedule, round_number, meters)
+    save_ledger(data_directory, Ledger(schedule=schedule, last_round=round_number))
     return schedule
 
 
-def _save_ledger(data_directory: Path, ledger: Ledger) -> None:
+def save_ledger(data_directory: Path, ledger: Ledger) -> None:
+    """Replace the ledger durably."""
     path = get_ledger_path(data_directory)
     if not path.exists():
         path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)

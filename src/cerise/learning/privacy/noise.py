@@ -5,7 +5,6 @@ import os
 import numpy as np
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from numpy.typing import NDArray
-from scipy.special import ndtri
 
 _BLOCK_LENGTH = 32_768
 
@@ -36,6 +35,9 @@ class SecureRandom:
         Each sum is formed in float64 and rounded once to float32. The noise's grid is far finer
         than float32's, so the low bits of a result do not reveal the value under it.
         """
+        # Imported on use, because aggregators and sites would otherwise load SciPy.
+        from scipy.special import ndtri
+
         for start in range(0, len(values), _BLOCK_LENGTH):
             block = values[start : start + _BLOCK_LENGTH]
             block[:] = block + standard_deviation * ndtri(self.draw_uniform(len(block)))

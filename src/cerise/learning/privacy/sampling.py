@@ -1,43 +1,75 @@
-"""Selection of one round's training examples."""
+"""Selection of one round's privacy units."""
 
-from collections.abc import Sequence
-from dataclasses import dataclass
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
 
 import numpy as np
 
+from cerise.learning.history.store import SeriesSummary
 from cerise.learning.privacy.accounting import calibrate_sampling_rate
 from cerise.learning.privacy.eligibility import BLOCK_HOURS, PrivacySchedule
 from cerise.learning.privacy.noise import SecureRandom
-from cerise.learning.series import HourlySeries
+
+# The sites that a round draws under unit = "none".
+_SITE_BATCH_SIZE = 64
 
 
-@dataclass(frozen=True)
-class PrivateSample:
-    """`expected_count` follows from the series' time spans, never from their readings."""
+class Span(NamedTuple):
+    """The hours [start_hour, end_hour) of one site."""
 
-    units: list[HourlySeries]
-    expected_count: float
+    name: str
+    start_hour: int
+    end_hour: int
+
+    @classmethod
+    def from_summary(cls, summary: SeriesSummary) -> "Span":
+        return cls(summary.name, summary.first_start // 3600, -(-summary.end // 3600))
+
+    @property
+    def has_example(self) -> bool:
+        return self.end_hour - self.start_hour >= BLOCK_HOURS
 
 
-def sample_private_units(
-    meters: Sequence[HourlySeries],
-    schedule: PrivacySchedule,
-    round_number: int,
-    random: SecureRandom,
-) -> PrivateSample:
-    """Include each eligible unit independently (Poisson sampling), cut to its own hours."""
-    selected: list[tuple[HourlySeries, int, int]] = []
-    expected_count = 0.0
+class Sample(NamedTuple):
+    """`eligible_count` has no noise, so it must not leave the operator."""
+
+    units: list[Span]
+    eligible_count: int
+
+
+def sample_units(
+    sites: Sequence[Span], schedule: PrivacySchedule, round_number: int, random: SecureRandom
+) -> Sample:
+    """Include each eligible unit independently (Poisson sampling)."""
+    sites = [site for site in sites if site.has_example]
+    if schedule.settings.unit == "none":
+        indexes = random.draw_integers(_SITE_BATCH_SIZE if sites else 0, len(sites))
+        return Sample([sites[index] for index in indexes], len(sites))
+    selected: list[Span] = []
+    eligible_count = 0
+    for units, round_count in _list_eligible_units(sites, schedule, round_number):
+        if units:
+            rate = calibrate_sampling_rate(schedule.settings, round_count)
+            selected += [units[i] for i in np.flatnonzero(random.draw_uniform(len(units)) < rate)]
+            eligible_count += len(units)
+    return Sample(selected, eligible_count)
+
+
+def _list_eligible_units(
+    sites: Sequence[Span], schedule: PrivacySchedule, round_number: int
+) -> Iterator[tuple[list[Span], int]]:
+    """Yield groups of disjoint units, each with the number of rounds in its units' lifetime."""
+    settings = schedule.settings
+    if settings.has_site_ledger:
+        units = [site for site in sites if schedule.is_site_eligible(site.name, round_number)]
+        yield units, settings.backlog_round_count
+        return
     for cohort in schedule.list_cohorts(round_number):
         units = []
-        for meter in meters:
-            ends = cohort.list_block_ends(meter.name, meter.start_hour, meter.end_hour)
-            if ends and schedule.settings.unit == "site":
-                units.append((meter, ends[0] - BLOCK_HOURS, ends[-1]))
+        for site in sites:
+            ends = cohort.list_block_ends(*site)
+            if ends and settings.unit == "site":
+                units.append(Span(site.name, ends[0] - BLOCK_HOURS, ends[-1]))
             else:
-                units += [(meter, end_hour - BLOCK_HOURS, end_hour) for end_hour in ends]
-        if units:
-            rate = calibrate_sampling_rate(schedule.settings, cohort.round_count)
-            expected_count += rate * len(units)
-            selected += [units[i] for i in np.flatnonzero(random.draw_uniform(len(units)) < rate)]
-    return PrivateSample([meter.select_hours(*hours) for meter, *hours in selected], expected_count)
+                units += [Span(site.name, end_hour - BLOCK_HOURS, end_hour) for end_hour in ends]
+        yield units, cohort.round_count

@@ -1,74 +1,91 @@
-"""One operator's update for one round: sampled, clipped, noised and bounded. No I/O."""
+"""One operator's update from its sampled units: clipped, noised and bounded. No I/O."""
 
 import math
+from collections.abc import Sequence
+from dataclasses import dataclass
 
 import numpy as np
 
+from cerise.config.privacy import PrivacySettings
 from cerise.errors import CeriseError
-from cerise.learning.features import EXAMPLE_HOURS
-from cerise.learning.model.layout import UPDATE_NORM_BOUND, FloatArray, Network
-from cerise.learning.privacy.eligibility import PrivacySchedule
+from cerise.learning.model.layout import FloatArray
 from cerise.learning.privacy.noise import SecureRandom
-from cerise.learning.privacy.sampling import sample_private_units
-from cerise.learning.series import TrainingHistory
+from cerise.learning.series import HourlySeries
 from cerise.learning.trainer import (
     SITE_WINDOW_COUNT,
     Trainer,
     compute_gradient,
     compute_gradient_sum,
 )
+from cerise.learning.training import bounds
 from cerise.learning.training.optimizer import ModelState
+from cerise.learning.training.step_size import update_activity
 
-CLIP_NORM = 1.0
-# Without noise, a round draws this many sites, and this many windows of each.
-SITE_BATCH_SIZE = 64
-BATCH_WINDOW_COUNT = 4
-# The expected examples per unit of noise multiplier at which the step has its full size. A round
-# with fewer takes a proportionally smaller step, so that noise does not erode a trained model.
-FULL_STEP_SIGNAL = 500.0
-# The gradient stays under the bound, which leaves room for the step weights.
-_NETWORK_NORM = 0.99 * UPDATE_NORM_BOUND
+# A unit adds at most CLIP_NORM to the gradient and COUNT_WEIGHT to the count, which is an L2 norm
+# of 1 together. Both are therefore one Gaussian mechanism under one budget.
+COUNT_WEIGHT = 0.3
+CLIP_NORM = math.sqrt(1 - COUNT_WEIGHT**2)
+_WINDOW_COUNT_BY_UNIT = {"site": SITE_WINDOW_COUNT, "block": 1, "none": 4}
 
 
-def compute_update(
-    state: ModelState,
-    history: TrainingHistory,
-    schedule: PrivacySchedule,
-    round_number: int,
-    random: SecureRandom,
-    trainer: Trainer = compute_gradient_sum,
-) -> FloatArray:
-    """Return an update within the layout's norm and coordinate bounds.
+@dataclass(frozen=True, repr=False)
+class Update:
+    """All that an operator releases of its data in a round. Only `values` is encrypted."""
 
-    The meter gradient is differentially private as `schedule` states, provided that the caller
-    releases at most one update per `round_number`.
-    """
-    layout, settings = state.layout, schedule.settings
-    if settings.unit == "none":
-        meters = [meter for meter in history.meters if len(meter.values) >= EXAMPLE_HOURS]
-        units = [meters[i] for i in random.draw_integers(SITE_BATCH_SIZE, len(meters)) if meters]
-        window_count, step_weight = BATCH_WINDOW_COUNT, len(units) / SITE_BATCH_SIZE
-    else:
-        sample = sample_private_units(history.meters, schedule, round_number, random)
-        units, window_count = sample.units, SITE_WINDOW_COUNT if settings.unit == "site" else 1
-        step_weight = sample.expected_count / settings.noise_multiplier / FULL_STEP_SIGNAL
-        step_weight *= window_count
-    gradient = compute_gradient(
-        layout, state.parameters, units, window_count, CLIP_NORM, random, trainer
-    )
-    if settings.unit != "none":
-        random.add_gaussian_noise(gradient, settings.noise_multiplier * CLIP_NORM)
-    _normalize_gradient(gradient, layout.coordinate_bound)
-    weights = np.full(len(Network), min(1.0, step_weight) * layout.full_step_weight, np.float32)
-    return np.concatenate([gradient, weights])
+    values: FloatArray
+    activity: float = 1.0
 
 
-def _normalize_gradient(gradient: FloatArray, coordinate_bound: float) -> None:
-    """Give every operator the same weight. After the noise, this costs no privacy."""
-    norm = math.sqrt(gradient @ gradient)
-    if not math.isfinite(norm):
-        raise CeriseError("the gradient contains NaN or infinity; this round gets no update")
-    if norm > 0:
-        gradient *= np.float32(_NETWORK_NORM / norm)
-        limit = np.nextafter(np.float32(coordinate_bound), np.float32(0))
-        np.clip(gradient, -limit, limit, out=gradient)
+class UpdateMechanism:
+    """Turns the samples of one operator's successive rounds into updates."""
+
+    def __init__(self, settings: PrivacySettings, trainer: Trainer = compute_gradient_sum) -> None:
+        self._settings = settings
+        self._trainer = trainer
+        self._activity = 0.0
+
+    def compute_update(
+        self, state: ModelState, units: Sequence[HourlySeries], random: SecureRandom
+    ) -> Update | None:
+        """Return the update, or None if there is neither noise nor an example.
+
+        An update of zeros would count toward the quorum, and leave fewer updates in the sum.
+        """
+        gradient = self._compute_gradient(state, units, random)
+        norm = math.sqrt(gradient @ gradient)
+        if self._settings.unit == "none":
+            if not math.isfinite(norm):
+                raise CeriseError(
+                    "the gradient contains NaN or infinity; this round gets no update"
+                )
+            return _normalize_gradient(gradient, norm, state) if norm > 0 else None
+        if not math.isfinite(norm):
+            # An error would reveal that the unit with this gradient was sampled.
+            gradient[:] = 0
+            for unit in units:
+                if np.isfinite(term := self._compute_gradient(state, [unit], random)).all():
+                    gradient += term
+            norm = math.sqrt(gradient @ gradient)
+        deviation = self._settings.noise_multiplier
+        # A projection onto a ball brings no two sums further apart, so the sensitivity stays 1.
+        if norm > (max_norm := bounds.MAX_SIGNAL_NORM * deviation):
+            gradient *= np.float32(max_norm / norm)
+        noised = np.append(gradient, np.float32(COUNT_WEIGHT * len(units)))
+        random.add_gaussian_noise(noised, deviation)
+        self._activity = update_activity(self._activity, float(noised[-1]) / deviation)
+        noised *= np.float32(bounds.get_noise_scale(state.layout) / deviation)
+        return Update(noised[:-1], self._activity)
+
+    def _compute_gradient(
+        self, state: ModelState, units: Sequence[HourlySeries], random: SecureRandom
+    ) -> FloatArray:
+        window_count = _WINDOW_COUNT_BY_UNIT[self._settings.unit]
+        return compute_gradient(
+            state.layout, state.parameters, units, window_count, CLIP_NORM, random, self._trainer
+        )
+
+
+def _normalize_gradient(gradient: FloatArray, norm: float, state: ModelState) -> Update:
+    gradient *= np.float32(0.99 * bounds.UPDATE_NORM_BOUND / norm)
+    limit = np.nextafter(np.float32(bounds.get_coordinate_bound(state.layout)), np.float32(0))
+    return Update(np.clip(gradient, -limit, limit, out=gradient))

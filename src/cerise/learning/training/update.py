@@ -1,18 +1,18 @@
 """The operator's side of training: its private history, its ledger and its trainer."""
 
-from dataclasses import replace
 from pathlib import Path
 
-from cerise.config.privacy import PrivacySettings
 from cerise.learning.custom_trainer import load_trainer
 from cerise.learning.history.series import SeriesKind
-from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore, SeriesSummary
-from cerise.learning.model.layout import FloatArray
-from cerise.learning.privacy.eligibility import BLOCK_HOURS, PrivacySchedule
-from cerise.learning.privacy.ledger import charge_round
+from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
+from cerise.learning.privacy.accounting import calibrate_sampling_rate
+from cerise.learning.privacy.budget import CohortBudget, compute_budget
+from cerise.learning.privacy.eligibility import PrivacySchedule
+from cerise.learning.privacy.ledger import LedgerConfirmation, charge_round
 from cerise.learning.privacy.noise import SecureRandom
-from cerise.learning.series import HourlySeries, TrainingHistory, convert_to_hourly
-from cerise.learning.training.gradient import compute_update
+from cerise.learning.privacy.sampling import Sample, Span, sample_units
+from cerise.learning.series import HourlySeries, convert_to_hourly
+from cerise.learning.training.gradient import Update, UpdateMechanism
 from cerise.learning.training.optimizer import ModelState
 
 
@@ -20,60 +20,51 @@ class UpdateProducer:
     """Computes one operator's updates from `data_directory`. Use it from one thread at a time."""
 
     def __init__(
-        self,
-        data_directory: Path,
-        privacy: PrivacySettings,
-        alliance_start_seconds: float,
-        period_seconds: float,
+        self, data_directory: Path, schedule: PrivacySchedule, confirmation: LedgerConfirmation
     ) -> None:
         self._data_directory = data_directory
-        self._schedule = PrivacySchedule(privacy, alliance_start_seconds, period_seconds)
-        self._trainer = load_trainer(data_directory)
+        self._schedule = schedule
+        self._confirmation = confirmation
+        self._mechanism = UpdateMechanism(schedule.settings, load_trainer(data_directory))
         self._store = HistoryStore(data_directory / DIRECTORY_NAME)
-        self._history = TrainingHistory()
-        self._history_key: object = None
+        # These describe the latest round without noise, so they must not leave the operator.
+        self.has_history = False
+        self.eligible_count = 0
+        self.budgets: list[CohortBudget] = []
 
-    def compute_update(self, state: ModelState, round_number: int) -> FloatArray:
+    def compute_update(self, state: ModelState, round_number: int) -> Update | None:
         """Return the update for `round_number`. Its charge is on disk before this returns.
 
         A round that is already charged gets no meter data. After a restore from an old disk, the
         caller must pass only rounds to which this operator has never contributed.
         """
-        summaries = self._store.list_series()
-        meters = [summary for summary in summaries if summary.kind is SeriesKind.LOAD]
-        charged_schedule = charge_round(self._data_directory, self._schedule, round_number, meters)
-        schedule = charged_schedule or self._schedule
-        history = self._load_history(summaries, schedule, round_number)
-        if charged_schedule is None:
-            history = replace(history, meters=())
-        return compute_update(state, history, schedule, round_number, SecureRandom(), self._trainer)
-
-    def _load_history(
-        self, summaries: list[SeriesSummary], schedule: PrivacySchedule, round_number: int
-    ) -> TrainingHistory:
-        """Return public prices and the readings not yet retired. Reads only after a change."""
-        first_hour = 0
-        if schedule.settings.unit != "none":
-            cohorts = schedule.list_cohorts(round_number)
-            retired_hour = min((c.after_hour for c in cohorts), default=schedule.start_hour)
-            first_hour = retired_hour - BLOCK_HOURS
-        # The listing changes when a series grows, and the file when values are corrected.
-        key = (first_hour, summaries, summaries and self._store.path.stat().st_mtime_ns)
-        if key != self._history_key:
-            self._history = TrainingHistory(
-                meters=[
-                    self._read_series(summary.name, max(summary.first_start, 3600 * first_hour))
-                    for summary in summaries
-                    if summary.kind is SeriesKind.LOAD and summary.end > 3600 * first_hour
-                ],
-                prices=[
-                    self._read_series(summary.name, summary.first_start)
-                    for summary in summaries
-                    if summary.kind is SeriesKind.PRICE and summary.is_public
-                ],
+        self._calibrate_rates()
+        meters = self._store.list_series(SeriesKind.LOAD)
+        sites = list(map(Span.from_summary, meters))
+        schedule, sample, random = None, Sample([], 0), SecureRandom()
+        if self._confirmation.is_current or not self._schedule.settings.has_site_ledger:
+            confirmed_round = self._confirmation.round_number
+            schedule = charge_round(
+                self._data_directory, self._schedule, round_number, meters, confirmed_round
             )
-            self._history_key = key
-        return self._history
+        if schedule is not None:
+            sample = sample_units(sites, schedule, round_number, random)
+            self.budgets = compute_budget(meters, schedule, round_number)
+        self.has_history = any(site.has_example for site in sites)
+        self.eligible_count = sample.eligible_count
+        return self._mechanism.compute_update(
+            state, list(map(self._read_unit, sample.units)), random
+        )
 
-    def _read_series(self, name: str, start: int) -> HourlySeries:
-        return convert_to_hourly(self._store.read_series(name, start=start, interval_seconds=3600))
+    def _calibrate_rates(self) -> None:
+        """Fill the cache in the first round. Later, the delay would show when data arrived."""
+        settings = self._schedule.settings
+        if settings.unit != "none":
+            calibrate_sampling_rate(settings, settings.backlog_round_count)
+        if settings.unit == "block":
+            calibrate_sampling_rate(settings, self._schedule.live_round_count)
+
+    def _read_unit(self, unit: Span) -> HourlySeries:
+        start, end = 3600 * unit.start_hour, 3600 * unit.end_hour
+        series = self._store.read_series(unit.name, start=start, end=end, interval_seconds=3600)
+        return convert_to_hourly(series)

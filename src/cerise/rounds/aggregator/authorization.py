@@ -9,7 +9,13 @@ from cerise.rounds import protocol
 from cerise.rounds.certificates import ModelStatement
 from cerise.rounds.log import commands
 from cerise.rounds.signing import Roster, Statement
-from cerise.rounds.statements import Attestation, Endorsement, Header, PartialDecryption
+from cerise.rounds.statements import (
+    Attestation,
+    Endorsement,
+    Header,
+    OpeningFailure,
+    PartialDecryption,
+)
 
 _OPERATORS = frozenset({Role.OPERATOR})
 _MAINTAINERS = _OPERATORS | {Role.ADMIN}
@@ -22,9 +28,10 @@ _STATEMENT_TYPE_BY_COMMAND: dict[type, type[Statement]] = {
     commands.AddEndorsement: Endorsement,
     commands.AddPartialDecryption: PartialDecryption,
     commands.AddCertification: ModelStatement,
+    commands.AddOpeningFailure: OpeningFailure,
 }
 
-# Log writes by one peer. An operator makes five in a round.
+# Log writes by one peer. An operator makes six in a round.
 MAX_COMMANDS_PER_SECOND = 100
 
 

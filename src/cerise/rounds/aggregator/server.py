@@ -73,6 +73,8 @@ class CallDispatcher:
             case protocol.GetCertificate():
                 model = (await self._replica.read_current_state()).find_model(call.round_number)
                 return None if model is None else model.certificate
+            case protocol.GetLedger():
+                return (await self._replica.read_current_state()).ledgers.get(peer_index, b"")
             case protocol.PutChunk():
                 await self._chunks.put_chunk(peer_index, call)
             case protocol.GetChunk():

@@ -37,7 +37,7 @@ class EpochCertificate:
                 raise VerificationError(f"threshold={public_key.threshold} is not {THRESHOLD}")
             if not set(certificate.signatures) <= set(public_key.holders):
                 raise VerificationError("a signer is not a holder")
-            roster.verify_certificate(certificate, EpochStatement)
+            roster.verify_certificate(certificate, EpochStatement, statement.first_round)
         except (VerificationError, CiphertextError) as error:
             raise KeyGenerationError(f"invalid epoch certificate: {error}") from None
         return cls(statement.first_round, statement.roster_digest, public_key, data)

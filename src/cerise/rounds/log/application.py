@@ -12,7 +12,8 @@ from cerise.rounds.log.state import LogState
 from cerise.rounds.log.transitions import apply_command
 from cerise.rounds.refusals import RefusedError
 
-FORMAT_VERSION = 1
+# Version 2 only adds commands and fields.
+FORMAT_VERSION = 2
 _MAX_LOG_TIME_LAG_SECONDS = 1.0
 _MAX_BATCH_SIZE = 4 << 20
 _SNAPSHOT_ENTRY_COUNT = 512
@@ -129,7 +130,7 @@ def _encode_versioned(value: object) -> bytes:
 
 
 def _strip_version(data: bytes) -> memoryview:
-    if data[0] != FORMAT_VERSION:
+    if not 1 <= data[0] <= FORMAT_VERSION:
         # Not a StorageError, which would have the snapshot and the log replaced as damaged.
         raise CeriseError(
             f"the round log has format version {data[0]} and this release reads "

@@ -38,6 +38,14 @@ class AddAttestation(_Command, frozen=True):
     signed: Signed
 
 
+class StoreLedger(_Command, frozen=True):
+    """Replace the operator's encrypted site ledger during that round."""
+
+    operator_index: Count
+    round_number: Count
+    data: bytes
+
+
 class JoinRound(_Command, frozen=True):
     """Record that an operator has started to train for the round."""
 
@@ -69,6 +77,12 @@ class AddCertification(_Command, frozen=True):
     signed: Signed
     precision_margin_bits: Annotated[float, msgspec.Meta(ge=-MAX_MARGIN_BITS, le=MAX_MARGIN_BITS)]
     saturated_count: Count
+
+
+class AddOpeningFailure(_Command, frozen=True):
+    """Record a signed OpeningFailure."""
+
+    signed: Signed
 
 
 class RetryRound(_Command, frozen=True):
@@ -112,10 +126,15 @@ class ExpireRound(_Command, frozen=True):
 
 
 SignedCommand = (
-    AddAttestation | AddContribution | AddEndorsement | AddPartialDecryption | AddCertification
+    AddAttestation
+    | AddContribution
+    | AddEndorsement
+    | AddPartialDecryption
+    | AddCertification
+    | AddOpeningFailure
 )
 # What a client may submit. The other commands originate in the leader.
-ClientCommand = SignedCommand | AddChallenge | JoinRound | RetryRound
+ClientCommand = SignedCommand | AddChallenge | StoreLedger | JoinRound | RetryRound
 Command = (
     ClientCommand
     | ActivateEpoch

@@ -6,7 +6,8 @@ from cerise.config.training import TrainingSettings
 from cerise.rounds.log import commands
 from cerise.rounds.log.state import ActiveRound, LogState
 from cerise.rounds.schedule import RoundSchedule
-from cerise.rounds.signing import THRESHOLD
+from cerise.rounds.signing import MAX_DISHONEST_COUNT, THRESHOLD, decode_statement
+from cerise.rounds.statements import Attestation
 
 # Time that operators get to join a round that opens just before the end of its period.
 _MIN_JOIN_SECONDS = 1.0
@@ -31,8 +32,9 @@ def find_next_deadline(
     if active is None:
         if not state.epochs:
             return None
+        clock_round = schedule.get_round_number(now_seconds)
         round_number = max(
-            schedule.get_round_number(now_seconds),
+            clock_round + _is_start_round(state, clock_round),
             state.last_opened_round + 1,
             min(item.summary.first_round for item in state.epochs),
         )
@@ -41,6 +43,9 @@ def find_next_deadline(
     round_number = active.summary.round_number
     if active.resumed_ms is not None:
         due_seconds = active.resumed_ms / 1000 + settings.completion_timeout_seconds
+        endorsers = _list_trainers(active) | active.endorsements.keys()
+        if len(endorsers) < state.get_active_epoch().endorsement_quorum:
+            due_seconds = min(due_seconds, _get_period_end(active, schedule, active.resumed_ms))
         return Deadline(due_seconds, commands.ExpireRound(round_number))
     holder_count = len(state.get_active_epoch().summary.holder_indexes)
     return Deadline(
@@ -58,8 +63,27 @@ def _compute_seal_seconds(
         return 0.0
     if active.quorum_ms is not None:
         return min(due_seconds, active.quorum_ms / 1000 + settings.grace_seconds)
-    if len(active.joined_indexes) < THRESHOLD:
+    if len(_list_trainers(active) | active.headers.keys()) < THRESHOLD:
         # Too few operators are training, as after a restart: do not hold up the next round.
-        period_end_seconds = schedule.get_start_seconds(active.summary.round_number + 1)
-        return min(due_seconds, max(period_end_seconds, opened_seconds + _MIN_JOIN_SECONDS))
+        return min(due_seconds, _get_period_end(active, schedule, active.summary.opened_ms))
     return due_seconds
+
+
+def _list_trainers(active: ActiveRound) -> set[int]:
+    """Return the operators that joined the round and have not restarted since."""
+    return {*active.joined_indexes, *active.headers} - {*active.restarted_indexes}
+
+
+def _get_period_end(active: ActiveRound, schedule: RoundSchedule, phase_start_ms: int) -> float:
+    end_seconds = schedule.get_start_seconds(active.summary.round_number + 1)
+    return max(end_seconds, phase_start_ms / 1000 + _MIN_JOIN_SECONDS)
+
+
+def _is_start_round(state: LogState, round_number: int) -> bool:
+    """Return whether the operators of a new alliance started in that round, and so must skip it."""
+    if state.last_opened_round >= 0:
+        return False
+    statements = (
+        decode_statement(each.payload, Attestation) for each in state.attestations.values()
+    )
+    return sum(each.latest_round == round_number for each in statements) > MAX_DISHONEST_COUNT

@@ -4,6 +4,7 @@ from collections import Counter
 
 import msgspec
 
+from cerise.rounds.log.fault_search import FaultSearch
 from cerise.rounds.records import KeySummary, RoundReport, RoundSummary
 from cerise.rounds.signing import THRESHOLD, Certificate, Signed
 
@@ -30,6 +31,10 @@ class ActiveRound(msgspec.Struct):
     endorsements: dict[int, Signed] = {}
     partial_decryptions: dict[int, Signed] = {}
     certifications: dict[int, Signed] = {}
+    # Why a holder could not open the sum.
+    opening_failures: dict[int, str] = {}
+    # Operators that started during the round, and therefore cannot train for it or endorse it.
+    restarted_indexes: list[int] = []
 
     def find_certificate(self) -> Certificate | None:
         """Return the certificate of the model that at least 10 holders signed, if there is one."""
@@ -73,6 +78,9 @@ class LogState(msgspec.Struct):
     active: ActiveRound | None = None
     finished: list[RoundSummary] = []
     models: list[PublishedModel] = []
+    # Each operator's encrypted site ledger.
+    ledgers: dict[int, bytes] = {}
+    fault_search: FaultSearch = msgspec.field(default_factory=FaultSearch)
 
     def find_epoch(self, round_number: int) -> StoredEpoch | None:
         """Return the highest epoch whose first round is at most `round_number`."""

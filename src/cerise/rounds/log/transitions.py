@@ -4,7 +4,7 @@ These rules keep honest aggregators consistent. Privacy does not rest on them: e
 repeats the checks that matter, because aggregators are untrusted.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from typing import Any, assert_never
 
 import msgspec
@@ -21,10 +21,11 @@ from cerise.rounds.log.state import (
 )
 from cerise.rounds.records import RoundSummary
 from cerise.rounds.refusals import RefusedError
-from cerise.rounds.signing import THRESHOLD, Signed, decode_statement
+from cerise.rounds.signing import MAX_DISHONEST_COUNT, THRESHOLD, Signed, decode_statement
 from cerise.rounds.statements import (
     Endorsement,
     Header,
+    OpeningFailure,
     PartialDecryption,
     compute_manifest_digest,
 )
@@ -39,7 +40,10 @@ def apply_command(state: LogState, command: commands.Command, time_ms: int) -> N
                     StoredEpoch(command.summary, command.endorsement_quorum, command.certificate)
                 )
         case commands.AddChallenge():
-            state.challenges[command.operator_index] = command.nonce
+            _add_challenge(state, command)
+        case commands.StoreLedger():
+            _get_active(state, command.round_number)
+            state.ledgers[command.operator_index] = command.data
         case commands.AddAttestation():
             state.attestations[command.signed.operator_index] = command.signed
         case commands.OpenRound():
@@ -47,6 +51,9 @@ def apply_command(state: LogState, command: commands.Command, time_ms: int) -> N
         case commands.JoinRound():
             active = _get_active(state, command.round_number)
             active.joined_indexes = sorted({*active.joined_indexes, command.operator_index})
+            active.restarted_indexes = sorted(
+                {*active.restarted_indexes} - {command.operator_index}
+            )
         case commands.RecordAdmission():
             _record_admission(_get_active(state, command.round_number), command)
         case commands.AddContribution():
@@ -59,6 +66,8 @@ def apply_command(state: LogState, command: commands.Command, time_ms: int) -> N
             _add_partial_decryption(state, command.signed, time_ms)
         case commands.AddCertification():
             _add_certification(state, command)
+        case commands.AddOpeningFailure():
+            _add_opening_failure(state, command.signed, time_ms)
         case commands.PublishModel():
             _publish_model(state, _get_active(state, command.round_number), time_ms)
         case commands.RetryRound():
@@ -133,6 +142,13 @@ def _finish_round(state: LogState, active: ActiveRound, time_ms: int, **changes:
     state.active = None
 
 
+def _add_challenge(state: LogState, command: commands.AddChallenge) -> None:
+    active, operator_index = state.active, command.operator_index
+    if active is not None and state.challenges.get(operator_index) != command.nonce:
+        active.restarted_indexes = sorted({*active.restarted_indexes, operator_index})
+    state.challenges[operator_index] = command.nonce
+
+
 def _open_round(state: LogState, command: commands.OpenRound, time_ms: int) -> None:
     round_number = command.round_number
     epoch = state.find_epoch(round_number)
@@ -187,6 +203,8 @@ def _seal_round(state: LogState, active: ActiveRound, time_ms: int) -> None:
     headers = _select_compatible(active)
     mismatch = "the parent differs from that of the other contributions"
     excluded = dict.fromkeys(sorted(active.headers.keys() - headers.keys()), mismatch)
+    excluded |= state.fault_search.select_exclusions(active.summary.round_number, headers)
+    headers = {index: signed for index, signed in headers.items() if index not in excluded}
     _update_summary(
         active, contributor_indexes=tuple(headers), refusals=active.summary.refusals | excluded
     )
@@ -248,6 +266,21 @@ def _add_certification(state: LogState, command: commands.AddCertification) -> N
     _update_summary(active, precision_margin_bits=margin_bits, saturated_count=saturated_count)
 
 
+def _add_opening_failure(state: LogState, signed: Signed, time_ms: int) -> None:
+    statement = decode_statement(signed.payload, OpeningFailure)
+    active = _get_sealed(
+        state, statement.round_number, statement.manifest_digest, signed.operator_index
+    )
+    failures = active.opening_failures
+    failures[signed.operator_index] = statement.reason
+    if len(failures) > MAX_DISHONEST_COUNT and active.find_certificate() is None:
+        ((cause, _),) = Counter(failures.values()).most_common(1)
+        faulty_index = state.fault_search.record_failure(statement.round_number, active.headers)
+        _update_summary(active, faulty_operator_index=faulty_index)
+        reason = f"{len(failures)} holders could not open the sum: {cause}"
+        _finish_round(state, active, time_ms, phase="aborted", abort_reason=reason)
+
+
 def _publish_model(state: LogState, active: ActiveRound, time_ms: int) -> None:
     round_number = active.summary.round_number
     certificate = active.find_certificate()
@@ -261,6 +294,8 @@ def _publish_model(state: LogState, active: ActiveRound, time_ms: int) -> None:
     digest = statement.training_file.digest
     model = PublishedModel(round_number, digest, certificate)
     state.models = [*state.models, model][-RETAINED_MODEL_COUNT:]
+    faulty_index = state.fault_search.record_success(round_number, active.headers)
+    _update_summary(active, faulty_operator_index=faulty_index)
     _finish_round(state, active, time_ms, phase="published", model_digest=digest.hex())
 
 

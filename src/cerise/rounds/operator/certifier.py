@@ -9,6 +9,7 @@ import structlog
 from cerise.concurrency import map_concurrently, run_all
 from cerise.crypto import DecryptionError, OpenedSum
 from cerise.errors import CeriseError, UnavailableError
+from cerise.learning.training.bounds import find_oversized_network
 from cerise.rounds import protocol
 from cerise.rounds.certificates import ModelStatement, compute_digest, split_chunks
 from cerise.rounds.chunk_client import (
@@ -17,13 +18,14 @@ from cerise.rounds.chunk_client import (
     get_rotation,
     upload_shared_chunks,
 )
-from cerise.rounds.log.commands import MAX_MARGIN_BITS, AddCertification
+from cerise.rounds.log.commands import MAX_MARGIN_BITS, AddCertification, AddOpeningFailure
 from cerise.rounds.operator.checks import select_holder_statements
 from cerise.rounds.operator.holder import VerifiedManifest
-from cerise.rounds.operator.models import Model, compute_next_model
+from cerise.rounds.operator.models import Model, compute_next_model, convert_sum
 from cerise.rounds.operator.services import RoundSession
+from cerise.rounds.refusals import RefusedError
 from cerise.rounds.signing import THRESHOLD, encode_statement
-from cerise.rounds.statements import PartialDecryption
+from cerise.rounds.statements import OpeningFailure, PartialDecryption
 
 # After this long, the search restarts with the partial decryptions that have arrived since. Each
 # failure adds as much again, so that a slow machine can finish a search.
@@ -115,9 +117,11 @@ async def open_sum(
                 partials,
                 _QUORUM_SEARCH_SECONDS * (failure_count + 1),
             )
-        except DecryptionError:
+        except DecryptionError as error:
             # The cause may be one aggregator's sum, so each in turn becomes the only source.
             failure_count += 1
+            if failure_count > session.services.links.slot_count:
+                await _report_failure(session, manifest, str(error))
             slot = failure_count % session.services.links.slot_count
             with contextlib.suppress(UnavailableError):
                 body_sums = await fetch_body_sums(session, manifest.digest, slot)
@@ -128,7 +132,25 @@ async def open_sum(
         _logger.warning(
             "wrong partial decryptions", round=session.round_number, holders=opened.wrong_holders
         )
+    if session.services.has_noise:
+        layout, count = session.parent.state.layout, len(manifest.headers)
+        if network := await asyncio.to_thread(
+            lambda: find_oversized_network(convert_sum(opened), layout, count)
+        ):
+            reason = f"the L2 norm of the {network} exceeds that of {count} honest updates"
+            await _report_failure(session, manifest, reason)
+            raise RefusedError(reason)
     return opened
+
+
+async def _report_failure(session: RoundSession, manifest: VerifiedManifest, reason: str) -> None:
+    services = session.services
+    statement = OpeningFailure(
+        round_number=session.round_number, manifest_digest=manifest.digest, reason=reason
+    )
+    await services.links.submit_command(
+        AddOpeningFailure(services.signer.sign_statement(statement))
+    )
 
 
 async def compute_candidate(
@@ -136,8 +158,9 @@ async def compute_candidate(
 ) -> Candidate:
     """Open the sum and take the model step, which continues if the round finishes meanwhile."""
     opened = await open_sum(session, manifest, body_sums)
+    activities = [header.activity for header in manifest.headers]
     step = asyncio.get_running_loop().run_in_executor(
-        None, compute_next_model, session.parent, opened, len(manifest.contributor_indexes)
+        None, compute_next_model, session.parent, opened, activities
     )
     session.services.models.offer_candidate(step)
     model = await asyncio.shield(step)

@@ -2,6 +2,8 @@
 
 import asyncio
 import os
+import time
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -10,7 +12,7 @@ from cerise.errors import CeriseError
 from cerise.files import write_file_atomically
 from cerise.rounds.certificates import compute_digest
 from cerise.rounds.chunk_client import upload_chunks
-from cerise.rounds.log.commands import AddContribution, JoinRound
+from cerise.rounds.log.commands import AddContribution, JoinRound, StoreLedger
 from cerise.rounds.operator.services import RoundSession
 from cerise.rounds.signing import Signed, decode_statement
 from cerise.rounds.statements import Header
@@ -24,6 +26,7 @@ class Upload(msgspec.Struct, frozen=True):
     header: Signed
     chunks: list[bytes]
     format_version: int = FORMAT_VERSION
+    ledger: StoreLedger | None = None
 
 
 async def contribute_update(session: RoundSession) -> None:
@@ -36,18 +39,41 @@ async def contribute_update(session: RoundSession) -> None:
         await services.links.submit_command(
             JoinRound(session.round_number, services.signer.operator_index)
         )
-        loop = asyncio.get_running_loop()
-        upload = await loop.run_in_executor(services.trainer_executor, create_upload, session)
-    await session.retry_step("upload", lambda: send_upload(session, upload))
+        upload = await _train_in_fixed_time(session)
+    if upload is not None:
+        await session.retry_step("upload", partial(send_upload, session, upload))
 
 
-def create_upload(session: RoundSession) -> Upload:
+async def _train_in_fixed_time(session: RoundSession) -> Upload | None:
+    services = session.services
+    if services.ledger_backup is not None:
+        attested_round = services.restart_rule.attested_ledger_round
+        await services.ledger_backup.restore_ledger(services.links, attested_round)
+        # A round can be published before a slow operator has verified its endorsements.
+        latest = services.mirror.latest_model
+        if latest is not None and services.signer.operator_index in latest[1].contributor_indexes:
+            services.ledger_backup.confirm_round(latest[1].round_number)
+    start_seconds = time.monotonic()
+    loop = asyncio.get_running_loop()
+    upload = await loop.run_in_executor(services.trainer_executor, create_upload, session)
+    # The duration of the training would tell the aggregators how many units were sampled.
+    if services.release_interval_seconds:
+        await asyncio.sleep((start_seconds - time.monotonic()) % services.release_interval_seconds)
+    return upload
+
+
+def create_upload(session: RoundSession) -> Upload | None:
     """Train, encrypt and store. Raises InputError on NaN, infinity or a wrong shape."""
     services, cipher = session.services, session.cipher
     # A random choice never equals the recorded one, so the trainer runs once per round at most.
     services.record.record_choice("contribution", session.round_number, os.urandom(16))
     update = services.trainer.compute_update(session.parent.state, session.round_number)
-    chunks = list(cipher.encrypt(cipher.quantize(update), session.key_share))
+    if update is None:
+        return None
+    chunks = list(cipher.encrypt(cipher.quantize(update.values), session.key_share))
+    ledger, ledger_signature = None, b""
+    if services.ledger_backup is not None:
+        ledger, ledger_signature = services.ledger_backup.sign_ledger(session.round_number)
     header = Header(
         operator_index=services.signer.operator_index,
         epoch=cipher.public_key.epoch,
@@ -55,8 +81,10 @@ def create_upload(session: RoundSession) -> Upload:
         round_number=session.round_number,
         parent_digest=session.parent_digest,
         chunk_digests=tuple(map(compute_digest, chunks)),
+        activity=update.activity,
+        ledger_signature=ledger_signature,
     )
-    upload = Upload(services.signer.sign_statement(header), chunks)
+    upload = Upload(services.signer.sign_statement(header), chunks, ledger=ledger)
     # The signing record is durable, so a power loss costs only this round's contribution.
     write_file_atomically(services.upload_path, msgspec.msgpack.encode(upload), is_durable=False)
     return upload
@@ -65,6 +93,8 @@ def create_upload(session: RoundSession) -> Upload:
 async def send_upload(session: RoundSession, upload: Upload) -> None:
     """Upload the chunks that the aggregators lack, then submit the header."""
     links = session.services.links
+    if upload.ledger is not None:
+        await links.submit_command(upload.ledger)
     await upload_chunks(links, session.ciphertext_bucket, upload.chunks)
     await links.submit_command(AddContribution(upload.header))
 

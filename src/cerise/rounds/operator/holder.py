@@ -13,7 +13,13 @@ from cerise.rounds.log.state import ActiveRound
 from cerise.rounds.operator.checks import select_holder_statements, verify_header, verify_manifest
 from cerise.rounds.operator.services import RoundSession
 from cerise.rounds.signing import Signed
-from cerise.rounds.statements import Endorsement, Header, PartialDecryption, compute_manifest_digest
+from cerise.rounds.statements import (
+    Endorsement,
+    Header,
+    LedgerReceipt,
+    PartialDecryption,
+    compute_manifest_digest,
+)
 
 
 @dataclass(frozen=True, repr=False)
@@ -21,8 +27,12 @@ class VerifiedManifest:
     """A manifest whose headers and proofs this holder has checked, and its own sums of them."""
 
     digest: bytes
-    contributor_indexes: tuple[int, ...]
+    headers: list[Header]
     threshold_sums: list[bytes]
+
+    @property
+    def contributor_indexes(self) -> tuple[int, ...]:
+        return tuple(header.operator_index for header in self.headers)
 
 
 async def fetch_verified_chunk(session: RoundSession, header: Header, chunk_index: int) -> bytes:
@@ -87,7 +97,7 @@ async def check_manifest(
 
     return VerifiedManifest(
         compute_manifest_digest(sealed.headers),
-        tuple(header.operator_index for header in headers),
+        headers,
         [await add_chunks(chunk_index) for chunk_index in range(cipher.threshold_chunk_count)],
     )
 
@@ -104,8 +114,17 @@ async def endorse_manifest(session: RoundSession, manifest: VerifiedManifest) ->
     """Record the manifest as this round's only one, then sign it."""
     services = session.services
     await session.wait_for_permission()
+    receipts = {
+        header.operator_index: LedgerReceipt(header.round_number, header.ledger_signature)
+        for header in manifest.headers
+        if header.ledger_signature
+    }
     await asyncio.to_thread(
-        services.record.record_choice, "endorsement", session.round_number, manifest.digest
+        services.record.record_choice,
+        "endorsement",
+        session.round_number,
+        manifest.digest,
+        receipts,
     )
     signed = services.signer.sign_statement(_create_endorsement(session, manifest))
     await services.links.submit_command(AddEndorsement(signed))
@@ -135,6 +154,7 @@ async def release_partial_decryption(session: RoundSession, manifest: VerifiedMa
         for item in enumerate(manifest.threshold_sums)
     ]
     await session.wait_for_round(lambda active: is_endorsed(session, manifest, active))
+    services.backoff.record_decryption(session.round_number)
     await session.retry_step(
         "decrypt", lambda: upload_chunks(services.links, session.ciphertext_bucket, chunks)
     )

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -14,7 +14,7 @@ from cerise.crypto import OpenedSum
 from cerise.errors import CeriseError
 from cerise.files import overwrite_file_in_steps
 from cerise.learning.model.compact import encode_compact_model
-from cerise.learning.model.layout import ModelLayout
+from cerise.learning.model.layout import FloatArray, ModelLayout
 from cerise.learning.training.optimizer import (
     ModelState,
     apply_update_sum,
@@ -53,12 +53,17 @@ def encode_model(state: ModelState) -> Model:
     return _create_model(encode_state(state), encode_compact_model(state))
 
 
-def compute_next_model(parent: Model, opened: OpenedSum, contributor_count: int) -> Model:
-    """Return the model after the optimizer's step on an opened sum."""
+def convert_sum(opened: OpenedSum) -> FloatArray:
+    """Return the sum of the updates as real numbers."""
     # Sums are below 2**24, so the conversion is exact and the product is rounded once.
     update_sum = opened.values.astype(np.float32)
     update_sum *= np.float32(opened.step)
-    return encode_model(apply_update_sum(parent.state, update_sum, contributor_count))
+    return update_sum
+
+
+def compute_next_model(parent: Model, opened: OpenedSum, activities: Sequence[float]) -> Model:
+    """Return the model after the optimizer's step on an opened sum."""
+    return encode_model(apply_update_sum(parent.state, convert_sum(opened), activities))
 
 
 def _create_model(training_data: bytes, inference_data: bytes) -> Model:

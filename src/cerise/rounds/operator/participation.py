@@ -71,6 +71,9 @@ async def _certify_and_store(
     session: RoundSession, manifest: holder.VerifiedManifest, body_sums: Awaitable[list[bytes]]
 ) -> None:
     await session.wait_for_round(lambda active: holder.is_endorsed(session, manifest, active))
+    backup = session.services.ledger_backup
+    if backup is not None and session.key_share.operator_index in manifest.contributor_indexes:
+        backup.confirm_round(session.round_number)
     candidate = await certifier.compute_candidate(session, manifest, await body_sums)
     await run_all(
         _isolate_step(session, "certify", certifier.certify_model, manifest, candidate),

@@ -5,26 +5,32 @@ import contextlib
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from prometheus_client import Gauge
+
 from cerise.concurrency import limit_worker_threads, run_until_first
 from cerise.config.alliance import Alliance
 from cerise.crypto import KeyShare, RoundCipher
 from cerise.crypto.precompile import compile_kernels
 from cerise.errors import CeriseError
 from cerise.learning.model.layout import ModelLayout
+from cerise.learning.privacy.ledger import LedgerConfirmation
 from cerise.rounds import protocol
 from cerise.rounds.distribution.server import ModelServer
 from cerise.rounds.keys import KeyManager
 from cerise.rounds.links import AggregatorLinks
 from cerise.rounds.operator import participation
+from cerise.rounds.operator.ledger_backup import LedgerBackup
 from cerise.rounds.operator.mirror import LogMirror
 from cerise.rounds.operator.models import ModelCache
+from cerise.rounds.operator.privacy_monitor import MonitoredTrainer
 from cerise.rounds.operator.quality_monitor import monitor_model_quality
 from cerise.rounds.operator.restart_rule import RestartRule
 from cerise.rounds.operator.services import OperatorServices, RoundSession
 from cerise.rounds.operator.signing_record import SigningRecord
-from cerise.rounds.operator.trainers import MonitoredTrainer, create_trainer
+from cerise.rounds.operator.trainers import create_privacy_schedule, create_trainer
 from cerise.rounds.roster import create_roster, create_signer
 from cerise.rounds.schedule import create_schedule
+from cerise.rounds.signing import Signer
 from cerise.rounds.update_format import create_update_format
 from cerise.runtime.context import NodeContext
 
@@ -54,9 +60,19 @@ class Operator:
         if not settings.is_secure:
             context.logger.warning("updates are not private", parameter_set=settings.parameter_set)
         layout = ModelLayout(settings.hidden_width)
-        self._trainer = MonitoredTrainer(
-            create_trainer(context.alliance, signer.operator_index, context.data_directory),
-            context.registry,
+        privacy, confirmation = context.alliance.topology.privacy, LedgerConfirmation()
+        trainer = create_trainer(
+            context.alliance, signer.operator_index, context.data_directory, confirmation
+        )
+        self._trainer = MonitoredTrainer(trainer, privacy, context.registry)
+        has_noise = settings.trainer == "policy" and privacy.unit != "none"
+        backup = None
+        if has_noise and privacy.has_site_ledger:
+            backup = _create_ledger_backup(context, signer, confirmation)
+        release_interval_seconds = min(
+            settings.period_seconds / 60,
+            settings.grace_seconds / 2,
+            settings.collection_timeout_seconds / 4,
         )
         self._services = OperatorServices(
             signer=signer,
@@ -68,6 +84,9 @@ class Operator:
             trainer=self._trainer,
             trainer_executor=ThreadPoolExecutor(1, "trainer"),
             upload_path=directory / "upload",
+            has_noise=has_noise,
+            release_interval_seconds=release_interval_seconds if has_noise else 0.0,
+            ledger_backup=backup,
         )
         self._keys = self._create_key_manager()
         context.on_alliance_change(self._adopt_alliance)
@@ -145,7 +164,10 @@ class Operator:
             services.restart_rule.collect_attestations(mirror.view, mirror.roster)
             contributed_round = services.record.get_latest_round("contribution")
             command = services.restart_rule.find_command(
-                mirror.view, self._get_clock_round(), contributed_round
+                mirror.view,
+                self._get_clock_round(),
+                contributed_round,
+                services.record.ledger_receipts,
             )
             if command is None:
                 await mirror.changes.wait_for_change()
@@ -201,6 +223,19 @@ class Operator:
             if key_share is not None and key_share.public_key.epoch == epoch:
                 return key_share
             await asyncio.sleep(_POLL_SECONDS)
+
+
+def _create_ledger_backup(
+    context: NodeContext, signer: Signer, confirmation: LedgerConfirmation
+) -> LedgerBackup:
+    schedule = create_privacy_schedule(context.alliance)
+    backup = LedgerBackup(context.data_directory, schedule, signer, confirmation)
+    Gauge(
+        "cerise_privacy_ledger_missing",
+        "Whether no current ledger was found, so that no site trains.",
+        registry=context.registry,
+    ).set_function(lambda: backup.is_missing)
+    return backup
 
 
 async def run_operator(context: NodeContext) -> None:

@@ -20,7 +20,7 @@ from cerise.rounds.signing import (
     Signer,
     VerificationError,
 )
-from cerise.rounds.statements import NONCE_SIZE, Attestation
+from cerise.rounds.statements import NONCE_SIZE, Attestation, LedgerReceipt
 
 
 class RestartRule:
@@ -32,6 +32,8 @@ class RestartRule:
         self._nonce = os.urandom(NONCE_SIZE)
         # The lowest round that each other operator has attested over the nonce.
         self._attested_round_by_operator: dict[int, int] = {}
+        # The latest round of this operator's ledger that another operator has recorded.
+        self.attested_ledger_round = -1
         self._last_seen_by_operator: dict[int, Signed] = {}
         self._own_attestation: tuple[Signed, Attestation] | None = None
 
@@ -59,9 +61,19 @@ class RestartRule:
                 attested = self._attested_round_by_operator
                 known_round = attested.get(operator_index, attestation.latest_round)
                 attested[operator_index] = min(known_round, attestation.latest_round)
+                own_index = self._signer.operator_index
+                receipt = dict(attestation.ledger_receipts).get(own_index)
+                if receipt is not None and receipt.is_signed_by(own_index, roster):
+                    self.attested_ledger_round = max(
+                        self.attested_ledger_round, receipt.round_number
+                    )
 
     def find_command(
-        self, view: View, clock_round: int, contributed_round: int
+        self,
+        view: View,
+        clock_round: int,
+        contributed_round: int,
+        ledger_receipts: dict[int, LedgerReceipt] | None = None,
     ) -> AddChallenge | AddAttestation | None:
         """Return what the log lacks of this operator: its nonce, or its answer to all nonces."""
         # A clock that was ahead at the start may have been corrected since.
@@ -72,6 +84,7 @@ class RestartRule:
         statement = Attestation(
             nonces=tuple(sorted(view.challenges.values())),
             latest_round=max(clock_round, contributed_round),
+            ledger_receipts=tuple((ledger_receipts or {}).items()),
         )
         own = self._own_attestation
         if (

@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Awaitable, Callable
 from concurrent.futures import Executor
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 import structlog
@@ -13,6 +13,8 @@ from cerise.crypto import KeyShare, RoundCipher
 from cerise.errors import CeriseError
 from cerise.rounds.links import AggregatorLinks
 from cerise.rounds.log.state import ActiveRound
+from cerise.rounds.operator.backoff import DecryptionBackoff
+from cerise.rounds.operator.ledger_backup import LedgerBackup
 from cerise.rounds.operator.mirror import LogMirror
 from cerise.rounds.operator.models import Model, ModelCache
 from cerise.rounds.operator.restart_rule import RestartRule
@@ -41,6 +43,12 @@ class OperatorServices:
     # One thread, because a trainer's call can outlive the round that made it.
     trainer_executor: Executor
     upload_path: Path
+    # Whether every update carries privacy noise.
+    has_noise: bool = False
+    # An upload starts a multiple of this after the training did. Zero adds no delay.
+    release_interval_seconds: float = 0.0
+    ledger_backup: LedgerBackup | None = None
+    backoff: DecryptionBackoff = field(default_factory=DecryptionBackoff)
 
 
 @dataclass(frozen=True, repr=False)
@@ -77,6 +85,12 @@ class RoundSession:
             return restart_rule.is_round_permitted(self.round_number, mirror.roster)
 
         await mirror.changes.wait_until(is_permitted)
+        published_round = -1 if mirror.latest_model is None else mirror.latest_model[1].round_number
+        if not self.services.backoff.is_round_permitted(self.round_number, published_round):
+            raise RefusedError(
+                f"round {self.round_number} is skipped, because too many sums were decrypted "
+                "since the latest publication"
+            )
 
     async def retry_step(self, name: str, step: Callable[[], Awaitable[Result]]) -> Result:
         """Repeat an idempotent step until it succeeds or raises RefusedError."""

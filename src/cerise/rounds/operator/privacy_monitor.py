@@ -1,0 +1,55 @@
+"""Training data and privacy budget in an operator's own log, status and metrics."""
+
+import structlog
+from prometheus_client import CollectorRegistry, Gauge
+
+from cerise.config.privacy import PrivacySettings
+from cerise.learning.training.gradient import Update
+from cerise.learning.training.optimizer import ModelState
+from cerise.learning.training.update import UpdateProducer
+from cerise.rounds.operator.trainers import Trainer
+
+_logger = structlog.get_logger(__name__)
+
+
+class MonitoredTrainer:
+    """Passes each update on as it is. The reports have no noise, and go to no other node."""
+
+    def __init__(
+        self, trainer: Trainer, settings: PrivacySettings, registry: CollectorRegistry
+    ) -> None:
+        def create_gauge(name: str, description: str, *labels: str) -> Gauge:
+            return Gauge(name, description, labels, registry=registry)
+
+        self._trainer = trainer
+        # None before the first update.
+        self.networks_without_data: list[str] | None = None
+        self._has_data = create_gauge(
+            "cerise_has_training_data", "Whether a site has 8 days of readings.", "network"
+        )
+        self._units = create_gauge(
+            "cerise_privacy_units", "Sites or blocks by the state of their budget.", "state"
+        )
+        self._epsilon = create_gauge(
+            "cerise_privacy_epsilon_spent", "The largest epsilon that a site or block has spent."
+        )
+        limit = create_gauge("cerise_privacy_epsilon_limit", "The budget of a site or block.")
+        limit.set(float("inf") if settings.unit == "none" else settings.epsilon)
+
+    def compute_update(self, state: ModelState, round_number: int) -> Update | None:
+        update = self._trainer.compute_update(state, round_number)
+        if isinstance(self._trainer, UpdateProducer):
+            self._report_round(self._trainer, round_number)
+        return update
+
+    def _report_round(self, producer: UpdateProducer, round_number: int) -> None:
+        if not producer.has_history and not self.networks_without_data:
+            correction = "import at least 8 days of meter readings with `cerise data import`"
+            _logger.warning("no training data", round=round_number, correction=correction)
+        self.networks_without_data = [] if producer.has_history else ["meter"]
+        self._has_data.labels("meter").set(producer.has_history)
+        budgets = producer.budgets
+        self._epsilon.set(max((budget.epsilon_spent for budget in budgets), default=0))
+        for state in ("waiting", "eligible", "retired"):
+            count = sum(budget.unit_count for budget in budgets if budget.state == state)
+            self._units.labels(state).set(count)

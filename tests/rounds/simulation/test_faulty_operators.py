@@ -1,0 +1,123 @@
+"""Operators that corrupt their uploads or restart, in simulated time."""
+
+import itertools
+
+import msgspec
+import pytest
+
+from cerise.crypto import RoundCipher
+from cerise.learning.model.layout import Network
+from cerise.learning.training.gradient import Update
+from cerise.learning.training.update import UpdateProducer
+from cerise.rounds.log.fault_search import FaultSearch
+from cerise.rounds.operator.backoff import DecryptionBackoff
+from tests.rounds.simulation.alliance import SETTINGS, simulate_alliance
+from tests.rounds.simulation.checker import PromiseChecker
+
+LONG_TIMEOUTS = msgspec.structs.replace(
+    SETTINGS, collection_timeout_seconds=120, completion_timeout_seconds=120
+)
+
+
+def wait_for_rounds(alliance, round_count: int) -> list:
+    outcomes = alliance.checker.outcome_by_round
+    while len(outcomes) < round_count:
+        assert alliance.simulation.now < 100, outcomes
+        alliance.simulation.run_for(0.5)
+    return [outcomes[number] for number in sorted(outcomes)]
+
+
+def test_operator_that_corrupts_every_upload_is_left_out_and_named(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    encrypt = RoundCipher.encrypt
+
+    def encrypt_with_flipped_bit(cipher, update, key_share):
+        *chunks, last = encrypt(cipher, update, key_share)
+        return [*chunks, last[:-1] + bytes([last[-1] ^ (key_share.operator_index == 6)])]
+
+    monkeypatch.setattr(RoundCipher, "encrypt", encrypt_with_flipped_bit)
+    monkeypatch.setattr(PromiseChecker, "are_operators_honest", False)
+    with simulate_alliance(0, 3, 14, LONG_TIMEOUTS) as alliance:
+        rounds = wait_for_rounds(alliance, 6)
+
+    assert "could not open the sum" in rounds[0].abort_reason
+    assert "integrity tag" in rounds[0].abort_reason
+    assert rounds[0].finished_ms - rounds[0].sealed_ms < 3000
+    assert "published" in [summary.phase for summary in rounds[:5]]
+    assert {summary.faulty_operator_index for summary in rounds} == {None, 6}
+
+
+def test_update_that_is_concentrated_on_one_network_aborts_the_round(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    compute_update = UpdateProducer.compute_update
+
+    def concentrate_update(producer, state, round_number):
+        update = compute_update(producer, state, round_number)
+        if producer._data_directory.name == "operator-0":
+            update.values[state.layout.get_network_slice(Network.HEAD)] = 1
+        return Update(update.values)
+
+    monkeypatch.setattr(UpdateProducer, "compute_update", concentrate_update)
+    settings = msgspec.structs.replace(LONG_TIMEOUTS, trainer="policy", hidden_width=160)
+    with simulate_alliance(0, 3, 10, settings) as alliance:
+        assert "L2 norm of the head" in wait_for_rounds(alliance, 1)[0].abort_reason
+
+
+def run_search(faulty_indexes: set[int], round_count: int) -> tuple[list[bool], list[int | None]]:
+    search, outcomes, identified = FaultSearch(), [], []
+    for number in range(round_count):
+        contributors = set(range(14)) - search.select_exclusions(number, range(14)).keys()
+        assert len(contributors) >= 10
+        outcomes.append(contributors.isdisjoint(faulty_indexes))
+        record_round = search.record_success if outcomes[-1] else search.record_failure
+        identified.append(record_round(number, contributors))
+    return outcomes, identified
+
+
+def test_search_finds_any_operator_within_six_rounds() -> None:
+    for index in range(14):
+        outcomes, identified = run_search({index}, 1000)
+
+        assert any(outcomes[:5]) and index in identified[:6]
+        assert set(identified) == {None, index}
+        assert sum(outcomes) > 985
+
+
+def test_search_also_leaves_out_two_faulty_operators() -> None:
+    for indexes in itertools.combinations(range(14), 2):
+        assert sum(run_search(set(indexes), 400)[0][200:]) > 150
+
+
+def test_holders_back_off_after_eight_decryptions_without_a_publication() -> None:
+    backoff, decrypted = DecryptionBackoff(), []
+    for number in range(1, 70):
+        if backoff.is_round_permitted(number, published_round=0):
+            backoff.record_decryption(number)
+            decrypted.append(number)
+
+    assert decrypted == [*range(1, 9), 10, 12, 16, 32, 48, 64]
+    assert backoff.is_round_permitted(71, published_round=64)
+
+
+def test_new_alliance_publishes_its_first_round() -> None:
+    with simulate_alliance(0, 3, 10) as alliance:
+        assert wait_for_rounds(alliance, 1)[0].phase == "published"
+
+
+@pytest.mark.parametrize("step", ["joined_indexes", "headers"])
+@pytest.mark.parametrize("restart_count", [1, 10])
+def test_restart_during_a_round_does_not_delay_the_next(step: str, restart_count: int) -> None:
+    with simulate_alliance(0, 3, 10, LONG_TIMEOUTS) as alliance:
+        alliance.simulation.run_until(
+            lambda: len(getattr(alliance.get_leader_state().active, step, ())) == 10
+        )
+        for operator in alliance.operators[:restart_count]:
+            operator.crash()
+            (operator.directory / "rounds" / "upload").unlink(missing_ok=True)
+            operator.start()
+
+        first, second = wait_for_rounds(alliance, 2)
+
+    assert (second.round_number, second.phase) == (first.round_number + 1, "published")
