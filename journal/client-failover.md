@@ -50,8 +50,18 @@ and restarted under 25,000 requests a second, the load generators fell behind on
 reconnected: 139,228 connections closed with open requests, and the service had not recovered after a minute. The
 generators were the bottleneck, at about 2 ms for each handshake, but a saturated gateway would start the same loop.
 
-A slow connection now stays open, and closes only after 2.8 s without any frame. `overloaded` is repeated after 20,
-160 and 500 ms instead of 5, 10 and 20.
+A slow connection now stays open, and closes only after 2.8 s without any frame. `overloaded` is repeated after 10,
+40 and 160 ms instead of 5, 10 and 20.
 
 Sites also returned to a restarted gateway within 5 s. On 18 machines a rolling restart had one burst of 5,397
 late decisions at about that time. A site that has two working connections now returns after 4 to 40 s.
+
+## Results
+One quiet 32-core machine, 25,000 requests a second, 9,000 sites, no rounds. Each row is one run unless stated.
+
+| Fault | Late decisions | Note |
+| --- | --- | --- |
+| The busiest leader and one of its gateways pause together, two runs | 0, 0 | p99.9 153 and 139 ms; 1,346 and 1,161 repeats |
+| Rolling restart of every replica and gateway, 14 generators | 0 of 3 million | With six generators, an earlier loop and a busy host: 94,095 |
+| 9,000 further sites reconnect at once | 0 | They need 8.5 s |
+| Every node is killed and restarted, 14 generators | 9,040 of those sent after the regions serve | All within 2.1 s, while generators lagged by up to 0.5 s. The target is none |

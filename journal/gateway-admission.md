@@ -55,6 +55,11 @@ The first real run, at 1,700,000 requests a second in batches, still had 5% `unk
 law bounds the mean, and a source's fast routes hide a saturated one. Decisions that take over 130 ms therefore do not
 count. Lookups may use only half of the headroom, so that those of every site after an outage leave room for new requests.
 
+At 1,200,000 a second the system then decided 689,000, with 1.7% `unknown` and 2.1% timeouts (one run, in which a
+region stalled for up to 196 ms). So the target of no `unknown` is still missed. Doubling the limit while every decision
+takes under 70 ms halved the slow start in the simulation, to 31,000 shed requests. Twice the headroom halved it again,
+but raised `unknown` at the lowest capacity from 7,000 to 28,000, and was dropped.
+
 ## Refusal floods
 
 One site stored 757 MB of refusals on each replica in 8 s (design figure). No line bounds a refusal, or

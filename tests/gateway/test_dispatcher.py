@@ -286,9 +286,9 @@ def test_admission_limit_follows_the_throughput_and_bounds_the_total() -> None:
         admission.admit_requests(operator_index, 1000)
     assert REGION_HEADROOM < admission.in_flight_count <= 2 * REGION_HEADROOM
 
-    admission.record_decisions(20_000, now=1.0)
+    admission.record_decisions(20_000, 0.1, now=1.0)
     assert admission.admit_requests(0, 4096)
-    admission.record_decisions(1, now=3.0)
+    admission.record_decisions(1, 0.1, now=3.0)
     assert not admission.admit_requests(0, 1)
 
 

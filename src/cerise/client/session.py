@@ -35,8 +35,8 @@ _MAX_SILENT_ATTEMPT_COUNT = 4
 # A token bucket limits how often silence makes the session send its open requests a second time.
 _MAX_FAILOVER_BURST = 5.0
 _FAILOVERS_PER_SECOND = 0.5
-# `overloaded` multiplies the backoff by eight, so a request is repeated after 20, 160 and 500 ms.
-_OVERLOAD_EXTRA_FAILURE_COUNT = 2
+# `overloaded` multiplies the backoff by four, so a request is repeated after 10, 40 and 160 ms.
+_OVERLOAD_EXTRA_FAILURE_COUNT = 1
 _ANSWER_SIZE = wire.ANSWER_RECORD.size
 _REQUESTS = SiteFrame.REQUESTS.value
 _ANSWERS = SiteFrame.ANSWERS.value

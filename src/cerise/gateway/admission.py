@@ -12,6 +12,8 @@ from cerise.protocol.wire import ANSWER_POWER_WORD, ANSWER_RECORD, ANSWER_STATUS
 REGION_HEADROOM = 8192
 _OVERLOADED_HEADROOM = 1024
 _OVERLOAD_MEMORY_SECONDS = 0.5
+# While no decision takes this share of the target, little is queued, so the limit is doubled.
+_FAST_TARGET_SHARE = 0.7
 MAX_LIMIT = 65_536
 # The estimate of the throughput outlasts an election.
 _HALF_LIFE_SECONDS = 0.3
@@ -37,7 +39,7 @@ class AdmissionControl:
         self._decision_count = 0
         self._peak_count = self._peak_time = 0.0
         self._has_shed = False
-        self._shed_time = float("-inf")
+        self._shed_time = self._slow_time = float("-inf")
         self.set_gateway_count(1)
 
     def set_gateway_count(self, gateway_count: int) -> None:
@@ -64,8 +66,8 @@ class AdmissionControl:
         self._counts_by_operator[operator_index] -= count
         self.in_flight_count -= count
 
-    def record_decisions(self, count: int, now: float) -> None:
-        """Adapt the limit after the leader has decided `count` requests in time."""
+    def record_decisions(self, count: int, latency_seconds: float, now: float) -> None:
+        """Adapt the limit after `count` timely decisions. The last took `latency_seconds`."""
         decisions = self._decisions
         decisions.append((now, count))
         self._decision_count += count
@@ -75,13 +77,20 @@ class AdmissionControl:
         self._peak_count, self._peak_time = max(self._decision_count, self._peak_count * decay), now
         if self._has_shed:
             self._has_shed, self._shed_time = False, now
-        is_overloaded = now - self._shed_time < _OVERLOAD_MEMORY_SECONDS
-        self._set_limit(_OVERLOADED_HEADROOM if is_overloaded else REGION_HEADROOM)
+        if latency_seconds > _FAST_TARGET_SHARE * self._target_seconds:
+            self._slow_time = now
+        if now - self._slow_time > _OVERLOAD_MEMORY_SECONDS:
+            self._set_limit(REGION_HEADROOM + self._peak_count * self._gateway_count)
+        elif now - self._shed_time > _OVERLOAD_MEMORY_SECONDS:
+            self._set_limit(REGION_HEADROOM)
+        else:
+            self._set_limit(_OVERLOADED_HEADROOM)
 
-    def _set_limit(self, headroom: int) -> None:
-        self.limit = min(self._peak_count + headroom / self._gateway_count, MAX_LIMIT)
+    def _set_limit(self, region_headroom: float) -> None:
+        headroom = region_headroom / self._gateway_count
+        self.limit = min(self._peak_count + headroom, MAX_LIMIT)
         # After an outage every site looks up its shifts, which must leave room for new requests.
-        self._lookup_limit = self.limit - headroom / self._gateway_count / 2
+        self._lookup_limit = self.limit - min(headroom, self.limit) / 2
 
     def _compute_share(self, limit: float) -> float:
         """Return an equal share of what the operators that need less leave over."""

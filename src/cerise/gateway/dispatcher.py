@@ -93,6 +93,7 @@ class Dispatcher:
         )
         self._congested_seconds = deadline_seconds * _CONGESTED_DEADLINE_SHARE
         self._congested_count = 0
+        self._latency_seconds = 0.0
         self._early_seconds = min(deadline_seconds * _EARLY_DEADLINE_SHARE, self._timeout_seconds)
         self._refusals = RefusalBudgets()
         self._send: Callable[[bytearray], object] | None = None
@@ -194,7 +195,7 @@ class Dispatcher:
             else:
                 self._handle_answer(frame, payload[start:end], now)
             start = end
-        self.admission.record_decisions(self._deliver_answers(now), now)
+        self.admission.record_decisions(self._deliver_answers(now), self._latency_seconds, now)
 
     def handle_tick(self, now: float) -> None:
         """Send the receipts and repeats that are due, and answer requests at their deadline."""
@@ -282,7 +283,7 @@ class Dispatcher:
                 self._repeat_counts.pop(tag, None)
                 self._cancelling_answers.pop(tag, None)
         frame.open_count -= len(tags)
-        latency_seconds = now - frame.arrival_time
+        latency_seconds = self._latency_seconds = now - frame.arrival_time
         self.statistics.record_latency(latency_seconds, len(tags))
         if latency_seconds > self._congested_seconds:
             self._congested_count += len(tags)
