@@ -6,7 +6,7 @@ from collections import Counter
 import numpy as np
 import pytest
 
-from cerise.gateway.admission import REFUSALS_PER_SECOND, REGION_HEADROOM, AdmissionControl
+from cerise.gateway.admission import REGION_HEADROOM, SITE_REQUESTS_PER_SECOND, AdmissionControl
 from cerise.gateway.dispatcher import TICK_SECONDS, Dispatcher
 from cerise.gateway.request_frame import Sender
 from cerise.protocol.codes import Defect, Flag, Kind, Reason, Status
@@ -235,12 +235,17 @@ def test_answer_with_the_tag_of_another_id_is_ignored(count: int) -> None:
 
 
 @pytest.mark.parametrize(
-    ("kind", "status"), [(Kind.RESERVE, Status.REFUSED), (Kind.CANCEL, Status.CANCELLED)]
+    ("kind", "status"),
+    [
+        (Kind.RESERVE, Status.REFUSED),
+        (Kind.RESERVE, Status.ACCEPTED),
+        (Kind.CANCEL, Status.CANCELLED),
+    ],
 )
-def test_site_that_floods_rows_without_capacity_is_limited(
+def test_site_that_floods_the_store_is_limited(
     kind: Kind, status: Status, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr("cerise.gateway.admission.MAX_REFUSAL_BURST", 2000)
+    monkeypatch.setattr("cerise.gateway.admission.MAX_SITE_BURST", 2000)
     harness = Harness()
 
     for _ in range(200):
@@ -252,7 +257,7 @@ def test_site_that_floods_rows_without_capacity_is_limited(
     harness.submit_requests(range(1), sender=harness.add_site(SITE_KEY + 1))
 
     stored_count = sum(answer.status == status for answer in harness.answers)
-    assert stored_count == pytest.approx(2000 + REFUSALS_PER_SECOND, abs=100)
+    assert stored_count == pytest.approx(2000 + SITE_REQUESTS_PER_SECOND, abs=100)
     assert len(harness.sent) == 2
 
 

@@ -4,8 +4,7 @@ from collections import deque
 
 from cerise.config.topology import MAX_OPERATOR_COUNT
 from cerise.gateway.request_frame import RequestFrame
-from cerise.protocol.codes import Kind, Status
-from cerise.protocol.wire import ANSWER_POWER_WORD, ANSWER_RECORD, ANSWER_STATUS_OFFSET
+from cerise.protocol.codes import Kind
 
 # What a region's gateways together admit beyond their recent throughput. It absorbs a burst or
 # an election. Under overload it would only be a queue, so it shrinks while requests are shed.
@@ -17,10 +16,8 @@ _FAST_TARGET_SHARE = 0.7
 MAX_LIMIT = 65_536
 # The estimate of the throughput outlasts an election.
 _HALF_LIFE_SECONDS = 0.3
-MAX_REFUSAL_BURST = 1_000_000
-REFUSALS_PER_SECOND = 1000
-_REFUSED = Status.REFUSED.value
-_CANCELLED = Status.CANCELLED.value
+MAX_SITE_BURST = 1_000_000
+SITE_REQUESTS_PER_SECOND = 1000
 
 
 class AdmissionControl:
@@ -101,27 +98,18 @@ class AdmissionControl:
         return remainder / len(counts)
 
 
-class RefusalBudgets:
-    """A token bucket for each site's stored rows that hold no capacity.
-
-    Those are refusals, and cancellations of IDs that were never requested.
-    """
+class SiteBudgets:
+    """A token bucket for each site's executed requests, which bounds its share of the disk."""
 
     def __init__(self) -> None:
         self.blocked_site_keys: set[int] = set()
         # When each site's bucket will be full again.
         self._full_times: dict[int, float] = {}
 
-    def charge_site(self, site_key: int, answers: bytes, now: float) -> None:
-        """Count the rows that `answers` report."""
-        statuses = answers[ANSWER_STATUS_OFFSET :: ANSWER_RECORD.size]
-        row_count = statuses.count(_REFUSED)
-        if _CANCELLED in statuses:
-            powers_kw = memoryview(answers).cast("I")[ANSWER_POWER_WORD :: ANSWER_RECORD.size // 4]
-            row_count += min(powers_kw.tolist().count(0), statuses.count(_CANCELLED))
-        if not row_count:
-            return
-        full_time = max(self._full_times.get(site_key, now), now) + row_count / REFUSALS_PER_SECOND
+    def charge_site(self, site_key: int, request_count: int, now: float) -> None:
+        full_time = (
+            max(self._full_times.get(site_key, now), now) + request_count / SITE_REQUESTS_PER_SECOND
+        )
         self._full_times[site_key] = full_time
         if self._is_empty(site_key, now):
             self.blocked_site_keys.add(site_key)
@@ -136,4 +124,4 @@ class RefusalBudgets:
         return any(frame.get_kind(tag) in (Kind.RESERVE, Kind.CANCEL) for tag in frame.tags)
 
     def _is_empty(self, site_key: int, now: float) -> bool:
-        return (self._full_times[site_key] - now) * REFUSALS_PER_SECOND > MAX_REFUSAL_BURST
+        return (self._full_times[site_key] - now) * SITE_REQUESTS_PER_SECOND > MAX_SITE_BURST

@@ -15,7 +15,7 @@ from collections.abc import Callable, Sequence
 
 import numpy as np
 
-from cerise.gateway.admission import AdmissionControl, RefusalBudgets
+from cerise.gateway.admission import AdmissionControl, SiteBudgets
 from cerise.gateway.metrics import AnswerStatistics
 from cerise.gateway.request_frame import (
     FORWARDED_SIZE,
@@ -95,7 +95,7 @@ class Dispatcher:
         self._congested_count = 0
         self._latency_seconds = 0.0
         self._early_seconds = min(deadline_seconds * _EARLY_DEADLINE_SHARE, self._timeout_seconds)
-        self._refusals = RefusalBudgets()
+        self._budgets = SiteBudgets()
         self._send: Callable[[bytearray], object] | None = None
         # A random start keeps answers to this gateway's previous process from matching.
         self._next_tag = secrets.randbits(32)
@@ -130,7 +130,7 @@ class Dispatcher:
             tag = 0
         frame = RequestFrame(sender, records, record_size, tag, count, now)
         if (
-            self._refusals.blocked_site_keys and self._refusals.is_blocked(frame, now)
+            self._budgets.blocked_site_keys and self._budgets.is_blocked(frame, now)
         ) or not self.admission.admit_requests(
             sender.operator_index, count, records[KIND_OFFSET] == _LOOKUP
         ):
@@ -297,16 +297,16 @@ class Dispatcher:
             answers = b"".join(parts)
             statuses = answers[ANSWER_STATUS_OFFSET::_ANSWER_SIZE]
             count = len(statuses)
-            decision_count += count
             sender.open_count -= count
             sender.quiet_start_time = now
             self.admission.release_requests(sender.operator_index, count)
             if statuses.count(_ACCEPTED) == count:
                 self.statistics.status_counts[_ACCEPTED] += count
             else:
-                decision_count -= statuses.count(Status.REJECTED)
+                count -= statuses.count(Status.REJECTED)
                 self.statistics.count_statuses(statuses)
-                self._refusals.charge_site(sender.site_key, answers, now)
+            decision_count += count
+            self._budgets.charge_site(sender.site_key, count, now)
             sender.receive_answers(answers)
         return max(decision_count, 0)
 

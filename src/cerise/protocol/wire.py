@@ -34,7 +34,6 @@ ANSWER_VERDICT = struct.Struct("<32xIxB10xBxB11xBx")
 REVOCATION_KEY = struct.Struct("<16sI30xB13x")
 ANSWER_STATUS_OFFSET = 48
 # The indexes of fields among a record's 32-bit words.
-ANSWER_POWER_WORD = 5
 REQUEST_TAG_WORD = 4
 ANSWER_TAG_WORD = 8
 # The call number that starts a CALL, RESULT or CALL_ERROR payload.
