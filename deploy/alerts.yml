@@ -96,6 +96,17 @@ groups:
         for: 30m
         labels: {severity: warning}
         annotations: {summary: "The model forecasts the sites of {{ $labels.instance }} badly."}
+      - alert: CerisePrivacyBudgetSpent
+        expr: >-
+          cerise_privacy_epsilon_spent > 0.9 * cerise_privacy_epsilon_limit
+          and on (instance) cerise_privacy_units{state="eligible"} > 0
+          and on (instance) cerise_privacy_units{state="retired"} == 0
+        labels: {severity: warning}
+        annotations: {summary: "The first sites of {{ $labels.instance }} will soon stop training."}
+      - alert: CerisePrivacyLedgerMissing
+        expr: cerise_privacy_ledger_missing == 1
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has no current ledger, so no site trains."}
       - alert: CeriseSitesOnFallback
         expr: cerise_sites{state="fallback"} > 0
         for: 30m

@@ -1,5 +1,8 @@
 # Differential privacy: what gets noise, and for how long
 
+Prices have since left the update, and the default unit is the site: see
+[update-release.md](update-release.md).
+
 ## Prices get no noise
 
 The design noised both networks. But all sites of a zone have the same price example, so removing

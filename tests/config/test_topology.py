@@ -144,3 +144,10 @@ def test_running_training_can_change_its_timeouts_but_not_its_period() -> None:
     assert changes == ["change [training] grace_seconds to 3.0"]
     with pytest.raises(InputError, match="restore period_seconds=300"):
         check_topology_change(load_topology(), parse_topology(text + "period_seconds = 200"))
+
+
+def test_alliance_of_the_first_release_keeps_its_privacy_unit() -> None:
+    current = parse_topology(SMALLEST + '\n[privacy]\nunit = "block"\nbudget_start = "backlog"')
+
+    assert parse_topology(SMALLEST, current).privacy == current.privacy
+    assert parse_topology(SMALLEST).privacy.has_site_ledger

@@ -22,6 +22,7 @@ from cerise.crypto import (
     UpdateFormat,
     generate_local_key_shares,
 )
+from cerise.crypto.body import BodyCipher
 from cerise.crypto.encoding import FixedPointGrid
 from cerise.errors import InputError
 from tests.crypto.harness import LAYOUTS, LocalRound, get_key_shares
@@ -219,3 +220,17 @@ def test_documented_example_runs() -> None:
     exec(page.split("```python\n")[1].split("```")[0], namespace)
 
     assert "opened" in namespace
+
+
+def test_contributor_refuses_a_body_with_a_flipped_bit(monkeypatch: pytest.MonkeyPatch) -> None:
+    encrypt_chunk = BodyCipher.encrypt_chunk
+
+    def encrypt_with_flipped_bit(*arguments):
+        body = encrypt_chunk(*arguments)
+        body[7] ^= 1 << 20
+        return body
+
+    monkeypatch.setattr(BodyCipher, "encrypt_chunk", encrypt_with_flipped_bit)
+
+    with pytest.raises(CiphertextError, match="does not decrypt to the update"):
+        LocalRound(get_key_shares(), UpdateFormat(100, 1.0))

@@ -19,7 +19,11 @@ from cerise.identity.manifests import install_manifest
 from cerise.learning.evaluation.training import SimulatedOperator
 from cerise.learning.history.series import SeriesKind
 from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore, SeriesSummary
-from cerise.learning.privacy.accounting import calibrate_sampling_rate, compute_epsilon
+from cerise.learning.privacy.accounting import (
+    calibrate_sampling_rate,
+    compute_epsilon,
+    compute_group_epsilon,
+)
 from cerise.learning.privacy.budget import compute_budget
 from cerise.learning.privacy.eligibility import BLOCK_HOURS
 from cerise.learning.privacy.ledger import LedgerConfirmation, get_ledger_path, load_ledger
@@ -67,6 +71,12 @@ def test_accountant_matches_the_analytic_gaussian_mechanism() -> None:
 
     expected = optimize.brentq(compute_delta_excess, 0, 20)
     assert expected <= compute_epsilon(settings, 1.0, 9) <= expected + 0.01
+
+
+def test_group_that_is_always_sampled_equals_one_unit_with_less_noise() -> None:
+    actual = compute_group_epsilon(PrivacySettings(noise_multiplier=8), [(2, 1.0, 9)])
+
+    assert actual == pytest.approx(compute_epsilon(PrivacySettings(noise_multiplier=4), 1, 9), 0.01)
 
 
 @pytest.mark.parametrize("round_count", [288, 2304])

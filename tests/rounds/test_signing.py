@@ -7,7 +7,11 @@ import msgspec
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from msgspec import structs
 
+from cerise.cluster.membership import apply_topology
+from cerise.config.alliance import load_alliance
+from cerise.config.layout import ClusterDirectory
 from cerise.errors import StorageError
 from cerise.rounds.certificates import (
     ModelStatement,
@@ -17,10 +21,12 @@ from cerise.rounds.certificates import (
 )
 from cerise.rounds.operator.signing_record import SigningRecord
 from cerise.rounds.refusals import RefusedError
+from cerise.rounds.roster import create_roster
 from cerise.rounds.signing import Certificate, Roster, VerificationError, decode_statement
 from cerise.rounds.statements import Endorsement, Header
 from tests.rounds.log_commands import certify, contribute
 from tests.rounds.scripted_aggregator import ROSTER, SIGNERS
+from tests.support.clusters import create_cluster, format_topology
 
 STATEMENT = decode_statement(certify(0, 1, bytes(32)).signed.payload, ModelStatement)
 CERTIFICATE = Certificate(
@@ -115,10 +121,21 @@ def test_signing_record_survives_a_restart_and_refuses_a_damaged_file(tmp_path: 
 
 
 def test_former_member_does_not_count_for_a_round_after_it_left() -> None:
-    def create_roster(departure_round: int) -> Roster:
+    def remove_member(departure_round: int) -> Roster:
         indexes = ROSTER.active_indexes[1:]
         return Roster(ROSTER.alliance_id, ROSTER.public_keys, indexes, {0: departure_round})
 
-    assert verify_model_certificate(CERTIFICATE, create_roster(STATEMENT.round_number)) == STATEMENT
+    assert verify_model_certificate(CERTIFICATE, remove_member(STATEMENT.round_number)) == STATEMENT
     with pytest.raises(VerificationError, match="9 valid signatures"):
-        verify_model_certificate(CERTIFICATE, create_roster(STATEMENT.round_number - 1))
+        verify_model_certificate(CERTIFICATE, remove_member(STATEMENT.round_number - 1))
+
+
+def test_manifest_records_the_round_in_which_an_operator_leaves(tmp_path: Path) -> None:
+    topology = create_cluster(
+        tmp_path, format_topology(operator_count=11, settings="")
+    ).alliance.topology
+    operators = (*topology.operators[:10], structs.replace(topology.operators[10], active=False))
+
+    apply_topology(ClusterDirectory(tmp_path), structs.replace(topology, operators=operators))
+
+    assert create_roster(load_alliance(tmp_path)).departure_rounds == {10: 0}

@@ -17,7 +17,7 @@ def show_budget(directory: NodeDirectory) -> None:
     """Show how much of their privacy budget an operator's meter readings have used."""
     from cerise.learning.history.series import SeriesKind
     from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
-    from cerise.learning.privacy.budget import compute_budget
+    from cerise.learning.privacy.budget import compute_budget, estimate_site_epsilon
     from cerise.learning.privacy.eligibility import PrivacySchedule
     from cerise.learning.privacy.ledger import load_ledger
     from cerise.rounds.schedule import create_schedule
@@ -38,6 +38,10 @@ def show_budget(directory: NodeDirectory) -> None:
     cohorts = compute_budget(meters, schedule, round_number)
     is_private = settings.unit != "none"
     epsilon_spent = max((c.epsilon_spent for c in cohorts), default=0.0) if is_private else None
+    site_epsilon, note = epsilon_spent, ""
+    if settings.unit == "block" and cohorts:
+        site_epsilon = estimate_site_epsilon(meters, schedule, round_number)
+        note = f"The longest site's blocks together have spent about epsilon {site_epsilon:.1f}.\n"
 
     def render_text() -> str:
         if epsilon_spent is None:
@@ -56,6 +60,7 @@ def show_budget(directory: NodeDirectory) -> None:
         return (
             f"By round {round_number}, no {settings.unit} has spent more than epsilon "
             f"{epsilon_spent:.2f} of {settings.epsilon:g} (delta {settings.delta:g}).\n"
+            + note
             + (format_table(header, rows) if rows else "The history has no complete 8-day block.")
         )
 
@@ -64,6 +69,7 @@ def show_budget(directory: NodeDirectory) -> None:
         "epsilon": settings.epsilon if is_private else None,
         "delta": settings.delta if is_private else None,
         "epsilon_spent": epsilon_spent,
+        "site_epsilon_spent": site_epsilon,
         "round": round_number,
         "last_charged_round": last_round,
         "site_count": len(meters),

@@ -211,6 +211,9 @@ def test_second_manifest_and_old_disk_reveal_nothing_without_a_planted_bug() -> 
         show_second_manifest(alliance, has_old_disk=True)
 
         forged = alliance.adversary.forged_log.active
-        assert all(
-            forged.manifest_digest not in item.payload for item in forged.endorsements.values()
-        )
+        endorsers = dict(alliance.checker._endorsers_by_manifest)
+        # For a holder that had not yet endorsed the real manifest, the forged one is its first.
+        forged_endorsers = endorsers.pop((1, forged.manifest_digest), set())
+        (real_endorsers,) = endorsers.values()
+        assert 0 in real_endorsers and len(real_endorsers) >= 10
+        assert real_endorsers.isdisjoint(forged_endorsers)

@@ -106,3 +106,15 @@ def test_outdated_copy_from_the_aggregators_makes_every_site_count_as_spent(
     assert any("no current privacy ledger" in line for line in alliance.log_lines)
     # The operator still sends noise, which the quorum of 10 needs.
     assert max(alliance.checker.model_by_round) > restart_round + 1
+
+
+def test_ledger_that_is_deleted_under_a_running_operator_is_restored(
+    alliance, rounds_by_site
+) -> None:
+    import_sites(alliance, "a")
+    run_rounds(alliance, 4)
+
+    (alliance.operators[0].directory / "privacy" / "ledger.json").unlink()
+    run_rounds(alliance, 3)
+
+    assert len(rounds_by_site["a"]) == ROUND_COUNT

@@ -11,6 +11,7 @@ from cerise.learning.history.store import SeriesSummary
 from cerise.learning.privacy.accounting import (
     calibrate_sampling_rate,
     compute_epsilon,
+    compute_group_epsilon,
 )
 from cerise.learning.privacy.eligibility import Charges, Cohort, PrivacySchedule, compute_site_id
 from cerise.learning.privacy.sampling import Span
@@ -48,6 +49,26 @@ def compute_budget(
         counts = np.concatenate([[], *parts])
         budgets += _group_by_state(settings, charges.origin, counts, charges.round_count)
     return budgets
+
+
+def estimate_site_epsilon(
+    meters: Sequence[SeriesSummary], schedule: PrivacySchedule, round_number: int
+) -> float:
+    """Return the epsilon of all blocks of the longest of `meters` together, under unit="block".
+
+    It assumes that live blocks train one after another, which a late import changes.
+    """
+    settings, phases = schedule.settings, []
+    meter = max(meters, key=lambda meter: meter.end - meter.first_start)
+    for charges in schedule.list_charges(round_number):
+        counts = _count_block_rounds(meter, settings, charges)
+        if counts.any():
+            rate = calibrate_sampling_rate(settings, charges.round_count)
+            if charges.origin == "backlog":
+                phases.append((int(np.count_nonzero(counts)), rate, int(counts.max())))
+            else:
+                phases.append((1, rate, int(counts.sum())))
+    return compute_group_epsilon(settings, phases)
 
 
 def _count_site_rounds(meter: SeriesSummary, schedule: PrivacySchedule, round_number: int) -> int:

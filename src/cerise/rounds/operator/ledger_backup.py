@@ -40,20 +40,20 @@ class LedgerBackup:
         self._confirmation = confirmation
         secret = signer.private_key.private_bytes_raw() + signer.alliance_id.encode()
         self._key = blake3(secret, derive_key_context=_KEY_CONTEXT).digest()
-        self._signed_round: int | None = None
+        self._signed_round = -1
         # Whether neither the disk nor the round log had a current ledger at the latest attempt.
         self.is_missing = False
 
     async def restore_ledger(self, links: AggregatorLinks, attested_round: int) -> None:
         """Obtain a ledger of `attested_round` or later. Without one, no site trains."""
-        if self._confirmation.is_current:
-            return
+        # This runs in every round, because the file can also be replaced under a running process.
+        attested_round = max(attested_round, self._signed_round)
         ledger = await asyncio.to_thread(load_ledger, self._data_directory)
         if (-1 if ledger is None else ledger.last_round) < attested_round:
             data = await links.call_leader(protocol.GetLedger(), bytes)
             ledger = decrypt_ledger(data, self._key, self._schedule)
             if ledger is None or ledger.last_round < attested_round:
-                self.is_missing = True
+                self._confirmation.is_current, self.is_missing = False, True
                 _logger.error(
                     "no current privacy ledger, so every site counts as spent",
                     correction=f"restore a privacy/ledger.json with last_round >= {attested_round}",
