@@ -60,3 +60,6 @@ the region. Since replicas have different files, the content is now fetched by q
 damaged groups' ranges, or the other replica's totals less this one's intact totals at the same stamp.
 Fetched rows may be newer than the local state, so they are adopted only once it has caught up. That is
 also why a replica whose apply itself needs the page cannot repair it, and takes a snapshot instead.
+
+The simulator found a deadlock in 2 of 600 seeds: after a power loss, a leader with a damaged file needed a
+member that needed its snapshot, and a repair needs commits. Such a leader now resigns after 2 s without one.

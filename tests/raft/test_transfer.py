@@ -1,11 +1,13 @@
 """Snapshot transfers of many files, and of a file that the application repairs."""
 
+import pytest
+
 from cerise.raft.core.messages import CHUNK_BYTES, encode_message
 from tests.raft.scenario import Scenario
 
 
-def create_idle_scenario() -> Scenario:
-    scenario = Scenario(snapshot_interval=10)
+def create_idle_scenario(seed: int = 0) -> Scenario:
+    scenario = Scenario(seed, snapshot_interval=10)
     scenario.start_load()
     scenario.run_for(0.3)
     scenario.stop_load()
@@ -60,3 +62,20 @@ def test_leader_asks_its_application_to_replace_a_damaged_file() -> None:
     scenario.start_load()
     scenario.run_until(lambda: wiped.raft.applied_index > 0)
     assert leader.failure is None
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_group_that_needs_a_download_does_not_stay_with_a_damaged_leader(seed: int) -> None:
+    scenario = create_idle_scenario(seed)
+    damaged, intact, wiped = scenario.list_nodes_leader_first()
+    names = damaged.application.state.file_names
+    wiped.wipe_disk()
+    for node in (damaged, intact, wiped):
+        node.crash()
+        node.start()
+    damaged.raft.snapshot_store.request_repair = lambda _name: None
+    damaged.files.update({x: bytes(len(damaged.files[x])) for x in names if x in damaged.files})
+
+    scenario.run_until(scenario.group.is_healthy)
+
+    assert wiped.raft.get_status().installed_snapshot_count == 1

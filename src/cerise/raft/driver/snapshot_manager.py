@@ -54,8 +54,8 @@ class SnapshotManager:
         self._stored: StoredSnapshot | None = None
         # The file names of snapshots that were replaced before they were saved, or failed.
         self._unsaved_name_lists: list[Iterable[str]] = []
-        # A file of the stored snapshot cannot be served until the application has replaced it.
-        self._is_stored_damaged = False
+        # While a file of the stored snapshot awaits its repair: a commit index, and since when.
+        self._damage: tuple[int, float] | None = None
         self._pending: Snapshot | None = None
         self._pending_time = 0.0
         self._is_saving = False
@@ -124,7 +124,7 @@ class SnapshotManager:
         # A save deletes files that a follower may be downloading.
         if (
             self._is_recent(self._transfer_time)
-            and not self._is_stored_damaged
+            and self._damage is None
             and state.now - self._pending_time < _MAX_SAVE_DELAY_SECONDS
         ):
             return
@@ -165,7 +165,7 @@ class SnapshotManager:
         name_lists, previous = self._unsaved_name_lists, self._stored
         if previous is not None:
             name_lists.append(previous.file_by_name)
-        self._stored, self.metadata, self._is_stored_damaged = stored, stored.metadata, False
+        self._stored, self.metadata, self._damage = stored, stored.metadata, None
         self.snapshot_index = stored.metadata.position.log_index
         pending_names = self._pending.file_names if self._pending else ()
         self._unsaved_name_lists = [pending_names]
@@ -195,7 +195,7 @@ class SnapshotManager:
             if self._stored is not stored or self.is_installing:
                 return
             if (chunk := get_chunk()) is None:
-                self._is_stored_damaged = True
+                self._handle_damage()
             else:
                 header = self._state.get_header()
                 response = ChunkResponse(*header, file.name, request.chunk_index, chunk)
@@ -203,6 +203,15 @@ class SnapshotManager:
             self._wake()
 
         self._host.run_in_background(read_chunk, send_chunk)
+
+    def _handle_damage(self) -> None:
+        """A repair needs commits. If those need the downloading member, another must lead."""
+        state = self._state
+        if self._damage is None or self._damage[0] != state.commit_index:
+            self._damage = (state.commit_index, state.now)
+        elif not self._is_recent(self._damage[1]) and self._core.leader is not None:
+            self._damage = (state.commit_index, state.now)
+            self._core.leader.resign()
 
     def _advance_download(self, download: Download) -> None:
         if self._holds_entries(download.offer.position):
