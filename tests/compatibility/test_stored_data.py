@@ -102,6 +102,18 @@ def test_settlement_totals_start_from_the_stored_shifts(stored: Fixture, region_
     assert machine.store.file_set.find_deleted_zone(Selection()) is None
 
 
+def test_totals_of_an_alliance_older_than_retention_start_with_its_stored_shifts(
+    stored: Fixture, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    older = msgspec.structs.replace(stored.alliance, start_time_seconds=1)
+    monkeypatch.setattr(Fixture, "alliance", older)
+    machine = stored.open_replica().machine
+
+    with pytest.raises(InputError, match=r"deleted before settlement totals.*data from"):
+        read_totals(machine)
+    assert read_totals(machine, start_interval=machine.get_register("retention_floor_interval"))
+
+
 def test_destination_replica_has_the_accepted_shifts(stored: Fixture) -> None:
     shifts = stored.expected["shifts"]
 

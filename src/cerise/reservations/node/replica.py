@@ -114,7 +114,9 @@ class Replica:
 
     def restore_snapshot(self, snapshot: Snapshot) -> None:
         self._end_leadership()
-        self.machine = restore_machine(self.machine.region, snapshot, self.host.files)
+        self.machine = restore_machine(
+            self.machine.region, snapshot, self.host.files, self.alliance.start_time_seconds
+        )
         self.applied_index = snapshot.log_index
         self._snapshotter.close()
         self._snapshotter = Snapshotter(self.machine, self.raft, self.host)

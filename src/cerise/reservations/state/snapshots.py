@@ -92,8 +92,13 @@ def decode_image(compressed: bytes) -> Image:
     return msgspec.msgpack.decode(data, type=Image)
 
 
-def restore_machine(region: int, snapshot: Snapshot, storage: FileStorage) -> StateMachine:
-    """Return the state in `snapshot`, or raise StorageError if its files cannot be converted."""
+def restore_machine(
+    region: int, snapshot: Snapshot, storage: FileStorage, created_seconds: int = 0
+) -> StateMachine:
+    """Return the state in `snapshot`, or raise StorageError if its files cannot be converted.
+
+    `created_seconds` is the Unix time at which the alliance began.
+    """
     image = decode_image(snapshot.data)
     machine = StateMachine(region)
     # Trailing registers that the image lacks stay 0.
@@ -120,7 +125,7 @@ def restore_machine(region: int, snapshot: Snapshot, storage: FileStorage) -> St
         file_set = _open_files(image, storage, machine.get_store_times())
     else:
         old_infos = msgspec.msgpack.decode(image.files, type=list[OldFileInfo])
-        file_set = convert_files(storage, old_infos, open_rows, machine)
+        file_set = convert_files(storage, old_infos, open_rows, machine, created_seconds)
     machine.store = ShiftStore(open_rows, file_set)
     machine.refresh_arrays()
     return machine

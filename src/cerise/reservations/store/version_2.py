@@ -3,7 +3,6 @@
 Such a file is a header and 80-byte rows in key order, each with its own checksum.
 """
 
-from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
@@ -64,26 +63,29 @@ def _iterate_rows(storage: FileStorage, info: OldFileInfo) -> Iterator[Records]:
         raise StorageError(f"cannot read sealed file {info.name}: {error}") from error
 
 
-def _write_totals(writer: FileWriter, view: StoreView, machine: StateMachine) -> Counter[str]:
-    """Return what the stored shifts contribute to the registers that count decisions."""
-    counts: Counter[str] = Counter()
+def _write_totals(writer: FileWriter, view: StoreView, machine: StateMachine) -> int:
+    """Also return the number of the region's own refusals that are stored."""
+    refused_count = 0
     parts: list[Records] = []
     stamp = machine.get_register("stamp")
     for rows in view.iterate_pages():
-        statuses = rows["status"][(rows["source"] == machine.region) & (rows["decided_stamp"] != 0)]
-        refused_count = int(np.count_nonzero(statuses == Status.REFUSED))
-        counts.update(refused_count=refused_count, accepted_count=len(statuses) - refused_count)
+        statuses = rows["status"][rows["source"] == machine.region]
+        refused_count += int(np.count_nonzero(statuses == Status.REFUSED))
         parts.append(compute_totals(rows, (0, MAX_INTEGER), (0, MAX_INTEGER)))
         if sum(map(len, parts)) > 2 * _FILE_TOTAL_COUNT:
             parts = [add_totals(parts)]
             if len(parts[0]) > _FILE_TOTAL_COUNT // 2:
                 writer.write_file("totals", encode_totals(parts.pop()), stamp)
     writer.write_file("totals", encode_totals(add_totals(parts)), stamp)
-    return counts
+    return refused_count
 
 
 def convert_files(
-    storage: FileStorage, infos: list[OldFileInfo], open_rows: Records, machine: StateMachine
+    storage: FileStorage,
+    infos: list[OldFileInfo],
+    open_rows: Records,
+    machine: StateMachine,
+    created_seconds: int,
 ) -> FileSet:
     """Return new files with the content of the old ones, which the next snapshot deletes."""
     for info in infos:
@@ -98,15 +100,16 @@ def convert_files(
         with ThreadPoolExecutor(4) as executor:
             list(executor.map(convert_file, infos))
         view = StoreView(Selection(), Catalog(writer.files), open_rows)
-        counts = _write_totals(writer, view, machine)
+        refused_count = _write_totals(writer, view, machine)
 
-    # That release kept no record of its deletions, but the registers show whether there were any.
+    # That release kept no record of its deletions, so any shift past retention may be missing.
     zones: list[Zone] = []
-    first_interval = 0
-    if counts["accepted_count"] < machine.get_register("accepted_count"):
-        first_interval = machine.get_register("retention_floor_interval") - 1
+    first_interval = machine.get_register("retention_floor_interval") - 1
+    if first_interval * INTERVAL_MS <= 1000 * created_seconds:
+        first_interval = 0
+    else:
         zones.append(create_past_zone(first_interval))
-    if counts["refused_count"] < machine.get_register("refused_count"):
+    if refused_count < machine.get_register("refused_count"):
         window_ms = 1000 * machine.configuration.admission_window_seconds
         time_ms = machine.get_register("refusal_floor_ms") + window_ms
         zone = create_past_zone(time_ms // INTERVAL_MS + HORIZON_INTERVAL_COUNT + 1)
