@@ -12,7 +12,7 @@ import msgspec
 from cerise.cli.policy import create_quantizer
 from cerise.config.privacy import PrivacySettings
 from cerise.config.units import parse_time_seconds
-from cerise.learning.evaluation.comparison import Comparison
+from cerise.learning.evaluation.comparison import MODEL_NAMES, Comparison
 from cerise.learning.evaluation.inputs import read_series
 from cerise.learning.evaluation.report import convert_to_scores
 from cerise.learning.evaluation.scenario import OPERATOR_COUNT, create_scenario
@@ -37,6 +37,7 @@ def main() -> None:
     parser.add_argument("--prices", type=Path, required=True)
     parser.add_argument("--loads", type=Path, nargs="+", required=True)
     parser.add_argument("--tasks", nargs="+", choices=TASKS, default=["overrun", "demand"])
+    parser.add_argument("--models", nargs="+", choices=MODEL_NAMES, default=MODEL_NAMES)
     parser.add_argument("--privacy", default="{}", help='Settings, such as {"epsilon": 1}.')
     parser.add_argument("--hidden-width", type=int, default=ModelLayout().hidden_width)
     parser.add_argument("--until", type=lambda text: int(parse_time_seconds(text)))
@@ -52,7 +53,7 @@ def main() -> None:
     simulation = Simulation(layout, quantizer, scenario.test.start_hour, arguments.seed)
     comparison = Comparison(scenario, arguments.threads)
     privacy = msgspec.json.decode(arguments.privacy, type=PrivacySettings)
-    models = comparison.train_models(simulation, privacy, 643)
+    models = comparison.train_models(simulation, privacy, 643, arguments.models)
     results = comparison.score_models(models, [TASKS[name] for name in arguments.tasks])
     for name, savings in zip(arguments.tasks, results, strict=True):
         scores = msgspec.structs.asdict(convert_to_scores(savings))

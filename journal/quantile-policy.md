@@ -125,6 +125,26 @@ share of the saving from picking the 6 cheapest of 24 hours, refitted weekly, wi
 | The blend's median | 89.80 | 71.67 |
 | The blend's mean (chosen) | 90.16 | 72.51 |
 
+## Outcome on the test span
+
+The blend meets every goal ([docs/performance/policy.md](../docs/performance/policy.md)). Unblended,
+the private model lost to a site alone in one of three seeds under the demand charge, 61.1 to 62.4.
+The surprise was that 30 meters without noise beat 410 with it: the head is small, and needs little
+data.
+
+These variants ran once, with seed 0 and a narrow trunk, before the step size depended on a noised
+count. That change moved the default task by 0.03. Prices are known.
+
+| Variant | The rule | A site alone | Blend | 14 days: alone | 14 days: blend |
+| --- | --- | --- | --- | --- | --- |
+| December to February | 90.55 | 93.27 | 93.44 | 91.18 | 92.88 |
+| The same, demand charge | 66.10 | 71.48 | 73.28 | 63.46 | 69.43 |
+| Australian 5-minute prices (AEMO) | 93.01 | 95.05 | 95.18 | 93.38 | 94.80 |
+| Depot | 86.30 | 90.17 | 90.49 | 87.36 | 89.80 |
+| Epsilon 1 | 84.13 | 89.06 | 89.19 | 85.62 | 88.19 |
+
+Winter, Australia and batteries gain less than the goal of 3 points over the rule.
+
 ## Upgrade
 
 `hidden_width` is in signed manifests, so the trunk has three hidden layers: a width then gives about

@@ -18,6 +18,8 @@ from cerise.learning.evaluation.task import Task
 from cerise.learning.evaluation.training import Simulation
 from cerise.learning.series import HourlySeries
 
+MODEL_NAMES = ("local", "federated", "private")
+
 
 def _limit_blas_threads() -> None:
     """Workers already run in parallel, so BLAS threads would only contend with them."""
@@ -33,9 +35,13 @@ class Comparison:
     report_progress: Callable[[str], None] = lambda _: None
 
     def train_models(
-        self, simulation: Simulation, privacy: PrivacySettings, site_count: int
+        self,
+        simulation: Simulation,
+        privacy: PrivacySettings,
+        site_count: int,
+        names: Sequence[str] = MODEL_NAMES,
     ) -> dict[str, bytes]:
-        """Return the inference file of each method after the last round."""
+        """Return the inference file of each of `names` after the last round."""
         operators = self.scenario.list_operator_sites(site_count)
         no_privacy = replace(privacy, unit="none")
         runs: dict[str, tuple[list[list[HourlySeries]], PrivacySettings]] = {
@@ -45,9 +51,9 @@ class Comparison:
         }
         models = {}
         with threadpool_limits(1), ThreadPoolExecutor(self.core_count) as executor:
-            for name, run in runs.items():
+            for name in names:
                 self.report_progress(f"training the {name} model")
-                models[name] = simulation.train_model(*run, executor)
+                models[name] = simulation.train_model(*runs[name], executor)
         return models
 
     def score_models(
