@@ -46,3 +46,20 @@ not alternately, before the replica's loop was rebuilt.
 
 Of the 111, 109 fell in one second, and their cause was not found. At this MTU the timers remove the late
 decisions, and the spare connections gain only 12 ms.
+
+## Ordinary packet sizes
+The same machines and load, on the rebuilt loop, with TCP segments limited to 1,460 bytes. Each run has 225,000
+requests. With the short timers alone, the run did not finish in its time.
+
+| Spare connections | Late decisions | Refused as `timeout` or `region_unreachable` | Acceptance p99, ms |
+| --- | --- | --- | --- |
+| Used in turn | 27,844, 29,252, 37,124 | 71,018, 61,869, 80,624 | 252, 254, 291 |
+| Only those with room in their congestion window | 6,481 | 150,821 | 279 |
+| **The same, with frames of at most two packets** | 1,055, 19,259, 710, 2 | 1,315, 0, 0, 0 | 147, 435, 160, 124 |
+
+The first version failed here. One large frame, such as a resend, blocked a connection with a small window for a
+second, later frames queued behind it, and the stall caused more resends.
+
+The last row is of a prototype with a fixed frame size. Its first two runs each began on a new cluster, and
+nearly all of their late decisions came in the first one and four seconds, when the connections were still being
+opened. So the target of 0.01% is met in one run of four.

@@ -4,6 +4,7 @@ import pytest
 
 from cerise.reservations.leader.peer_channel import PeerChannel
 from cerise.reservations.node.inbox import Inbox
+from cerise.reservations.records import MESSAGE_DTYPE
 from cerise.reservations.state.batch import StreamFrame, decode_stream_frame
 from tests.reservations.scripted import ScriptedGrid
 from tests.reservations.support import CENTRAL, NORTH
@@ -12,9 +13,13 @@ from tests.reservations.support import CENTRAL, NORTH
 class RecordingHost:
     def __init__(self):
         self.frames = []
+        self.max_frame_bytes = 1 << 20
 
     def get_monotonic_seconds(self):
         return 0.0
+
+    def get_max_frame_bytes(self, _region, _slot):
+        return self.max_frame_bytes
 
     def send_to_peer(self, _region, slot, payload):
         chunk = decode_stream_frame(payload).chunk
@@ -86,3 +91,14 @@ def test_commit_message_waits_for_the_next_heartbeat():
 
     channel.handle_tick(0.02)
     assert host.frames == [(1, 0, 1), (1, 1, 2)]
+
+
+def test_messages_are_split_to_the_frame_size_of_a_lossy_link():
+    grid, host = ScriptedGrid(), RecordingHost()
+    host.max_frame_bytes = 100 + 2 * MESSAGE_DTYPE.itemsize
+    channel = create_channel(grid, host)
+    for _ in range(3):
+        grid.regions[NORTH].submit(grid.create_request(CENTRAL, 1))
+    channel.send_new_messages(0.0)
+
+    assert host.frames == [(1, 0, 2), (1, 2, 3)]

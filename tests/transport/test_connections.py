@@ -306,11 +306,13 @@ def test_redundant_link_sends_twice_only_while_packets_are_lost(
 
         with monkeypatch.context() as patch:
             patch.setattr(
-                Connection, "read_path_statistics", lambda _: PathStatistics(100, len(echoes))
+                Connection, "read_path_statistics", lambda _: PathStatistics(100, len(echoes), 1000)
             )
             while sum(spare.is_connected for spare in link.spares) < 4:
                 await send_frame(link, bytes(1000))
             assert await count_copies(link, b"lossy") == 2
+            assert link.get_max_payload_bytes() < 200
+            assert await count_copies(link, b"above every spare window".ljust(1001)) == 1
         while link.spares:
             await send_frame(link)
         assert await count_copies(link, b"healed") == 1

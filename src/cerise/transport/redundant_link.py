@@ -10,6 +10,7 @@ from collections import deque
 from collections.abc import Callable
 
 from cerise.transport.connection import Connection
+from cerise.transport.frames import DEFAULT_MAX_PAYLOAD_BYTES
 from cerise.transport.link import Link
 
 _CHECK_SECONDS = 0.05
@@ -19,6 +20,9 @@ _COPY_COUNT = 2
 # Few enough to fit a congestion window that losses keep small.
 _PACKETS_PER_CONNECTION_SECOND = 100
 _MAX_CONNECTION_COUNT = 32
+_MIN_WINDOW_PACKET_COUNT = 2
+# The headers of a frame and of its TLS record.
+_FRAME_OVERHEAD_BYTES = 30
 # A handshake blocks the loop for about a millisecond.
 _MAX_NEW_CONNECTIONS_PER_CHECK = 4
 
@@ -38,6 +42,12 @@ class RedundantLink:
         self._segment_bytes = 1400
         self._packet_count = 0
 
+    def get_max_payload_bytes(self) -> int:
+        """Return the size to which the caller should split its frames. A larger one may wait."""
+        if not self.spares:
+            return DEFAULT_MAX_PAYLOAD_BYTES
+        return _MIN_WINDOW_PACKET_COUNT * self._segment_bytes - _FRAME_OVERHEAD_BYTES
+
     def send(self, kind: int, payload: bytes) -> bool:
         """Send a frame whose delay matters. Return False if it was dropped."""
         if self._timer is None:
@@ -46,8 +56,9 @@ class RedundantLink:
         sent_count = 0
         for _ in range(len(self.spares)):
             self.spares.rotate()
-            link = self.spares[0]
-            sent_count += not link.buffered_byte_count and link.send(kind, payload)
+            connection = self.spares[0].connection
+            if connection and connection.read_path_statistics().free_bytes >= len(payload):
+                sent_count += connection.send(kind, payload)
             if sent_count == _COPY_COUNT:
                 return True
         return self.primary.send(kind, payload) or sent_count > 0
@@ -81,7 +92,7 @@ class RedundantLink:
         new_count = 0
         for link in (self.primary, *self.spares):
             if (connection := link.connection) is not None:
-                self._segment_bytes, count = connection.read_path_statistics()
+                self._segment_bytes, count, _ = connection.read_path_statistics()
                 # A needless retransmission counts as a loss until the peer reports the duplicate.
                 old_confirmed_count, old_count = previous.get(connection, (0, 0))
                 confirmed_count = max(old_confirmed_count, min(old_count, count))

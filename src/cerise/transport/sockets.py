@@ -10,22 +10,30 @@ _TCP_THIN_LINEAR_TIMEOUTS = 16
 _TCP_RTO_MIN_US = 45
 _TCP_DELACK_MAX_US = 46
 _TIMER_MICROSECONDS = 20_000
-# Of struct tcp_info: tcpi_snd_mss, tcpi_total_retrans and tcpi_dsack_dups.
-_TCP_INFO = struct.Struct("=16xI80xI112xI")
+# Of struct tcp_info: snd_mss, unacked, snd_cwnd, total_retrans, notsent_bytes and dsack_dups.
+_TCP_INFO = struct.Struct("=16xI4xI52xI16xI40xI68xI")
 
 
 class PathStatistics(NamedTuple):
     segment_bytes: int
     # Retransmitted packets that the peer has not reported as duplicates.
     loss_count: int
+    # What the congestion window lets leave at once.
+    free_bytes: int
 
 
 def read_path_statistics(tcp_socket: socket.socket) -> PathStatistics:
     info = tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-    segment_bytes, retransmission_count, duplicate_count = _TCP_INFO.unpack(
-        info.ljust(_TCP_INFO.size, b"\0")
-    )
-    return PathStatistics(max(segment_bytes, 1), retransmission_count - duplicate_count)
+    (
+        segment_bytes,
+        flight_count,
+        window_count,
+        retransmission_count,
+        unsent_bytes,
+        duplicate_count,
+    ) = _TCP_INFO.unpack(info.ljust(_TCP_INFO.size, b"\0"))
+    free_bytes = (window_count - flight_count) * segment_bytes - unsent_bytes
+    return PathStatistics(max(segment_bytes, 1), retransmission_count - duplicate_count, free_bytes)
 
 
 def configure_tcp_socket(tcp_socket: socket.socket) -> None:

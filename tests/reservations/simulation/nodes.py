@@ -43,6 +43,10 @@ class SimulatedHost:
             get_gateway_name(self._region, gateway_index), (kind, self._node.slot, bytes(payload))
         )
 
+    def get_max_frame_bytes(self, _region, slot):
+        """One slot gets its messages in several frames, as under packet loss."""
+        return 500 if slot == 2 else 1 << 20
+
     def send_to_peer(self, region, slot, payload):
         message = ("stream", self._region, self._node.slot, payload)
         self._node.send(self._grid.groups[region].nodes[slot].name, message)

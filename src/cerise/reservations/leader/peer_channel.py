@@ -28,6 +28,7 @@ _MAX_BURST_MESSAGE_COUNT = 4 * _MAX_CHUNK_MESSAGE_COUNT
 _MAX_IN_FLIGHT_MESSAGE_COUNT = 2**18
 # New shifts avoid a peer that has this many unacknowledged messages, which bounds the outbox.
 _MAX_BACKLOG_MESSAGE_COUNT = 2**19
+_CHUNK_HEADER_BYTES = 100
 _NO_MESSAGES = memoryview(b"")
 _MESSAGE_SIZE = MESSAGE_DTYPE.itemsize
 _KIND_OFFSET = MESSAGE_DTYPE.fields["kind"][1]  # type: ignore[index]
@@ -174,7 +175,9 @@ class PeerChannel:
         window_end = self._acknowledged_sequence + _MAX_IN_FLIGHT_MESSAGE_COUNT
         end = min(self._next_sequence, window_end, start + _MAX_BURST_MESSAGE_COUNT)
         while start < end and self._streams.load_messages(self._peer, start, self._host):
-            limit = min(end, start + _MAX_CHUNK_MESSAGE_COUNT)
+            max_bytes = self._host.get_max_frame_bytes(self._peer, slot) - _CHUNK_HEADER_BYTES
+            max_count = min(max(max_bytes // _MESSAGE_SIZE, 1), _MAX_CHUNK_MESSAGE_COUNT)
+            limit = min(end, start + max_count)
             messages, running_hash = self._streams.read_messages(self._peer, start, limit)
             limit = start + len(messages) // _MESSAGE_SIZE
             if limit == end and not (is_heartbeat_due or is_awaited(messages)):

@@ -132,6 +132,9 @@ class ReplicaServer:
         if connection is not None:
             connection.send(kind, payload)
 
+    def get_max_frame_bytes(self, region: int, slot: int) -> int:
+        return self._peer_links[region, slot].get_max_payload_bytes()
+
     def send_to_peer(self, region: int, slot: int, payload: bytes) -> bool:
         link = self._peer_links[region, slot]
         if link.primary.buffered_byte_count >= _MAX_PEER_BUFFER_BYTE_COUNT:
