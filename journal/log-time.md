@@ -28,6 +28,11 @@ cluster down until a command. It is followed after 60 s, and deletion then waits
 A process that wakes from a pause reads old messages, in which every clock seems to be behind. A step
 backwards therefore waits until such readings have expired.
 
+A review found that the allowance for short restarts also let in slow clocks. A machine without a hardware clock
+boots at its last saved time, so an outage of minutes looked like none, and a cancellation erased energy that had
+flowed. A restarted region now listens for 1 s, and any other region's running clock overrules the allowance. A
+region that is also cut off still follows such clocks.
+
 ## The way back
 A region whose log time is already ahead is rebuilt from an empty log by the existing forced recovery, since
 every accepted shift is also stored in another region. That needed no new rule in the state machine. It

@@ -77,6 +77,27 @@ def test_restarted_region_without_a_right_clock_waits_for_one(grid):
     grid.check_final_state()
 
 
+@pytest.mark.parametrize(("offset_ms", "has_peers"), [(-3000, True), (-4500, False)])
+def test_slow_clocks_do_not_hide_an_outage(grid, monkeypatch, offset_ms, has_peers):
+    monkeypatch.setattr(clock, "AGREEMENT_MS", 500)
+    monkeypatch.setattr(clock, "MAX_UNCONFIRMED_GAP_MS", 1000)
+    nodes = grid.groups[NORTH].nodes
+    for node in nodes if has_peers else grid.simulation.nodes:
+        node.crash()
+    set_clocks(nodes, offset_ms)
+    restart_nodes(grid, nodes, outage_seconds=3.0)
+    grid.simulation.run_for(1.0)
+    assert get_clock_state(grid) == "unknown"
+
+
+def test_region_that_restarts_quickly_needs_no_other(grid):
+    for node in grid.simulation.nodes:
+        node.crash()
+    restart_nodes(grid, grid.groups[NORTH].nodes)
+    grid.simulation.run_for(0.5)
+    assert get_clock_state(grid) == "synchronized"
+
+
 def test_two_regions_do_not_confirm_each_other_against_a_third(grid):
     nodes = grid.groups[NORTH].nodes + grid.groups[CENTRAL].nodes
     set_clocks(nodes, DAY_MS)

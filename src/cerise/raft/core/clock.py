@@ -4,6 +4,7 @@ It runs on the monotonic clock, which nobody can set, and passes from leader to 
 only correct its drift. It steps to them once other groups or an operator confirm their time.
 """
 
+import math
 from collections.abc import Sequence
 from typing import Literal, NamedTuple
 
@@ -13,8 +14,8 @@ UNUSABLE_CLOCK_STATES = ("unknown", "ahead")
 
 # Two clocks agree if they differ by at most this.
 AGREEMENT_MS = 10_000
-# A group that restarts this close to its last entry needs no confirmation. Log time that is further
-# ahead of the clock is unusable.
+# A group that restarts this close to its last entry needs no confirmation, unless another group
+# knows a different time. Log time that is further ahead of the clock is unusable.
 MAX_UNCONFIRMED_GAP_MS = 30_000
 # An operator types the time, so it is less exact.
 OPERATOR_AGREEMENT_MS = 120_000
@@ -22,6 +23,8 @@ OPERATOR_AGREEMENT_MS = 120_000
 PERSISTENCE_SECONDS = 60.0
 MAX_SLEW_MS_PER_SECOND = 10.0
 _SAMPLE_LIFETIME_SECONDS = 3.0
+# How long a restarted group listens for such an objection.
+_OBJECTION_WAIT_SECONDS = 1.0
 
 
 class ClockReading(NamedTuple):
@@ -56,8 +59,11 @@ def is_time_confirmed(time_ms: float, readings: Sequence[ClockReading]) -> bool:
 class LogClock:
     """One member's copy. An offset is a Unix time in ms minus the monotonic time `now`."""
 
-    def __init__(self, member_count: int) -> None:
+    def __init__(self, member_count: int, now: float) -> None:
         self._member_count = member_count
+        self._start_time = now
+        # When the wall clocks may be adopted unconfirmed. None before the first comparison.
+        self._adoption_time: float | None = None
         self._offset_ms: float | None = None
         self._adjustment_time = 0.0
         # Tells followers a step backwards from a delayed message.
@@ -100,8 +106,12 @@ class LogClock:
             return
         majority_ms = offsets_ms[0]
         if self._offset_ms is None:
-            gap_ms = abs(1000 * now + majority_ms - log_time_ms)
-            if log_time_ms == 0 or gap_ms <= MAX_UNCONFIRMED_GAP_MS:
+            self._adoption_time = self._adoption_time or now + _OBJECTION_WAIT_SECONDS
+            # Measured at the start, or a slow clock would reach the last entry by waiting.
+            gap_ms = abs(1000 * self._start_time + majority_ms - log_time_ms)
+            if log_time_ms == 0 or (
+                gap_ms <= MAX_UNCONFIRMED_GAP_MS and now >= self._adoption_time
+            ):
                 self._step_clock(majority_ms)
             return
         max_slew_ms = self._take_slew_allowance_ms(now)
@@ -137,6 +147,16 @@ class LogClock:
             if is_time_confirmed(1000 * now + offset_ms, readings):
                 self._step_clock(offset_ms)
                 return
+        if (
+            self._offset_ms is None
+            and offsets_ms
+            and any(
+                reading.known_time_ms
+                and not _agrees(reading.known_time_ms, 1000 * now + offsets_ms[0])
+                for reading in readings
+            )
+        ):
+            self._adoption_time = math.inf
 
     def confirm_by_operator(self, now: float, time_ms: int) -> bool:
         """On the leader: step to a member's wall clock that shows `time_ms`, or return False."""
