@@ -43,3 +43,6 @@ The winner waits for a voter that is still catching up, because an election ever
 transfer. A simulation of whole regions then found one down for good: the winner's snapshot was damaged, and
 the third member, which had returned, could not rejoin without a commit. The wait now ends once every member
 answers.
+
+A review by another model found that a member cut off just after the command kept its vouching, and passed it on
+minutes later, when the absent member was running again. A member with an entry of a later term now ignores it.

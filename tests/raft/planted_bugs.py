@@ -197,3 +197,8 @@ def vouch_for_unverified_disks(monkeypatch: pytest.MonkeyPatch) -> None:
         mutate_function(
             monkeypatch, function, f"{owner}.disk_state is DiskState.ESTABLISHED", f"{owner}.nonce"
         )
+
+
+def adopt_vouching_after_later_leader(monkeypatch: pytest.MonkeyPatch) -> None:
+    old = "state.log.last_term <= request.vouched_term"
+    mutate_function(monkeypatch, RaftCore._handle_pre_vote_request, old, "True")

@@ -257,7 +257,26 @@ def run_operator_vouches_for_empty_disk():
     finish_scenario(scenario)
 
 
+def run_vouching_outlives_its_outage():
+    """B is vouched for and cut off. A and C recover and fence it. Then B meets A without C."""
+    scenario, a, b, c = start_group(snapshot_interval=5)
+    for node in (a, b, c):
+        node.restart()
+    elect_with_every_vote(scenario, a)
+    b.raft.state.vouched_nonces = (a.raft.state.nonce, b.raft.state.nonce)
+    b.raft.state.vouched_term = a.raft.state.hard_state.term - 1
+    isolate_only(scenario, b)
+    wait_for_fence(scenario, c, b)
+    compact_logs(scenario)
+    scenario.network.isolate([c.name])
+    scenario.run_for(0.5)
+    isolate_only(scenario, c)
+    scenario.run_for(1.0)
+    commit_then_wipe(scenario, a, c, b)
+
+
 TRAPS = [
+    (run_vouching_outlives_its_outage, planted_bugs.adopt_vouching_after_later_leader),
     (run_fence_is_overwritten, planted_bugs.rely_on_uncommitted_fence),
     (run_old_disk_has_fence, planted_bugs.rely_on_fence_after_restart),
     (run_rejoin_commits_unnoticed, planted_bugs.keep_fence_until_rejoin_commits),

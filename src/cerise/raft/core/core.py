@@ -238,8 +238,13 @@ class RaftCore:
         state = self.state
         is_granted = not self._has_live_leader()
         if is_granted:
-            if state.nonce in request.vouched_nonces:
+            # After a later leader, the members that the operator saw stopped may be running.
+            if (
+                state.nonce in request.vouched_nonces
+                and state.log.last_term <= request.vouched_term
+            ):
                 state.vouched_nonces = request.vouched_nonces
+                state.vouched_term = request.vouched_term
             is_granted = election.is_log_current(state, request)
             campaign = self.campaign
             # Ranks apply only to the first attempt: in a partial partition the best-ranked member

@@ -84,6 +84,7 @@ class Campaign:
             state.log.last_term,
             self._nonce_by_slot.get(slot, 0),
             state.vouched_nonces,
+            state.vouched_term,
         )
         state.outbox.append((slot, request))
 

@@ -90,8 +90,9 @@ class VoteRequest(BaseMessage, tag=1, frozen=True):
     last_term: Count
     # The receiver's nonce as the pre-vote collected it, or 0.
     voter_nonce: Count
-    # The incarnations for whose disks an operator has vouched.
+    # The incarnations for whose disks an operator has vouched, and the term at that time.
     vouched_nonces: tuple[Count, ...] = ()
+    vouched_term: Count = 0
 
 
 class VoteResponse(BaseMessage, tag=2, frozen=True):

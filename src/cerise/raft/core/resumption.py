@@ -32,4 +32,4 @@ def vouch_for_members(state: MemberState) -> None:
             f"no majority of the {state.member_count} members is running with a disk that was not "
             "wiped, damaged or restored; start more members, or see `cerise node force-recover`"
         )
-    state.vouched_nonces = tuple(nonces)
+    state.vouched_nonces, state.vouched_term = tuple(nonces), state.hard_state.term
