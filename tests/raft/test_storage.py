@@ -1,6 +1,7 @@
 """Log segments on a real file system."""
 
 import errno
+import itertools
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
@@ -100,6 +101,28 @@ def test_torn_last_write_is_dropped_and_is_no_damage(tmp_path: Path, start: int,
     assert (stored.damage, stored.log.last_index) == (None, RECORD_COUNT + 1)
 
 
+def test_any_subset_of_written_sectors_keeps_the_earlier_frames_of_their_block(
+    tmp_path: Path,
+) -> None:
+    log = SynchronousLog(tmp_path)
+    append_records(log, 1, 3)
+    old_data = log.last_path.read_bytes()
+    assert log.write_records((3, 1), [Record(1, 4, b"x" * 1500)])
+    log.close()
+    new_data = log.last_path.read_bytes()
+    header = segment_format.decode_header(new_data)
+    frames = segment_format.decode_frames(new_data, header)
+    assert len(frames) == 4
+
+    versions = [
+        {data[offset : offset + 512] for data in (old_data, new_data)}
+        for offset in range(0, len(new_data), 512)
+    ]
+    for data in map(b"".join, itertools.product(*versions)):
+        expected = frames if data == new_data else frames[:3]
+        assert segment_format.decode_frames(data, header) == expected
+
+
 @pytest.mark.parametrize(
     "damage", ["header", "first frame", "last frame", "truncated", "empty", "missing", "replaced"]
 )
@@ -122,8 +145,11 @@ def test_damage_before_the_tail_is_reported_and_set_aside(tmp_path: Path, damage
     assert log.stored.damage is not None
     assert len(first_frames) <= last_index < len(first_frames) + len(frames)
     assert list(log.directory.quarantine_directory.glob("*/*.log"))
+    log = SynchronousLog(tmp_path)
+    assert log.stored.damage is not None, "a restart before the first write forgets the damage"
     append_records(log, last_index + 1, RECORD_COUNT)
     log.close()
+    log.directory.delete_quarantine()
     stored = SynchronousLog(tmp_path).stored
     assert (stored.damage, stored.log.last_index) == (None, RECORD_COUNT)
 

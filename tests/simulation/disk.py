@@ -17,7 +17,7 @@ class SimulatedCrash(BaseException):
 class DiskImage:
     writes: list[LogWrite] = field(default_factory=list)
     files: dict[str, bytes] = field(default_factory=dict)
-    # Set when the next start will find that writes after the remaining ones are unreadable.
+    # Until the next write, every start finds that writes after the remaining ones are unreadable.
     log_damage: str | None = None
 
     def copy(self) -> "DiskImage":
@@ -47,8 +47,7 @@ class SimulatedDisk:
             hard_state = write.hard_state
             log.replay_write(write, max_cached_bytes)
             self._index_records(write)
-        damage, self.image.log_damage = self.image.log_damage, None
-        return StoredLog(hard_state, log, damage)
+        return StoredLog(hard_state, log, self.image.log_damage)
 
     def write_log(self, write: LogWrite, callback: Callable[[], None]) -> None:
         assert self.unsynced_write is None, "two log writes are outstanding"
@@ -59,6 +58,7 @@ class SimulatedDisk:
         write, self.unsynced_write = self.unsynced_write, None
         if write is not None:
             self.image.writes.append(write)
+            self.image.log_damage = None
             self._index_records(write)
 
     def prepare_read(self, first_index: int, max_bytes: int) -> Callable[[], list[Record]]:

@@ -196,6 +196,7 @@ class SimulatedNode:
     def force_recover(self) -> None:
         """Do what `cerise node force-recover` does to a stopped node."""
         self.crash()
+        self.disk.image.log_damage = None
         writes = self.disk.image.writes
         now_seconds = self.get_wall_time_ms() / 1000
         writes.append(LogWrite(create_forced_state(writes[-1].hard_state, now_seconds)))

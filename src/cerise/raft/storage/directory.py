@@ -50,6 +50,7 @@ class MemberDirectory:
         for path in paths:
             destination = self.quarantine_directory / f"{start_time_ns}-{path.parent.name}"
             destination.mkdir(mode=0o700, parents=True, exist_ok=True)
+            sync_directory(self.path)
             path.rename(destination / path.name)
         sync_directory(self.log_directory)
         sync_directory(self.files_directory)

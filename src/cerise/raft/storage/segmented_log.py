@@ -76,6 +76,9 @@ class SegmentedLog:
         hard_state = HardState()
         log = RaftLog()
         damage = None
+        # The start that found the damage may have ended before it recorded that in the log.
+        if self._directory.quarantine_directory.exists():
+            damage = f"an earlier start moved files to {self._directory.quarantine_directory}"
         empty_paths = []
         try:
             for segment, frames in segments.replay_segments(self._directory.log_directory):
