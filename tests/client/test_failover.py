@@ -41,6 +41,20 @@ def test_silent_or_isolated_gateway_is_left_within_90_ms(fault, interval_seconds
     assert site.session.repeat_count <= 1 + 0.13 / interval_seconds
 
 
+@pytest.mark.parametrize("fault", ["is_silent", "has_leader"])
+def test_requests_are_repeated_within_90_ms_of_the_last_frame(fault):
+    (site,) = Network().connect_sites(1)
+    send_steadily(site, 1, 0.001)
+    link, (primary, standby) = site.session.pool.primary, site.get_gateways()
+
+    setattr(primary, fault, fault == "is_silent")
+    while not standby.frame_counts[SiteFrame.REQUESTS]:
+        send_steadily(site, 0.001, 0.001)
+        assert site.network.now - link.receive_time < 0.09
+
+    assert site.network.now - link.receive_time > 0.07
+
+
 @pytest.mark.parametrize("seed", range(4))
 def test_first_request_does_not_wait_for_a_silent_gateway(seed):
     network = Network("ab", seed)
@@ -174,6 +188,25 @@ def test_sites_of_a_failed_gateway_spread_over_the_others_and_return(is_killed):
     network.advance_time(50)
     assert [site.get_gateways() for site in sites] == initial_gateways
     assert sum(len(gateway.connections) for gateway in network.gateways) == 180
+
+
+def test_site_returns_only_to_a_gateway_with_a_leader_and_repeats_no_request():
+    network = Network()
+    (site,) = network.connect_sites(1)
+    preferred = site.get_gateways()[0]
+    preferred.kill()
+    network.advance_time(1)
+
+    preferred.is_listening, preferred.has_leader = True, False
+    send_steadily(site, 80, 0.03)
+    assert preferred.frame_counts[SiteFrame.HELLO] > 1
+    assert preferred.frame_counts[SiteFrame.REQUESTS] == 0
+    preferred.has_leader = True
+    send_steadily(site, 80, 0.03)
+
+    assert site.get_gateways()[0] is preferred
+    assert_accepted_within(site, 0.043)
+    assert count_frames(network, SiteFrame.REQUESTS) == len(site.statuses)
 
 
 def test_idle_connection_costs_one_ping_in_over_5_s():

@@ -65,4 +65,4 @@ def test_twice_the_capacity_is_shed_as_rejected_and_from_the_flooding_operators(
     assert total.keys() == {Status.ACCEPTED, Status.REJECTED}
     assert total[Status.ACCEPTED] > 0.9 * 1.5 * capacity
     assert counts[1][Status.ACCEPTED] > 0.7 * counts[0][Status.ACCEPTED]
-    assert counts[2][Status.REJECTED] <= FRAME_SIZE
+    assert counts[2].keys() == {Status.ACCEPTED}
