@@ -15,9 +15,10 @@ from cerise.learning.evaluation.inputs import read_series
 from cerise.learning.evaluation.scenario import OPERATOR_COUNT, create_scenario
 from cerise.learning.evaluation.training import Simulation
 from cerise.learning.features import cut_windows
-from cerise.learning.forecast import Policy, create_policy
+from cerise.learning.forecast import Policy, load_policy
 from cerise.learning.history.options import ReadOptions
 from cerise.learning.history.series import SeriesKind
+from cerise.learning.model.compact import encode_compact_model
 from cerise.learning.model.layout import ModelLayout
 from cerise.learning.model.regression import compute_pinball_loss
 
@@ -55,7 +56,9 @@ def main() -> None:
             simulation.run_rounds(operators, privacy, executor, rounds), 1
         ):
             if count % ROUNDS_PER_DAY == 0:
-                ratio = compute_loss(create_policy(layout, state.average_parameters)) / rule_loss
+                ratio = (
+                    compute_loss(load_policy(encode_compact_model(state), privacy.unit)) / rule_loss
+                )
                 print(f"day {count // ROUNDS_PER_DAY}: {ratio:.4f} of the rule's loss", flush=True)
 
 

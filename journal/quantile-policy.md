@@ -66,8 +66,9 @@ features should be enlarged. Whitening and scaling up both lost.
 distinct sites would make use of it is not known. `hidden_width = 64` scores the same with a 60th of
 the upload.
 
-A privacy block has 8 days, so an alliance with `unit = "block"` trains on one week of context. One
-such run, with the earlier settings, scored 88.65 on 28-day windows. The blend covers that.
+A privacy block has 8 days, so an alliance with `unit = "block"` trains on one week of context. The
+guess was that such a model would cope with 28-day windows. It scored 88.61 on them and 89.60 with the
+earlier weeks hidden, so sites hide them under that unit.
 
 ## The site's regression
 

@@ -4,7 +4,8 @@ import numpy as np
 import pytest
 
 from cerise.learning.features import cut_windows
-from cerise.learning.forecast import Policy, RuleForecaster, create_policy
+from cerise.learning.forecast import Policy, RuleForecaster, create_policy, load_policy
+from cerise.learning.model.compact import encode_compact_model
 from cerise.learning.model.dimensions import MEDIAN_INDEX, QUANTILE_LEVELS
 from cerise.learning.model.layout import create_initial_parameters
 from cerise.learning.model.regression import compute_pinball_loss, fit_quantile_regression
@@ -36,6 +37,14 @@ def test_median_of_the_untrained_model_is_the_rule() -> None:
     for forecaster in (RULE, create_policy(LAYOUT, create_initial_parameters(LAYOUT)).meter):
         medians = forecaster.compute_quantiles(WINDOWS, HOURS)[..., MEDIAN_INDEX]
         np.testing.assert_allclose(medians, expected, rtol=1e-5)
+
+
+@pytest.mark.parametrize("unit", ["site", "block"])
+def test_only_a_model_trained_on_blocks_ignores_the_earlier_weeks(unit: str) -> None:
+    model = load_policy(encode_compact_model(create_random_state()), unit).meter
+    changed = np.hstack([2 * WINDOWS[:, :-168], WINDOWS[:, -168:]])
+
+    assert (compute_later_loss(model, changed) == compute_later_loss(model)) == (unit == "block")
 
 
 def test_forecast_does_not_depend_on_the_unit() -> None:

@@ -44,7 +44,9 @@ async def test_metric_rises_when_a_ruined_model_is_published(tmp_path: Path, mon
     import_history(tmp_path)
     models, registry = mock.AsyncMock(model_round=1), CollectorRegistry()
     models.wait_for_latest.return_value = encode_model(create_initial_state(LAYOUT))
-    task = asyncio.create_task(quality_monitor.monitor_model_quality(models, tmp_path, registry))
+    task = asyncio.create_task(
+        quality_monitor.monitor_model_quality(models, tmp_path, registry, "site")
+    )
 
     def get_ratio() -> float:
         return registry.get_sample_value("cerise_model_loss_ratio") or 0

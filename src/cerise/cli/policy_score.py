@@ -6,6 +6,7 @@ import click
 
 from cerise.cli.common import format_option, format_table, print_result
 from cerise.cli.data import add_store_options
+from cerise.config.alliance import load_alliance
 from cerise.config.layout import NodeDirectory
 from cerise.errors import InputError, StorageError
 
@@ -40,8 +41,9 @@ def score_model(directory: NodeDirectory, model_path: Path | None) -> None:
             raise InputError(
                 f"{model_path}: {error}; create it with `cerise model export --kind inference`"
             ) from None
+    policy = load_policy(data, load_alliance(directory.path).topology.privacy.unit)
     with threadpool_limits(1):
-        quality = measure_quality(directory.data_directory, data)
+        quality = measure_quality(directory.data_directory, policy)
     if quality is None:
         raise InputError(
             "no site has 8 days of varying readings; add them with `cerise data import`"

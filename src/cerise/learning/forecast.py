@@ -6,7 +6,9 @@ from typing import Protocol
 import numpy as np
 from numpy.typing import ArrayLike
 
+from cerise.config.privacy import PrivacyUnit
 from cerise.learning.model.compact import decode_compact_model
+from cerise.learning.model.dimensions import WEEK_HOURS
 from cerise.learning.model.inputs import compute_features
 from cerise.learning.model.layout import FloatArray, ModelLayout, NamedArrays
 from cerise.learning.model.network import compute_outputs
@@ -50,6 +52,18 @@ class NetworkForecaster:
 
 
 @dataclass(frozen=True)
+class LastWeekForecaster:
+    """Shows `parent` only the last week, which is all the context that a privacy block holds."""
+
+    parent: Forecaster
+
+    def compute_quantiles(self, windows: ArrayLike, start_hours: ArrayLike) -> FloatArray:
+        recent = np.array(windows, np.float32)
+        recent[..., :-WEEK_HOURS] = np.nan
+        return self.parent.compute_quantiles(recent, start_hours)
+
+
+@dataclass(frozen=True)
 class Policy:
     """The two forecasters that a planner needs. `Policy()` is the rule."""
 
@@ -65,6 +79,7 @@ def create_policy(layout: ModelLayout, parameters: FloatArray) -> Policy:
     return Policy(meter=forecaster_type(layout.get_arrays(parameters)))
 
 
-def load_policy(compact_model: bytes | memoryview) -> Policy:
-    """Return the policy of a compact model. Sites in one process can share the result."""
-    return create_policy(*decode_compact_model(compact_model))
+def load_policy(compact_model: bytes | memoryview, privacy_unit: PrivacyUnit = "site") -> Policy:
+    """Return the policy of a compact model that was trained under `privacy_unit`."""
+    policy = create_policy(*decode_compact_model(compact_model))
+    return Policy(meter=LastWeekForecaster(policy.meter)) if privacy_unit == "block" else policy

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import msgspec
 
-from cerise.learning.forecast import load_policy
+from cerise.learning.forecast import Policy
 from cerise.learning.history.series import SeriesKind
 from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
 from cerise.learning.model.dimensions import CONTEXT_HOURS
@@ -37,12 +37,11 @@ class ModelQuality(msgspec.Struct, frozen=True):
 
 def measure_quality(
     data_directory: Path,
-    compact_model: bytes,
+    policy: Policy,
     max_site_count: int | None = None,
     history_hours: int = TUNING_HOURS,
 ) -> ModelQuality | None:
-    """Score the inference file `compact_model`. Returns None if no site has 8 days of readings."""
-    model = load_policy(compact_model).meter
+    """Score `policy`. Returns None if no site has 8 days of readings."""
     store = HistoryStore(data_directory / DIRECTORY_NAME)
     summaries = store.list_series(SeriesKind.LOAD)
     if summaries and max_site_count:
@@ -52,7 +51,7 @@ def measure_quality(
         start = max(summary.first_start, summary.end - 3600 * (history_hours + CONTEXT_HOURS))
         fit = SiteFit(convert_to_hourly(store.read_series(summary.name, start=start)))
         if fit.rule_loss > 0:
-            losses = (fit.compute_loss(model), fit.regression_loss)
+            losses = (fit.compute_loss(policy.meter), fit.regression_loss)
             sites.append(SiteQuality(summary.name, *(loss / fit.rule_loss for loss in losses)))
     if not sites:
         return None

@@ -60,5 +60,7 @@ class AllianceView:
         file.verify_content(data)
         policy = self._policies.get(file.digest)
         if policy is None:
-            policy = self._policies[file.digest] = load_policy(data)
+            policy = self._policies[file.digest] = load_policy(
+                data, self.alliance.topology.privacy.unit
+            )
         return Model(statement.round_number, policy)

@@ -13,7 +13,7 @@ from threadpoolctl import threadpool_limits
 from cerise.config.privacy import PrivacySettings
 from cerise.errors import InputError
 from cerise.learning.evaluation.scenario import Scenario
-from cerise.learning.evaluation.scoring import Savings, Zone, score_site
+from cerise.learning.evaluation.scoring import Savings, TrainedModel, Zone, score_site
 from cerise.learning.evaluation.task import Task
 from cerise.learning.evaluation.training import Simulation
 from cerise.learning.series import HourlySeries
@@ -40,8 +40,8 @@ class Comparison:
         privacy: PrivacySettings,
         site_count: int,
         names: Sequence[str] = MODEL_NAMES,
-    ) -> dict[str, bytes]:
-        """Return the inference file of each of `names` after the last round."""
+    ) -> dict[str, TrainedModel]:
+        """Return the model of each of `names` after the last round."""
         operators = self.scenario.list_operator_sites(site_count)
         no_privacy = replace(privacy, unit="none")
         runs: dict[str, tuple[list[list[HourlySeries]], PrivacySettings]] = {
@@ -53,11 +53,12 @@ class Comparison:
         with threadpool_limits(1), ThreadPoolExecutor(self.core_count) as executor:
             for name in names:
                 self.report_progress(f"training the {name} model")
-                models[name] = simulation.train_model(*runs[name], executor)
+                sites, settings = runs[name]
+                models[name] = simulation.train_model(sites, settings, executor), settings.unit
         return models
 
     def score_models(
-        self, models: Mapping[str, bytes], tasks: Sequence[Task]
+        self, models: Mapping[str, TrainedModel], tasks: Sequence[Task]
     ) -> list[dict[str, Savings]]:
         """Return each task's savings by method, summed over the scored sites."""
         scenario, meters = self.scenario, self.scenario.scored_meters

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
+from cerise.config.privacy import PrivacyUnit
 from cerise.learning.evaluation.scenario import Span
 from cerise.learning.evaluation.task import SiteDays, Task
 from cerise.learning.features import cut_windows
@@ -21,6 +22,9 @@ from cerise.learning.tuning import SiteFit
 NEWCOMER_HISTORY_HOURS = 14 * 24
 # A real site fits daily. With a long history this period gives nearly the same result.
 _REFIT_DAY_COUNT = 7
+
+# An inference file, and the unit under which it was trained.
+TrainedModel = tuple[bytes, PrivacyUnit]
 
 
 @dataclass(frozen=True)
@@ -67,11 +71,15 @@ class Zone:
 
 
 def score_site(
-    models: Mapping[str, bytes], tasks: Sequence[Task], index: int, meter: HourlySeries, zone: Zone
+    models: Mapping[str, TrainedModel],
+    tasks: Sequence[Task],
+    index: int,
+    meter: HourlySeries,
+    zone: Zone,
 ) -> list[dict[str, Savings]]:
     """Return each task's savings by method, or no method if the site has no complete day.
 
-    `models` holds inference files by method. `index` seeds the hour at which plans start.
+    `index` seeds the hour at which plans start.
     """
     first_hour = np.random.default_rng(index).integers(24)
     last_hour = zone.test.end_hour - 2 * HORIZON_HOURS
@@ -83,7 +91,7 @@ def score_site(
         return results
     hours, prices = hours[is_complete], prices[is_complete]
     actual_kw = interpolate_hours(loads_kw[is_complete], 0, zone.interval_seconds)
-    forecasters = {name: load_policy(data).meter for name, data in models.items()}
+    forecasters = {name: load_policy(*model).meter for name, model in models.items()}
     forecasts = forecast_methods(forecasters, meter, hours)
     for task, result in zip(tasks, results, strict=True):
         # Real time needs a plan for every interval, so it scores only every 24th day of a site.

@@ -103,7 +103,10 @@ class Operator:
                 services.mirror.follow_log(),
                 services.models.follow_models(self._model_server.publish_model),
                 monitor_model_quality(
-                    services.models, self._context.data_directory, self._context.registry
+                    services.models,
+                    self._context.data_directory,
+                    self._context.registry,
+                    self._context.alliance.topology.privacy.unit,
                 ),
                 self._exchange_key_messages(),
                 self._exchange_attestations(),

@@ -7,7 +7,9 @@ from pathlib import Path
 import structlog
 from prometheus_client import CollectorRegistry, Gauge
 
+from cerise.config.privacy import PrivacyUnit
 from cerise.errors import CeriseError
+from cerise.learning.forecast import load_policy
 from cerise.learning.model.dimensions import CONTEXT_HOURS
 from cerise.learning.quality import measure_quality
 from cerise.rounds.operator.models import ModelCache
@@ -18,7 +20,7 @@ _logger = structlog.get_logger(__name__)
 
 
 async def monitor_model_quality(
-    models: ModelCache, data_directory: Path, registry: CollectorRegistry
+    models: ModelCache, data_directory: Path, registry: CollectorRegistry, unit: PrivacyUnit
 ) -> None:
     """For ever: score each new model. No round may depend on the result, which has no noise."""
     gauge = Gauge(
@@ -37,8 +39,9 @@ async def monitor_model_quality(
         scored_round = models.model_round
         quality = None
         try:
+            policy = await asyncio.to_thread(load_policy, data, unit)
             quality = await asyncio.to_thread(
-                measure_quality, data_directory, data, _SITE_COUNT, CONTEXT_HOURS
+                measure_quality, data_directory, policy, _SITE_COUNT, CONTEXT_HOURS
             )
         except (CeriseError, OSError) as error:
             _logger.warning("cannot score the model", reason=str(error))
