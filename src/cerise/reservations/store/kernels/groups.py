@@ -270,13 +270,14 @@ def scan_groups(
 ) -> tuple[int, int]:
     """Read the selected rows of the groups that are not marked `is_read`, and mark them.
 
-    `file` is the path's address and the file's ID. Stop at a group for whose rows `output` has no
-    room. Return the row count, or -1 for damage, and about how many pages were read.
+    `file` is the path's address and the file's ID. Stop once most rows match, or `output` has no
+    room for a group. Return the row count, or -1 for damage, and about how many pages were read.
     """
     descriptor = open_file(file[0])
-    row_count = page_count = 0
+    row_count = page_count = scanned_count = 0
     for index, group in enumerate(groups):
-        if row_count + group.record_count > len(output) or page_count >= _MAX_SCAN_PAGE_COUNT:
+        is_sparse = 2 * row_count <= scanned_count and page_count < _MAX_SCAN_PAGE_COUNT
+        if row_count + group.record_count > len(output) or not is_sparse:
             break
         if not is_read[index] and may_match(group, selection):
             counts = _scan_group(descriptor, file[1], group, selection, output[row_count:])
@@ -284,6 +285,7 @@ def scan_groups(
                 row_count = -1
                 break
             row_count, page_count = row_count + counts[0], page_count + counts[1]
+            scanned_count += group.record_count
         is_read[index] = True
     close_file(descriptor)
     return row_count, page_count
