@@ -30,6 +30,10 @@ The arbiter is greedy, not optimal, so the ratio can exceed 1. The cost is that 
 than the earliest while a line collides. The first four collisions cause no delay, a refusal that the
 hints predicted is no collision, and a quiet second resets it. Power and destination never change.
 
+The first version also delayed requests whose first start was free, which the fault checker caught (2 of
+60,000 shifts). Now only a request that a full interval has displaced is delayed. Energy stayed at 1.007
+and 1.015 of the arbiter's (one run each, 1,000 sites, loaded machine).
+
 | Also considered | Why not |
 | --- | --- |
 | Prepare again after a refusal | A second round trip doubles p99 |

@@ -41,6 +41,3 @@ eight kinds of fault and ten checks.
 | --- | --- |
 | The first four forced recoveries under load | A rebuilding region answered from its old rows: a repeated ID got `accepted` after its site had been told `cancelled`. Such a shift now gets `rebuilding` until its route has reported |
 | The same | A replacement of an ended shift, with one uncertain copy, was repeated 170 times in 60 s, because its rejection did not count as final |
-| Six silent machines of 18 | One region had no leader for 3.2 s: the new leader compiled a kernel on its event loop |
-| Seeds 105 to 107 | A forced recovery also loses cancellations that had found no shift. No other region knows of them, so the manual and the checker changed |
-| Seed 108 | Two small shifts started 5 and 25 minutes later than their earliest start, in empty intervals. The backoff of flexible starts is kept for each line, so collisions in other intervals delayed them. That remains, and `unfounded_choice` permits it for a second after a refusal |

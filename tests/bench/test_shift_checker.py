@@ -268,18 +268,6 @@ def test_partial_grant_needs_a_line_that_could_be_full() -> None:
     assert count_violations(record) == {"unfounded_choice": 1}
 
 
-@pytest.mark.parametrize(("send_ms", "expected"), [(900, {}), (1100, {"unfounded_choice": 1})])
-def test_later_start_needs_a_recent_refusal(send_ms: int, expected: dict[str, int]) -> None:
-    record = create_record(
-        create_request(send_ms, power_kw=1, max_delay=3, answer={"start": 1}),
-        create_request(2000, Status.CANCELLED, **CANCEL),
-        create_request(0, Status.REFUSED, power_kw=1, max_delay=3),
-    )
-    record.observations.final_lines = record.observations.initial_lines
-
-    assert count_violations(record) == expected
-
-
 @pytest.mark.parametrize(
     ("kind", "value", "release_value", "check"),
     [("closure", 1, 0, "closure_ignored"), ("quota", 299_999, -1, "quota_exceeded")],

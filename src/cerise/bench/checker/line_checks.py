@@ -180,26 +180,6 @@ def _find_scarce_intervals(history: ShiftHistory) -> Rows:
     return np.asarray(is_scarce | (observations.final_lines is None))
 
 
-def _exclude_backoffs(history: ShiftHistory, numbers: Rows) -> Rows:
-    """A source may delay a transit shift's start for a second after refusals of flexible starts."""
-    if not len(numbers):
-        return numbers
-    shifts, grants = history.shifts, history.grants
-    refuse_time = history.get_answer_times(Status.REFUSED)
-    refused = np.flatnonzero(np.isfinite(refuse_time) & (shifts["max_delay"] > 0))
-    is_excused = (grants["route"][numbers, 1] != ROUTE_PADDING) & (
-        grants["power_kw"][numbers] == shifts["power_kw"][numbers]
-    )
-    for index in np.flatnonzero(is_excused):
-        number = numbers[index]
-        is_excused[index] = np.any(
-            (shifts["source"][refused] == shifts["source"][number])
-            & (history.reserve_time[refused] < history.accept_time[number])
-            & (refuse_time[refused] + 1 > history.reserve_time[number])
-        )
-    return np.asarray(numbers[~is_excused])
-
-
 def check_refusals(history: ShiftHistory) -> Iterator[Violation]:
     """A shift is refused, reduced, delayed or curtailed only where a line could have been full."""
     observations, answers = history.observations, history.answers
@@ -227,9 +207,7 @@ def check_refusals(history: ShiftHistory) -> Iterator[Violation]:
     is_changed = (grants["power_kw"] != shifts["power_kw"]) | (grants["start"] != shifts["start"])
     shifts = select_rows(shifts, is_changed & np.isfinite(history.accept_time))
     is_wrong = has_room(shifts["start"], shifts["interval_count"])
-    yield from report_shifts(
-        "unfounded_choice", _exclude_backoffs(history, shifts["number"][is_wrong])
-    )
+    yield from report_shifts("unfounded_choice", shifts["number"][is_wrong])
 
     stored = history.stored
     other_causes = [Reason.REPLACED, *(Reason.REGION_RECOVERED for _ in history.recoveries)]

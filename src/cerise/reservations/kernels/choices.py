@@ -202,7 +202,8 @@ def _search_route(
     """Return the route's most power and its start, which is after the backoff if it can be."""
     starts = (shift.earliest_start_interval + 0, last_start)
     power_kw, start = _search_starts(state, shift, base_index, search, route, starts)
-    if power_kw > 0 and search == _Search.HINTED:
+    # Only requests that a full interval has displaced aim at the same start.
+    if power_kw > 0 and search == _Search.HINTED and start > shift.earliest_start_interval:
         delay = draw_delay(state, shift, route, shift.latest_start_interval - start)
         if delay > 0:
             starts = (start + delay, shift.latest_start_interval + 0)
