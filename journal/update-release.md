@@ -50,3 +50,6 @@ Plain halving, with at most four left out, can fail five times in a row: 14, 10,
 With two faulty operators it published 5 of 200 rounds in one case. The search now leaves out four until a
 round publishes, and then admits half of the remaining suspects at a time. Every single operator is named
 by the sixth round, and every pair lets over 150 of 200 rounds publish, not counting the holders' backoff.
+
+The simulator found that an unreachable aggregator counted as tried, so a few that altered sums made
+honest operators suspects. A holder now reports a failure only if most aggregators return the same sum.

@@ -91,6 +91,7 @@ class Adversary:
     def __init__(self, alliance: "SimulatedAlliance") -> None:
         self._alliance = alliance
         self.altering_slots: set[int] = set()
+        self._altered_slots_by_round: dict[int, set[int]] = {}
         self.forged_log: ForgedLog | None = None
 
     def forge_log(self, contribution_count: int) -> None:
@@ -127,6 +128,10 @@ class Adversary:
         result = msgspec.msgpack.decode(reply)
         if isinstance(call, protocol.GetBodySum):
             result = add_offset(result)
+            slots = self._altered_slots_by_round.setdefault(call.round_number, set())
+            slots.add(server.node.slot)
+            if len(slots) > len(self._alliance.group.nodes) // 2:
+                self._alliance.checker.is_search_expected = True
         elif (
             isinstance(call, protocol.GetChunk) and self._alliance.simulation.random.random() < 0.3
         ):

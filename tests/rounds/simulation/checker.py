@@ -50,7 +50,8 @@ class ExpectedModel(NamedTuple):
 class PromiseChecker(RoundChecker):
     """Adds the checks that need real operators to those of the round log."""
 
-    are_operators_honest = True
+    # Set once an operator or most aggregators have corrupted a sum. Holders cannot tell which.
+    is_search_expected = False
 
     def __init__(self, simulation: Simulation, manifest: Alliance) -> None:
         super().__init__(simulation, create_schedule(manifest))
@@ -102,7 +103,7 @@ class PromiseChecker(RoundChecker):
         # The simulated operators are honest, so only a late contribution may be refused.
         for index, reason in state.active.summary.refusals.items() if state.active else ():
             require(
-                "already sealed" in reason or not self.are_operators_honest,
+                "already sealed" in reason or (self.is_search_expected and "left out" in reason),
                 f"honest operator {index} is refused: {reason}",
             )
         if (model := state.find_model()) is not None:

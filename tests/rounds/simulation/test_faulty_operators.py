@@ -37,7 +37,7 @@ def test_operator_that_corrupts_every_upload_is_left_out_and_named(
         return [*chunks, last[:-1] + bytes([last[-1] ^ (key_share.operator_index == 6)])]
 
     monkeypatch.setattr(RoundCipher, "encrypt", encrypt_with_flipped_bit)
-    monkeypatch.setattr(PromiseChecker, "are_operators_honest", False)
+    monkeypatch.setattr(PromiseChecker, "is_search_expected", True)
     with simulate_alliance(0, 3, 14, LONG_TIMEOUTS) as alliance:
         rounds = wait_for_rounds(alliance, 6)
 

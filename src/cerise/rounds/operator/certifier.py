@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from collections import Counter
 from dataclasses import dataclass
 
 import structlog
@@ -103,7 +104,9 @@ async def open_sum(
 ) -> OpenedSum:
     """Return the checked sum. It tries more holders and other aggregators until it succeeds."""
     partials: dict[int, list[bytes]] = {}
-    failure_count = 0
+    failure_count, slot_count = 0, session.services.links.slot_count
+    # The chunk digests of the sum that each aggregator returned as the only source.
+    digests_by_slot: dict[int, tuple[bytes, ...]] = {}
 
     async def try_opening() -> OpenedSum:
         nonlocal body_sums, failure_count
@@ -120,11 +123,14 @@ async def open_sum(
         except DecryptionError as error:
             # The cause may be one aggregator's sum, so each in turn becomes the only source.
             failure_count += 1
-            if failure_count > session.services.links.slot_count:
+            agreeing_count = max(Counter(digests_by_slot.values()).values(), default=0)
+            # A report makes operators suspects, so a minority of aggregators must not cause one.
+            if failure_count > slot_count and agreeing_count > slot_count // 2:
                 await _report_failure(session, manifest, str(error))
-            slot = failure_count % session.services.links.slot_count
+            slot = failure_count % slot_count
             with contextlib.suppress(UnavailableError):
                 body_sums = await fetch_body_sums(session, manifest.digest, slot)
+                digests_by_slot[slot] = tuple(map(compute_digest, body_sums))
             raise
 
     opened = await session.retry_step("open", try_opening)
