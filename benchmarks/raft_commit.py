@@ -72,6 +72,8 @@ class LoadApplication:
             is_last, self.is_load_finished = self.is_load_finished, False
             return LAST_PAYLOAD if is_last else None
         self.proposed_times.append([self.waiting_times.popleft() for _ in range(count)])
+        if self.waiting_times or self.is_load_finished:
+            self.raft.request_proposal()
         return bytes([count % 256]) * (count * size)
 
     def apply_entries(self, entries: Sequence[Entry]) -> None:

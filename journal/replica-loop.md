@@ -1,7 +1,7 @@
 # The replica's loop
 
 ## Problem
-Started as users start it, without pinning, release 0.1.0 had an acceptance p50 of 56 to 66 ms and a p99
+Started as users start it, without pinning, and on a busy host, release 0.1.0 had an acceptance p50 of 56 to 66 ms and a p99
 of 80 to 95 ms, on 12.5 to 14.3 cores. *The floor* is a plain CPython program with the same processes,
 TLS sockets and synced writes, three commits and no logic. It has a p50 of 39 ms and a p99 of 42 ms, on 6
 cores. The target was 1.1 times its p99 and 1.35 times its cores.
@@ -42,7 +42,8 @@ Each row undoes one change of the finished loop (`experiments/replica_loop/run.p
 These were not measured alone. Each only removes work: no copies of stream messages to a peer's followers
 while its leader is heard (a quarter of a leader's frames); outcomes and commit indexes that wait for the
 next frame; one search for cold requests for each entry; a step that runs at once after an
-acknowledgement; keepalive timers that share a wake-up.
+acknowledgement; keepalive timers that share a wake-up. A GIL switch interval of 0.2 ms gave a p99 of
+49.2 ms in one run, which is within the noise. It was kept because it bounds what a thread can cost a step.
 
 ## The tail was the snapshots
 With all of the above but direct writes, p50 was 45 ms and p99 still 75 ms. Entries were 2.5 ms apart.
@@ -65,8 +66,31 @@ still in memory. Using that table took p99 from 82 to 50 ms with two regions on 
 | --- | --- |
 | Followers apply every 8 ms, just after an acknowledgement | 6.3 and 6.5 cores, against 6.4 when they apply during each write. Removed (commit 39af9e2 has it) |
 | Huge pages for the interpreter's heap (`MADV_COLLAPSE`) | The simulator, with sleeps between its steps, took 6% and 0% less CPU time |
+| A scheduler slice of 0.1 ms for the loop's thread | p99 53.4, 55.5 and 50.4 ms, against 50.6, 52.0 and 49.9 in turn |
+| A thread faults in each new table's pages, since a first touch of a huge page stalled the loop for 10 ms | At 600,000 a second in batches, 419,000 (*first run*), 567,000 and 546,000 were decided, against 569,000, 555,000 and 552,000. Kept as `populate_pages.patch` |
 | One kernel call for each entry | Not built. With the state passed by reference a call costs 2.5 µs, so it would save under 1% of a core |
 | A core that the application polls, with no calls back | Considered only. The application's calls only set a flag or queue a read for the next step |
+
+## Result
+The targets were missed. Runs were 6 or 8 s long, and not alternated with the floor.
+
+| Measure | Release 0.1.0 | Now | Target |
+| --- | --- | --- | --- |
+| Acceptance p99, ms | *83, 95, 80* | 50.6, 52.0, 49.9 | 46 |
+| The same with rounds | *206, 169, 374* | 60.5 | 52 |
+| Refusal p99 at the source, ms | *57, 21, 26* | 8.6 | 6 |
+| Replicas' and gateways' cores | *14.3, 12.5, 14.0* | 9.9, 9.9, 9.2 | 8.2 |
+| The same at 250 requests a second | *5.5, 4.9, 4.9* | 3.4, of an earlier commit with entries 3 ms apart | 2 |
+| Decisions a second with 1,200,000 offered in batches | | 657,000, p99 507 ms | 1,700,000 |
+
+What remains:
+- A busy leader still spends 1.3 ms on an entry, and a follower twice the floor's time.
+- A log write's p99 is 3 ms, with 18 logs and their snapshots on one disk. The floor has no snapshots.
+- With almost no load, heartbeats and ticks take 2 cores (on a shared machine). Failover within 200 ms
+  depends on their intervals, so they were left alone.
+- With batches, the leader spends about twice as long in TLS and sockets as in deciding, and sealing takes
+  a further third of a core on every replica. At 150,000 single requests a second, two gateways for each
+  region saturated while the busiest replica used 0.78 cores.
 
 ## A bug that a test found
 When both followers committed an entry before the leader's own write ended, the step tested the old commit
