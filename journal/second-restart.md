@@ -45,4 +45,5 @@ the third member, which had returned, could not rejoin without a commit. The wai
 answers.
 
 A review by another model found that a member cut off just after the command kept its vouching, and passed it on
-minutes later, when the absent member was running again. A member with an entry of a later term now ignores it.
+minutes later, when the absent member was running again. A member with an entry of a later term now ignores it,
+and it expires after 10 s.

@@ -419,3 +419,16 @@ def test_returning_member_ends_the_wait_for_a_voter_that_cannot_catch_up():
     for node in scenario.nodes:
         node.start()
     scenario.commit_payload(b"resumed")
+
+
+def test_vouching_that_elects_nobody_expires():
+    scenario, a, b, _ = lose_power_while_b_lags()
+    a.start()
+    scenario.run_for(0.5)
+    isolate_only(scenario, b)
+    vouch_for_members(b.raft.state)
+    scenario.run_for(11.0)
+    scenario.network.heal()
+    scenario.run_for(1.0)
+
+    assert scenario.group.get_leader() is None

@@ -12,6 +12,7 @@ from cerise.config.alliance import Node, Role
 from cerise.config.layout import NodeDirectory
 from cerise.errors import AuthorizationError, InputError, UnavailableError
 from cerise.identity.tls import get_node_identity
+from cerise.raft.core.resumption import VOUCHING_LIFETIME_SECONDS
 from cerise.raft.driver.operator_calls import (
     OPERATOR_CALL_METHOD,
     ConfirmTime,
@@ -26,7 +27,6 @@ from cerise.runtime.lock import check_data_owner, lock_node_directory
 from cerise.transport import open_connection
 
 _CALL_TIMEOUT_SECONDS = 5.0
-_RESUME_TIMEOUT_SECONDS = 30.0
 _POLL_SECONDS = 0.05
 
 
@@ -47,11 +47,11 @@ def resume_group(directory: NodeDirectory) -> bool:
     _list_members(context)
     if asyncio.run(_call_member(context, context.node, Resume())):
         return False
-    deadline = time.monotonic() + _RESUME_TIMEOUT_SECONDS
+    deadline = time.monotonic() + VOUCHING_LIFETIME_SECONDS
     while not fetch_node_status(directory).get("has_leader"):
         if time.monotonic() > deadline:
             raise UnavailableError(
-                f"{context.node.name} has no leader after {_RESUME_TIMEOUT_SECONDS:g} s; "
+                f"{context.node.name} has no leader after {VOUCHING_LIFETIME_SECONDS:g} s; "
                 "check that the other members still run, and repeat the command"
             )
         time.sleep(_POLL_SECONDS)

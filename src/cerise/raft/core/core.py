@@ -19,7 +19,7 @@ from cerise.raft.core.messages import (
     VoteResponse,
 )
 from cerise.raft.core.quorum import Victory
-from cerise.raft.core.resumption import list_resumable_nonces
+from cerise.raft.core.resumption import expire_vouching, list_resumable_nonces
 from cerise.raft.core.state import MemberState
 from cerise.raft.core.timing import LEADER_LEASE_FRACTION
 
@@ -133,6 +133,7 @@ class RaftCore:
             else:
                 self.step_down()
         elif state.now >= self._election_deadline:
+            expire_vouching(state)
             # Another attempt cannot succeed before the previous vote is on disk.
             if self.is_eligible and state.is_hard_state_durable:
                 self._start_campaign(is_pre_vote=True, nonce_by_slot={})
@@ -245,6 +246,7 @@ class RaftCore:
             ):
                 state.vouched_nonces = request.vouched_nonces
                 state.vouched_term = request.vouched_term
+                state.vouching_time = state.now
             is_granted = election.is_log_current(state, request)
             campaign = self.campaign
             # Ranks apply only to the first attempt: in a partial partition the best-ranked member

@@ -8,6 +8,8 @@ from cerise.errors import UnavailableError
 from cerise.raft.core.messages import DiskState
 from cerise.raft.core.state import MemberState
 
+VOUCHING_LIFETIME_SECONDS = 10.0
+
 
 def list_resumable_nonces(state: MemberState) -> list[int]:
     """Return the nonces of the members in contact whose disks are established, if a majority."""
@@ -33,3 +35,10 @@ def vouch_for_members(state: MemberState) -> None:
             "wiped, damaged or restored; start more members, or see `cerise node force-recover`"
         )
     state.vouched_nonces, state.vouched_term = tuple(nonces), state.hard_state.term
+    state.vouching_time = state.now
+
+
+def expire_vouching(state: MemberState) -> None:
+    """End a vouching that has elected nobody, since the absent members may return."""
+    if state.now - state.vouching_time > VOUCHING_LIFETIME_SECONDS:
+        state.vouched_nonces = ()

@@ -38,6 +38,7 @@ class MemberState:
         # Set by `cerise node resume`, until there is a leader.
         self.vouched_nonces: tuple[int, ...] = ()
         self.vouched_term = 0
+        self.vouching_time = 0.0
         self.now = now
         self.wall_time_ms = 0
         self.hard_state = hard_state
