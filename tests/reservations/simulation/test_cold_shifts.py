@@ -131,3 +131,34 @@ def test_recent_shift_needs_no_read_however_many_tables_were_sealed_since():
 
     assert shift.last_status == Status.CANCELLED
     assert {node.application.machine.store.blocking_read_count for node in nodes} == {0}
+
+
+def test_lookups_of_many_sites_are_bounded_together_and_expire(grid, old_shift):
+    leader = grid.groups[NORTH].get_leader()
+    answers = record_answers(leader.application)
+    stall_reads([leader], 1.0)
+    tags = np.arange(6000)
+    flood = change_fields(old_shift.request.repeat(6000), kind=Kind.LOOKUP, site_key=tags, tag=tags)
+
+    leader.application.handle_requests(0, flood.tobytes())
+    grid.simulation.run_for(0.02)
+    shed_count = len(answers)
+    grid.simulation.run_for(0.3)
+
+    # 4,096 requests may wait, and 512 may be in a read.
+    assert 6000 - 4096 - 512 <= shed_count <= 6000 - 4096
+    assert len(answers) >= 6000 - 512
+    assert {answer["reason"] for answer in answers} == {Reason.OVERLOADED}
+
+
+def test_cancellations_wait_for_the_participant_to_release_earlier_ones(grid, monkeypatch):
+    monkeypatch.setattr("cerise.reservations.leader.cold_requests._MAX_UNRELEASED_COUNT", 2)
+    shifts = [grid.request_shift(NORTH, SOUTH, 1) for _ in range(5)]
+    grid.simulation.run_for(2.5)
+    stall_reads(grid.groups[SOUTH].nodes, 1.0)
+
+    for shift in shifts:
+        grid.submit(shift, Kind.CANCEL)
+    grid.simulation.run_for(0.08)
+
+    assert sum(Status.CANCELLING in shift.statuses for shift in shifts) == 2
