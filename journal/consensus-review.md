@@ -1,0 +1,59 @@
+# Review of fencing, resumption, log time and direct writes
+
+An independent reading of the rules, with each plausible counterexample scripted in the simulator.
+
+## Faults found
+The random simulations had found none of them.
+
+| Execution | Result | Fix |
+| --- | --- | --- |
+| A start moves damaged segments aside, and ends before its first log write | The next start had 9 of 30 entries and an established disk. `cerise node resume` accepted it and lost a committed entry | A log counts as damaged while `damaged/` exists |
+| An operator vouches on B. C returns, and B is cut off before it hears the winner. A and C fence B and compact their logs. Later B meets A without C | A adopted the old vouching and ended the fence behind C. One wiped disk then lost a committed entry | A vouching from before the last leader is ignored |
+| The same, with the command just after B's vote, when C already runs | Two leaders in one term, despite that fix | A vouching expires after 10 s |
+| A region restarts with slow clocks that are within 30 s of its last entry, or get there by waiting | It was `synchronized` 162 s behind the others, and settled a cancelled shift that had run for that long as 0 MWh | The gap is measured at the start, and another region's time overrules it |
+
+Each script was run again after its fix. Fencing without an operator gave no counterexample: a paused former
+leader, a truncated `Rejoin`, successive fences and a commit without the leader's disk were reasoned through.
+1,000 new seeds each of the `raft` and `fencing` scenarios passed, before the expiry was added.
+
+## Direct writes
+Each write repeats the acknowledged frames of its first block, byte for byte, as the page cache did before. If
+every sector ends up old or new, they survive; a test now tries every subset of a write's sectors. Buffered reads
+beside direct writes saw nothing stale in 754,000 reads during 22,000 writes (ext4, Linux 6.18).
+
+## Remaining risks
+- A disk that destroys the block that it is rewriting loses acknowledged frames unnoticed: with the last block
+  zeroed, 27 of 30 entries loaded with no damage reported. Elections tolerate that on a minority, but
+  `cerise node resume` does not, and a power loss can hit a majority. A new block for each frame would prevent
+  it, at 4 KiB a frame and a new segment version.
+- A restarted region that hears no other still adopts clocks within 30 s of its last entry.
+- An empty log adopts the wall clocks unconfirmed (from reading the code).
+- Admission control is tested for three configurations. A fourth, four gateways at twice a capacity of
+  60,000 a second, gave 800 `unknown` of 178,000 answers, and the small operator lost one frame.
+
+## Tests changed since release 0.1.0
+| Change | Judgement |
+| --- | --- |
+| Frame spacing had no test | Replaced, with the time of each frame |
+| Nothing tested that a site returns only to a gateway with a leader | Replaced |
+| The failover bound included a request's age | Right for the latency (159 ms measured). A new test checks the 90 ms alone |
+| The small operator could lose a frame under overload | Restored to none |
+| The prefetcher's tests went, although its total bound, expiry and pacing of cancellations remain | Replaced. The new tests fail without the bound or the pacing. The order of concurrent requests for one sealed shift is no longer tested |
+| The rounds' planted bugs got a grace of 2 s instead of 0.5 s | They passed one run with 0.5 s |
+| A restored acceptance is first answered `rebuilding` | Accepted: the retry and the exports are still checked |
+| Pacing bound 2 to 2.5 ms; convergence 8 to 11 ms | Accepted: they follow from the simulated delays and the 10 ms heartbeat |
+| Two planted bugs moved from random seeds to scripts; the transfer test damages the newest file | As strict |
+| Under 30 sealed files instead of 20 | Accepted: totals add files, and up to 23 were measured |
+| The tests of deferral, steal time and format version 1 went | Their code went too |
+
+## On real processes
+Three regions, through the command line.
+
+| Case | Result |
+| --- | --- |
+| A shift past a retention of 20 s | The summary kept its 5.349333 MWh. Rows, `--at` and events failed with exit code 2 and named the first time with data |
+| Two of three clocks 10 days or 1 hour ahead, live and across a restart | Bookings stayed, and new shifts were accepted |
+| 1,100 MW and three of 30 MW, curtailed to 1,000 MW | Only the first was previewed, revoked and shown as held. The operator's acknowledgement is on the audit trail |
+| An empty `data/owner` | The node started |
+| The leader's ten sealed files emptied | Repaired without a restart, about one a second. It stayed leader, so for 10 s a lookup was `overloaded` and the summary unavailable |
+| Three replicas killed, two started | The status named `cerise node resume`, which resumed the region |
