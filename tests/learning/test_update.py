@@ -111,11 +111,17 @@ def test_without_noise_an_operator_with_no_example_abstains() -> None:
     assert 0.5 < np.linalg.norm(mechanism.compute_update(STATE, SITES, random).values) < 1
 
 
-def test_gradient_with_nan_does_not_keep_the_operator_from_contributing() -> None:
-    def return_nan(parameters, _examples, _clip_norm):
-        return {name: array * np.nan for name, array in parameters.items()}
+def return_nan(parameters, _examples, _clip_norm):
+    return {name: array * np.nan for name, array in parameters.items()}
 
-    mechanism = UpdateMechanism(PrivacySettings(), return_nan)
+
+def raise_error(*_arguments):
+    raise ZeroDivisionError
+
+
+@pytest.mark.parametrize("trainer", [return_nan, raise_error])
+def test_failing_trainer_does_not_keep_the_operator_from_contributing(trainer) -> None:
+    mechanism = UpdateMechanism(PrivacySettings(), trainer)
 
     assert np.isfinite(mechanism.compute_update(STATE, SITES[:2], SecureRandom()).values).all()
 

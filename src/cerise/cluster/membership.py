@@ -193,7 +193,8 @@ def _add_operator_key(alliance: Alliance, node: Node, public_key: bytes) -> Alli
         raise InputError(
             f"the request of {node.name} has a new signing key, which would invalidate published "
             "models; copy its signing.key from a backup into the node directory and request "
-            "again, or set active = false and add the operator under a new name"
+            "again, or set active = false and add the operator under a new name, with a copy "
+            "of its data/privacy/ledger.json"
         )
     if not public_keys[node.index] and (not public_key or public_key in public_keys):
         raise InputError(

@@ -21,9 +21,6 @@ from tests.rounds.simulation.alliance import SETTINGS, SimulatedAlliance, simula
 from tests.rounds.simulation.scenario import start_administrator, wait_for_model
 from tests.simulation.events import InvariantError
 
-# The scripts need all 11 contributions, however long the simulated steps happen to take.
-LONG_GRACE_SETTINGS = msgspec.structs.replace(SETTINGS, grace_seconds=2.0)
-
 Plant = Callable[[pytest.MonkeyPatch], None]
 Script = Callable[[SimulatedAlliance], object]
 
@@ -199,15 +196,12 @@ def test_planted_bug_is_caught(
 ) -> None:
     plant_bug(monkeypatch)
 
-    with (
-        pytest.raises(InvariantError, match=message),
-        simulate_alliance(0, 3, 11, LONG_GRACE_SETTINGS) as alliance,
-    ):
+    with pytest.raises(InvariantError, match=message), simulate_alliance(0, 3, 11) as alliance:
         run_script(alliance)
 
 
 def test_second_manifest_and_old_disk_reveal_nothing_without_a_planted_bug() -> None:
-    with simulate_alliance(0, 3, 11, LONG_GRACE_SETTINGS) as alliance:
+    with simulate_alliance(0, 3, 11) as alliance:
         show_second_manifest(alliance, has_old_disk=True)
 
         forged = alliance.adversary.forged_log.active

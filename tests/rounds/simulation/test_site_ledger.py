@@ -118,3 +118,18 @@ def test_ledger_that_is_deleted_under_a_running_operator_is_restored(
     run_rounds(alliance, 3)
 
     assert len(rounds_by_site["a"]) == ROUND_COUNT
+
+
+def test_restoring_every_operator_refunds_nothing(alliance, rounds_by_site) -> None:
+    run_rounds(alliance, 1)
+    backups = [operator.copy_disk() for operator in alliance.operators]
+    import_sites(alliance, "a")
+    run_rounds(alliance, 4)
+
+    for operator, backup in zip(alliance.operators, backups, strict=True):
+        operator.restore_disk(backup)
+        operator.start()
+    import_sites(alliance, "a")
+    run_rounds(alliance, 4)
+
+    assert len(rounds_by_site["a"]) == ROUND_COUNT

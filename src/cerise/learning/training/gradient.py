@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
+import structlog
 
 from cerise.config.privacy import PrivacySettings
 from cerise.errors import CeriseError
@@ -26,6 +27,7 @@ from cerise.learning.training.step_size import update_activity
 COUNT_WEIGHT = 0.3
 CLIP_NORM = math.sqrt(1 - COUNT_WEIGHT**2)
 _WINDOW_COUNT_BY_UNIT = {"site": SITE_WINDOW_COUNT, "block": 1, "none": 4}
+_logger = structlog.get_logger(__name__)
 
 
 @dataclass(frozen=True, repr=False)
@@ -51,21 +53,16 @@ class UpdateMechanism:
 
         An update of zeros would count toward the quorum, and leave fewer updates in the sum.
         """
-        gradient = self._compute_gradient(state, units, random)
-        norm = math.sqrt(gradient @ gradient)
         if self._settings.unit == "none":
-            if not math.isfinite(norm):
-                raise CeriseError(
-                    "the gradient contains NaN or infinity; this round gets no update"
-                )
-            return _normalize_gradient(gradient, norm, state) if norm > 0 else None
-        if not math.isfinite(norm):
-            # An error would reveal that the unit with this gradient was sampled.
-            gradient[:] = 0
+            return _normalize_gradient(self._compute_gradient(state, units, random), state)
+        gradient = self._try_gradient(state, units, random)
+        if gradient is None:
+            # A missing update would reveal that the unit which causes the failure was sampled.
+            gradient = np.zeros_like(state.parameters)
             for unit in units:
-                if np.isfinite(term := self._compute_gradient(state, [unit], random)).all():
+                if (term := self._try_gradient(state, [unit], random)) is not None:
                     gradient += term
-            norm = math.sqrt(gradient @ gradient)
+        norm = math.sqrt(gradient @ gradient)
         deviation = self._settings.noise_multiplier
         # A projection onto a ball brings no two sums further apart, so the sensitivity stays 1.
         if norm > (max_norm := bounds.MAX_SIGNAL_NORM * deviation):
@@ -76,6 +73,20 @@ class UpdateMechanism:
         noised *= np.float32(bounds.get_noise_scale(state.layout) / deviation)
         return Update(noised[:-1], self._activity)
 
+    def _try_gradient(
+        self, state: ModelState, units: Sequence[HourlySeries], random: SecureRandom
+    ) -> FloatArray | None:
+        try:
+            gradient = self._compute_gradient(state, units, random)
+            if math.isfinite(gradient @ gradient):
+                return gradient
+            reason = "the gradient contains NaN or infinity"
+        except Exception as error:
+            # A custom trainer's message could hold readings, so only the type is logged.
+            reason = str(error) if isinstance(error, CeriseError) else type(error).__name__
+        _logger.error("the trainer failed", reason=reason)
+        return None
+
     def _compute_gradient(
         self, state: ModelState, units: Sequence[HourlySeries], random: SecureRandom
     ) -> FloatArray:
@@ -85,7 +96,12 @@ class UpdateMechanism:
         )
 
 
-def _normalize_gradient(gradient: FloatArray, norm: float, state: ModelState) -> Update:
+def _normalize_gradient(gradient: FloatArray, state: ModelState) -> Update | None:
+    norm = math.sqrt(gradient @ gradient)
+    if not math.isfinite(norm):
+        raise CeriseError("the gradient contains NaN or infinity; this round gets no update")
+    if norm == 0:
+        return None
     gradient *= np.float32(0.99 * bounds.UPDATE_NORM_BOUND / norm)
     limit = np.nextafter(np.float32(bounds.get_coordinate_bound(state.layout)), np.float32(0))
     return Update(np.clip(gradient, -limit, limit, out=gradient))

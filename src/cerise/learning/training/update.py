@@ -2,6 +2,10 @@
 
 from pathlib import Path
 
+import numpy as np
+import structlog
+
+from cerise.errors import StorageError
 from cerise.learning.custom_trainer import load_trainer
 from cerise.learning.history.series import SeriesKind
 from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
@@ -14,6 +18,8 @@ from cerise.learning.privacy.sampling import Sample, Span, sample_units
 from cerise.learning.series import HourlySeries, convert_to_hourly
 from cerise.learning.training.gradient import Update, UpdateMechanism
 from cerise.learning.training.optimizer import ModelState
+
+_logger = structlog.get_logger(__name__)
 
 
 class UpdateProducer:
@@ -66,5 +72,11 @@ class UpdateProducer:
 
     def _read_unit(self, unit: Span) -> HourlySeries:
         start, end = 3600 * unit.start_hour, 3600 * unit.end_hour
-        series = self._store.read_series(unit.name, start=start, end=end, interval_seconds=3600)
+        try:
+            series = self._store.read_series(unit.name, start=start, end=end, interval_seconds=3600)
+        except (KeyError, StorageError) as error:
+            # A missing update would reveal that this unit was sampled.
+            _logger.error("cannot read a series", reason=str(error))
+            values = np.full(unit.end_hour - unit.start_hour, np.nan, np.float32)
+            return HourlySeries(unit.name, unit.start_hour, values)
         return convert_to_hourly(series)

@@ -138,7 +138,7 @@ class ReadingReceiver:
             return [
                 InputError(
                     f"the readings of {uploads[0][0].name} repeat another stored meter's, or have "
-                    "another unit; ask the operator to remove that series"
+                    "another unit; tell the operator, or set forward_readings = false"
                 )
             ]
         except CeriseError as error:

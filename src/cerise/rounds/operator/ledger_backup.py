@@ -49,18 +49,21 @@ class LedgerBackup:
         # This runs in every round, because the file can also be replaced under a running process.
         attested_round = max(attested_round, self._signed_round)
         ledger = await asyncio.to_thread(load_ledger, self._data_directory)
-        if (-1 if ledger is None else ledger.last_round) < attested_round:
+        last_round = -1 if ledger is None else ledger.last_round
+        # Honest aggregators have a later copy than any receipt if the peers were restored too.
+        if last_round < attested_round or not self._confirmation.is_current:
             data = await links.call_leader(protocol.GetLedger(), bytes)
             ledger = decrypt_ledger(data, self._key, self._schedule)
-            if ledger is None or ledger.last_round < attested_round:
-                self._confirmation.is_current, self.is_missing = False, True
-                _logger.error(
-                    "no current privacy ledger, so every site counts as spent",
-                    correction=f"restore a privacy/ledger.json with last_round >= {attested_round}",
-                )
-                return
-            await asyncio.to_thread(save_ledger, self._data_directory, ledger)
-        self._confirmation.is_current, self.is_missing = True, False
+            if ledger is not None and ledger.last_round > last_round:
+                await asyncio.to_thread(save_ledger, self._data_directory, ledger)
+                last_round = ledger.last_round
+        self.is_missing = last_round < attested_round
+        self._confirmation.is_current = not self.is_missing
+        if self.is_missing:
+            _logger.error(
+                "no current privacy ledger, so every site counts as spent",
+                correction=f"restore a privacy/ledger.json with last_round >= {attested_round}",
+            )
 
     def sign_ledger(self, round_number: int) -> tuple[StoreLedger | None, bytes]:
         """Return the command that stores the round's ledger, and the signature for the header."""
