@@ -17,6 +17,16 @@ acceptances were slower with rounds than without.
 than the kernel's writeback delay writes its ciphertexts after all. A power loss can now cost a round
 that it did not cost before.
 
+Three alternating runs of `bench round` on a quiet machine, with the new model and checks as well:
+
+| | Seal to publication (s) | Cryptography (s) | Operator memory (MiB) |
+| --- | --- | --- | --- |
+| Before | 1.26, 1.07, 1.09 | 0.150, 0.125, 0.126 | 603 to 639 |
+| After | 1.27, 1.17, 1.20 | 0.151, 0.162, 0.176 | 485 to 509 |
+
+The likely cause of the added computation is that an operator now decrypts its own body before it
+signs. It was not measured alone.
+
 ## Tried and dropped
 `SCHED_IDLE` for operators and aggregators starved rounds for minutes on a machine with other work,
 before any gain was measured. They stay at nice 10. An I/O priority was only considered.
