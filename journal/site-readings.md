@@ -21,3 +21,7 @@ because a new site would see nothing at its operator for an hour.
 
 The series is named by the token's site number. A name from the site or from the token's subject (considered) would
 let one meter appear under several names, each with a privacy budget.
+
+The privacy review showed that this was not enough: a meter that the operator had imported as `depot-7` trained
+again as `site-7` (epsilon 4.26 instead of 3), whenever the two periods did not overlap. The operator cannot know
+which imported meter a site is, so such a series is now stored but trains only once the operator confirms it.

@@ -1,5 +1,6 @@
 """Noise, accounting, eligibility and the operator's durable budget."""
 
+import dataclasses
 import shutil
 from collections import Counter
 from dataclasses import replace
@@ -284,3 +285,19 @@ def test_budget_report_matches_the_rounds_in_which_blocks_were_eligible(round_nu
     reported = [b.charged_round_count for b in budgets for _ in range(b.unit_count)]
     assert sorted(reported) == sorted(charges.values())
     assert all(0 < budget.epsilon_spent <= 3 for budget in budgets)
+
+
+@pytest.mark.parametrize(("lost_name", "expected_count"), [("depot", 1), ("site-1", 2)])
+def test_forwarded_meter_gets_no_budget_if_it_may_be_a_lost_one(
+    tmp_path: Path, lost_name: str, expected_count: int
+) -> None:
+    history = generate_history("a", "north", START_SECONDS, 1, 40)
+    (meter,) = (series for series in history if series.kind == "load")
+    for round_number, name in enumerate((lost_name, "site-7")):
+        shutil.rmtree(tmp_path / DIRECTORY_NAME, ignore_errors=True)
+        store = HistoryStore(tmp_path / DIRECTORY_NAME)
+        store.append_series([dataclasses.replace(meter, name=name)], is_forwarded=name != "depot")
+        producer = UpdateProducer(tmp_path, create_schedule(unit="site"), LedgerConfirmation(True))
+        producer.compute_update(STATE, round_number)
+
+    assert len(load_ledger(tmp_path).schedule.first_round_by_site) == expected_count

@@ -94,9 +94,26 @@ async def test_operator_refuses_a_copy_and_stores_the_other_sites(tmp_path):
 
     assert "repeat another" in str(results[1]) and "imported" not in str(results[1])
     assert [each.name for each in store.list_series()] == ["imported", "site-0", "site-2"]
+    assert store.list_unconfirmed_names() == {"site-0", "site-2"}
     digests = msgspec.json.decode((await receiver.handle_digests(requests[2])).body)
     assert digests == list(split_periods(loads[2]))
     requests[0].principal.role = TokenRole.VIEWER
     with pytest.raises(AuthorizationError):
         await receiver.handle_digests(requests[0])
     task.cancel()
+
+
+def test_forwarded_meter_trains_only_if_it_cannot_be_an_imported_one(tmp_path):
+    store = HistoryStore(tmp_path)
+
+    def add_meter(name):
+        series = Series(name, SeriesKind.LOAD, "kW", START, 900, np.ones(4))
+        store.append_series([series], is_forwarded=name != "depot")
+        return [meter.name for meter in store.list_training_meters()]
+
+    assert add_meter("site-1") == ["site-1"]
+    assert add_meter("depot") == add_meter("site-1") == add_meter("site-2") == ["depot", "site-1"]
+    store.remove_series(["depot"])
+    assert add_meter("site-3") == ["site-1"]
+    store.confirm_meters(["site-2"])
+    assert add_meter("site-2") == ["site-1", "site-2"]

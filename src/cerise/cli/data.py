@@ -194,6 +194,8 @@ def import_history(
 @format_option
 def list_history(directory: NodeDirectory) -> None:
     """List the stored series."""
+    store = HistoryStore(directory.data_directory / DIRECTORY_NAME)
+    unconfirmed_names = store.list_unconfirmed_names()
     rows = [
         {
             "name": summary.name,
@@ -204,10 +206,21 @@ def list_history(directory: NodeDirectory) -> None:
             "first_start": format_time(summary.first_start),
             "end": format_time(summary.end),
             "public": summary.is_public,
+            "unconfirmed": summary.name in unconfirmed_names,
         }
-        for summary in HistoryStore(directory.data_directory / DIRECTORY_NAME).list_series()
+        for summary in store.list_series()
     ]
     _print_series(rows, "" if rows else "No history is stored; add some with `cerise data import`.")
+
+
+@command.command("confirm")
+@click.argument("names", nargs=-1, required=True)
+@add_store_options
+@format_option
+def confirm_meters(names: tuple[str, ...], directory: NodeDirectory) -> None:
+    """Let the forwarded meters NAMES train: none of them was imported under another name."""
+    HistoryStore(directory.data_directory / DIRECTORY_NAME).confirm_meters(names)
+    print_result({"confirmed_names": names}, lambda: f"Confirmed {len(names)} meters.")
 
 
 @command.command("remove")

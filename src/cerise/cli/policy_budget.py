@@ -15,7 +15,6 @@ from cerise.config.layout import NodeDirectory
 @format_option
 def show_budget(directory: NodeDirectory) -> None:
     """Show how much of their privacy budget an operator's meter readings have used."""
-    from cerise.learning.history.series import SeriesKind
     from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
     from cerise.learning.privacy.budget import compute_budget, estimate_site_epsilon
     from cerise.learning.privacy.eligibility import PrivacySchedule
@@ -34,7 +33,7 @@ def show_budget(directory: NodeDirectory) -> None:
     )
     settings, last_round = schedule.settings, ledger.last_round if ledger else None
     round_number = max(rounds.get_round_number(time.time()), last_round or 0)
-    meters = HistoryStore(directory.data_directory / DIRECTORY_NAME).list_series(SeriesKind.LOAD)
+    meters = HistoryStore(directory.data_directory / DIRECTORY_NAME).list_training_meters()
     cohorts = compute_budget(meters, schedule, round_number)
     is_private = settings.unit != "none"
     epsilon_spent = max((c.epsilon_spent for c in cohorts), default=0.0) if is_private else None

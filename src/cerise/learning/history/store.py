@@ -36,6 +36,14 @@ _SCHEMA = (
     f"PRAGMA user_version = {FORMAT_VERSION}",
 )
 
+# Release 0.1.0 lacked this table. The empty name stands for an imported meter that is gone.
+_UNCONFIRMED_SCHEMA = "CREATE TABLE IF NOT EXISTS unconfirmed (name TEXT PRIMARY KEY)"
+FORWARDED_NAME_PREFIX = "site-"
+_IMPORTED_METERS = (
+    f"SELECT 1 FROM series WHERE kind = 'load' AND name != '{FORWARDED_NAME_PREFIX}' || "
+    f"CAST(substr(name, {len(FORWARDED_NAME_PREFIX) + 1}) AS INTEGER)"
+)
+
 
 @dataclass(frozen=True)
 class SeriesSummary:
@@ -80,6 +88,35 @@ class HistoryStore:
             rows = connection.execute("SELECT * FROM series ORDER BY name").fetchall()
         return [_decode_summary(row) for row in rows if kind in (None, row[1])]
 
+    def list_unconfirmed_names(self) -> set[str]:
+        """Return the forwarded meters that may also have been imported under another name."""
+        if not self.path.exists():
+            return set()
+        with self._open_transaction("DEFERRED") as connection:
+            rows = connection.execute("SELECT name FROM unconfirmed JOIN series USING (name)")
+            return {name for (name,) in rows}
+
+    def list_training_meters(self) -> list[SeriesSummary]:
+        """Return the loads that may spend a privacy budget."""
+        # In this order, a series that is added in between is in neither result or in both.
+        meters, unconfirmed_names = self.list_series(SeriesKind.LOAD), self.list_unconfirmed_names()
+        return [meter for meter in meters if meter.name not in unconfirmed_names]
+
+    def record_lost_meter(self) -> None:
+        """Record that an imported meter is gone. The first time, any forwarded one may be it."""
+        with self._open_transaction("IMMEDIATE") as connection:
+            if connection.execute("INSERT OR IGNORE INTO unconfirmed VALUES ('')").rowcount:
+                connection.execute(
+                    "INSERT OR IGNORE INTO unconfirmed SELECT name FROM series WHERE name GLOB ?",
+                    (f"{FORWARDED_NAME_PREFIX}[0-9]*",),
+                )
+
+    def confirm_meters(self, names: Collection[str]) -> None:
+        """Record that none of the forwarded meters `names` was imported under another name."""
+        self._check_names(names)
+        with self._open_transaction("IMMEDIATE") as connection:
+            connection.executemany("DELETE FROM unconfirmed WHERE name = ?", zip(names))
+
     def read_series(
         self,
         name: str,
@@ -122,6 +159,7 @@ class HistoryStore:
         *,
         replace_values: bool = False,
         allow_duplicates: bool = False,
+        is_forwarded: bool = False,
     ) -> list[AppendResult]:
         """Durably merge `series_list` into the store, or change nothing if any of it fails.
 
@@ -130,12 +168,22 @@ class HistoryStore:
         InputError unless `replace_values` is set. A missing value never erases a stored one.
         A load that repeats another load's readings raises InputError unless `allow_duplicates`.
         A price is public only if all of its values are, and a public one refuses other values.
+        With `is_forwarded`, a new series is unconfirmed if a meter was ever stored by another name.
         """
         self.path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
         if not self.path.exists():
             # SQLite gives its write-ahead log the mode of the database file.
             self.path.touch(mode=0o600)
         with self._open_transaction("IMMEDIATE") as connection:
+            if is_forwarded:
+                series_list = list(series_list)
+                connection.executemany(
+                    "INSERT OR IGNORE INTO unconfirmed SELECT :name "
+                    "WHERE NOT EXISTS (SELECT 1 FROM series WHERE name = :name) AND "
+                    f"EXISTS ({_IMPORTED_METERS} UNION ALL "
+                    "SELECT 1 FROM unconfirmed WHERE name = '')",
+                    ({"name": series.name} for series in series_list),
+                )
             trimmed = (series.trim_missing() for series in series_list)
             detector = duplicates.DuplicateDetector(connection)
             results = [
@@ -149,12 +197,14 @@ class HistoryStore:
 
     def remove_series(self, names: Collection[str]) -> None:
         """Erase the series in `names`, or raise InputError and erase none if one is not stored."""
-        if unknown_names := set(names) - {summary.name for summary in self.list_series()}:
-            raise InputError(
-                f"no stored series is named {min(unknown_names)!r}; see `cerise data list`"
-            )
+        self._check_names(names)
         with self._open_transaction("IMMEDIATE") as connection:
             connection.execute("PRAGMA secure_delete = ON")
+            connection.executemany(
+                "INSERT OR IGNORE INTO unconfirmed "
+                f"SELECT '' FROM ({_IMPORTED_METERS} AND name = ?)",
+                zip(names),
+            )
             for table in ("series", "chunks"):
                 connection.executemany(f"DELETE FROM {table} WHERE name = ?", zip(names))
             # Under another name, recent readings would fall into other blocks and train again.
@@ -163,6 +213,12 @@ class HistoryStore:
                     f"DELETE FROM {table} WHERE name = ? AND start < ?",
                     ((name, time.time() - 2 * CHUNK_SECONDS) for name in names),
                 )
+
+    def _check_names(self, names: Collection[str]) -> None:
+        if unknown_names := set(names) - {summary.name for summary in self.list_series()}:
+            raise InputError(
+                f"no stored series is named {min(unknown_names)!r}; see `cerise data list`"
+            )
 
     @contextmanager
     def _open_transaction(self, mode: str) -> Iterator[sqlite3.Connection]:
@@ -194,6 +250,7 @@ class HistoryStore:
                 f"{self.path}: format version {version} is not supported "
                 f"(this release reads up to version {FORMAT_VERSION}); upgrade cerise"
             )
+        connection.execute(_UNCONFIRMED_SCHEMA)
 
 
 def _decode_summary(row: tuple[str, str, str, str, int, int, int, int]) -> SeriesSummary:

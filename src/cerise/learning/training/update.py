@@ -7,18 +7,19 @@ import structlog
 
 from cerise.errors import StorageError
 from cerise.learning.custom_trainer import load_trainer
-from cerise.learning.history.series import SeriesKind
-from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
+from cerise.learning.history.store import DIRECTORY_NAME, FORWARDED_NAME_PREFIX, HistoryStore
 from cerise.learning.privacy.accounting import calibrate_sampling_rate
 from cerise.learning.privacy.budget import CohortBudget, compute_budget
-from cerise.learning.privacy.eligibility import PrivacySchedule
-from cerise.learning.privacy.ledger import LedgerConfirmation, charge_round
+from cerise.learning.privacy.eligibility import PrivacySchedule, compute_site_id
+from cerise.learning.privacy.ledger import LedgerConfirmation, charge_round, load_ledger
 from cerise.learning.privacy.noise import SecureRandom
 from cerise.learning.privacy.sampling import Sample, Span, sample_units
 from cerise.learning.series import HourlySeries, convert_to_hourly
 from cerise.learning.training.gradient import Update, UpdateMechanism
 from cerise.learning.training.optimizer import ModelState
 
+# A lost series with a higher site number counts as an imported one, which is the safe side.
+_SEARCHED_SITE_COUNT = 65_536
 _logger = structlog.get_logger(__name__)
 
 
@@ -33,6 +34,7 @@ class UpdateProducer:
         self._confirmation = confirmation
         self._mechanism = UpdateMechanism(schedule.settings, load_trainer(data_directory))
         self._store = HistoryStore(data_directory / DIRECTORY_NAME)
+        self._has_compared_ledger = False
         # These describe the latest round without noise, so they must not leave the operator.
         self.has_history = False
         self.eligible_count = 0
@@ -45,7 +47,9 @@ class UpdateProducer:
         caller must pass only rounds to which this operator has never contributed.
         """
         self._calibrate_rates()
-        meters = self._store.list_series(SeriesKind.LOAD)
+        if self._confirmation.is_current and not self._has_compared_ledger:
+            self._detect_lost_meters()
+        meters = self._store.list_training_meters()
         sites = list(map(Span.from_summary, meters))
         schedule, sample, random = None, Sample([], 0), SecureRandom()
         if self._confirmation.is_current or not self._schedule.settings.has_site_ledger:
@@ -61,6 +65,17 @@ class UpdateProducer:
         return self._mechanism.compute_update(
             state, list(map(self._read_unit, sample.units)), random
         )
+
+    def _detect_lost_meters(self) -> None:
+        """Tell the store if the ledger has an imported meter that a wiped or old disk lacks."""
+        self._has_compared_ledger = True
+        ledger = load_ledger(self._data_directory)
+        lost_ids = set(ledger.schedule.first_round_by_site if ledger else ())
+        lost_ids -= {compute_site_id(summary.name) for summary in self._store.list_series()}
+        names = (f"{FORWARDED_NAME_PREFIX}{number}" for number in range(_SEARCHED_SITE_COUNT))
+        if lost_ids and lost_ids - set(map(compute_site_id, names)):
+            self._store.append_series([])
+            self._store.record_lost_meter()
 
     def _calibrate_rates(self) -> None:
         """Fill the cache in the first round. Later, the delay would show when data arrived."""

@@ -16,7 +16,7 @@ import numpy as np
 from cerise.errors import AuthorizationError, CeriseError, InputError
 from cerise.identity.principal import Principal, TokenRole
 from cerise.learning.history.series import Series, SeriesKind
-from cerise.learning.history.store import CHUNK_SECONDS, HistoryStore
+from cerise.learning.history.store import CHUNK_SECONDS, FORWARDED_NAME_PREFIX, HistoryStore
 from cerise.transport.http.messages import Request, Response
 
 READINGS_PATH = "/v1/readings"
@@ -71,7 +71,7 @@ def split_periods(series: Series) -> dict[str, Period]:
 def _format_series_name(principal: Principal) -> str:
     if principal.role is not TokenRole.SITE:
         raise AuthorizationError("only a site token can send readings")
-    return f"site-{principal.site_index}"
+    return f"{FORWARDED_NAME_PREFIX}{principal.site_index}"
 
 
 def _decode_period(name: str, period: Period) -> Series:
@@ -129,7 +129,7 @@ class ReadingReceiver:
         """Store `uploads` together, or else each half, so that one refusal affects no other."""
         try:
             parts = (part for upload in uploads for part in upload)
-            self._store.append_series(parts, replace_values=True)
+            self._store.append_series(parts, replace_values=True, is_forwarded=True)
         except InputError:
             if len(uploads) > 1:
                 middle = len(uploads) // 2
