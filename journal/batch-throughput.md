@@ -7,7 +7,7 @@ leader. The first cluster decided 0.4M a second of 2M offered, with seven electi
 ## Limits, accepted mix
 | Resource | Cost of one request | Limit on one 32-core machine |
 | --- | --- | --- |
-| Disk | A request, a prepare, a vote and an outcome of 48 bytes, and an 80-byte row, on 3 replicas in each of about 2.4 regions: about 1.8 KB | 0.7-1.0M a second at the design files' 1.2-1.8 GB/s |
+| Disk | A request, a prepare, a vote and an outcome of 48 bytes, and an 80-byte row, on 3 replicas in each of about 2.4 regions: about 1.8 KB | 0.7-1.0M a second at the initial plan's 1.2-1.8 GB/s |
 | The busiest leader's loop | 60% of the requests, with TLS to two followers and every peer | Measured below |
 
 So 2M a second in the accepted mix needs records of less than half the size, whatever the CPU does.

@@ -40,7 +40,7 @@ Having a gateway fetch other regions' lines was considered and dropped: it would
 the loop that serves shifts.
 
 **HTTP retries.** The 202 did not help a client whose connection broke: four repetitions of a body
-without `id` booked four times. `id` is now required, as the design says. Matching requests by their
+without `id` booked four times. `id` is now required, as the initial plan says. Matching requests by their
 fields (considered) merges two real shifts of one size. An `Idempotency-Key` header (considered) must
 be required too, and has no timestamp to bound its storage. Serving the old behaviour under `/v1`
 beside a `/v2` would have kept the bug, so the paths stay and only `info.version` rose.

@@ -5,7 +5,7 @@ A shift must be on disk at a majority in its source and its destination, must ho
 route or none, and must get a final answer in 200 ms when a region is cut off.
 
 ## Options
-The first three were considered on paper only, and their drawbacks come from the design files.
+The first three were considered on paper only, and their drawbacks come from the initial plan.
 
 | Option | Verdict |
 | --- | --- |
@@ -19,7 +19,7 @@ The first three were considered on paper only, and their drawbacks come from the
 - **One function moves capacity.** `set_status` subtracts a row's old share of the ledger and adds
   its new share. No transition releases capacity itself, so a repeated or late message cannot
   release twice: it finds a row whose share is already 0.
-- **Hints enter the log as one byte per request.** The design has the leader write remote free
+- **Hints enter the log as one byte per request.** The initial plan has the leader write remote free
   capacity into the entry. That is 4 KiB for each direction ten times a second, on every disk. The
   leader instead writes a bit for each candidate route that appears to have room, and apply combines
   it with the exact state of the first line.

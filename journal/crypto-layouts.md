@@ -21,13 +21,13 @@ expands 715 seeds per coefficient. That is the price of answers that don't depen
 
 ## Choices inside the layouts
 
-- **Plaintext modulus = first prime.** The design has a scale of 2^155 and a tag in reserved
+- **Plaintext modulus = first prime.** The initial plan has a scale of 2^155 and a tag in reserved
   coefficients. My first plan split the tag into 16-bit limbs so that sums would not overflow. On
   paper that leaks: colluding operators know the pads, and the sums of limbs reveal carries, which
   depend on individual updates. With the scale equal to the product of five primes, messages wrap
   exactly modulo the sixth, and the tag reveals only a function of the sum.
 - **The saturated count is encrypted** beside the tag. In a header it would describe one update.
-- **31-bit primes, not the design's 30.** Residues take 4 bytes either way. The derived budget gives
+- **31-bit primes, not the initial plan's 30.** Residues take 4 bytes either way. The derived budget gives
   146 bits of flooding and 40 bits of security up to 5,661 blocks per round. My first estimate, with 144
   bits and infinity norms, fell short of 40 for a 30M direct model. L2 and operator norms gain 3 bits.
 - **One proof per 8 blocks.** A proof per block would add 240 MB to the direct upload (computed). One
@@ -41,6 +41,9 @@ expands 715 seeds per coefficient. That is the price of answers that don't depen
 - **Responses as int32,** not packed to 27 bits. Packing would save 0.1 MB that the target does not
   need (only considered).
 
-The 214-bit limit at degree 8192 is from the design. The table's other rows are recalled from the
+The 214-bit limit at degree 8192 is from the initial plan. The table's other rows are recalled from the
 published homomorphic-encryption guidelines and were not checked with an estimator; the only one in
 use allows 53 bits where the body has 32.
+
+The papers in the modules' docstrings are cited from memory. Only the title and venue of the one on pseudorandom
+secret sharing were checked against other sources.

@@ -1,7 +1,7 @@
 # Speed of the cryptography
 
 **Problem.** The first version met the compute target but not reliably the 0.3 s for proofs: 0.27 to
-0.34 s on a busy machine. The design's prototype had taken 0.38 s of compute without proofs.
+0.34 s on a busy machine. The initial plan's prototype had taken 0.38 s of compute without proofs.
 
 Kernel times are the best of several on a busy machine, so only large differences mean anything.
 
@@ -36,7 +36,7 @@ not find out why.
 
 PRSS weights are rationals. Over a common denominator they are integers of at most 34 bits, so the
 715 sets are summed in int64 with two pieces per weight and reduced once: 10 multiplications per set
-and coefficient. The design's matrix product over 16-bit pieces and 6 primes needs 60, and took 153 ms
+and coefficient. The initial plan's matrix product over 16-bit pieces and 6 primes needs 60, and took 153 ms
 in its prototype. With truncation to 2,054 coefficients a partial decryption takes 20 ms.
 
 ## Only considered

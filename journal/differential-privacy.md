@@ -5,7 +5,7 @@ Prices have since left the update, and the default unit is the site: see
 
 ## Prices get no noise
 
-The design noised both networks. But all sites of a zone have the same price example, so removing
+The initial plan noised both networks. But all sites of a zone have the same price example, so removing
 one site's block hides no price: the noise would cost utility and protect nothing. The price gradient
 is now computed from the price series alone, and a test checks that it is identical with and without
 meter readings. The cost was a rule for users: a confidential tariff must not be imported as a price.
@@ -63,7 +63,7 @@ longer depends on one disk.
 ## Late imports: the ledger may only exempt
 
 With fixed ranges, history imported two days after `init` never trained, and nearly all learning
-comes from that backlog. The design fixes the ranges so that an old disk refunds nothing. That needs
+comes from that backlog. The initial plan fixes the ranges so that an old disk refunds nothing. That needs
 less: an unknown round must count as charged. The ledger now records rounds in which blocks could not
 have been used, and those postpone the range. Each record is true whichever disk is restored later,
 and a block keeps its sampling rate, so it is still eligible in at most its calibrated number of

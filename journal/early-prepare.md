@@ -2,7 +2,7 @@
 
 ## Problem
 An acceptance takes one wide-area round trip and three local commits: hold, prepare and outcome. The
-design files reject on paper sending the prepare while the hold is still being committed. With
+initial plan rejects on paper sending the prepare while the hold is still being committed. With
 acceptance p99 a few milliseconds above its target of 45 ms, the gain was worth knowing.
 
 ## What was built

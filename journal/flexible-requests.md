@@ -2,7 +2,7 @@
 
 ## Problem
 The service answered "exactly this, or nothing". Reducing a booking meant cancelling it first, which
-lost everything to a rival in 7 of 20 trials (a figure from the design).
+lost everything to a rival in 7 of 20 trials (a figure from the initial plan).
 
 ## Who chooses
 | Option | Result |

@@ -1,7 +1,7 @@
 # The gateway's listener and request path
 
 **Problem.** The gateway holds the only per-request Python, so its cost per message decides how many
-cores 250,000 requests a second need. The design files give 18-24k/s for uvloop's `Protocol`, 38-41k/s
+cores 250,000 requests a second need. The initial plan gives 18-24k/s for uvloop's `Protocol`, 38-41k/s
 for `BufferedProtocol` and 46-47k/s for epoll with `SSLSocket`, on Python 3.13.
 
 ## Listener
@@ -16,7 +16,7 @@ on a quiet 32-core machine. Requests per CPU second, three runs.
 | epoll with `SSLSocket`, no write buffer | 32,500 | 37,000 | 37,300 | 15 |
 | epoll with `MemoryBIO`, inside uvloop (chosen) | 26,500 | 39,000 | 29,400 | 19 |
 
-The design's gap between the two uvloop variants did not appear. I guessed that `MemoryBIO` would
+The initial plan's gap between the two uvloop variants did not appear. I guessed that `MemoryBIO` would
 beat `SSLSocket` by saving a system call. It did in one run of three, its range overlaps uvloop's,
 and three more runs on a shared machine put it level with `SSLSocket`. So speed did not decide, and
 `SSLSocket` may be up to 25% faster for one record per read. Two other properties did:

@@ -80,7 +80,7 @@ Equal hashes missed the likelier accidents: kWh read as kW, a transformer ratio,
 | --- | --- |
 | Correlate all pairs at all lags | Considered: quadratic in the sites |
 | Hash normalised values | Considered: rounding changes the hash, and a shift moves the day |
-| One budget for all of an operator's meters | Considered: sound for any copy, but the design's prototype learned nothing with it |
+| One budget for all of an operator's meters | Considered: sound for any copy, but the initial plan's prototype learned nothing with it |
 | **One bit an hour, compared in windows of 48** | Chosen: the bit says whether the load changed by more than on the day before. Two disjoint windows must agree at one lag |
 
 We assumed that 96 equal bits could not be chance. The first version matched 43 pairs of SimBench profiles. Five are heat pump variants whose matching windows have a median correlation of 1.0000. The other 38 are high-voltage profiles, with correlations down to -0.06. Their bits come in long runs, so a window now needs a least number of transitions between 0 and 1:

@@ -13,11 +13,11 @@ don't trust, with up to 4 absent, and any process may restart with an old disk.
 A restart is cheap. With secure parameters and all parties in one process on a busy machine, an epoch
 costs 0.12 s of CPU and 3.6 MB of traffic per operator at 14 holders, and 2.8 s and 18 MB at 18. The
 largest message at 18 is 7.0 MB, and it would be 14 MB at 19. So the limit is 18 holders, not the
-design's "about 20".
+initial plan's "about 20".
 
-## Two departures from the design
+## Two departures from the initial plan
 
-- **A failed attempt keeps its epoch number.** The design starts a new epoch so that seeds never meet
+- **A failed attempt keeps its epoch number.** The initial plan starts a new epoch so that seeds never meet
   a second `a`. That needs a durable counter, which an old disk rolls back. Here the attempt is named
   by the digest of all holders' single-use exchange keys, and `a` and every label derive from it.
   Those keys exist only in memory, so a restarted holder cannot sign twice for one attempt.

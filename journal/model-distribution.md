@@ -4,7 +4,7 @@ Times are from a 32-core machine that was shared with other work, one run each.
 
 ## The problem
 
-99% of 9,000 sites must hold a model within 60 s of publication. As float32 that is 108 GB (the design's figure); the 8-bit inference file makes it 27 GB.
+99% of 9,000 sites must hold a model within 60 s of publication. As float32 that is 108 GB (the initial plan's figure); the 8-bit inference file makes it 27 GB.
 
 ## Notification
 

@@ -2,7 +2,7 @@
 
 ## Problem
 With 1% of packets lost, 546 decisions were late in 6 s at 25,000 requests a second (a figure from the
-design). Linux waits at least 200 ms before it retransmits a packet that no later one exposes as lost.
+initial plan). Linux waits at least 200 ms before it retransmits a packet that no later one exposes as lost.
 
 ## One connection
 `experiments/packet_loss.py` echoes frames between virtual machines that each lose 1% of what they send,

@@ -3,7 +3,7 @@
 ## Problem
 A source refused every shift whose votes took over 150 ms. A silent leader in a participant costs an election
 timeout of 60 to 108 ms, two synced writes and a round trip, on top of the usual 45 ms. So one silent machine
-refused up to 1,555 shifts that fitted (a figure from the design). A region that is cut off must still give a
+refused up to 1,555 shifts that fitted (a figure from the initial plan). A region that is cut off must still give a
 refusal within 200 ms, and at first both look like silence.
 
 ## Options

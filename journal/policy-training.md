@@ -4,7 +4,7 @@ This is the model of release 0.1.0. [quantile-policy.md](quantile-policy.md) des
 
 Figures are scores on the **validation** span, from single runs with one pooled batch in place of 14
 operators, unless marked as test. Spring is April to May 2025 and autumn October to November 2024.
-The design's prototype scored 70.2 for the rule and 75.5 federated, on another task and span.
+The initial plan's prototype scored 70.2 for the rule and 75.5 federated, on another task and span.
 
 ## A task in which private data pays
 

@@ -2,7 +2,7 @@
 
 ## Problem
 An acceptance waits for three commits and a refusal for one, so the log write is on every request's
-path. The design warned that a busy event loop starves a Python thread. With the first version, a
+path. The initial plan warned that a busy event loop starves a Python thread. With the first version, a
 thread, a saturated leader on separate machines saw 3.4 ms for a write whose raw sync took 0.5 ms.
 
 ## Options

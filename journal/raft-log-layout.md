@@ -13,7 +13,7 @@ one direction loses data, and in the other leaves a region without a leader afte
 | **One checksummed frame per group commit** | Chosen. Frame N+1 is written only after N is durable, so a bad frame with a successor is damage and one without is torn |
 | A separate file for term and vote | Considered only: a second sync per election and an ordering rule between two files. Every frame repeats them in about 20 bytes instead |
 | Truncating files on a conflict | Considered only. A frame instead replaces everything after its `previous_index`, so the log is append-only and a snapshot installation needs no marker |
-| Appending to growing files | The design's figures: 0.4 against 0.2 ms per sync with one writer, 1.3 against 0.7 ms with 18. Segments are zero-filled in steps of 256 KiB, and recycled |
+| Appending to growing files | The initial plan's figures: 0.4 against 0.2 ms per sync with one writer, 1.3 against 0.7 ms with 18. Segments are zero-filled in steps of 256 KiB, and recycled |
 | `O_DIRECT` | Measured on an idle machine, p50 of two runs: 1,500 bytes 213 and 209 µs against 219 and 204 µs buffered; 256 KiB 285 and 255 against 232 and 286 µs. No gain when idle; [adopted later](raft-fsync-placement.md#direct-writes) for its effect under load |
 
 Recycled files are full of old frames with valid checksums. Each segment therefore has a random

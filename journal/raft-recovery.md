@@ -2,7 +2,7 @@
 
 ## Problem
 Raft assumes that a disk remembers. Ours may be wiped, restored from an old copy or damaged, and a
-member cannot detect the second case. The rules in `docs/replication.md` come from the design, which
+member cannot detect the second case. The rules in `docs/replication.md` come from the initial plan, which
 reports a randomized model of the voting and `Rejoin` rules. This entry records what implementing
 them decided and what the simulator found.
 

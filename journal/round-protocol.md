@@ -22,7 +22,7 @@ A round that fewer than 10 operators have joined ends with its period. Otherwise
 after a start, which every operator skips, would block the next for the whole collection timeout.
 
 ## Bug: the restart rule as designed gave no protection
-The design has a restarted operator collect 9 signatures, over a fresh nonce, that the signers
+The initial plan has a restarted operator collect 9 signatures, over a fresh nonce, that the signers
 *contributed* to no later round. Its argument: an endorsed round had 9 other contributors, and two
 sets of 9 among 13 share an honest operator. I built that, and its test passed.
 

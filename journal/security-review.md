@@ -69,13 +69,13 @@ therefore call 128 bits an estimate.
 | Labels | Derivations are length-prefixed and have distinct purposes. Each AES-CTR key yields one stream, and each AES-GCM key encrypts one message |
 | Signatures | Statements, tokens, revocations and join requests share one Ed25519 key and have disjoint prefixes |
 | Holders | Each checks headers, proofs, endorsements, partial decryptions and the tag, and adds the threshold ciphertexts itself. Only body sums come from aggregators |
-| Key generation | It is stricter than the design, since every holder must sign the list. A failed attempt keeps the epoch number, but `a` and all labels derive from the attempt's fresh keys |
+| Key generation | It is stricter than the initial plan, since every holder must sign the list. A failed attempt keeps the epoch number, but `a` and all labels derive from the attempt's fresh keys |
 
 ## The restart rule
-The rewritten rule implies the design's: nine signers attest the later of their clock and their last
+The rewritten rule implies the initial plan's: nine signers attest the later of their clock and their last
 contribution, so none had contributed to the round. The rewritten test was not as strict. It covered
 only the new case, in which the clocks decide, so nothing tested the contributions, the nonce or the
-count. `tests/rounds/test_restart_rule.py` adds the design's case, in which every clock is slow, and
+count. `tests/rounds/test_restart_rule.py` adds the initial plan's case, in which every clock is slow, and
 a replay of earlier attestations. Both recover the victim's update once their condition is removed.
 
 ## Tests

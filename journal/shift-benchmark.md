@@ -26,7 +26,7 @@ over several lines reaches its later lines 15 ms after its first, so one-line sh
 more energy for the capacity, get there first. A radial trace gives 0.9999.
 
 ## The generator was the first bottleneck
-We sized generators from the design's figure of 46,000 TLS requests a second for one core. With
+We sized generators from the initial plan's figure of 46,000 TLS requests a second for one core. With
 4,500 connections each and 12,500 requests a second, a generator used 0.82 cores, 65 us a request.
 `perf` put 52% in the kernel (a loopback `write` runs the receiver's TCP input and wakes it), 17% in
 OpenSSL and 23% in the interpreter, so a generator in C would save at most a quarter to a half and

@@ -7,8 +7,8 @@ Every ID must be decided once, also days later, in flat memory and without pausi
 ## Options
 | Option | Verdict |
 | --- | --- |
-| Python dictionary | 0.5-0.7M/s with pauses of 77-133 ms (design files' figures) |
-| A table for each time bucket, sealed when it leaves the window (the design) | Considered only. Every snapshot must contain the unsealed minute, so it needs a 72 MB copy or a fork; later transitions need a second mechanism, the overlay |
+| Python dictionary | 0.5-0.7M/s with pauses of 77-133 ms (initial plan' figures) |
+| A table for each time bucket, sealed when it leaves the window (the initial plan) | Considered only. Every snapshot must contain the unsealed minute, so it needs a 72 MB copy or a fork; later transitions need a second mechanism, the overlay |
 | **One table, frozen and sealed at each snapshot** | Built |
 
 A snapshot and a seal are then the same operation. The loop swaps in an empty table and copies only

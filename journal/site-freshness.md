@@ -2,7 +2,7 @@
 
 ## The problem
 
-A site must never use a model more than 3 rounds old, nor a lower version than before. It may be cut off, suspended, restarted from an old disk, or have its clock set back, in any combination. The design's rule: take the highest round that the wall clock, the boot-time clock and signed announcements imply, and after a start wait for a confirmation over a nonce. The options below were reasoned through, not measured; the chosen one runs under 30 seeds of random faults in `tests/site/test_freshness.py`.
+A site must never use a model more than 3 rounds old, nor a lower version than before. It may be cut off, suspended, restarted from an old disk, or have its clock set back, in any combination. The initial plan's rule: take the highest round that the wall clock, the boot-time clock and signed announcements imply, and after a start wait for a confirmation over a nonce. The options below were reasoned through, not measured; the chosen one runs under 30 seeds of random faults in `tests/site/test_freshness.py`.
 
 ## The nonce alone does not keep the order
 

@@ -1,0 +1,94 @@
+# Journal
+
+One entry for each design decision: the problem, the options with their numbers, and what failed. An entry
+describes the code of its time; [the manual](../README.md#documentation) describes today's.
+
+The *initial plan* is what was sketched, and tried in throwaway prototypes, before a part was built. Each entry
+restates what it takes from that plan. Its figures were not measured on this code. The *floor* is a plain
+CPython program with the product's processes, TLS sockets and synced writes, and no logic.
+
+## Load shifts
+
+- [Old shifts that are not in the page cache](cold-shifts.md)
+- [Commit protocol between regions](commit-protocol.md)
+- [Curtailment, and what an owner believes](curtailment.md)
+- [Sending the prepare before the hold commits](early-prepare.md)
+- [Flexible requests](flexible-requests.md)
+- [One or several logs per region](logs-per-region.md)
+- [Limits lost in a forced recovery](lost-limits.md)
+- [Millions of open shifts](open-shifts.md)
+- [A participant's failover](participant-failover.md)
+- [Records](records.md)
+- [Settlement after a forced recovery](restored-times.md)
+- [The format of sealed files](sealed-files.md)
+- [Export and settlement](settlement-export.md)
+- [Shift identity and storage](shift-identity.md)
+- [State machine speed](state-machine-speed.md)
+
+## The request path's speed
+
+- [Late answers on separate machines](answer-times.md)
+- [Throughput of a replica in batches](batch-throughput.md)
+- [The slowest requests at 25,000 a second](latency.md)
+- [Decisions under packet loss](packet-loss.md)
+- [The replica's loop](replica-loop.md)
+- [Rounds beside the reservation logs](round-interference.md)
+- [Separate machines](scale.md)
+- [A leader whose host withholds its cores](starved-leader.md)
+- [TLS between nodes](transport.md)
+
+## Gateways and clients
+
+- [A silent gateway](client-failover.md)
+- [What a client may report](client-outcomes.md)
+- [Admission control](gateway-admission.md)
+- [Sites that collect on one gateway](gateway-balance.md)
+- [The gateway's listener and request path](gateway-event-loop.md)
+- [A rolling restart without late answers](rolling-restart.md)
+
+## Replication
+
+- [Review of fencing, resumption, log time and direct writes](consensus-review.md)
+- [Log time under wrong clocks](log-time.md)
+- [Failover](raft-failover.md)
+- [Where the log write runs](raft-fsync-placement.md)
+- [Raft log layout](raft-log-layout.md)
+- [Recovery from old, empty and damaged disks](raft-recovery.md)
+- [Restarting a member while another is down](second-restart.md)
+
+## Training and privacy
+
+- [Direct or hybrid ciphertexts](crypto-layouts.md)
+- [Speed of the cryptography](crypto-speed.md)
+- [Differential privacy: what gets noise, and for how long](differential-privacy.md)
+- [Key generation over an untrusted relay](key-generation.md)
+- [Model distribution](model-distribution.md)
+- [Simulating real operators and aggregators](operator-simulator.md)
+- [Privacy review](privacy-review.md)
+- [The round protocol](round-protocol.md)
+- [Moving ciphertexts and models](round-transfers.md)
+
+## Sites and the policy
+
+- [History import](history-import.md)
+- [Planner: constraints that no forecast can break](planner.md)
+- [Policy training: task, optimizer and tuning](policy-training.md)
+- [Quantile forecasts and the blend at the site](quantile-policy.md)
+- [When a site may use a model](site-freshness.md)
+- [Readings from a site to its operator](site-readings.md)
+- [Sites: partial grants, alternatives and replacements](site-requests.md)
+
+## Operations and checks
+
+- [Design review](design-review.md)
+- [An independent checker](fault-checker.md)
+- [Identity: keys, manifest and revocation](identity.md)
+- [Revoking keys for clients and the administrator](key-revocation.md)
+- [Running a local cluster](local-cluster.md)
+- [What a node assumes about its machine](node-environment.md)
+- [One load generator and one checker](one-harness.md)
+- [Security review](security-review.md)
+- [The load-shift benchmark and its checker](shift-benchmark.md)
+- [Transferring a large snapshot](snapshot-transfer.md)
+- [The time of `make test` on two cores](test-time.md)
+- [What an operator releases, and who sets the step](update-release.md)
