@@ -26,3 +26,9 @@ sender. [The measurements](../docs/performance/stored-shifts.md) cover both case
 With sealed open rows, the list of sites in a line report comes from a background scan, and can be ten times
 that scan's duration out of date. After a leader change with 3 million revocations, a gateway has the last
 of them after a minute.
+
+## The region's return
+The first ten-minute runs passed the outage and failed after it. With 262,144 releases in flight, both leaders
+read rows on all their threads: for 214 and 223 s on 8 cores, 172,000 and 198,000 of about 440,000 other requests
+were late. A backlog that has waited for 3 s now has 384 messages in flight. One shorter run, with 200,000
+cancellations on 28 busy cores, then had none late. The price is half the rate, so 3 million take seven minutes.

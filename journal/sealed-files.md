@@ -45,11 +45,12 @@ kernel put the busy client on the leader's core. Pinning changed nothing. The qu
 for under a fifth of the time, but took it back thousands of times a second, and each time the loop slept.
 
 A merge of 16 recent files first took 448 MB. A few cancellations stretched each file's first group over
-the other 15, so all were in memory at once. Those rows now get their own group.
+the other 15, so all were in memory at once. Giving those rows their own group changed nothing by itself,
+because reading ahead then fetched the next one. Reading ahead only in sparse scans as well gave 132 MB.
 
 ## What remains
 - Sealing costs about 0.55 µs a row on one thread, and each of two merges about as much.
-- `--at` reads about one page in fifteen of the 48 hours before it, however few rows it returns. Clustering
+- `--at` reads about one page in twelve of the 48 hours before it, however few rows it returns. Clustering
   over more than one group would need a second copy of the rows or a slower lookup.
 - The sealing thread lists all files at each snapshot. That pauses the loop for 2 ms with the 1,400 files of
   nine days, and 8 ms with 9,000.

@@ -26,6 +26,10 @@ _REFUSAL_SECONDS = 0.025
 _MAX_CHUNK_MESSAGE_COUNT = 4096
 _MAX_BURST_MESSAGE_COUNT = 4 * _MAX_CHUNK_MESSAGE_COUNT
 _MAX_IN_FLIGHT_MESSAGE_COUNT = 2**18
+# The shifts of a backlog this old are in files at both ends. Few of its messages are in flight, so
+# that reading them leaves the two leaders time for their other requests.
+_OLD_BACKLOG_SECONDS = 3.0
+_MAX_OLD_IN_FLIGHT_COUNT = 384
 # New shifts avoid a peer that has this many unacknowledged messages, which bounds the outbox.
 _MAX_BACKLOG_MESSAGE_COUNT = 2**19
 _CHUNK_HEADER_BYTES = 100
@@ -68,6 +72,9 @@ class PeerChannel:
         self._acknowledged_sequence = 0
         self._read_positions()
         self._proposed_sequence = self._received_sequence
+        backlog_end = self._streams.get_positions(peer)[1]
+        is_long = backlog_end - self._acknowledged_sequence > _MAX_IN_FLIGHT_MESSAGE_COUNT
+        self._old_end_sequence = backlog_end if is_long else 0
         self._sent_sequences: dict[int, int] = defaultdict(int)
         self._known_leadership = inbox.leadership
         now = host.get_monotonic_seconds()
@@ -172,7 +179,11 @@ class PeerChannel:
 
     def _send_outbox(self, slot: int, now: float, is_heartbeat_due: bool) -> None:
         start = max(self._sent_sequences[slot], self._acknowledged_sequence)
-        window_end = self._acknowledged_sequence + _MAX_IN_FLIGHT_MESSAGE_COUNT
+        if now - self._progress_seconds > _OLD_BACKLOG_SECONDS:
+            self._old_end_sequence = self._next_sequence
+        is_old = self._acknowledged_sequence < self._old_end_sequence
+        window_count = _MAX_OLD_IN_FLIGHT_COUNT if is_old else _MAX_IN_FLIGHT_MESSAGE_COUNT
+        window_end = self._acknowledged_sequence + window_count
         end = min(self._next_sequence, window_end, start + _MAX_BURST_MESSAGE_COUNT)
         while start < end and self._streams.load_messages(self._peer, start, self._host):
             max_bytes = self._host.get_max_frame_bytes(self._peer, slot) - _CHUNK_HEADER_BYTES
