@@ -29,7 +29,9 @@ def allocate_ports(port_count: int) -> list[int]:
     A cursor in the temporary directory rotates through the range, so clusters that were created
     but are not listening yet do not get the same ports.
     """
-    cursor_path = Path(tempfile.gettempdir()) / f"cerise-port-cursor-{os.getuid()}"
+    # Ports belong to the machine, so processes with different values of TMPDIR share the cursor.
+    directory = "/tmp" if os.access("/tmp", os.W_OK) else tempfile.gettempdir()
+    cursor_path = Path(directory) / f"cerise-port-cursor-{os.getuid()}"
     descriptor = os.open(cursor_path, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600)
     try:
         fcntl.flock(descriptor, fcntl.LOCK_EX)
