@@ -1,5 +1,6 @@
 """The round log on the Raft simulator, with operators that retry, repeat and equivocate."""
 
+import dataclasses
 from collections import Counter
 from functools import partial
 from typing import Any
@@ -20,7 +21,7 @@ from tests.rounds import log_commands
 from tests.simulation.events import InvariantError
 from tests.simulation.faults import RandomFaults
 from tests.simulation.node import START_WALL_TIME_MS, SimulatedNode
-from tests.simulation.simulation import Simulation
+from tests.simulation.simulation import SIMULATION_OPTIONS, Simulation
 
 SETTINGS = TrainingSettings(
     period_seconds=0.5,
@@ -29,6 +30,8 @@ SETTINGS = TrainingSettings(
     completion_timeout_seconds=0.8,
 )
 SCHEDULE = RoundSchedule(START_WALL_TIME_MS / 1000, SETTINGS.period_seconds)
+# As in the product: no other group could confirm the aggregators' time.
+OPTIONS = dataclasses.replace(SIMULATION_OPTIONS, confirms_own_clock=True)
 DISHONEST_INDEXES = range(10, 14)
 _TICK_SECONDS = 0.02
 
@@ -180,7 +183,7 @@ def run_random_scenario(seed: int, fault_seconds: float = 2.5) -> Counter[str]:
     simulation = Simulation(seed)
     checker = RoundChecker(simulation)
     group = simulation.add_group(
-        "aggregator", 3 + seed % 2 * 2, partial(SimulatedAggregator, checker)
+        "aggregator", 3 + seed % 2 * 2, partial(SimulatedAggregator, checker), OPTIONS
     )
     operators = SimulatedOperators(simulation, checker)
     faults = RandomFaults(simulation, mean_gap_seconds=0.25)

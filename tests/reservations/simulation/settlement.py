@@ -1,6 +1,6 @@
 """Checks that regions agree on the settlement export, and that a forced recovery preserves it."""
 
-from cerise.protocol.codes import Status
+from cerise.protocol.codes import Reason, Status
 from tests.reservations.exports import read_export
 
 
@@ -41,8 +41,21 @@ def check_replacements(shifts, machines):
     replaced = [shift for shift in shifts if shift.replacement is not None]
     exports = list(map(read_export, machines)) if replaced else []
     for shift in replaced:
-        old, new = (
-            exports[shift.source][each.request["id_low"].item()]
-            for each in (shift, shift.replacement)
+        export = exports[shift.source]
+        old, new_id = (
+            export[shift.request["id_low"].item()],
+            shift.replacement.request["id_low"].item(),
         )
-        assert 0 < old.ended_ms <= new.decided_ms, "settled beyond its replacement"
+        if new_id in export:
+            assert 0 < old.ended_ms <= export[new_id].decided_ms, "settled beyond its replacement"
+        else:
+            # Only the old shift's route had heard of the decision when the source lost its log.
+            assert old.ended_ms and old.reason == Reason.REPLACED, "settled beyond its replacement"
+            assert _is_revoked_by_recovery(machines[shift.source], new_id), "a replacement is lost"
+
+
+def _is_revoked_by_recovery(machine, id_low):
+    pages = machine.store.create_view(machine.select_retained()).iterate_pages()
+    return any(
+        Reason.REGION_RECOVERED in rows["reason"][rows["id_low"] == id_low] for rows in pages
+    )
