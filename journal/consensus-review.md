@@ -57,3 +57,12 @@ Three regions, through the command line.
 | An empty `data/owner` | The node started |
 | The leader's ten sealed files emptied | Repaired without a restart, about one a second. It stayed leader, so for 10 s a lookup was `overloaded` and the summary unavailable |
 | Three replicas killed, two started | The status named `cerise node resume`, which resumed the region |
+
+## New seeds on the final code
+8,000 Raft, 6,000 fencing, 1,600 reservation and 200 operator seeds passed. The other two simulators did not:
+
+| Failure | Cause | Change |
+| --- | --- | --- |
+| Rounds, several seeds in 100 | The simulated aggregators lacked the real ones' option to confirm their own time | The test |
+| Rounds, 1 in 2,000 | Two resumed aggregators adopted one slow clock, which stopped training for a minute | A start before the last entry is not confirmed |
+| Flexible requests, 1 in 1,600 | A forced recovery revoked a replacement that only the old shift's route had heard of. The site loses both, and is told | The check now requires exactly that outcome |

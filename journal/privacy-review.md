@@ -49,7 +49,7 @@ Findings 1 to 3 ran in the round simulator, with a budget of 2 rounds. Each fix 
 | --- | --- | --- | --- |
 | 1 | Deleting `ledger.json` or restoring an old one under a running operator refunded its sites | 4 eligible rounds | Fixed: the ledger is checked in every round |
 | 2 | Restoring all operators together refunded sites, although the aggregators had a later copy | 4 eligible rounds | Fixed: every start fetches the copy. It remains, documented, if the aggregators are also restored or dishonest. By counting, 4 dishonest operators and one more restored peer then suffice |
-| 3 | A meter imported under one name trains again when its site forwards as `site-NUMBER`: after a wiped disk, after `data remove`, or with later readings only | 4 eligible rounds in each case. Two budgets are epsilon 4.26 | Fixed after the review, with tests but no second review: such a series trains only after `cerise data confirm` |
+| 3 | A meter imported under one name trains again when its site forwards as `site-NUMBER`: after a wiped disk, after `data remove`, or with later readings only | 4 eligible rounds in each case. Two budgets are epsilon 4.26 | Fixed after the review, and checked again: such a series trains only after `cerise data confirm`. An import after the forwarding, and a wiped disk in an upgraded alliance, remain |
 | 4 | An operator that joins again under a new name has an empty ledger | By reading | **Open.** The error message and the docs say to copy the ledger |
 | 5 | A custom trainer that raised on one site made the operator miss exactly the rounds that sampled it | No update for that sample | Fixed: the unit is skipped and noise is sent |
 | 6 | In alliances of 0.1.0, one site that arrives a day early spends all later sites' backlog rounds, which the activity shows | 0 eligible blocks instead of 4,214; 0 sites instead of 643 | **Open**, documented |

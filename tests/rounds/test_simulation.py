@@ -60,3 +60,8 @@ def test_planted_bug_is_caught(
     with pytest.raises(InvariantError):
         for seed in range(300):
             run_random_scenario(seed)
+
+
+@pytest.mark.parametrize("seed", [700_040, 705_273])
+def test_one_slow_clock_does_not_stop_the_aggregators(seed: int) -> None:
+    assert run_random_scenario(seed)["published"] > 0

@@ -34,7 +34,7 @@ class UpdateProducer:
         self._confirmation = confirmation
         self._mechanism = UpdateMechanism(schedule.settings, load_trainer(data_directory))
         self._store = HistoryStore(data_directory / DIRECTORY_NAME)
-        self._has_compared_ledger = False
+        self._compared_names: set[str] | None = None
         # These describe the latest round without noise, so they must not leave the operator.
         self.has_history = False
         self.eligible_count = 0
@@ -47,7 +47,7 @@ class UpdateProducer:
         caller must pass only rounds to which this operator has never contributed.
         """
         self._calibrate_rates()
-        if self._confirmation.is_current and not self._has_compared_ledger:
+        if self._confirmation.is_current:
             self._detect_lost_meters()
         meters = self._store.list_training_meters()
         sites = list(map(Span.from_summary, meters))
@@ -68,10 +68,13 @@ class UpdateProducer:
 
     def _detect_lost_meters(self) -> None:
         """Tell the store if the ledger has an imported meter that a wiped or old disk lacks."""
-        self._has_compared_ledger = True
+        stored_names = {summary.name for summary in self._store.list_series()}
+        previous_names, self._compared_names = self._compared_names, stored_names
+        if previous_names is not None and previous_names <= stored_names:
+            return
         ledger = load_ledger(self._data_directory)
         lost_ids = set(ledger.schedule.first_round_by_site if ledger else ())
-        lost_ids -= {compute_site_id(summary.name) for summary in self._store.list_series()}
+        lost_ids -= set(map(compute_site_id, stored_names))
         names = (f"{FORWARDED_NAME_PREFIX}{number}" for number in range(_SEARCHED_SITE_COUNT))
         if lost_ids and lost_ids - set(map(compute_site_id, names)):
             self._store.append_series([])

@@ -158,6 +158,20 @@ class LogClock:
         ):
             self._adoption_time = math.inf
 
+    def confirm_by_majority(self, now: float, log_time_ms: int) -> None:
+        """On the leader of a group without peers: step to the time of most members' wall clocks.
+
+        With a member down, one slow clock decides that time, so one before the log is no start.
+        """
+        reading = self.get_reading(now)
+        is_plausible = reading.unconfirmed_time_ms >= log_time_ms - MAX_UNCONFIRMED_GAP_MS
+        if reading.known_time_ms or is_plausible:
+            self.confirm_by_readings(now, [reading])
+        # Slewing would take minutes to make up for a start from a clock that is seconds slow.
+        for majority_ms in self._list_wall_offsets_ms(now)[:1]:
+            if self._offset_ms is not None and _agrees(majority_ms, self._offset_ms):
+                self._offset_ms = max(self._offset_ms, majority_ms)
+
     def confirm_by_operator(self, now: float, time_ms: int) -> bool:
         """On the leader: step to a member's wall clock that shows `time_ms`, or return False."""
         for offset_ms in self._list_wall_offsets_ms(now):

@@ -356,7 +356,7 @@ class Leader:
         clock.record_wall_time(state.now, state.slot, state.wall_time_ms)
         clock.compare_wall_clocks(state.now, state.log.last_time_ms)
         if state.options.confirms_own_clock:
-            clock.confirm_by_readings(state.now, [clock.get_reading(state.now)])
+            clock.confirm_by_majority(state.now, state.log.last_time_ms)
 
     def _admit_member(self, progress: Progress, message: AppendResponse) -> None:
         """Take the next step by which a follower becomes a voter."""
