@@ -65,4 +65,5 @@ Three regions, through the command line.
 | --- | --- | --- |
 | Rounds, several seeds in 100 | The simulated aggregators lacked the real ones' option to confirm their own time | The test |
 | Rounds, 1 in 2,000 | Two resumed aggregators adopted one slow clock, which stopped training for a minute | A start before the last entry is not confirmed |
+| Rounds, 6 in 8,000 | A clock 5 s slow set the start, and slewing took minutes | The aggregators step forward to their majority's time. All 8,000 then passed |
 | Flexible requests, 1 in 1,600 | A forced recovery revoked a replacement that only the old shift's route had heard of. The site loses both, and is told | The check now requires exactly that outcome |
