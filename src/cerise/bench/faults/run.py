@@ -21,7 +21,7 @@ from cerise.cluster.local import LocalCluster
 from cerise.cluster.provisioning import initialize_cluster
 from cerise.config.alliance import Role
 from cerise.config.topology_file import load_topology
-from cerise.errors import StorageError
+from cerise.errors import StorageError, UnavailableError
 
 DEFAULT_TOPOLOGY_PATH = Path(__file__).with_name("topology.toml")
 _ROUND_TRIP_MS = 30.0
@@ -87,7 +87,7 @@ def _read_final_disks(cluster: LocalCluster, record: Record) -> None:
         raft_directory = cluster.get_node_directory(node.name).raft_directory
         while True:
             # A new snapshot may delete a file of the one that is being read.
-            with contextlib.suppress(FileNotFoundError, StorageError):
+            with contextlib.suppress(FileNotFoundError, StorageError, UnavailableError):
                 observations.disk_digests[node.name] = read_booking_digest(
                     raft_directory, observations.marker, node.region_index
                 )

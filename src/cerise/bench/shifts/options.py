@@ -90,7 +90,9 @@ def count_generators(demand: Demand, options: RunOptions) -> int:
     connection_count = int(demand.connection_counts.sum())
     rate = demand.peak_rates.sum()
     count = max(
-        count_processes(1.25 * rate, demand.batch_size, connection_count),
+        # With the failover logic, a message costs a generator about three times a gateway's time.
+        count_processes(3 * rate / demand.batch_size, 1, connection_count),
+        count_processes(1.25 * rate, demand.batch_size, 0),
         # A generator's queueing counts as latency, so it stays mostly idle while cores are free.
         min(count_processes(7 * rate, demand.batch_size, 0), _MAX_IDLE_GENERATOR_COUNT),
     )
