@@ -41,3 +41,14 @@ eight kinds of fault and ten checks.
 | --- | --- |
 | The first four forced recoveries under load | A rebuilding region answered from its old rows: a repeated ID got `accepted` after its site had been told `cancelled`. Such a shift now gets `rebuilding` until its route has reported |
 | The same | A replacement of an ended shift, with one uncertain copy, was repeated 170 times in 60 s, because its rejection did not count as final |
+| Six silent machines of 18 | One region had no leader for 3.2 s: the new leader compiled a kernel on its event loop |
+| Seeds 105 to 107 | A forced recovery also loses cancellations that had found no shift. No other region knows of them, so the manual and the checker changed |
+| Seed 108 | Refusals in other intervals delayed two flexible starts by up to 25 minutes, although their intervals were empty. A first start that fits is no longer delayed |
+
+## What spoiled the final measurements
+- One of 16 load machines was starved of CPU. It caused 60% of the late decisions in the silent-machine trials and 99% in the
+  rolling restarts, and its floor generator did not connect in time. Check every machine's lag before a series.
+- Successive runs on one cluster filled some lines, so 6% of the requests in those trials were refused for capacity.
+- At 100,000 single requests a second, seven generators fell 5 s behind in two runs, which decided 44,000 a second. Twelve kept the rate.
+- Seed 204 first ended in an error of the checker, which read a snapshot while a merge deleted its file. Seed 202 first
+  failed on a port that was in use.
