@@ -96,3 +96,17 @@ What remains:
 When both followers committed an entry before the leader's own write ended, the step tested the old commit
 index, proposed nothing, and slept until the next heartbeat: 10 ms instead of 2. Benchmarks hid it in the
 tail. A simulated test that stalls each member's disk in turn and bounds every commit showed it at once.
+
+## Against release 0.1.0's servers, alternating
+Three runs of 6 s each on one dedicated machine, not pinned. Each commit used its own load generator, and the new
+one holds two connections for each site. *Wait* is how long the machine's cores waited for the host's in that run.
+
+| | p50, ms | p99, ms | Cores | Wait, s |
+| --- | --- | --- | --- | --- |
+| f3604b5 | 51, 53, 50 | 97, 79, 69 | 15.2, 14.6, 15.2 | 23, 65, 17 |
+| 98e3083 | 88, 45, 49 | 236, 74, 64 | 9.4, 10.4, 11.1 | 354, 24, 26, with the next row |
+| 98e3083, half of the requests flexible | 258, 44, 44 | 832, 64, 54 | 8.4, 11.2, 11.1 | |
+
+The saving of cores is established. A gain in p99 is not: the median of 74 ms lies inside the old range. The first
+run of the new code was again by far the worst, with 3,815 and 105,281 late requests. Why the host's wait is so
+high in just that run is not known.
