@@ -129,6 +129,28 @@ def book_shifts(cluster: LocalCluster) -> dict[str, Any]:
             site.cancel_shift(shift_ids[1])
             return shift_ids
 
+        def book_flexible_group() -> list[str]:
+            """Book a plain shift, a partial fill, a later start and a replacement."""
+
+            def request_shift(power_kw: int, **terms: Any) -> str:
+                request = ShiftRequest(
+                    source="south",
+                    destination="north",
+                    power_kw=power_kw,
+                    start=start,
+                    end=end,
+                    **terms,
+                )
+                return site.request_shift(request).id
+
+            first_id = request_shift(300_000)
+            return [
+                first_id,
+                request_shift(200_000, min_power_kw=50_000),
+                request_shift(200_000, latest_start=start + timedelta(hours=1)),
+                request_shift(250_000, replaces=first_id),
+            ]
+
         shift_ids = book_group(350_000)
         leaders = [cluster.wait_for_leader(region_index) for region_index in range(2)]
         for name in leaders:
@@ -136,9 +158,17 @@ def book_shifts(cluster: LocalCluster) -> dict[str, Any]:
             wait_until(lambda path=files_directory: any(path.glob("accepted-*")), TIMEOUT_SECONDS)
         time.sleep(0.5)
         shift_ids += book_group(300_000)
-        shifts = [msgspec.to_builtins(site.get_shift(shift_id)) for shift_id in shift_ids]
+        shifts, flexible_shifts = (
+            [msgspec.to_builtins(site.get_shift(shift_id)) for shift_id in group]
+            for group in (shift_ids, book_flexible_group())
+        )
     cluster.kill_node(*(node.name for node in cluster.list_nodes(RESERVATION_ROLES)))
-    return {"replicas": leaders, "shifts": shifts, "start_seconds": int(start.timestamp())}
+    return {
+        "replicas": leaders,
+        "shifts": shifts,
+        "flexible_shifts": flexible_shifts,
+        "start_seconds": int(start.timestamp()),
+    }
 
 
 def write_archive(output_path: Path, contents: dict[str, bytes]) -> None:

@@ -1,4 +1,4 @@
-"""Record random log entries and snapshots of release 0.1.0, with the state after each.
+"""Record random log entries and snapshots of release 0.2.0, with the effects of each.
 
 Run it in a checkout of that release: `PYTHONPATH=. python THIS_FILE OUTPUT_PATH`.
 """
@@ -9,28 +9,31 @@ import sys
 from pathlib import Path
 
 import msgspec
-from cerise.reservations.codes import INTERVAL_MS, Kind
-from cerise.reservations.control import SetLimit
-from cerise.reservations.state_machine import StateMachine
 
+from cerise.config.sharing import SharingSettings
+from cerise.protocol.codes import INTERVAL_MS, Kind
+from cerise.protocol.control import SetClosed, SetLimit, SetQuota
+from cerise.reservations.state.state_machine import StateMachine
 from tests.reservations.exports import read_export
 from tests.reservations.recovery import confirm_direction, resend_records
 from tests.reservations.scripted import ScriptedGrid
 from tests.reservations.support import TRIANGLE, create_change
 
+ANSWER_FIELDS = ["id_low", "status", "reason", "power_kw", "start_interval", "destination"]
 steps = []
 apply_batch = StateMachine.apply_batch
 
 
 def record_entry(machine, batch, time_ms):
     results = apply_batch(machine, batch, time_ms)
-    streams = machine.streams.outboxes.streams.tolist()
+    answers = machine.outputs.answers[0, : machine.outputs.answer_counts[0]]
     steps.append(
         {
             "region": machine.region,
             "entry": msgspec.msgpack.encode(batch),
             "time_ms": time_ms,
-            "streams": streams,
+            "streams": machine.streams.outboxes.streams.tolist(),
+            "answers": answers[ANSWER_FIELDS].tolist(),
         }
     )
     return results
@@ -46,46 +49,70 @@ def restore_snapshot(region, snapshot, contents):
     region.restore_snapshot(snapshot)
 
 
+def create_random_request(generator, grid, region, peer, shifts):
+    power_kw, terms = generator.randint(1, 500), {}
+    if generator.random() < 0.4:
+        terms["min_power_kw"] = generator.randint(1, power_kw)
+    if generator.random() < 0.4:
+        terms["max_delay_intervals"] = generator.randint(1, 30)
+    if generator.random() < 0.3:
+        terms["alternatives"] = list({0, 1, 2, 3} - {region.index, peer.index})
+    own_requests = [request for source, request in shifts if source is region]
+    if own_requests and generator.random() < 0.25:
+        terms["replaces"] = generator.choice(own_requests[-8:])
+    start = grid.time_ms // INTERVAL_MS + generator.choice([0, 1, 2, 8, 12])
+    operator_index = generator.choice([0, 0, 1])
+    return grid.create_request(
+        peer.index, power_kw, start, generator.randint(1, 4), operator_index=operator_index, **terms
+    )
+
+
+def create_random_change(generator, direction):
+    limit_kw = generator.choice([200, 1000, 1000])
+    return generator.choice(
+        [
+            create_change(SetLimit, direction, limit_kw=limit_kw, curtail=True),
+            create_change(SetLimit, direction, limit_kw=limit_kw),
+            create_change(SetClosed, direction, closed=generator.random() < 0.2),
+            create_change(SetQuota, direction, operator_index=0, quota_kw=limit_kw),
+        ]
+    )
+
+
 def main():
     StateMachine.apply_batch = record_entry
-    generator, grid = random.Random(0), ScriptedGrid(lines=TRIANGLE, limit_kw=1000)
+    generator = random.Random(0)
+    sharing = SharingSettings(operator_percent=60, site_percent=50, beyond_hours=0.5)
+    grid = ScriptedGrid(lines=(*TRIANGLE, (2, 3)), limit_kw=1000, sharing=sharing)
+    grid.has_time_steps = True
     shifts, snapshots = [], list(map(take_snapshot, grid.regions))
-    for step in range(1, 640):
-        grid.time_ms += generator.randrange(1500)
+    for step in range(1, 4000):
+        grid.time_ms += generator.randrange(1500 if step % 400 > 100 else 20)
         region, peer = generator.sample(grid.regions, 2)
         directions, draw = list(region.machine.lines.initial_limits_kw), generator.random()
-        if step % 200 == 0:
+        if step % 1300 == 0:
             restore_snapshot(region, *snapshots[region.index])
             region.epoch += 1
             resend_records(grid)
             for direction in directions:
                 confirm_direction(region, direction)
-        elif draw < 0.25 or not shifts:
-            start, power_kw = (
-                grid.time_ms // INTERVAL_MS + generator.randrange(2),
-                generator.randint(1, 90),
-            )
-            request = grid.create_request(peer.index, power_kw, start, interval_count=2)
-            region.submit(request, hint_mask=generator.randint(1, 2))
+        elif draw < 0.2 or not shifts:
+            request = create_random_request(generator, grid, region, peer, shifts)
+            region.submit(request, hint_mask=generator.randint(1, 3))
             shifts.append((region, request))
-        elif draw < 0.37:
-            source, request = generator.choice(shifts)
+        elif draw < 0.28:
+            source, request = generator.choice(shifts[-60:])
             source.submit(request, generator.choice([Kind.CANCEL, Kind.ACKNOWLEDGE_REVOCATION]))
-        elif draw < 0.39:
+        elif draw < 0.29:
             shifts[-1][0].time_out(shifts[-1][1])
-        elif draw < 0.43:
-            limit_kw = generator.choice([100, 1000])
-            region.commit(
-                changes=[
-                    create_change(
-                        SetLimit, generator.choice(directions), limit_kw=limit_kw, curtail=True
-                    )
-                ]
-            )
+        elif draw < 0.31:
+            region.commit(changes=[create_random_change(generator, generator.choice(directions))])
             region.run_bulk_work()
-        elif draw < 0.45:
+        elif draw < 0.315:
             snapshots[region.index] = take_snapshot(region)
             restore_snapshot(region, *snapshots[region.index])
+        elif draw < 0.35:
+            grid.log_hints(region)
         else:
             region.send_to(peer)
     exports = [read_export(region.machine) for region in grid.regions]

@@ -38,12 +38,16 @@ def select_fields(shift: dict[str, object]) -> list[object]:
     return [shift.get(name) for name in (*SHIFT_FIELDS, "route")]
 
 
-def list_shifts(replica: Replica) -> list[list[object]]:
+def list_shifts(replica: Replica, source: str = "north") -> list[list[object]]:
     codec, machine = ShiftCodec(replica.alliance.topology), replica.machine
     pages = machine.store.create_view(machine.select_retained()).iterate_pages()
     answers = (wire.ANSWER_RECORD.unpack_from(row.tobytes()) for rows in pages for row in rows)
     shifts = (codec.decode_answer(wire.Answer(*fields)) for fields in answers)
-    return [select_fields(json.loads(msgspec.json.encode(shift))) for shift in shifts]
+    return [
+        select_fields(json.loads(msgspec.json.encode(shift)))
+        for shift in shifts
+        if shift.source == source
+    ]
 
 
 def test_an_archive_exists() -> None:
@@ -102,6 +106,8 @@ def test_settlement_totals_start_from_the_stored_shifts(stored: Fixture, region_
     assert machine.store.file_set.find_deleted_zone(Selection()) is None
 
 
+# Later releases keep totals from the start.
+@pytest.mark.parametrize("stored", ARCHIVE_PATHS[:1], indirect=True, ids=["0.1.0"])
 def test_totals_of_an_alliance_older_than_retention_start_with_its_stored_shifts(
     stored: Fixture, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -122,6 +128,13 @@ def test_destination_replica_has_the_accepted_shifts(stored: Fixture) -> None:
     assert actual == sorted(select_fields(each) for each in shifts if each["status"] == "accepted")
 
 
+def test_flexible_requests_in_the_log_replay_to_the_same_grants(stored: Fixture) -> None:
+    expected = sorted(map(select_fields, stored.expected.get("flexible_shifts", [])))
+
+    assert list_shifts(stored.open_replica(1, has_tail=False), "south") == []
+    assert list_shifts(stored.open_replica(1), "south") == expected
+
+
 def test_replayed_entries_send_the_messages_that_the_peer_received(stored: Fixture) -> None:
     streams = [stored.open_replica(region).machine.streams for region in range(2)]
 
@@ -135,7 +148,8 @@ def test_replayed_entries_send_the_messages_that_the_peer_received(stored: Fixtu
 def test_both_regions_export_the_shifts_with_their_times(stored: Fixture) -> None:
     source, destination = (read_export(stored.open_replica(region).machine) for region in range(2))
 
-    assert len(source) == 4 and source.keys() == destination.keys()
+    flexible_count = len(stored.expected.get("flexible_shifts", []))
+    assert len(source) == 4 + flexible_count and source.keys() == destination.keys()
     for id_low, row in source.items():
         # In format version 1, a destination has its own log times.
         assert abs(destination[id_low].decided_ms - row.decided_ms) < 20

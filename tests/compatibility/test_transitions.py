@@ -1,9 +1,10 @@
-"""Entries of release 0.1.0, forced recoveries included, have the effects that they had then."""
+"""Entries of each release, forced recoveries included, have the effects that they had then."""
 
 import lzma
 from pathlib import Path
 
 import msgspec
+import pytest
 
 from cerise.protocol.codes import Flag
 from cerise.raft.interface import Snapshot
@@ -11,10 +12,11 @@ from cerise.reservations.records import join_rows
 from cerise.reservations.state.batch import decode_batch
 from cerise.reservations.state.snapshots import restore_machine
 from cerise.reservations.state.state_machine import StateMachine
+from tests.compatibility.generate_transitions import ANSWER_FIELDS
 from tests.reservations.exports import read_export
 from tests.reservations.support import MemoryStorage
 
-RECORDING_PATH = Path(__file__).with_name("transitions-0.1.0.msgpack.xz")
+RECORDING_PATHS = sorted(Path(__file__).parent.glob("transitions-*.msgpack.xz"))
 
 
 def sum_revoked_kw(machine):
@@ -24,13 +26,16 @@ def sum_revoked_kw(machine):
         (rows["flags"] & Flag.UNACKNOWLEDGED != 0) & (rows["destination"] != machine.region)
     ]
     revoked_kw = machine.lines.ledger.cells["revoked_kw"].sum()
-    assert revoked_kw == rows["power_kw"] @ rows["interval_count"]
+    # A replaced shift shares its capacity with its replacement.
+    if not rows["partner_id_high"].any():
+        assert revoked_kw == rows["power_kw"] @ rows["interval_count"]
     return revoked_kw
 
 
-def test_replay_sends_the_same_messages_and_gives_the_same_settlement():
-    steps, expected_exports = msgspec.msgpack.decode(lzma.decompress(RECORDING_PATH.read_bytes()))
-    machines, restored_revoked_kw = list(map(StateMachine, range(3))), 0
+@pytest.mark.parametrize("path", RECORDING_PATHS, ids=lambda path: path.name)
+def test_replay_gives_the_same_messages_answers_and_settlement(path):
+    steps, expected_exports = msgspec.msgpack.decode(lzma.decompress(path.read_bytes()))
+    machines, restored_revoked_kw = list(map(StateMachine, range(len(expected_exports)))), 0
 
     for step in steps:
         region = step["region"]
@@ -39,9 +44,15 @@ def test_replay_sends_the_same_messages_and_gives_the_same_settlement():
             machines[region] = restore_machine(region, snapshot, MemoryStorage(step["files"]))
             restored_revoked_kw += sum_revoked_kw(machines[region])
         else:
+            machines[region].set_gateway_count(1)
             machines[region].apply_batch(decode_batch(step["entry"]), step["time_ms"])
             streams = machines[region].streams.outboxes.streams.tolist()
             assert streams == list(map(tuple, step["streams"]))
+            # The recording of 0.1.0 has no answers.
+            if "answers" in step:
+                outputs = machines[region].outputs
+                answers = outputs.answers[0, : outputs.answer_counts[0]]
+                assert answers[ANSWER_FIELDS].tolist() == list(map(tuple, step["answers"]))
 
     assert restored_revoked_kw > 0 < sum(map(sum_revoked_kw, machines))
     for machine, expected in zip(machines, expected_exports, strict=True):
