@@ -19,7 +19,7 @@ from cerise.reservations.records import (
 )
 from cerise.reservations.state import version_2
 
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 _MIN_READABLE_FORMAT = 2
 # Kinds 32 and 33 carried the messages of earlier versions.
 STREAM_FRAME_KIND = 34
@@ -161,6 +161,8 @@ def decode_batch(payload: bytes) -> Batch:
         return batch
     check_format_version(payload, "a log entry")
     # The batch keeps its version, which selects the rules under which it was first applied.
+    if batch.format_version > 2:
+        return batch
     directives = [
         replace(each, keys=version_2.convert_keys(each.keys)) for each in batch.directives
     ]

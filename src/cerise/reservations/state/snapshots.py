@@ -108,7 +108,7 @@ def restore_machine(
     lines.initial_limits_kw = dict(image.initial_limits_kw)
     lines.records = {record.change.change_id: record for record in image.change_records}
     machine.apply_configuration(image.configuration)
-    if image.format_version == FORMAT_VERSION:
+    if image.format_version > 2:
         open_rows = np.frombuffer(bytearray(image.open_rows), ROW_DTYPE)
         view_bytes(lines.ledger.cells.reshape(-1))[:] = image.cells
         view_bytes(machine.routing.remote_free_kw.reshape(-1))[:] = image.remote_free_kw
@@ -121,7 +121,7 @@ def restore_machine(
     machine.streams.load_images(image.streams)
     for peer, infos in enumerate(image.outbox_files):
         machine.streams.restore_segments(peer, [SealedFile(storage, info) for info in infos])
-    if image.format_version == FORMAT_VERSION:
+    if image.format_version > 2:
         file_set = _open_files(image, storage, machine.get_store_times())
     else:
         old_infos = msgspec.msgpack.decode(image.files, type=list[OldFileInfo])
