@@ -60,6 +60,8 @@ class AsyncClient:
     Shift methods report an outage as status `unknown` or `rejected` after `timeout_seconds`; the
     other methods raise UnavailableError. `on_revocation` gets each revoked shift at least once.
     The client acknowledges the revocation, which frees the capacity, when the callback returns.
+    A revocation for which `revocation_filter` returns False is left to the site's other clients.
+    `on_token_refused` is called when revocations stop because the gateways refuse the token.
 
     The client adopts newer manifests from the gateways, and passes each file to `on_manifest`. If
     `alliance` is the directory of a manifest, it also stores them there.
@@ -71,6 +73,8 @@ class AsyncClient:
         token: str,
         *,
         on_revocation: RevocationCallback | None = None,
+        revocation_filter: Callable[[Shift], bool] = lambda _: True,
+        on_token_refused: Callable[[], object] = lambda: None,
         on_manifest: Callable[[bytes], object] | None = None,
         timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
     ) -> None:
@@ -80,7 +84,9 @@ class AsyncClient:
         self._tracker = ManifestTracker(alliance, self._handle_revision, on_manifest)
         self._loop: asyncio.AbstractEventLoop | None = None
         self._channels: dict[int, RegionChannel] = {}
-        self._revocations = RevocationHandler(on_revocation, self._acknowledge_shifts)
+        self._revocations = RevocationHandler(
+            on_revocation, self._acknowledge_shifts, revocation_filter, on_token_refused
+        )
 
     @property
     def alliance(self) -> Alliance:

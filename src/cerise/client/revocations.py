@@ -71,8 +71,12 @@ class RevocationHandler:
         self,
         callback: RevocationCallback | None,
         acknowledge: Callable[[Sequence[ShiftKey]], Awaitable[list[Shift]]],
+        revocation_filter: Callable[[Shift], bool] = lambda _: True,
+        on_token_refused: Callable[[], object] = lambda: None,
     ) -> None:
         self.callback = callback
+        self._revocation_filter = revocation_filter
+        self._on_token_refused = on_token_refused
         self.endings = EndingTracker()
         self._acknowledge = acknowledge
         self._tasks: dict[object, asyncio.Task[None]] = {}
@@ -96,7 +100,11 @@ class RevocationHandler:
             self._queue_acknowledgement(key)
         elif shift.reason == "replaced" and key in self._replacement_counts:
             self._withheld[key] = shift
-        elif (callback := self.callback) is not None and key not in self._callback_keys:
+        elif (
+            (callback := self.callback) is not None
+            and key not in self._callback_keys
+            and self._revocation_filter(shift)
+        ):
             self._queued[key] = shift
             if len(self._workers) < _MAX_CALLBACK_COUNT:
                 worker = asyncio.create_task(self._run_callbacks(callback))
@@ -155,6 +163,7 @@ class RevocationHandler:
             await run()
         except AuthorizationError as error:
             _logger.error("revocations can no longer be received: %s", error)
+            self._on_token_refused()
         finally:
             del self._tasks[key]
 
