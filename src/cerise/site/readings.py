@@ -94,6 +94,8 @@ def store_readings(
     path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
     try:
         with closing(sqlite3.connect(path, isolation_level=None)) as connection:
+            # A commit deletes the rollback journal, and only EXTRA syncs that deletion.
+            connection.execute("PRAGMA synchronous = EXTRA")
             (version,) = connection.execute("PRAGMA user_version").fetchone()
             if version == 0:
                 connection.executescript(_SCHEMA)
