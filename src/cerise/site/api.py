@@ -25,11 +25,12 @@ from cerise.site.settings import Job
 from cerise.site.state import Progress
 from cerise.site.workload import MAX_JOB_COUNT
 from cerise.transport.http.messages import (
-    EVENT_STREAM_CONTENT_TYPE,
+    KEEPALIVE_EVENT,
     HttpError,
     Request,
     Response,
     StreamingResponse,
+    create_event_stream,
 )
 from cerise.transport.http.openapi import Endpoint, create_routes
 from cerise.transport.http.plain import start_plain_server
@@ -198,7 +199,7 @@ class _Endpoints:
 
     async def follow_changes(self, _request: Request[None]) -> StreamingResponse:
         """Send the server-sent events `setpoints` and `plan`, at once and after each change."""
-        return StreamingResponse(self._generate_events(), EVENT_STREAM_CONTENT_TYPE)
+        return create_event_stream(self._generate_events())
 
     async def _generate_events(self) -> AsyncIterator[bytes]:
         site = self._daemon.site
@@ -210,7 +211,7 @@ class _Endpoints:
 
         while True:
             if not await site.changes.wait_until(list_changes, _KEEP_ALIVE_SECONDS):
-                yield b":\n\n"
+                yield KEEPALIVE_EVENT
             for name, value in list_changes()[:1]:
                 sent[name] = value
                 yield b"event: %b\ndata: %b\n\n" % (name, msgspec.json.encode(value))

@@ -13,7 +13,12 @@ from cerise.gateway.revocations import Subscription
 from cerise.gateway.services import GatewayServices
 from cerise.identity.principal import Principal
 from cerise.protocol.shifts import Shift
-from cerise.transport.http.messages import EVENT_STREAM_CONTENT_TYPE, Response, StreamingResponse
+from cerise.transport.http.messages import (
+    KEEPALIVE_EVENT,
+    Response,
+    StreamingResponse,
+    create_event_stream,
+)
 
 _KEEPALIVE_SECONDS = 5.0
 
@@ -54,11 +59,7 @@ class RevocationEndpoints:
         """
         get_site_key(request.principal)
         self._require_leader()
-        return StreamingResponse(
-            self._generate_events(request.principal),
-            EVENT_STREAM_CONTENT_TYPE,
-            headers=(("cache-control", "no-store"),),
-        )
+        return create_event_stream(self._generate_events(request.principal))
 
     def _require_leader(self) -> None:
         if not self._services.replicas.has_leader:
@@ -78,12 +79,14 @@ class RevocationEndpoints:
         subscription = Subscription(get_site_key(principal), take_records)
         services.revocations.add_subscription(subscription)
         try:
+            # Some clients and proxies hold the response headers until the body starts.
+            yield KEEPALIVE_EVENT
             while await signal.wait_until(lambda: pages, _KEEPALIVE_SECONDS) or (
                 services.replicas.has_leader
             ):
                 services.verifier.check_principal(principal)
                 shifts = services.codec.decode_answers(pages.pop() if pages else b"")
                 events = b"".join(b"data: %b\n\n" % msgspec.json.encode(each) for each in shifts)
-                yield events or b":\n\n"
+                yield events or KEEPALIVE_EVENT
         finally:
             services.revocations.remove_subscription(subscription)

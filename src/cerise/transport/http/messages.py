@@ -15,6 +15,7 @@ from cerise.errors import AuthorizationError, CeriseError, InputError, Unavailab
 
 PROBLEM_CONTENT_TYPE = "application/problem+json"
 EVENT_STREAM_CONTENT_TYPE = "text/event-stream"
+KEEPALIVE_EVENT = b":\n\n"
 _MAX_QUERY_FIELD_COUNT = 32
 
 PrincipalT = TypeVar("PrincipalT")
@@ -62,8 +63,8 @@ class Response(msgspec.Struct, frozen=True, gc=False):
 class StreamingResponse(msgspec.Struct, frozen=True):
     """A response whose next chunk is requested once the client has taken the previous one.
 
-    Without `content_length` it is sent chunked. An exception from `chunks` closes the connection,
-    so that the client sees an incomplete body.
+    Without `content_length` it is sent chunked, except to an HTTP/1.0 client. An exception from
+    `chunks` aborts the connection, so that the client sees an incomplete body.
     """
 
     chunks: AsyncIterator[bytes | memoryview]
@@ -128,6 +129,12 @@ class Route(Generic[PrincipalT]):
     handle: Callable[[Request[PrincipalT]], Response | PendingResponse | None]
     max_body_bytes: int = 0
     is_public: bool = False
+
+
+def create_event_stream(events: AsyncIterator[bytes]) -> StreamingResponse:
+    """Return server-sent `events` with the headers that disable a proxy's cache and buffering."""
+    headers = (("cache-control", "no-store"), ("x-accel-buffering", "no"))
+    return StreamingResponse(events, EVENT_STREAM_CONTENT_TYPE, headers=headers)
 
 
 def create_problem_response(error: CeriseError) -> Response:

@@ -104,16 +104,18 @@ class HttpConnection(Generic[PrincipalT]):
         # The bytes that may still be received before the current head or body must end.
         self._remaining_bytes = MAX_HEAD_BYTES
         self._current: tuple[Route[PrincipalT], Request[PrincipalT]] | CeriseError | None = None
-        # Parsed requests or their errors, each with whether the connection stays open after it and
-        # whether its method is HEAD.
+        # Parsed requests or their errors, each with whether the connection stays open after it,
+        # its method and its HTTP version.
         self._queue: deque[
-            tuple[tuple[Route[PrincipalT], Request[PrincipalT]] | CeriseError, bool, bool]
+            tuple[tuple[Route[PrincipalT], Request[PrincipalT]] | CeriseError, bool, bytes, str]
         ] = deque()
         self._method = b""
+        self._version = "1.1"
         # The head of the current request without its Upgrade header, until it is parsed again.
         self._plain_head = b""
         self._keeps_alive = True
         self._omits_body = False
+        self._accepts_chunks = True
         self._is_busy = False
         self._is_dispatching = False
         self._is_paused = False
@@ -159,8 +161,11 @@ class HttpConnection(Generic[PrincipalT]):
         headers, self._headers = self._headers, {}
         url, self._url = self._url, b""
         method = self._method = self._parser.get_method()
+        self._version = self._parser.get_http_version()
+        if self._version != "1.1":
+            headers.pop(b"expect", None)
         if headers.pop(b"upgrade", None) is not None and self._parser.should_upgrade():
-            version = self._parser.get_http_version().encode()
+            version = self._version.encode()
             lines = b"".join(b"%b: %b\r\n" % item for item in headers.items())
             self._plain_head = b"%b %b HTTP/%b\r\n%b\r\n" % (method, url, version, lines)
             return
@@ -172,7 +177,8 @@ class HttpConnection(Generic[PrincipalT]):
             principal = cast(PrincipalT, None) if route.is_public else self._authenticate(headers)
             request = Request(headers, parameters, query_string, principal, self._send_response)
             self._current = (route, request)
-            if int(headers.get(b"content-length", 0)) > route.max_body_bytes:
+            # The parser permits any number of leading zeros, and `int` at most 4,300 digits.
+            if float(headers.get(b"content-length", 0)) > route.max_body_bytes:
                 raise self._create_size_error()
         except CeriseError as error:
             if b"expect" in headers:
@@ -194,7 +200,11 @@ class HttpConnection(Generic[PrincipalT]):
             if self._plain_head:
                 return
             raise RuntimeError("the parser ended a message that has no head")
-        keeps_alive = self._application.keeps_alive and self._parser.should_keep_alive()
+        keeps_alive = (
+            self._application.keeps_alive
+            and self._version == "1.1"
+            and self._parser.should_keep_alive()
+        )
         if isinstance(current, tuple):
             current[1].body = b"".join(self._body_parts)
             self._body_parts.clear()
@@ -205,7 +215,7 @@ class HttpConnection(Generic[PrincipalT]):
             keeps_alive = False
         if len(self._queue) >= MAX_PIPELINED_COUNT:
             raise HttpError(429, f"more than {MAX_PIPELINED_COUNT} requests are pipelined")
-        self._queue.append((current, keeps_alive, self._method == b"HEAD"))
+        self._queue.append((current, keeps_alive, self._method, self._version))
         self._method = b""
         self._current = None
         self._remaining_bytes = MAX_HEAD_BYTES
@@ -250,14 +260,15 @@ class HttpConnection(Generic[PrincipalT]):
 
     def _fail_connection(self, error: CeriseError) -> None:
         self._parser = None
-        self._queue.append((error, False, self._method == b"HEAD"))
+        self._queue.append((error, False, self._method, self._version))
 
     def _dispatch_requests(self) -> None:
         if self._is_dispatching:
             return
         self._is_dispatching = True
         while self._queue and not self._is_busy:
-            item, self._keeps_alive, self._omits_body = self._queue.popleft()
+            item, self._keeps_alive, method, version = self._queue.popleft()
+            self._omits_body, self._accepts_chunks = method == b"HEAD", version == "1.1"
             self._is_busy = True
             try:
                 if not isinstance(item, tuple):
@@ -316,16 +327,17 @@ class HttpConnection(Generic[PrincipalT]):
             raise
 
     async def _stream_response(self, response: StreamingResponse) -> None:
-        is_chunked = response.content_length is None
-        framing = (
-            b"transfer-encoding: chunked"
-            if response.content_length is None
-            else b"content-length: %d" % response.content_length
-        )
+        # For HTTP/1.0, closing the connection ends a body of unknown length.
+        is_chunked = response.content_length is None and self._accepts_chunks
+        framing = b"" if self._keeps_alive else b"connection: close\r\n"
+        if is_chunked:
+            framing += b"transfer-encoding: chunked\r\n"
+        elif response.content_length is not None:
+            framing += b"content-length: %d\r\n" % response.content_length
         head = encode_head(
             response.status, response.content_type, response.headers, int(time.time())
         )
-        self._stream.write(b"%b%b\r\n\r\n" % (head, framing))
+        self._stream.write(b"%b%b\r\n" % (head, framing))
         if self._omits_body:
             self._finish_response()
             return
