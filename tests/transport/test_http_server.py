@@ -1,6 +1,7 @@
 """What HTTP/1.1 requires of every server."""
 
 import asyncio
+import re
 import time
 from email.utils import parsedate_to_datetime
 from unittest import mock
@@ -35,7 +36,7 @@ def exchange_bytes(data: bytes, part_size: int = 1000) -> list[tuple[int, dict[s
         connection.handle_data(data[offset : offset + part_size])
     output = b"".join(call.args[0] for call in stream.write.call_args_list).decode()
     responses = []
-    for text in output.split("HTTP/1.1 ")[1:]:
+    for text in re.split(r"HTTP/1.1 (?=\d)", output)[1:]:
         head, body = text.split("\r\n\r\n")
         headers = dict(line.split(": ") for line in head.split("\r\n")[1:])
         responses.append((int(head[:3]), headers, body))
@@ -89,11 +90,13 @@ async def test_http_1_0_gets_no_chunks_and_no_persistent_connection(request_head
 
 @pytest.mark.parametrize(
     ("length", "expected_status"),
-    [(b"2".zfill(5000), 200), (b"101".zfill(5000), 413), (b"9" * 5000, 400)],
+    [(b"100".zfill(5000), 200), (b"101".zfill(5000), 413), (b"9" * 5000, 400)],
     ids=["zeros", "zeros_above_limit", "nines"],
 )
 def test_content_length_of_5000_digits_gets_a_response(length, expected_status):
-    (response,) = exchange_bytes(b"POST /echo HTTP/1.1\r\nContent-Length: %b\r\n\r\nab" % length)
+    head = b"POST /echo HTTP/1.1\r\nContent-Length: %b\r\n\r\n" % length
+
+    (response,) = exchange_bytes(head + b"a" * int(length[-3:]))
 
     assert response[0] == expected_status
 
