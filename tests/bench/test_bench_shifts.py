@@ -15,7 +15,16 @@ from cerise.config.units import format_time
 from tests.bench.histories import TRACE_HEADER
 from tests.support.clusters import format_topology, run_cerise, run_cerise_json
 
-OUTCOMES = ("accepted", "refused", "cancelled", "retried", "rejected", "cancelling", "unknown")
+OUTCOMES = (
+    "accepted",
+    "refused",
+    "cancelled",
+    "retried",
+    "lookup",
+    "rejected",
+    "cancelling",
+    "unknown",
+)
 
 
 def run_benchmark(*options: object) -> dict[str, Any]:

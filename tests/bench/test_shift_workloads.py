@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from cerise.bench.checker.arbiter import compute_serial_energy
+from cerise.bench.load.flood import find_flood_site, generate_flood
 from cerise.bench.load.generator import find_message_starts, view_options
 from cerise.bench.load.record import (
     ANSWER_DTYPE,
@@ -18,7 +19,15 @@ from cerise.bench.load.record import (
     concatenate_rows,
 )
 from cerise.bench.load.trace import Trace, load_trace
-from cerise.bench.load.workload import Mix, Workload, generate_schedule, split_workload
+from cerise.bench.load.workload import (
+    Flood,
+    Mix,
+    Partition,
+    Traffic,
+    Workload,
+    generate_schedule,
+    split_workload,
+)
 from cerise.config.routes import compute_routes
 from cerise.config.topology_file import load_topology
 from cerise.errors import InputError
@@ -163,3 +172,60 @@ def test_trace_resolves_overtaking_and_chained_references(tmp_path: Path) -> Non
 def test_invalid_trace_names_the_cause(tmp_path: Path, rows: str, message: str) -> None:
     with pytest.raises(InputError, match=message):
         parse_trace(tmp_path, f"{TRACE_HEADER}\n{rows}\n")
+
+
+@pytest.mark.parametrize("batch_size", [1, 100])
+def test_real_traffic_reaches_shifts_of_every_age(batch_size: int) -> None:
+    workload = replace(
+        WORKLOAD,
+        traffic=Traffic.REAL,
+        duration_seconds=20,
+        stored_count=10**5,
+        batch_size=batch_size,
+    )
+    rows = generate_partitions(workload)[0]
+    timed = rows[rows["action"] != Action.STORE]
+    is_replacement = timed["replaced_marker"] > 0
+    is_reservation = timed["action"] == Action.RESERVE
+    numbers = np.where(is_replacement, timed["replaced_number"], timed["number"])
+    is_reference = is_replacement | ~is_reservation
+    references, shifts = timed[is_reference], rows[numbers[is_reference] // 3]
+    ages = references["time"] - shifts["time"]
+    ended_numbers = numbers[is_replacement | (timed["action"] == Action.CANCEL)]
+
+    assert len(rows) - len(timed) == 50_000
+    assert (np.diff(rows["time"]) >= 0).all()
+    assert np.isin(shifts["action"], (Action.RESERVE, Action.STORE)).all()
+    assert (compute_connection_keys(shifts) == compute_connection_keys(references)).all()
+    assert len(np.unique(ended_numbers)) == len(ended_numbers)
+    assert 0.3 < ages.min() < 1 and ages.max() > 20
+    # With the default interval, a snapshot seals a shift after 2.5 s on average.
+    assert np.mean(ages > 2.5) > 0.7
+    assert np.mean(timed["action"] == Action.CANCEL) == pytest.approx(0.25, abs=0.03)
+    assert np.mean(timed["action"] == Action.TIMED_LOOKUP) == pytest.approx(0.05, abs=0.02)
+    is_flexible = view_options(rows)[-len(timed) :].any(axis=1) & is_reservation
+    assert is_flexible.mean() == pytest.approx(0.1, abs=0.02)
+
+
+@pytest.mark.parametrize(
+    ("flood", "action", "stored_count", "fits"),
+    [
+        (Flood.UNFIT, Action.RESERVE, 0, False),
+        (Flood.PLAIN, Action.RESERVE, 0, True),
+        (Flood.LOOKUPS, Action.TIMED_LOOKUP, 500, True),
+        (Flood.CANCELLATIONS, Action.CANCEL, 500, True),
+    ],
+)
+def test_flood_has_one_site_and_one_kind(
+    flood: Flood, action: Action, stored_count: int, fits: bool
+) -> None:
+    workload = replace(WORKLOAD, flood=flood, flood_rate=50)
+    partition = Partition(3, 4, [find_flood_site(workload, TOPOLOGY)])
+
+    rows = generate_flood(workload, TOPOLOGY, partition)
+
+    assert rows["action"].tolist() == [Action.STORE] * stored_count + [action] * 500
+    assert len(np.unique(rows["number"])) == 500
+    assert {each.count for each in split_workload(workload, 3, 2)} == {partition.count}
+    assert partition.sites[0] >= workload.site_count
+    assert ((np.maximum(rows["min_power_kw"], 1) <= 400_000) == fits).all()

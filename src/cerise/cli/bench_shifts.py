@@ -14,7 +14,7 @@ import click
 
 from cerise.bench.checker.history import ShiftHistory
 from cerise.bench.load.record import load_record, load_timeline, save_record
-from cerise.bench.load.workload import Mix, Workload
+from cerise.bench.load.workload import Flood, Mix, Traffic, Workload
 from cerise.bench.shifts.history_file import write_history
 from cerise.bench.shifts.options import Fault, RunOptions
 from cerise.bench.shifts.report import build_report, merge_shards
@@ -25,6 +25,8 @@ from cerise.errors import CeriseError, InputError
 from cerise.protocol.wire import MAX_RECORDS_PER_FRAME
 
 _DEFAULT_DURATION_SECONDS = 20.0
+# The default topology's 30 servers restart within this time.
+_ROLLING_RESTART_SECONDS = 135.0
 _DEFAULT_ROUND_TRIP_MS = 30.0
 _MAX_DURATION_SECONDS = 86_400
 # The checker needs about 1 kB of memory for each.
@@ -35,6 +37,7 @@ _INPUT_DIRECTORY = click.Path(exists=True, file_okay=False, path_type=Path)
 _TEXT_KEYS = (
     *("offered_per_second", "decided_per_second", "decided_per_core_second", "server_cores"),
     *(f"{name}_count" for name in ("accepted", "refused", "cancelled", "retried", "rejected")),
+    *("lookup_count", "timeout_count", "flood"),
     *(
         "cancelling_count",
         "unknown_count",
@@ -54,7 +57,7 @@ _TEXT_KEYS = (
     "--rate",
     type=click.FloatRange(0, 1e8, min_open=True),
     default=25_000.0,
-    help="Requests per second, cancellations included.",
+    help="Requests per second, cancellations and lookups included.",
 )
 @click.option(
     "--sites",
@@ -70,6 +73,34 @@ _TEXT_KEYS = (
 )
 @click.option("--topology", type=_INPUT_FILE, help="Topology file.  [default: six regions]")
 @click.option("--mix", type=click.Choice(["accepted", "refused"]), default=Mix.ACCEPTED.value)
+@click.option(
+    "--traffic",
+    type=click.Choice([each.value for each in Traffic]),
+    default=Traffic.REAL.value,
+    help="Cancel, replace and look up shifts of every age, or only cancel those under 1 s old.",
+)
+@click.option(
+    "--stored",
+    type=click.IntRange(0, _MAX_REQUEST_COUNT),
+    default=0,
+    help="Book this many shifts before the timed load, at 100,000 a second.",
+)
+@click.option(
+    "--flood",
+    type=click.Choice([each.value for each in Flood]),
+    help="One further site of the busiest region sends only such requests. It is reported apart.",
+)
+@click.option(
+    "--flood-rate",
+    type=click.IntRange(1, 10_000_000),
+    default=25_000,
+    help="Requests per second of --flood.",
+)
+@click.option(
+    "--servers",
+    type=_INPUT_DIRECTORY,
+    help="Start the servers of this checkout of the repository, to compare two versions.",
+)
 @click.option(
     "--flexible",
     is_flag=True,
@@ -90,7 +121,7 @@ _TEXT_KEYS = (
 @click.option(
     "--fault",
     type=click.Choice([fault.value for fault in Fault]),
-    help="Applied to the busiest region halfway through, and undone at most 3 s later.",
+    help="Applied to the busiest region halfway through. A rolling restart covers every region.",
 )
 @click.option("--seed", type=click.IntRange(0), default=0, help="Seed of the workload.")
 @click.option("--trace", type=_INPUT_FILE, help="Replay this CSV file instead of a mix.")
@@ -195,6 +226,11 @@ def _parse_options(
     round_trip_ms: float | None,
     topology: Path | None,
     mix: str,
+    traffic: str,
+    stored: int,
+    flood: str | None,
+    flood_rate: int,
+    servers: Path | None,
     flexible: bool,
     retry_overload: bool,
     batch_size: int,
@@ -212,11 +248,15 @@ def _parse_options(
     start_at: str | None,
 ) -> RunOptions:
     is_partition = fault == Fault.PARTITION_REGION
-    if cluster and (round_trip_ms or topology or gateways or is_partition):
+    if cluster and (round_trip_ms or topology or gateways or servers or is_partition):
         raise InputError(
-            "--round-trip-ms, --topology, --gateways and --fault partition-region configure the "
-            "benchmark's own cluster; omit them or --cluster"
+            "--round-trip-ms, --topology, --gateways, --servers and --fault partition-region "
+            "configure the benchmark's own cluster; omit them or --cluster"
         )
+    if servers and not (servers / "src" / "cerise" / "__main__.py").exists():
+        raise InputError(f"--servers {servers} has no src/cerise; pass the root of a checkout")
+    if trace and (stored or flood):
+        raise InputError("--stored and --flood extend a generated workload; omit them or --trace")
     match = re.fullmatch(r"(\d{1,3})/(\d{1,3})", shard)
     if match is None or not 1 <= int(match[1]) <= int(match[2]):
         raise InputError(f"--shard {shard} is invalid; write I/N with I from 1 to N, such as 2/4")
@@ -224,7 +264,9 @@ def _parse_options(
         raise InputError("--shard needs --cluster, and the same --start-at on every machine")
     if math.isnan(rate + burst + (round_trip_ms or 0)):
         raise InputError("--rate, --burst and --round-trip-ms must be numbers")
-    duration_seconds = _DEFAULT_DURATION_SECONDS if duration is None else _parse_duration(duration)
+    is_restart = fault == Fault.ROLLING_RESTART
+    default_seconds = _ROLLING_RESTART_SECONDS if is_restart else _DEFAULT_DURATION_SECONDS
+    duration_seconds = default_seconds if duration is None else _parse_duration(duration)
     workload = Workload(
         mix=Mix(mix),
         rate=rate,
@@ -235,11 +277,21 @@ def _parse_options(
         is_flexible=flexible,
         burst_factor=burst,
         burst_seconds=min(_BURST_SECONDS, duration_seconds / 2),
+        traffic=Traffic(traffic),
+        stored_count=stored,
+        flood=None if flood is None else Flood(flood),
+        flood_rate=flood_rate,
     )
     if trace is None and not batch_size <= workload.request_count <= _MAX_REQUEST_COUNT:
         raise InputError(
             f"--rate times --duration gives {workload.request_count:g} requests; "
             f"use {batch_size} to {_MAX_REQUEST_COUNT}"
+        )
+    if trace is None and (
+        workload.request_count + stored + workload.flood_request_count > _MAX_REQUEST_COUNT
+    ):
+        raise InputError(
+            f"--rate, --stored and --flood-rate give over {_MAX_REQUEST_COUNT} requests; lower one"
         )
     return RunOptions(
         workload=workload,
@@ -247,6 +299,7 @@ def _parse_options(
         trace_duration_seconds=None if duration is None else duration_seconds,
         topology_path=topology,
         cluster_directory=cluster,
+        server_checkout=servers,
         round_trip_ms=_DEFAULT_ROUND_TRIP_MS if round_trip_ms is None else round_trip_ms,
         runs_rounds=rounds,
         fault=None if fault is None else Fault(fault),

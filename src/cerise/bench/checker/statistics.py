@@ -5,7 +5,7 @@ from typing import Any
 import numpy as np
 
 from cerise.bench.checker.history import ShiftHistory, is_any
-from cerise.bench.load.record import NO_GATEWAY, Action, Origin, Rows
+from cerise.bench.load.record import NO_GATEWAY, TIMED_ACTIONS, Action, Origin, Rows
 from cerise.protocol.codes import Reason, Status
 
 _SERIES_LENGTH = 10
@@ -19,12 +19,20 @@ def compute_percentile_ms(latencies: Rows, percent: float) -> float | None:
 
 
 class Outcomes:
-    """Arrays over the timed requests, in order of their scheduled times."""
+    """Arrays over the timed requests, in order of their scheduled times.
 
-    def __init__(self, history: ShiftHistory, deadline_seconds: float) -> None:
+    They cover the flooding site alone if `is_flood`, and otherwise every other site.
+    """
+
+    def __init__(
+        self, history: ShiftHistory, deadline_seconds: float, *, is_flood: bool = False
+    ) -> None:
         self.history, self.deadline_seconds = history, deadline_seconds
         requests, answers = history.record.requests, history.record.answers
-        indexes = np.flatnonzero(requests["action"] <= Action.RETRY)
+        is_selected = is_any(requests["action"], *TIMED_ACTIONS)
+        if (flood_site_key := history.observations.flood_site_key) is not None:
+            is_selected &= (requests["site_key"] == flood_site_key) == is_flood
+        indexes = np.flatnonzero(is_selected)
         indexes = indexes[np.argsort(requests["time"][indexes], kind="stable")]
         self.time, self.action, self.source, self.number, replaced_marker = (
             requests[field][indexes]
@@ -46,8 +54,9 @@ class Outcomes:
         self.is_decided = is_any(
             self.status, Status.ACCEPTED, Status.REFUSED, Status.CANCELLED, Status.REVOKED
         )
-        # A schedule cannot know whether the shift that it replaces was accepted.
+        # A schedule cannot know whether the shift that it refers to was accepted, or recorded.
         is_final = self.is_decided | ((replaced_marker > 0) & (self.reason == Reason.INVALID))
+        is_final |= self.reason == Reason.NOT_FOUND
         self.is_late = ~is_final | (self.latency > deadline_seconds)
 
     def select_period(self, start: float, end: float) -> slice:
@@ -81,6 +90,7 @@ class Outcomes:
             "refused",
             "source_refused",
             "cancelled",
+            "lookup",
             "rejected",
             "decided",
             "library_accepted",
@@ -122,6 +132,7 @@ class Outcomes:
         ]
         is_refused = self.is_reservation & (self.status == Status.REFUSED)
         is_retried = self.is_decided & (self.action == Action.RETRY)
+        is_lookup = self.is_decided & (self.action == Action.TIMED_LOOKUP)
         is_cancelling = self.first_status == Status.CANCELLING
         return {
             "decided": self.is_decided,
@@ -130,7 +141,9 @@ class Outcomes:
             "source_refused": is_refused
             & (self.reason == Reason.CAPACITY)
             & (limiting_sources == self.source),
-            "cancelled": self.is_decided & ~self.is_accepted & ~is_refused & ~is_retried,
+            "cancelled": self.is_decided
+            & ~(self.is_accepted | is_refused | is_retried | is_lookup),
+            "lookup": is_lookup,
             "retried": is_retried,
             "rejected": self.status == Status.REJECTED,
             "cancelling": (self.status == 0) & is_cancelling,
@@ -138,6 +151,7 @@ class Outcomes:
             "late": self.is_late,
             "late_cancelling": self.is_late & is_cancelling,
             "late_unknown": self.is_late & (self.first_status == Status.UNKNOWN),
+            "timeout": is_refused & (self.reason == Reason.TIMEOUT),
             "overdue": self.first_latency > self.deadline_seconds,
             "library_accepted": self.is_library & self.is_accepted,
             "library_late": self.is_library & self.is_late,

@@ -15,6 +15,7 @@ import numpy as np
 
 from cerise.bench.load.contended_mix import ContendedMix
 from cerise.bench.load.exchange_log import ExchangeLog
+from cerise.bench.load.flood import generate_flood
 from cerise.bench.load.record import (
     REQUEST_DTYPE,
     Action,
@@ -24,6 +25,7 @@ from cerise.bench.load.record import (
     select_rows,
 )
 from cerise.bench.load.workload import (
+    STORE_BATCH_SIZE,
     Mix,
     Partition,
     Workload,
@@ -40,7 +42,9 @@ from cerise.protocol.codes import SITE_INDEX_BITS, Kind
 # sample of the shifts, and `exit` writes the log.
 Phase = Literal["connect", "load", "storm", "drain", "verify", "exit"]
 
-_KIND_BY_ACTION = np.array([Kind.RESERVE, Kind.CANCEL, Kind.RESERVE, Kind.LOOKUP], np.uint8)
+_KIND_BY_ACTION = np.full(len(Action), Kind.RESERVE, np.uint8)
+_KIND_BY_ACTION[Action.CANCEL] = Kind.CANCEL
+_KIND_BY_ACTION[[Action.LOOKUP, Action.TIMED_LOOKUP]] = Kind.LOOKUP
 _OPTION_BYTES = slice(38, 64)
 # Requests are prepared in chunks that take about 0.1 ms, so that no send is delayed by more.
 _CHUNK_MESSAGE_COUNT = 128
@@ -143,9 +147,13 @@ class Generator:
             self._schedules = itertools.takewhile(lambda _: self.phase != "drain", schedules)
             self.max_stop_seconds = 0.5
         else:
-            self._schedules = [generate_schedule(workload, topology, plan.partition)]
+            generate_rows = generate_flood if plan.partition.is_flood else generate_schedule
+            rows = generate_rows(workload, topology, plan.partition)
+            self._schedules = np.split(rows, [np.count_nonzero(rows["action"] == Action.STORE)])
         self.tokens = issue_site_tokens(Path(plan.cluster_directory), keys.tolist())
-        self.status = GeneratorStatus(connection_count=len(keys), disconnected_count=len(keys))
+        self.status = GeneratorStatus(
+            plan.partition.is_flood, len(keys), disconnected_count=len(keys)
+        )
         self._chunks: Iterator[tuple[Rows, Rows]] | None = None
 
     def execute_command(self, command: Command) -> None:
@@ -192,7 +200,9 @@ class Generator:
     def _iterate_load(self) -> Iterator[tuple[Rows, Rows]]:
         start, id_offset = self.start, np.uint64(self.start.unix_ms << 16)
         for schedule in self._schedules:
-            for rows, starts in _split_schedule(schedule, self.plan.batch_size):
+            is_stored = np.any(schedule["action"][:1] == Action.STORE)
+            batch_size = max(self.plan.batch_size, STORE_BATCH_SIZE if is_stored else 1)
+            for rows, starts in _split_schedule(schedule, batch_size):
                 rows["time"] += start.time
                 rows["start"] += start.first_interval
                 rows["id_high"] += id_offset
@@ -204,7 +214,7 @@ class Generator:
 
     def _create_lookups(self) -> Rows:
         rows = self.log.copy_requests()
-        indexes = np.flatnonzero(rows["action"] == Action.RESERVE)
+        indexes = np.flatnonzero(np.isin(rows["action"], (Action.RESERVE, Action.STORE)))
         rows = select_rows(rows, np.random.default_rng().permutation(indexes)[:_LOOKUP_SAMPLE_SIZE])
         keys, ranks = np.unique(compute_connection_keys(rows), return_inverse=True)
         rows["time"] = time.monotonic() + _LOOKUP_SECONDS * ranks / max(len(keys), 1)

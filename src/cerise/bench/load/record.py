@@ -28,7 +28,7 @@ Rows = NDArray[Any]
 
 
 class Action(IntEnum):
-    """Why a request was sent. RETRY repeats a reservation. Only the first three are timed."""
+    """Why a request was sent. RETRY repeats a reservation."""
 
     RESERVE = 0
     CANCEL = 1
@@ -36,6 +36,12 @@ class Action(IntEnum):
     LOOKUP = 3
     ACKNOWLEDGE = 4
     DUPLICATE = 5
+    TIMED_LOOKUP = 6
+    # A reservation that fills the store before the run starts.
+    STORE = 7
+
+
+TIMED_ACTIONS = (Action.RESERVE, Action.CANCEL, Action.RETRY, Action.TIMED_LOOKUP)
 
 
 class Origin(IntFlag):
@@ -149,6 +155,7 @@ class LineState(msgspec.Struct, frozen=True):
 class GeneratorStatus(msgspec.Struct):
     """The counters of one load generator."""
 
+    is_flood: bool = False
     connection_count: int = 0
     disconnected_count: int = 0
     connect_error: str = ""
@@ -220,6 +227,8 @@ class Observations(msgspec.Struct, kw_only=True):
     shard_count: int = 1
     # The requests come from a user's trace, so some may be invalid.
     is_trace: bool = False
+    # The requests of this site are checked like all others, but timed apart.
+    flood_site_key: int | None = None
     generators: list[GeneratorStatus] = []
     usage_by_role: dict[str, RoleUsage] = {}
     # Further entries of the report.

@@ -4,6 +4,7 @@ A schedule has REQUEST_DTYPE rows in order of time. Its times, intervals and ID 
 from the start of the run.
 """
 
+import math
 from enum import StrEnum
 
 import msgspec
@@ -11,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cerise.bench.load.record import REQUEST_DTYPE, Action, Rows, get_row_bytes, select_rows
+from cerise.bench.load.targets import Purpose, choose_targets
 from cerise.config.routes import compute_routes
 from cerise.config.topology import Topology
 from cerise.protocol.codes import HORIZON_INTERVAL_COUNT, INTERVAL_SECONDS, SITE_INDEX_BITS
@@ -29,6 +31,12 @@ _MAX_DELAY_INTERVALS = 288
 _LIBRARY_SHARE = 0.01
 _MAX_LIBRARY_MESSAGE_RATE = 500
 _MAX_LIBRARY_REQUEST_RATE = 5000
+# The store is filled at this rate, in messages of this size.
+_STORE_RATE = 100_000
+STORE_BATCH_SIZE = 100
+_FLOOD_STORE_RATE = 20_000
+_MAX_FLOOD_STORED_COUNT = 100_000
+_MAX_SEALING_WAIT_SECONDS = 10.0
 
 
 class Mix(StrEnum):
@@ -38,8 +46,28 @@ class Mix(StrEnum):
     CONTENDED = "contended"
 
 
-# One message in this many cancels an earlier one, and another rebooks it.
+class Traffic(StrEnum):
+    # Cancellations, replacements and lookups reach shifts of every age.
+    REAL = "real"
+    # Cancellations reach shifts under a second old, which are still in memory.
+    YOUNG = "young"
+
+
+class Flood(StrEnum):
+    # Flexible requests for which no choice fits.
+    UNFIT = "unfit"
+    LOOKUPS = "lookups"
+    CANCELLATIONS = "cancellations"
+    PLAIN = "plain"
+
+
+# In young traffic, one message in this many cancels an earlier one, and another rebooks it.
 _CANCEL_PERIOD = {Mix.ACCEPTED: 3, Mix.REFUSED: 20}
+# Shares of the messages in real traffic.
+_CANCEL_SHARE = {Mix.ACCEPTED: 0.25, Mix.REFUSED: 0.05}
+_LOOKUP_SHARE = 0.05
+# Of the flexible requests, this share are replacements.
+_REPLACEMENT_SHARE = 0.3
 
 
 class Workload(msgspec.Struct, frozen=True, kw_only=True):
@@ -57,6 +85,24 @@ class Workload(msgspec.Struct, frozen=True, kw_only=True):
     # The rate is multiplied by `burst_factor` for `burst_seconds` in the middle of the run.
     burst_factor: float = 1.0
     burst_seconds: float = 0.0
+    traffic: Traffic = Traffic.YOUNG
+    # Shifts that the sites book before the run, and that real traffic refers to.
+    stored_count: int = 0
+    flood: Flood | None = None
+    flood_rate: float = 0.0
+
+    @property
+    def flood_request_count(self) -> int:
+        return math.ceil(self.flood_rate * self.duration_seconds) if self.flood else 0
+
+    @property
+    def flood_stored_count(self) -> int:
+        has_targets = self.flood in (Flood.LOOKUPS, Flood.CANCELLATIONS)
+        return has_targets * min(self.flood_request_count, _MAX_FLOOD_STORED_COUNT)
+
+    @property
+    def store_seconds(self) -> float:
+        return self.stored_count / _STORE_RATE + self.flood_stored_count / _FLOOD_STORE_RATE
 
     @property
     def request_count(self) -> float:
@@ -71,6 +117,8 @@ class Partition(msgspec.Struct, frozen=True):
     sites: list[int] = []
     message_count: int = 0
     uses_library: bool = False
+    stored_message_count: int = 0
+    is_flood: bool = False
 
 
 def split_workload(workload: Workload, region_count: int, generator_count: int) -> list[Partition]:
@@ -84,17 +132,39 @@ def split_workload(workload: Workload, region_count: int, generator_count: int) 
     max_rate = min(_MAX_LIBRARY_MESSAGE_RATE * workload.batch_size, _MAX_LIBRARY_REQUEST_RATE)
     library_count = int(total_count * min(is_library.mean(), max_rate / workload.rate))
     count = generator_count + has_spare_sites
+    # A flood has the last partition index.
+    total_partition_count = count + (workload.flood is not None)
     partitions = [
         Partition(
             index,
-            count,
+            total_partition_count,
             sites[~is_library & (groups % generator_count == index)].tolist(),
             len(range(index, total_count - library_count, generator_count)),
+            stored_message_count=len(
+                range(index, workload.stored_count // workload.batch_size, generator_count)
+            ),
         )
         for index in range(generator_count)
     ]
-    library = Partition(generator_count, count, sites[is_library].tolist(), library_count, True)
+    library = Partition(
+        generator_count, total_partition_count, sites[is_library].tolist(), library_count, True
+    )
     return [*partitions, library][:count]
+
+
+def compute_lead_seconds(workload: Workload, topology: Topology) -> float:
+    """Return how long before the run the store is filled. A snapshot then has time to seal it."""
+    interval_seconds = topology.reservations.snapshot_interval_seconds
+    wait_seconds = min(interval_seconds + 1, _MAX_SEALING_WAIT_SECONDS)
+    return workload.store_seconds + wait_seconds if workload.store_seconds else 0.0
+
+
+def compute_store_times(
+    workload: Workload, topology: Topology, count: int, group_size: int
+) -> Rows:
+    """Return `count` negative send times, of which each `group_size` are equal."""
+    shares = np.arange(count) // group_size * group_size / max(count, 1)
+    return shares * workload.store_seconds - compute_lead_seconds(workload, topology)
 
 
 def compute_site_keys(sites: Rows, operator_count: int) -> Rows:
@@ -167,7 +237,8 @@ def _draw_powers_kw(
         scale_kw = np.median(limits_kw) / 40
         return generator.integers(int(0.2 * scale_kw) + 1, int(1.8 * scale_kw) + 2, count)
     standing_count = workload.request_count / _CANCEL_PERIOD[Mix.ACCEPTED]
-    standing_count *= 1.5 if workload.is_flexible else 1
+    standing_count *= 1.5 if workload.is_flexible or workload.traffic is Traffic.REAL else 1
+    standing_count += workload.stored_count
     peak_share = _compute_start_shares(workload.mix).max() * _MEAN_INTERVAL_COUNT
     peak_counts = compute_pair_shares(topology)[1] * standing_count * peak_share
     mean_kw = _ACCEPTED_MIX_UTILIZATION * (limits_kw / np.maximum(peak_counts, 10)).min()
@@ -202,10 +273,11 @@ def _pair_messages(
     )
 
 
-def generate_schedule(workload: Workload, topology: Topology, partition: Partition) -> Rows:
-    """Return the requests of one load generator. The arguments fix all but the IDs."""
-    generator = np.random.default_rng([workload.seed, partition.index])
-    batch_size, message_count = workload.batch_size, partition.message_count
+def _draw_reservations(
+    workload: Workload, topology: Topology, partition: Partition, generator: np.random.Generator
+) -> Rows:
+    """Return a table with one row of plain reservations for each message, stored ones first."""
+    batch_size, stored_count = workload.batch_size, partition.stored_message_count
     pair_shares = compute_pair_shares(topology)[0]
     region_count = len(pair_shares)
 
@@ -213,16 +285,21 @@ def generate_schedule(workload: Workload, topology: Topology, partition: Partiti
     homes = sites % region_count
     site_weights = (np.arange(len(sites)) // region_count + 1.0) ** -_SITE_ZIPF_EXPONENT
     site_weights *= pair_shares.sum(axis=1)[homes] / np.bincount(homes, site_weights)[homes]
+    message_count = stored_count + partition.message_count
     message_sites = generator.choice(sites, message_count, p=site_weights / site_weights.sum())
-    cancelled, cancelling, rebooking = _pair_messages(workload, generator, message_count)
-    message_sites[cancelling] = message_sites[rebooking] = message_sites[cancelled]
+    group_size = max(1, STORE_BATCH_SIZE // batch_size)
+    message_sites[:stored_count] = message_sites[np.arange(stored_count) // group_size]
+    times = np.append(
+        compute_store_times(workload, topology, stored_count, group_size),
+        _draw_send_times(workload, generator, partition.message_count),
+    )
 
     rows = np.zeros(message_count * batch_size, REQUEST_DTYPE)
     messages = rows.reshape(message_count, batch_size)
     sources = message_sites % region_count
-    messages["time"] = _draw_send_times(workload, generator, message_count)[:, None]
-    messages["source"] = sources[:, None]
+    messages["time"], messages["source"] = times[:, None], sources[:, None]
     messages["site_key"] = compute_site_keys(message_sites, len(topology.operators))[:, None]
+    messages["action"][:stored_count] = Action.STORE
     assign_shift_ids(rows, partition)
     rows["request_index"] = rows["number"]
     for source, shares in enumerate(pair_shares):
@@ -233,23 +310,78 @@ def generate_schedule(workload: Workload, topology: Topology, partition: Partiti
     rows["power_kw"] = _draw_powers_kw(workload, topology, generator, len(rows))
     start_shares = _compute_start_shares(workload.mix)
     starts = generator.choice(len(start_shares), len(rows), p=start_shares)
-    rows["start"] = starts + rows["time"] // INTERVAL_SECONDS
+    rows["start"] = starts + _get_send_intervals(rows)
     interval_counts = generator.geometric(1 / _MEAN_INTERVAL_COUNT, len(rows))
     rows["interval_count"] = np.minimum(interval_counts, _MAX_INTERVAL_COUNT)
-    for field in ("destination", "power_kw"):
-        messages[field][rebooking] = messages[field][cancelled]
+    return messages
 
+
+def generate_schedule(workload: Workload, topology: Topology, partition: Partition) -> Rows:
+    """Return the requests of one load generator. The arguments fix all but the IDs."""
+    generator = np.random.default_rng([workload.seed, partition.index])
+    messages = _draw_reservations(workload, topology, partition, generator)
+    if workload.traffic is Traffic.REAL:
+        _add_real_traffic(workload, topology, messages, generator)
+    else:
+        _add_young_traffic(
+            workload, topology, messages[partition.stored_message_count :], generator
+        )
+    return messages.reshape(-1)
+
+
+def _add_real_traffic(
+    workload: Workload, topology: Topology, messages: Rows, generator: np.random.Generator
+) -> None:
+    flexible_share = 0.5 if workload.is_flexible else 0.1
+    shares = [_CANCEL_SHARE[workload.mix], flexible_share * _REPLACEMENT_SHARE, _LOOKUP_SHARE]
+    reserve_share = 1 - sum(shares)
+    purposes = generator.choice(len(Purpose), len(messages), p=[reserve_share, *shares])
+    purposes[messages["action"][:, 0] == Action.STORE] = Purpose.RESERVE
+    targets = choose_targets(
+        messages["time"][:, 0].copy(), purposes, generator.random(len(purposes))
+    )
+    option_share = flexible_share * (1 - _REPLACEMENT_SHARE) / reserve_share
+    _add_random_options(messages.reshape(-1), option_share, topology, generator)
+    for purpose, action in ((Purpose.CANCEL, Action.CANCEL), (Purpose.LOOKUP, Action.TIMED_LOOKUP)):
+        indexes = np.flatnonzero(purposes == purpose)
+        _refer_to_messages(messages, indexes, targets[indexes], action)
+    indexes = np.flatnonzero(purposes == Purpose.REPLACE)
+    _replace_messages(messages, indexes, targets[indexes], generator)
+
+
+def _add_young_traffic(
+    workload: Workload, topology: Topology, messages: Rows, generator: np.random.Generator
+) -> None:
+    cancelled, cancelling, rebooking = _pair_messages(workload, generator, len(messages))
+    for field in ("site_key", "source", "destination", "power_kw"):
+        messages[field][rebooking] = messages[field][cancelled]
     if workload.is_flexible:
-        max_delays = HORIZON_INTERVAL_COUNT - starts - rows["interval_count"]
-        add_options(rows, 0.5, max_delays.clip(0, _MAX_DELAY_INTERVALS), region_count, generator)
+        _add_random_options(messages.reshape(-1), 0.5, topology, generator)
         _replace_messages(messages, cancelling[::2], cancelled[::2], generator)
         cancelling, cancelled = cancelling[1::2], cancelled[1::2]
-    cancellations = select_rows(messages, cancelled)
+    _refer_to_messages(messages, cancelling, cancelled, Action.CANCEL)
+
+
+def _get_send_intervals(rows: Rows) -> Rows:
+    """Return the first interval that has not begun when each of `rows` is sent."""
+    return np.asarray((rows["time"].clip(min=0) / INTERVAL_SECONDS).astype(np.int32))
+
+
+def _add_random_options(
+    rows: Rows, share: float, topology: Topology, generator: np.random.Generator
+) -> None:
+    ends = rows["start"] - _get_send_intervals(rows) + rows["interval_count"]
+    max_delays = (HORIZON_INTERVAL_COUNT - ends).clip(0, _MAX_DELAY_INTERVALS)
+    add_options(rows, share, max_delays, len(topology.regions), generator)
+
+
+def _refer_to_messages(messages: Rows, indexes: Rows, targets: Rows, action: Action) -> None:
+    """Turn `messages[indexes]` into cancellations or lookups of `messages[targets]`."""
+    rows = select_rows(messages, targets)
     for field in ("time", "request_index"):
-        cancellations[field] = messages[field][cancelling]
-    cancellations["action"] = Action.CANCEL
-    get_row_bytes(messages)[cancelling] = get_row_bytes(cancellations)
-    return rows
+        rows[field] = messages[field][indexes]
+    rows["action"] = action
+    get_row_bytes(messages)[indexes] = get_row_bytes(rows)
 
 
 def _replace_messages(
@@ -258,7 +390,9 @@ def _replace_messages(
     """Turn `messages[indexes]` into changes of the power and duration of earlier shifts."""
     rows, replaced = select_rows(messages, indexes), select_rows(messages, replaced_indexes)
     set_replaced_shifts(rows, replaced)
-    rows["destination"], rows["start"] = replaced["destination"], replaced["start"]
+    for field in ("site_key", "source", "destination"):
+        rows[field] = replaced[field]
+    rows["start"] = np.maximum(replaced["start"], _get_send_intervals(rows))
     rows["power_kw"] = np.ceil(replaced["power_kw"] * generator.uniform(0.5, 1.5, rows.shape))
     rows["min_power_kw"] = rows["max_delay"] = rows["alternative_count"] = rows["alternatives"] = 0
     get_row_bytes(messages)[indexes] = get_row_bytes(rows)

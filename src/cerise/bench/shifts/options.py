@@ -35,6 +35,10 @@ class Fault(StrEnum):
     KILL_GATEWAY = "kill-gateway"
     # The leader and a gateway together, like a machine that goes silent.
     PAUSE_MACHINE = "pause-machine"
+    # The same two run a third of the time.
+    SLOW_MACHINE = "slow-machine"
+    # Every replica and gateway of every region, one at a time, from the start of the run.
+    ROLLING_RESTART = "rolling-restart"
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -46,6 +50,8 @@ class RunOptions:
     trace_duration_seconds: float | None = None
     topology_path: Path | None = None
     cluster_directory: Path | None = None
+    # The source tree whose servers the run starts, instead of the installed ones.
+    server_checkout: Path | None = None
     round_trip_ms: float = 0.0
     runs_rounds: bool = False
     fault: Fault | None = None

@@ -6,6 +6,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
+from cerise.bench.load.flood import FLOOD_BATCH_SIZE, find_flood_site
 from cerise.bench.load.generator import GeneratorPlan
 from cerise.bench.load.record import get_row_bytes
 from cerise.bench.load.trace import load_trace
@@ -87,7 +88,7 @@ def plan_generators(
         if options.trace_path
         else split_workload(workload, len(demand.peak_rates), partition_count)
     )
-    return demand, [
+    plans = [
         GeneratorPlan(
             str(cluster_path),
             str(directory / str(partition.index)),
@@ -98,6 +99,13 @@ def plan_generators(
         )
         for partition in partitions[options.shard_index :: options.shard_count]
     ]
+    if workload.flood is not None and options.shard_index == 0:
+        index, sites = len(partitions), [find_flood_site(workload, topology)]
+        partition = Partition(index, index + 1, sites, is_flood=True)
+        paths = str(cluster_path), str(directory / str(index))
+        # The flood keeps its rate whatever the answers, and so it repeats no rejected request.
+        plans.append(GeneratorPlan(*paths, partition, workload, FLOOD_BATCH_SIZE, False))
+    return demand, plans
 
 
 def plan_storm(options: RunOptions, template: GeneratorPlan) -> list[GeneratorPlan]:

@@ -8,6 +8,7 @@ from typing import Any
 from cerise.bench.checker.arbiter import compute_accepted_energy, compute_serial_energy
 from cerise.bench.checker.checks import find_violations
 from cerise.bench.checker.history import ShiftHistory
+from cerise.bench.checker.statistics import Outcomes
 from cerise.bench.checker.timing import Timeline
 from cerise.bench.load.record import GeneratorStatus, Record, join_exchanges
 from cerise.bench.resources import RoleUsage
@@ -16,6 +17,10 @@ from cerise.errors import InputError
 
 # The promised time to a final answer, whatever deadline the cluster is configured with.
 _DEADLINE_SECONDS = 0.2
+_FLOOD_KEYS = (
+    *("offered_per_second", "decided_per_second", "request_count", "decided_count"),
+    *("rejected_count", "late_count", "count_by_reason", "decided_p50_ms", "decided_p99_ms"),
+)
 
 
 def merge_shards(records: Sequence[Record]) -> Record:
@@ -40,23 +45,24 @@ def merge_shards(records: Sequence[Record]) -> Record:
 def build_report(history: ShiftHistory) -> dict[str, Any]:
     """Return the result document."""
     observations = history.observations
+    has_flood = observations.flood_site_key is not None
+    # The arbiter would give one shard the capacity that the others took, and serve a whole flood.
+    is_comparable = len(observations.shard_indexes) == observations.shard_count and not has_flood
     with ThreadPoolExecutor() as executor:
-        serial_energy = executor.submit(compute_serial_energy, history.record)
+        serial_energy = executor.submit(
+            lambda: is_comparable and compute_serial_energy(history.record)
+        )
         violations = executor.submit(find_violations, history)
         timeline = Timeline(history, _DEADLINE_SECONDS)
         summary = timeline.summarize()
     counts = sum(
         (Counter({each.check: each.count}) for each in violations.result()), Counter[str]()
     )
-    # The arbiter would give one shard the capacity that the others took.
-    has_ratio = (
-        len(observations.shard_indexes) == observations.shard_count and serial_energy.result()
-    )
     return {
         **summary,
         "accepted_energy_ratio": (
             round(compute_accepted_energy(history) / serial_energy.result(), 4)
-            if has_ratio
+            if serial_energy.result()
             else None
         ),
         "violation_count": counts.total(),
@@ -65,10 +71,16 @@ def build_report(history: ShiftHistory) -> dict[str, Any]:
         "line_totals_checked": observations.final_lines is not None,
         "duration_seconds": round(observations.end - observations.start, 6),
         "faults": timeline.measure_faults(),
-        **_summarize_generators(observations.generators),
+        "flood": _summarize_flood(history) if has_flood else None,
+        **_summarize_generators([each for each in observations.generators if not each.is_flood]),
         **_summarize_usage(observations.usage_by_role, summary["decided_count"]),
         **observations.details,
     }
+
+
+def _summarize_flood(history: ShiftHistory) -> dict[str, Any]:
+    summary = Outcomes(history, _DEADLINE_SECONDS, is_flood=True).summarize()
+    return {key: summary[key] for key in _FLOOD_KEYS}
 
 
 def _summarize_generators(statuses: Sequence[GeneratorStatus]) -> dict[str, Any]:

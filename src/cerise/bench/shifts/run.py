@@ -3,9 +3,12 @@
 import math
 import os
 import time
-from collections.abc import Iterator, Sequence
-from contextlib import ExitStack, contextmanager
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from pathlib import Path
+
+import numpy as np
 
 from cerise.bench.affinity import (
     MIN_CORE_COUNT,
@@ -14,12 +17,16 @@ from cerise.bench.affinity import (
     restrict_processes,
 )
 from cerise.bench.load import record
+from cerise.bench.load.flood import find_flood_site
 from cerise.bench.load.line_state import read_line_state
 from cerise.bench.load.pool import LoadPool
 from cerise.bench.load.record import Observations, Record, create_marker
+from cerise.bench.load.workload import compute_lead_seconds, compute_site_keys
 from cerise.bench.models.run import TARGET_SECONDS, query_sites, start_sites
 from cerise.bench.network import WideAreaNetwork
 from cerise.bench.resources import ResourceMonitor
+from cerise.bench.shifts.checkout import create_cluster, use_checkout
+from cerise.bench.shifts.faults import apply_fault, get_fault_offset_seconds
 from cerise.bench.shifts.options import (
     Demand,
     Fault,
@@ -29,7 +36,6 @@ from cerise.bench.shifts.options import (
 from cerise.bench.shifts.planning import plan_generators, plan_storm
 from cerise.bench.workers import WorkerProcess
 from cerise.cluster.local import LocalCluster
-from cerise.cluster.provisioning import initialize_cluster
 from cerise.cluster.roles import RESERVATION_ROLES
 from cerise.config.alliance import Role, load_alliance
 from cerise.config.topology import Topology
@@ -41,43 +47,12 @@ from cerise.rounds.client import MAX_LIST_LIMIT
 
 _START_DELAY_SECONDS = 0.5
 _DRAIN_TIMEOUT_SECONDS = 60.0
-_MAX_FAULT_SECONDS = 3.0
 _FIRST_ROUND_TIMEOUT_SECONDS = 300.0
 _SITES_PER_DOWNLOADER = 400
 
 
 def _sleep_until(monotonic_time: float) -> None:
     time.sleep(max(0, monotonic_time - time.monotonic()))
-
-
-@contextmanager
-def _inject_fault(
-    fault: Fault, region_index: int, cluster: LocalCluster, network: WideAreaNetwork | None
-) -> Iterator[str]:
-    """Apply `fault` for the duration of the block, and yield the name of its target."""
-    gateway_name = cluster.alliance.list_nodes(Role.GATEWAY, region_index)[0].name
-    if fault is Fault.PARTITION_REGION:
-        assert network is not None
-        nodes = cluster.alliance.nodes
-        inside = [node for node in nodes if node.region_index == region_index]
-        with network.block_links(inside, [node for node in nodes if node not in inside]):
-            yield cluster.alliance.topology.regions[region_index].name
-    elif fault in (Fault.PAUSE_LEADER, Fault.PAUSE_MACHINE):
-        names = [cluster.wait_for_leader(region_index)]
-        names += [gateway_name] * (fault is Fault.PAUSE_MACHINE)
-        with ExitStack() as stack:
-            for name in names:
-                cluster.pause_node(name)
-                stack.callback(cluster.resume_node, name)
-            yield " ".join(names)
-    else:
-        is_gateway = fault is Fault.KILL_GATEWAY
-        name = gateway_name if is_gateway else cluster.wait_for_leader(region_index)
-        cluster.kill_node(name)
-        try:
-            yield name
-        finally:
-            cluster.start_node(name, wait=False)
 
 
 def _list_publication_times(cluster_path: Path) -> list[float]:
@@ -124,15 +99,17 @@ def _start_model_sites(
     return start_sites(stack, cluster_path, numbers, math.ceil(site_count / _SITES_PER_DOWNLOADER))
 
 
-def _choose_start_seconds(options: RunOptions) -> float:
+def _choose_start_seconds(options: RunOptions, topology: Topology) -> float:
+    """Return when the timed load starts, which is after the store has been filled."""
+    lead_seconds = compute_lead_seconds(options.workload, topology)
     if options.start_unix_seconds is None:
-        return time.time() + _START_DELAY_SECONDS
+        return time.time() + _START_DELAY_SECONDS + lead_seconds
     if options.start_unix_seconds < time.time():
         raise UnavailableError(
             f"the sites connected {time.time() - options.start_unix_seconds:.1f} s after "
             "--start-at; choose a later time"
         )
-    return options.start_unix_seconds
+    return options.start_unix_seconds + lead_seconds
 
 
 class ShiftRun:
@@ -154,14 +131,15 @@ class ShiftRun:
         self._cluster = LocalCluster(path, detached=not owns_cluster)
         if owns_cluster:
             topology = size_topology(topology, self._demand, options)
-            initialize_cluster(path, topology)
+            create_cluster(path, topology, options.server_checkout)
             if options.round_trip_ms or options.fault is Fault.PARTITION_REGION:
                 self._network = stack.enter_context(WideAreaNetwork(path, options.round_trip_ms))
             stack.enter_context(self._cluster)
         self._load = LoadPool(stack, plans)
         self._storm = LoadPool(stack, plan_storm(options, plans[0]))
         if owns_cluster:
-            self._cluster.start()
+            with use_checkout(options.server_checkout):
+                self._cluster.start()
         self._downloaders = []
         if options.runs_rounds:
             self._downloaders = _start_model_sites(stack, path, topology, options)
@@ -178,7 +156,7 @@ class ShiftRun:
             _wait_for_first_model(self._downloaders)
         initial_term_sum = _sum_terms(cluster)
         start_seconds, offset_seconds = (
-            _choose_start_seconds(options),
+            _choose_start_seconds(options, cluster.alliance.topology),
             time.time() - time.monotonic(),
         )
         observations = Observations(
@@ -194,6 +172,10 @@ class ShiftRun:
             is_trace=options.trace_path is not None,
             details={"skipped_row_count": self._demand.skipped_row_count},
         )
+        if options.workload.flood is not None:
+            site = np.array(find_flood_site(options.workload, observations.topology))
+            operator_count = len(observations.topology.operators)
+            observations.flood_site_key = int(compute_site_keys(site, operator_count))
         self._measure_load(observations)
         if initial_term_sum:
             observations.details["election_count"] = _sum_terms(cluster) - initial_term_sum
@@ -212,17 +194,11 @@ class ShiftRun:
         _sleep_until(start)
         monitor = ResourceMonitor(self._role_by_pid)
         initial_download_count = _count_downloads(self._downloaders)
-        _sleep_until(start + duration_seconds / 4)
-        self._storm.set_phase("storm")
-        if options.fault is not None:
-            _sleep_until(start + duration_seconds / 2)
-            fault_time, region_index = time.monotonic(), int(self._demand.peak_rates.argmax())
-            with _inject_fault(options.fault, region_index, self._cluster, self._network) as target:
-                details["fault"] = {"kind": options.fault, "target": target}
-                time.sleep(min(duration_seconds / 4, _MAX_FAULT_SECONDS))
-            observations.faults = [
-                record.Fault(options.fault, fault_time, time.monotonic(), target)
-            ]
+        with ThreadPoolExecutor() as executor:
+            storm = executor.submit(self._start_storm, start + duration_seconds / 4)
+            if options.fault is not None:
+                self._apply_fault(options.fault, observations)
+            storm.result()
         _sleep_until(observations.end)
         observations.usage_by_role = monitor.stop()
         if options.runs_rounds:
@@ -235,6 +211,20 @@ class ShiftRun:
         # A status query occupies a generator, which would delay the last answers.
         _sleep_until(observations.end + _START_DELAY_SECONDS)
         self._storm.connect_sites("storm")
+
+    def _start_storm(self, start_time: float) -> None:
+        if self._options.storm_site_count:
+            _sleep_until(start_time)
+            self._storm.set_phase("storm")
+
+    def _apply_fault(self, fault: Fault, observations: Observations) -> None:
+        run_seconds = self._demand.duration_seconds
+        _sleep_until(observations.start + get_fault_offset_seconds(fault, run_seconds))
+        fault_time, region_index = time.monotonic(), int(self._demand.peak_rates.argmax())
+        with use_checkout(self._options.server_checkout):
+            entry = apply_fault(fault, region_index, self._cluster, self._network, run_seconds)
+        observations.details["fault"] = {"kind": fault, **entry}
+        observations.faults = [record.Fault(fault, fault_time, time.monotonic(), entry["target"])]
 
     def _assign_cores(self, stack: ExitStack) -> dict[int, str]:
         """Reserve cores for all but the servers, and return the role of every process."""

@@ -1,0 +1,52 @@
+"""Runs the servers of another checkout, so that two versions get the same load generator."""
+
+import os
+import subprocess
+import sys
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import msgspec
+
+from cerise.cluster.provisioning import initialize_cluster
+from cerise.config.topology import Topology
+from cerise.errors import CeriseError
+
+_INITIALIZATION_SCRIPT = """
+import pathlib, sys, msgspec
+from cerise.cluster.provisioning import initialize_cluster
+from cerise.config.topology import Topology
+initialize_cluster(pathlib.Path(sys.argv[1]), msgspec.json.decode(sys.stdin.read(), type=Topology))
+"""
+
+
+@contextmanager
+def use_checkout(checkout: Path | None) -> Iterator[None]:
+    """Make the processes that start in the block import `cerise` from `checkout`, if given."""
+    if checkout is None:
+        yield
+        return
+    previous_path = os.environ.get("PYTHONPATH", "")
+    paths = (str(checkout.resolve() / "src"), previous_path)
+    os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, paths))
+    try:
+        yield
+    finally:
+        os.environ["PYTHONPATH"] = previous_path
+
+
+def create_cluster(path: Path, topology: Topology, checkout: Path | None) -> None:
+    """Create the cluster directory `path` in the formats of `checkout`, or of this version."""
+    if checkout is None:
+        initialize_cluster(path, topology)
+        return
+    with use_checkout(checkout):
+        result = subprocess.run(
+            [sys.executable, "-P", "-c", _INITIALIZATION_SCRIPT, path],
+            input=msgspec.json.encode(topology),
+            capture_output=True,
+        )
+    if result.returncode != 0:
+        detail = result.stderr.decode(errors="replace")[-3000:]
+        raise CeriseError(f"--servers {checkout} cannot create the cluster:\n{detail}")

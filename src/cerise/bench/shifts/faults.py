@@ -1,0 +1,89 @@
+"""The faults of `cerise bench shifts`."""
+
+import os
+import signal
+import time
+from collections.abc import Sequence
+from contextlib import ExitStack
+from typing import Any
+
+from cerise.bench.network import WideAreaNetwork
+from cerise.bench.shifts.options import Fault
+from cerise.cluster.local import LocalCluster
+from cerise.cluster.roles import RESERVATION_ROLES
+from cerise.cluster.rolling_restart import restart_nodes
+from cerise.config.alliance import Role
+
+_MAX_FAULT_SECONDS = 3.0
+_SLICE_SECONDS = 0.01
+_STOPPED_SLICE_COUNT = 2
+
+
+def get_fault_offset_seconds(fault: Fault, run_seconds: float) -> float:
+    """Return when `fault` begins, from the start of the load."""
+    return min(2.0, run_seconds / 2) if fault is Fault.ROLLING_RESTART else run_seconds / 2
+
+
+def apply_fault(
+    fault: Fault,
+    region_index: int,
+    cluster: LocalCluster,
+    network: WideAreaNetwork | None,
+    run_seconds: float,
+) -> dict[str, Any]:
+    """Inject and repair `fault`. Return its entry of the report, which has a `target`."""
+    if fault is Fault.ROLLING_RESTART:
+        return _restart_servers(cluster, run_seconds)
+    gateway_name = cluster.alliance.list_nodes(Role.GATEWAY, region_index)[0].name
+    names = [gateway_name if fault is Fault.KILL_GATEWAY else cluster.wait_for_leader(region_index)]
+    names += [gateway_name] * (fault in (Fault.PAUSE_MACHINE, Fault.SLOW_MACHINE))
+    if fault is Fault.SLOW_MACHINE:
+        pids = [pid for name in names if (pid := cluster.get_pid(name)) is not None]
+        throttle_processes(pids, run_seconds / 4)
+        return {"target": " ".join(names)}
+    with ExitStack() as stack:
+        if fault is Fault.PARTITION_REGION:
+            assert network is not None
+            nodes = cluster.alliance.nodes
+            inside = [node for node in nodes if node.region_index == region_index]
+            outside = [node for node in nodes if node not in inside]
+            stack.enter_context(network.block_links(inside, outside))
+            names = [cluster.alliance.topology.regions[region_index].name]
+        elif fault in (Fault.PAUSE_LEADER, Fault.PAUSE_MACHINE):
+            for name in names:
+                cluster.pause_node(name)
+                stack.callback(cluster.resume_node, name)
+        else:
+            cluster.kill_node(names[0])
+            stack.callback(cluster.start_node, names[0], wait=False)
+        time.sleep(min(run_seconds / 4, _MAX_FAULT_SECONDS))
+    return {"target": " ".join(names)}
+
+
+def throttle_processes(pids: Sequence[int], duration_seconds: float) -> None:
+    """Let `pids` run for one 10 ms slice in three, and leave them running."""
+    end_time = time.monotonic() + duration_seconds
+    while time.monotonic() < end_time:
+        try:
+            for pid in pids:
+                os.kill(pid, signal.SIGSTOP)
+            time.sleep(_STOPPED_SLICE_COUNT * _SLICE_SECONDS)
+        finally:
+            for pid in pids:
+                os.kill(pid, signal.SIGCONT)
+        time.sleep(_SLICE_SECONDS)
+
+
+def _restart_servers(cluster: LocalCluster, run_seconds: float) -> dict[str, Any]:
+    load_start = time.monotonic() - get_fault_offset_seconds(Fault.ROLLING_RESTART, run_seconds)
+    seconds_by_node: dict[str, float] = {}
+
+    def record_restart(name: str) -> None:
+        seconds_by_node[name] = round(time.monotonic() - load_start, 2)
+
+    restart_nodes(cluster, RESERVATION_ROLES, record_restart)
+    return {
+        "target": "every replica and gateway",
+        "restart_seconds_by_node": seconds_by_node,
+        "ended_under_load": time.monotonic() < load_start + run_seconds,
+    }
