@@ -49,6 +49,14 @@ def import_path(path: Path, **options) -> dict[str, tuple[int, list[float]]]:
         ("time,depot [kWh],Outdoor temperature", "{time},{load},21"),
         ("time,Peak (kWh),Off-peak (kWh)", "{time},{half},{half}"),
         ("time,Day (kWh),Night (kWh),Total (kWh)", "{time},{half},{half},{load}"),
+        ("time,Electricity 1 (Low Tariff),Electricity 2 (High Tariff)", "{time},{half},{half}"),
+        ("time,Rate 1,Rate 2,Export Rate 1", "{time},{half},{half},1"),
+        ("time,Import T1 kWh,Import T2 kWh", "{time},{half},{half}"),
+        ("time,1.8.1,1.8.2,2.8.1", "{time},{half},{half},1"),
+        ("time,Energy A+,Energy A-,Status A+", "{time},{load},1,1.2.{hour}"),
+        ("time,Electricity (kWh),Volume (m³)", "{time},{load},1"),
+        ("time,Usage,Water (m3)", "{time},{load},1"),
+        ("time,Meter,Volume,Unit", "{time},E,{load},kWh", "{time},G,1,m3", "{time},G,11,kWh"),
         ("time,Meter,Flow,Volume", "{time},M1,Export,1", "{time},M1,Import,{load}"),
         ("time,Register,Volume", "{time},Import Day,{half}", "{time},Import Night,{half}"),
         ("time,OBIS,Wert", "{time},1-1:1.29.0,{load}", "{time},1-1:2.29.0,1"),
@@ -82,6 +90,7 @@ def test_alternating_tariff_registers_are_one_meter(tmp_path: Path, name_column)
         ("time,Kulutus,Hinta,Duration", "Kulutus"),
         ("time,Import (kWh),Tuotanto (kWh),Cost", "Import"),
         ("time,Usage,Consumption,Cost", "Usage"),
+        ("time,Mill (day),Mill (night),Duration [min]", "Mill (day)"),
     ],
 )
 def test_unclear_columns_need_a_choice(tmp_path: Path, header: str, name: str) -> None:
@@ -112,6 +121,103 @@ def test_registers_are_told_from_loads() -> None:
     loads = [load, 41_200 + load, np.sort(load[:8]), np.full(48, 5.0), 100.0 + np.arange(96) % 24]
 
     assert all(map(is_cumulative, registers)) and not any(map(is_cumulative, loads))
+
+
+@pytest.mark.parametrize("series_names", [(), ("Import",)])
+def test_idle_register_beside_a_rising_one_is_refused(tmp_path: Path, series_names) -> None:
+    text = format_rows("time,Import,Export", "{time},5230.5,70{hour}")
+    with pytest.raises(InputError, match=r"'Import' never falls.*cumulative"):
+        import_path(write_text(tmp_path, text), series_names=series_names)
+
+
+def test_constant_load_beside_its_own_register_is_stored(tmp_path: Path) -> None:
+    text = format_rows("time,Usage,Reading", "{time},1,70{hour}")
+
+    assert import_path(write_text(tmp_path, text)) == {"Usage": (START, [1, 1, 1])}
+
+
+def test_gas_in_two_columns_is_no_load(tmp_path: Path) -> None:
+    text = format_rows("time,Volume (m³),Energy (kWh)", "{time},{half},{load}")
+    with pytest.raises(InputError, match="no series is a site load"):
+        import_path(write_text(tmp_path, text))
+
+
+@pytest.mark.parametrize(
+    ("header", "expected_names"),
+    [
+        ("time,hub,node_id,version", ["hub"]),
+        ("time,Spot price,Demand,Temperature", ["Spot price"]),
+        ("time,hub [EUR/MWh],Load [MW],node_id", ["Load", "hub"]),
+        ("time,A1,A2,A3", ["A1", "A2", "A3"]),
+    ],
+)
+def test_price_unit_applies_only_to_prices(tmp_path: Path, header: str, expected_names) -> None:
+    path = write_text(tmp_path, format_rows(header, "{time},{load},4711,1"))
+
+    assert sorted(import_path(path, unit="EUR/MWh")) == expected_names
+
+
+def test_unclear_price_columns_need_a_choice(tmp_path: Path) -> None:
+    path = write_text(tmp_path, format_rows("time,lmp,pnode", "{time},{load},4711"))
+    with pytest.raises(InputError, match="--series"):
+        import_path(path, unit="USD/MWh")
+
+    assert import_path(path, unit="USD/MWh", series_names=("lmp",)) == {"lmp": (START, LOAD)}
+
+
+@pytest.mark.parametrize(
+    "lines",
+    [
+        ("time,depot,mill", "{time},{load},1.2.3"),
+        ("time,site,value", "{time},depot,{load}", "{time},mill,1.2.3"),
+    ],
+)
+def test_errors_outside_the_selected_series_are_ignored(tmp_path: Path, lines) -> None:
+    path = write_text(tmp_path, format_rows(*lines))
+
+    assert import_path(path, series_names=("depot",)) == {"depot": (START, LOAD)}
+
+
+ENTSOE_XML = (
+    "<Publication_MarketDocument><type>A44</type><TimeSeries>"
+    "<in_Domain.mRID>10Y1001A1001A82H</in_Domain.mRID><currency_Unit.name>EUR</currency_Unit.name>"
+    "<price_Measure_Unit.name>MWH</price_Measure_Unit.name><Period><timeInterval>"
+    "<start>2025-06-16T09:00Z</start><end>2025-06-16T10:00Z</end></timeInterval>"
+    "<resolution>PT60M</resolution><Point><position>1</position><price.amount>9</price.amount>"
+    "</Point></Period></TimeSeries></Publication_MarketDocument>"
+)
+
+
+@pytest.mark.parametrize("direction", [1, -1])
+@pytest.mark.parametrize(
+    "lines",
+    [
+        ("MTU (UTC),Day-ahead Price [EUR/MWh],Currency,BZN|DE-LU", "{time},{load},EUR"),
+        ("MTU (UTC),Price,Currency,BZN|DE-LU", "{time},{load},EUR"),
+        ("MTU (UTC),BZN|DE-LU Day-ahead Price [EUR/MWh]", "{time},{load}"),
+        ("MTU (UTC),BZN|DE-LU / Day-ahead Price (EUR/MWh)", "{time},{load}"),
+        ("MTU (UTC),BZN|DE-LU [EUR/MWh]", "{time},{load}"),
+        ("BZN|DE-LU,MTU (UTC),Day-ahead Price [EUR/MWh]", ",{time},{load}"),
+        ("MTU (UTC),Day-ahead Price [EUR/MWh] - BZN|DE-LU", "{time},{load}"),
+        ("MTU (UTC),Area,Sequence,Day-ahead Price (EUR/MWh)", "{time},BZN|DE-LU,Sequence 1,{load}"),
+        (
+            "DateTime(UTC)\tResolutionCode\tAreaCode\tContractType\tSequence\t"
+            "Price[Currency/MWh]\tCurrency\tUpdateTime(UTC)",
+            "{time}\tPT60M\t10Y1001A1001A82H\tDay-ahead\t1\t{load}\tEUR\t2025-06-15 12:01",
+        ),
+    ],
+    ids=lambda lines: lines[0],
+)
+def test_entsoe_styles_of_one_zone_give_one_series(tmp_path: Path, lines, direction: int) -> None:
+    store = HistoryStore(tmp_path)
+    paths = [write_text(tmp_path, format_rows(*lines)), write_text(tmp_path, ENTSOE_XML, "a.xml")]
+
+    for path in paths[::direction]:
+        import_files(store, [path], region="north")
+
+    (summary,) = store.list_series()
+    assert (summary.unit, summary.is_public) == ("EUR/MWh", True)
+    assert store.read_series(summary.name).values.tolist() == [9, *LOAD]
 
 
 def test_entsoe_exports_give_one_price_and_no_site(tmp_path: Path) -> None:

@@ -41,6 +41,12 @@ _READ_OPTIONS = (
         type=click.Choice(["first", "second"]),
         help="Which of the two autumn hours is meant, if the file lists that hour once.",
     ),
+    click.option(
+        "--time-column",
+        "time_columns",
+        multiple=True,
+        help="The column of the readings' times. Repeat it for a date and a time or hour column.",
+    ),
     click.option("--name-column", help="The column that names each row's site or zone."),
     click.option("--series", "series_names", multiple=True, help="Read only this series."),
 )
@@ -159,7 +165,7 @@ def inspect_file(file: Path, options: ReadOptions) -> None:
 @click.option(
     "--public-prices",
     is_flag=True,
-    help="The prices are published market prices, so training may use them. They get no noise.",
+    help="Label the prices as published market prices.",
 )
 @format_option
 def import_history(
@@ -176,14 +182,10 @@ def import_history(
         for summary in store.list_series(SeriesKind.PRICE)
         if summary.name in imported_names and not summary.is_public
     ]
-    notes = {
-        "Not imported (neither a site's load nor a price)": report.skipped_names,
-        "Kept out of training as confidential (to train on a market price, remove it and import "
-        "it with --public-prices)": confidential_names,
-    }
+    skipped_text = ", ".join(report.skipped_names)
     _print_series(
         [dataclasses.asdict(result) for result in report.series],
-        "\n".join(f"{note}: {', '.join(names)}" for note, names in notes.items() if names),
+        skipped_text and f"Not imported (neither a site's load nor a price): {skipped_text}",
         skipped_names=report.skipped_names,
         confidential_price_names=confidential_names,
     )

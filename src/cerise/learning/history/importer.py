@@ -1,5 +1,6 @@
 """Imports files into an operator's store."""
 
+import contextlib
 import itertools
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
@@ -9,10 +10,11 @@ from cerise.errors import InputError
 from cerise.learning.history.formats.buffer import validate_name
 from cerise.learning.history.options import ReadOptions
 from cerise.learning.history.readers import stream_file
-from cerise.learning.history.registers import is_cumulative
+from cerise.learning.history.registers import RegisterDetector
 from cerise.learning.history.series import Series, SeriesKind, sum_channels
 from cerise.learning.history.store import AppendResult, HistoryStore
-from cerise.learning.history.units import convert_to_rate, is_energy_unit
+from cerise.learning.history.units import convert_to_rate
+from cerise.learning.history.zones import find_auction
 
 
 @dataclass(frozen=True)
@@ -42,16 +44,20 @@ def import_files(
     """
     skipped_names: list[str] = []
     price_names: dict[str, set[str]] = {}
+    public_names: list[str] = []
     for summary in store.list_series(SeriesKind.PRICE):
         price_names.setdefault(summary.region, set()).add(summary.name)
+        if summary.is_public:
+            public_names.append(summary.name)
     for text in (name, region):
         validate_name(text or "")
 
     def read_paths() -> Iterator[Series]:
         for path in paths:
-            rates = _convert_series(
-                stream_file(path, options, skipped_names), skipped_names, allow_rising
-            )
+            series_list = stream_file(path, options, skipped_names)
+            if not allow_rising:
+                series_list = _refuse_registers(series_list, path, options or ReadOptions())
+            rates = _merge_zone_names(_convert_series(series_list, skipped_names), public_names)
             for series in _assign_names(path, _sum_channels(rates), name, region):
                 if series.kind is SeriesKind.PRICE and series.region:
                     _check_one_price(series, price_names.setdefault(series.region, {series.name}))
@@ -73,19 +79,38 @@ def _check_one_price(series: Series, region_price_names: set[str]) -> None:
         )
 
 
-def _convert_series(
-    series_list: Iterable[Series], skipped_names: list[str], allow_rising: bool
+def _refuse_registers(
+    series_list: Iterable[Series], path: Path, options: ReadOptions
 ) -> Iterator[Series]:
+    detector = RegisterDetector()
+    for series in series_list:
+        detector.check_series(series)
+        yield series
+    if detector.has_idle_load and options.series_names:
+        # The register that rises may be among the series that `series_names` excludes.
+        with contextlib.suppress(InputError):
+            for series in stream_file(path, replace(options, series_names=())):
+                detector.add_other_series(series)
+    detector.check_idle_loads()
+
+
+def _convert_series(series_list: Iterable[Series], skipped_names: list[str]) -> Iterator[Series]:
     for series in series_list:
         if series.kind is SeriesKind.OTHER:
             skipped_names.append(series.name)
-            continue
-        if is_energy_unit(series.unit) and not allow_rising and is_cumulative(series.values):
-            raise InputError(
-                f"series {series.name!r} hardly ever falls, so it looks like a cumulative meter "
-                "register; export the energy per interval, or pass --allow-rising if it is that"
-            )
-        yield convert_to_rate(series)
+        else:
+            yield convert_to_rate(series)
+
+
+def _merge_zone_names(series_list: Iterable[Series], public_names: list[str]) -> Iterator[Series]:
+    """Give a publisher's price the name in `public_names` of the same auction, or add its own."""
+    for series in series_list:
+        auction = find_auction(series.name) if series.is_public else None
+        if auction is not None and series.name not in public_names:
+            names = (name for name in public_names if find_auction(name) == auction)
+            series = replace(series, name=next(names, series.name))
+            public_names.append(series.name)
+        yield series
 
 
 def _sum_channels(series_list: Iterable[Series]) -> Iterator[Series]:

@@ -23,6 +23,7 @@ class ReadOptions:
     """Facts that a table may leave open. A unit or UTC offset in the file takes precedence.
 
     Each field is the command-line option of the same name. `series_names` restricts the result.
+    `time_columns` is the header of a timestamp column, or those of a date and a time column.
     """
 
     unit: str | None = None
@@ -34,3 +35,4 @@ class ReadOptions:
     name_column: str | None = None
     series_names: tuple[str, ...] = ()
     repeated_hour: Literal["first", "second"] | None = None
+    time_columns: tuple[str, ...] = ()

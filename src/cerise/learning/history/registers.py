@@ -1,14 +1,20 @@
 """Recognizes a meter's running total, which as energy per interval would be a huge load."""
 
+from dataclasses import replace
+
 import numpy as np
 
-from cerise.learning.history.series import Values
+from cerise.errors import InputError
+from cerise.learning.history.series import Series, SeriesKind, Values
+from cerise.learning.history.units import convert_to_rate, is_energy_unit
 
 # Pairs of a number of rises, and the largest ratio of a typical rise to the level, at which values
 # that never really fall are a register. A load can rise a few times in a row, but in larger steps.
 _THRESHOLDS = ((20, np.inf), (5, 0.01), (2, 0.001))
 # Corrections of estimated readings take back at most this part of the rises.
 _MAX_CORRECTED_FRACTION = 0.1
+# A load that its own register counts equals the register's rises. An idle register is far above.
+_MIN_IDLE_LEVEL_RATIO = 4
 
 
 def is_cumulative(values: Values) -> bool:
@@ -23,3 +29,54 @@ def is_cumulative(values: Values) -> bool:
         return False
     ratio = np.median(rises) / values.max()
     return any(len(rises) >= count and ratio < max_ratio for count, max_ratio in _THRESHOLDS)
+
+
+class RegisterDetector:
+    """Refuses the loads of one file that are registers.
+
+    A register that stands still looks like a constant load, unless another one rises beside it.
+    """
+
+    def __init__(self) -> None:
+        self._idle_load: tuple[float, str] | None = None
+        self._register_rates_kw: list[float] = []
+
+    @property
+    def has_idle_load(self) -> bool:
+        return self._idle_load is not None
+
+    def check_series(self, series: Series) -> None:
+        """Raise InputError if `series` is a load that is cumulative by its own values."""
+        if series.kind is SeriesKind.OTHER:
+            self.add_other_series(series)
+        elif is_energy_unit(series.unit):
+            if is_cumulative(series.values):
+                raise _describe_register(series.name, "hardly ever falls")
+            values = _get_positive_kw(series)
+            if len(values) > 1 and (np.diff(values) >= 0).all():
+                self._idle_load = max(self._idle_load or (0.0, ""), (values[0], series.name))
+
+    def add_other_series(self, series: Series) -> None:
+        """Record the typical rise of `series`, if it is a register."""
+        if is_energy_unit(series.unit) and is_cumulative(series.values):
+            steps = np.diff(_get_positive_kw(series))
+            self._register_rates_kw.append(float(np.median(steps[steps > 0])))
+
+    def check_idle_loads(self) -> None:
+        """Raise InputError if a load never falls, and is far above every register's rises."""
+        if self._idle_load is not None and self._register_rates_kw:
+            level_kw, name = self._idle_load
+            if level_kw > _MIN_IDLE_LEVEL_RATIO * max(self._register_rates_kw):
+                raise _describe_register(name, "never falls, beside a register that rises")
+
+
+def _get_positive_kw(series: Series) -> Values:
+    values = convert_to_rate(replace(series, kind=SeriesKind.LOAD)).values
+    return values[values > 0]
+
+
+def _describe_register(name: str, evidence: str) -> InputError:
+    return InputError(
+        f"series {name!r} {evidence}, so it looks like a cumulative meter register; export the "
+        "energy per interval, or pass --allow-rising if it is that"
+    )

@@ -29,7 +29,7 @@ class Series:
     NaN marks a missing value. `unit` is empty if the source states none. `region` names the
     alliance region of a site or a price, and is empty if none was assigned. `channel` is set,
     and ends the name after a space, if the series is one of several channels of a site.
-    `is_public` marks a published market price, the only kind of price that training may use.
+    `is_public` marks a published market price.
     """
 
     name: str

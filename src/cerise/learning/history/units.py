@@ -27,6 +27,7 @@ _CURRENCIES = {code.lower(): (code, 1.0) for code in _CURRENCY_CODES.split()} | 
     "c": ("$", 0.01),
 }
 _PRICE_UNIT = re.compile(r"(.+?)(?:\s*/\s*|[_ ]per[_ ]|_)([km]wh)", re.IGNORECASE)
+_VOLUME_UNIT = re.compile(r"[NSns]?m[3³]|M³|ft[3³]|(?i:[cm]cf)")
 _BRACKETED_UNIT = re.compile(r"(.*?)\s*[\[(]([^\[\]()]*)[\])][^\[\]()]*")
 
 
@@ -46,7 +47,9 @@ def split_header(header: str) -> tuple[str, str]:
     The unit is empty if there is none. Unknown text in square brackets is kept as the unit.
     """
     if match := _BRACKETED_UNIT.fullmatch(header):
-        unit = parse_unit(match[2]) or (match[2] if "[" in header else "")
+        unit = parse_unit(match[2]) or (
+            match[2] if "[" in header or is_volume_unit(match[2]) else ""
+        )
         if unit:
             return match[1] or header, unit
     for separator in re.finditer(r"^|[_ ]", header):
@@ -71,6 +74,11 @@ def is_energy_unit(unit: str) -> bool:
     return unit.endswith("h") and unit[:-1] in _KILO_FACTORS
 
 
+def is_volume_unit(unit: str) -> bool:
+    """Return whether `unit` is a volume, in which a gas meter counts."""
+    return bool(_VOLUME_UNIT.fullmatch(unit))
+
+
 def convert_to_rate(series: Series) -> Series:
     """Return a load as mean power in kW, and a price per MWh."""
     if series.unit == PER_UNIT and series.kind is SeriesKind.LOAD:
@@ -85,8 +93,8 @@ def convert_to_rate(series: Series) -> Series:
         unit, factor = f"{currency}/MWh", factor * (1000 if energy_unit == "kWh" else 1)
     elif series.unit:
         raise InputError(
-            f"the file does not show whether series {series.name!r} is a site's load; name each "
-            "series to import with --series (`cerise data inspect` lists them)"
+            f"the file does not show whether series {series.name!r} is a site's load or a price; "
+            "name each series to import with --series (`cerise data inspect` lists them)"
         )
     else:
         raise InputError(

@@ -11,9 +11,10 @@ import pyarrow as pa
 import pyarrow.csv
 
 from cerise.errors import InputError
-from cerise.learning.history.formats.layout import infer_layout, is_timestamp
+from cerise.learning.history.formats.layout import infer_layout
 from cerise.learning.history.formats.numbers import NUMBER_PATTERN
 from cerise.learning.history.formats.publishers import apply_publisher_conventions
+from cerise.learning.history.formats.sections import mask_title
 from cerise.learning.history.formats.source import Source, UnusableDocumentError
 from cerise.learning.history.formats.table import (
     BATCH_CELL_COUNT,
@@ -22,6 +23,7 @@ from cerise.learning.history.formats.table import (
     get_used_indices,
     read_table,
 )
+from cerise.learning.history.formats.time_columns import is_timestamp
 from cerise.learning.history.options import MAX_COLUMN_COUNT, MAX_LINE_BYTES, ReadOptions
 from cerise.learning.history.series import Series
 from cerise.learning.history.units import parse_unit
@@ -30,6 +32,7 @@ SEPARATORS = ",;\t|"
 MAX_HEADER_LINE_NUMBER = 50
 SAMPLE_ROW_COUNT = 30
 _BLOCK_BYTES_PER_COLUMN = 1000
+_MAX_TITLE_CELL_COUNT = 8
 
 
 @dataclass(frozen=True)
@@ -38,13 +41,16 @@ class _Header:
     line_number: int
     cells: list[str]
     sample_rows: list[list[str]]
+    titles: frozenset[str]
 
 
 def read_csv(source: Source, first_lines: Sequence[str], options: ReadOptions) -> Iterator[Series]:
     """Yield the series of the CSV table in `source`, which begins with `first_lines`."""
     if sum(bool(line.strip()) for line in first_lines) < 2:
         raise UnusableDocumentError("the file is empty, or has only a header")
-    candidates = filter(None, (_find_header(first_lines, separator) for separator in SEPARATORS))
+    candidates = filter(
+        None, (_find_header(first_lines, separator, options) for separator in SEPARATORS)
+    )
     header = max(candidates, key=lambda candidate: len(candidate.cells), default=None)
     if header is None:
         has_readings = sum(bool(re.match(r'"?\d.*[,;\t|]', line)) for line in first_lines) > 2
@@ -57,6 +63,7 @@ def read_csv(source: Source, first_lines: Sequence[str], options: ReadOptions) -
         raise InputError(f"the file has more than {MAX_COLUMN_COUNT} columns; split it")
     column_count = len(header.sample_rows[0])
     layout = apply_publisher_conventions(infer_layout(header.cells, header.sample_rows, options))
+    layout = replace(layout, titles=header.titles)
     if header.separator == ",":
         layout = replace(layout, default_decimal=layout.default_decimal or "point")
     indices = get_used_indices(layout)
@@ -69,7 +76,7 @@ def read_csv(source: Source, first_lines: Sequence[str], options: ReadOptions) -
     return read_table(layout, _read_batches(source, header, column_count, indices), options)
 
 
-def _find_header(lines: Sequence[str], separator: str) -> _Header | None:
+def _find_header(lines: Sequence[str], separator: str, options: ReadOptions) -> _Header | None:
     """Return the first row of names that is followed by rows with a date in the same column."""
     reader = csv.reader(lines, delimiter=separator)
     try:
@@ -78,18 +85,30 @@ def _find_header(lines: Sequence[str], separator: str) -> _Header | None:
         return None
     rows = [(line_number, cells) for line_number, cells in rows if any(cells)]
     for position, (line_number, cells) in enumerate(rows[:MAX_HEADER_LINE_NUMBER]):
-        sample_rows = [row for _, row in rows[position + 1 :][:SAMPLE_ROW_COUNT]]
+        titles = frozenset(mask_title(row) for _, row in rows[:position] if _is_title(row))
+        sample_rows = [
+            row
+            for _, row in rows[position + 1 :][:SAMPLE_ROW_COUNT]
+            if row != cells and not (titles and _is_title(row) and mask_title(row) in titles)
+        ]
         if len(cells) < 2 or not sample_rows:
             continue
         if any(is_timestamp("", cell) for cell in cells) or NUMBER_PATTERN.fullmatch(cells[0]):
             continue
         cells = _join_unit_row(rows[position - 1][1] if position else [], cells)
         for index, name in enumerate(cells):
+            name = "time" if name in options.time_columns else name
             if all(index < len(row) and is_timestamp(name, row[index]) for row in sample_rows[:2]):
                 if _is_metadata(name, index, sample_rows):
                     break
-                return _Header(separator, line_number, cells, sample_rows)
+                return _Header(separator, line_number, cells, sample_rows, titles)
     return None
+
+
+def _is_title(cells: list[str]) -> bool:
+    """Return whether a row has no reading, and too few cells for masking it to be slow."""
+    texts = list(filter(None, cells))
+    return len(texts) <= _MAX_TITLE_CELL_COUNT and not any(map(NUMBER_PATTERN.fullmatch, texts[1:]))
 
 
 def _is_metadata(name: str, index: int, rows: list[list[str]]) -> bool:
@@ -121,7 +140,9 @@ def _read_batches(
     skipped_line_numbers: list[int] = []
 
     def handle_invalid_row(row: pa.csv.InvalidRow) -> str:
-        if row.text.strip(header.separator + " \t\x1a"):
+        cells = next(csv.reader(row.text.splitlines(), delimiter=header.separator), [])
+        is_title = mask_title(map(clean_text, cells)) in header.titles
+        if row.text.strip(header.separator + " \t\x1a") and not is_title:
             invalid_rows.append(row)
             return "error"
         skipped_line_numbers.append(row.number)
@@ -167,6 +188,8 @@ def _read_batches(
         if invalid_rows:
             row = invalid_rows[0]
             reason = f"line {row.number} has {row.actual_columns} cells, expected {column_count}"
+            if row.actual_columns == 1:
+                reason += "; if it is the title of another meter or quantity, split the file there"
         elif "UTF8" in str(error):
             reason = "the file is not UTF-8 text; save it as CSV UTF-8"
         else:

@@ -15,28 +15,8 @@ from cerise.learning.history.formats.xml_elements import get_integer, get_number
 from cerise.learning.history.options import MAX_SERIES_LENGTH, ReadOptions
 from cerise.learning.history.series import Series, Timestamps, Values
 from cerise.learning.history.units import classify_unit, parse_unit
+from cerise.learning.history.zones import ZONE_NAMES
 
-# Bidding zones by Energy Identification Code. Other zones are named by their code.
-ZONE_NAMES = {
-    "10YAT-APG------L": "Austria",
-    "10YBE----------2": "Belgium",
-    "10YCZ-CEPS-----N": "Czech Republic",
-    "10YDK-1--------W": "Denmark 1",
-    "10YDK-2--------M": "Denmark 2",
-    "10YFI-1--------U": "Finland",
-    "10YFR-RTE------C": "France",
-    "10Y1001A1001A82H": "Germany/Luxembourg",
-    "10YHU-MAVIR----U": "Hungary",
-    "10YNL----------L": "Netherlands",
-    "10Y1001A1001A73I": "Northern Italy",
-    "10YNO-2--------T": "Norway 2",
-    "10YPL-AREA-----S": "Poland",
-    "10YPT-REN------W": "Portugal",
-    "10YSI-ELES-----O": "Slovenia",
-    "10YES-REE------0": "Spain",
-    "10Y1001A1001A47J": "Sweden 4",
-    "10YCH-SWISSGRIDZ": "Switzerland",
-}
 _DAY_AHEAD_CONTRACT = "A01"
 _FIXED_BLOCKS, _VARIABLE_BLOCKS = "A01", "A03"
 

@@ -143,7 +143,7 @@ def _sort_readings(name: str, timestamps: Timestamps, values: Values) -> tuple[T
         raise InputError(
             f"series {name!r} has two different values at "
             f"{format_time(timestamps[is_conflict.argmax()])}; remove one, check the time "
-            "zone, or pass --name-column if a column distinguishes the rows"
+            "zone, or pass --name-column or --time-column if a column distinguishes the rows"
         )
     is_kept = np.append(True, ~is_repeat)
     return timestamps[is_kept], values[is_kept]

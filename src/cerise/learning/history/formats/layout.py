@@ -8,34 +8,24 @@ from cerise.errors import InputError
 from cerise.learning.history.formats.numbers import CURRENCY_SIGNS, MISSING_MARKERS, NUMBER_PATTERN
 from cerise.learning.history.formats.quantities import (
     classify_columns,
+    classify_prices,
     parse_label,
     parse_register,
     split_words,
 )
 from cerise.learning.history.formats.source import UnusableDocumentError
-from cerise.learning.history.formats.timestamps import (
-    TIME_OF_DAY_PATTERN,
-    TIMESTAMP_PATTERN,
-    UNIX_TIME_PATTERN,
+from cerise.learning.history.formats.time_columns import (
+    choose_time_columns,
+    find_header_timezone,
+    is_clock_number,
+    is_interval_end,
+    is_time_cell,
+    is_timestamp,
 )
 from cerise.learning.history.options import ReadOptions
 from cerise.learning.history.series import SeriesKind
-from cerise.learning.history.units import classify_unit, parse_unit, split_header
+from cerise.learning.history.units import classify_unit, is_volume_unit, parse_unit, split_header
 
-_END_WORDS = {"end", "ending", "to", "until", "bis", "ende", "settlementdate"}
-_START_WORDS = {"from", "von"}
-_TIME_WORDS = {
-    "time",
-    "timestamp",
-    "datetime",
-    "date",
-    "start",
-    "end",
-    "utc",
-    "unix",
-    "epoch",
-    "ts",
-}
 _SITE_HEADER = re.compile(
     r"(site|meter|series|nmi|mpan|customer|zähler|standort)( ?(id|name|number|nummer))?"
 )
@@ -59,6 +49,8 @@ class ValueColumn:
     is_public: bool = False
     # What the table shows the column to be, unless its unit or `--series` says otherwise.
     inferred_kind: SeriesKind = SeriesKind.LOAD
+    # The same, if the readings have the unit of a price.
+    inferred_price_kind: SeriesKind = SeriesKind.PRICE
     # Set if the column is one of several tariff registers that add up to the series `label`.
     register: str = ""
 
@@ -81,7 +73,13 @@ class Layout:
     is_label_in_name: bool = True
     # Cells of the name columns, in lower case, that are left out of a name.
     omitted_names: tuple[str, ...] = ()
+    # Completes the cells of the unit column, if they are only a currency.
+    unit_suffix: str = ""
+    # The lines above the header, as `sections.mask_title` returns them.
+    titles: frozenset[str] = frozenset()
     is_interval_end: bool = False
+    # Whether the time column holds the number of an hour, or of a shorter interval, in its day.
+    has_interval_numbers: bool = False
     timezone: str | None = None
     date_order: str | None = None
     default_decimal: str | None = None
@@ -100,13 +98,6 @@ def is_number_or_missing(cell: str) -> bool:
     return match.end() == len(cell) or parse_unit(cell[match.end() :]) is not None
 
 
-def is_timestamp(header: str, cell: str) -> bool:
-    """Return whether `cell` is a date or a timestamp. Bare digits count only under such a name."""
-    if cell.isdigit() and _TIME_WORDS.isdisjoint(split_words(header)):
-        return False
-    return bool(TIMESTAMP_PATTERN.fullmatch(cell) or UNIX_TIME_PATTERN.fullmatch(cell))
-
-
 def infer_layout(
     headers: Sequence[str], sample_rows: Sequence[Sequence[str]], options: ReadOptions
 ) -> Layout:
@@ -120,19 +111,20 @@ def infer_layout(
     register_index = _find_register_column(names, sample_rows)
     site_indices = _find_columns(names, _SITE_HEADER)
     if options.name_column is not None:
-        pattern = re.compile(re.escape(" ".join(split_words(options.name_column))))
-        named_indices = _find_columns(names, pattern)
-        if not named_indices:
-            raise InputError(f"name_column={options.name_column!r} is not a column of the file")
+        named_indices = _find_named_columns(names, "name_column", options.name_column)
         if named_indices != [register_index]:
             site_indices = named_indices
-    time_samples: dict[int, str] = {}
+    columns = [_list_cells(sample_rows, index) for index in range(len(headers))]
+    time_indices = _find_time_columns(names, columns, options) or choose_time_columns(
+        headers, columns
+    )
     value_indices, text_indices = [], []
-    for index, header in enumerate(headers):
-        cells = _list_cells(sample_rows, index)
-        if cells and (is_timestamp(header, cells[0]) or TIME_OF_DAY_PATTERN.fullmatch(cells[0])):
-            time_samples[index] = cells[0]
-        elif 2 * sum(map(is_number_or_missing, cells)) < len(cells):
+    for index, (header, cells) in enumerate(zip(headers, columns, strict=True)):
+        if index in time_indices or (cells and is_time_cell(header, cells[0])):
+            continue
+        if cells and len(time_indices) == 2 and is_clock_number(header, cells[0]):
+            continue
+        if 2 * sum(map(is_number_or_missing, cells)) < len(cells):
             text_indices.append(index)
         elif index not in site_indices or not _is_identifier(cells, options):
             value_indices.append(index)
@@ -147,8 +139,7 @@ def infer_layout(
         raise UnusableDocumentError(
             "no column holds numbers; expected a time column and a column of readings"
         )
-    time_indices = _choose_time_columns(headers, time_samples)
-    time_words = [word for index in time_indices for word in split_words(headers[index])]
+    time_headers = [headers[index] for index in time_indices]
     name_indices = tuple((site_indices or zone_indices)[:1])
     layout = Layout(
         headers,
@@ -157,9 +148,9 @@ def infer_layout(
         name_indices,
         register_index=register_index,
         is_label_in_name=not name_indices or len(value_columns) > 1,
-        is_interval_end=not _END_WORDS.isdisjoint(time_words)
-        and _START_WORDS.isdisjoint(time_words[-3:]),
-        timezone=_find_header_timezone(" ".join(headers[index] for index in time_indices)),
+        is_interval_end=is_interval_end(time_headers),
+        has_interval_numbers=len(time_indices) == 2 and columns[time_indices[1]][0].isdigit(),
+        timezone=find_header_timezone(time_headers),
     )
     for index in text_indices:
         if names[index] == "region" and site_indices:
@@ -206,7 +197,43 @@ def _infer_kinds(
         result[column.index] = replace(column, inferred_kind=kind)
     for column in (candidates[position] for position in register_positions):
         result[column.index] = replace(column, label="consumption", register=column.label)
+    if any(is_volume_unit(column.unit) and _is_plain_quantity(column) for column in columns):
+        # A gas meter reports each interval as a volume and as energy.
+        for column in filter(_is_plain_quantity, candidates):
+            result[column.index] = replace(result[column.index], inferred_kind=SeriesKind.OTHER)
+    price_kinds = classify_prices([(column.label, column.unit) for column in columns])
+    for column, kind in zip(columns, price_kinds, strict=True):
+        result[column.index] = replace(result[column.index], inferred_price_kind=kind)
     return tuple(result.values())
+
+
+def _is_plain_quantity(column: ValueColumn) -> bool:
+    """Return whether the label, such as `Volume` or `Energy`, names no site and no commodity."""
+    label = parse_label(column.label)
+    is_commodity = "other_quantity" in label.classes or re.search(
+        "(?i)electric|strom", column.label
+    )
+    return label.is_generic and not is_commodity
+
+
+def _find_named_columns(names: Sequence[str], option_name: str, header: str) -> list[int]:
+    name = " ".join(split_words(header))
+    if name not in names:
+        raise InputError(f"{option_name}={header!r} is not a column of the file")
+    return [index for index, each in enumerate(names) if each == name]
+
+
+def _find_time_columns(
+    names: Sequence[str], columns: Sequence[Sequence[str]], options: ReadOptions
+) -> tuple[int, ...]:
+    """Return the columns that `options.time_columns` names, with the date first."""
+    indices = [_find_named_columns(names, "time_column", each)[0] for each in options.time_columns]
+    if len(indices) > 2 or not all(columns[index] for index in indices):
+        raise InputError(
+            f"time_columns={options.time_columns!r} must be a timestamp column, or a date column "
+            "and a time column, with values in the first rows"
+        )
+    return tuple(sorted(indices, key=lambda index: not is_timestamp("date", columns[index][0])))
 
 
 def _find_columns(names: Sequence[str], pattern: re.Pattern[str]) -> list[int]:
@@ -216,29 +243,3 @@ def _find_columns(names: Sequence[str], pattern: re.Pattern[str]) -> list[int]:
 def _is_identifier(cells: Sequence[str], options: ReadOptions) -> bool:
     """Return whether a numeric column such as `meter` holds meter numbers, not readings."""
     return options.name_column is not None or all(map(str.isdigit, cells))
-
-
-def _find_header_timezone(header: str) -> str | None:
-    match = re.search(
-        r"(?<![a-z])(?:utc|gmt)(?![a-z]) ?(?:([-+])(\d\d?):?(\d\d)?)?", header.lower()
-    )
-    if match is None:
-        return None
-    return f"{match[1]}{int(match[2]):02}:{match[3] or '00'}" if match[1] else "UTC"
-
-
-def _choose_time_columns(headers: Sequence[str], samples: dict[int, str]) -> tuple[int, ...]:
-    def rank_column(index: int) -> tuple[bool, bool]:
-        match = TIMESTAMP_PATTERN.fullmatch(samples[index])
-        has_offset = bool(match and match[3]) or _find_header_timezone(headers[index]) is not None
-        return not _END_WORDS.isdisjoint(split_words(headers[index])), not has_offset
-
-    ranked_indices = sorted(samples, key=rank_column)
-    clock_indices = [i for i in ranked_indices if TIME_OF_DAY_PATTERN.fullmatch(samples[i])]
-    date_indices = [index for index in ranked_indices if index not in clock_indices]
-    if not date_indices:
-        raise InputError("no column holds dates; add a column of timestamps such as start_utc")
-    for index in date_indices:
-        if ":" in samples[index]:
-            return (index,)
-    return (date_indices[0], *clock_indices[:1])

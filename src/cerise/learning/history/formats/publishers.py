@@ -5,6 +5,7 @@ from dataclasses import replace
 
 from cerise.learning.history.formats.layout import Layout, ValueColumn
 from cerise.learning.history.formats.quantities import split_words
+from cerise.learning.history.units import split_header
 
 # The National Electricity Market keeps UTC+10 all year.
 NEM_OFFSET_HOURS = 10
@@ -23,6 +24,8 @@ _SMARD_FIRST_HEADERS = {
     "start date": "point",
 }
 _ENTSOE_AREA = re.compile(r"\b(BZN|CTY|CTA|MBA|SCA)\|", re.IGNORECASE)
+_ENTSOE_ZONE = re.compile(r"\bBZN\|[a-z\d]+(?:-(?!day)[a-z]+)*(?:\(SEM\))?", re.IGNORECASE)
+_ENTSOE_KEY_NAMES = ("area", "area code", "contract type", "sequence")
 _ENTSOE_TIMEZONES = {"utc": "UTC", "cet": "CET", "eet": "EET", "wet": "WET"}
 
 
@@ -34,6 +37,8 @@ def apply_publisher_conventions(layout: Layout) -> Layout:
         return _apply_aemo(layout, names)
     if time_name in _SMARD_FIRST_HEADERS and any(map(_SMARD_HEADER.fullmatch, layout.headers)):
         return _apply_smard(layout, _SMARD_FIRST_HEADERS[time_name])
+    if {"resolution code", "area code", "currency"} <= set(names):
+        return _apply_entsoe(layout, names, layout.timezone or "UTC")
     first_word, zone_word, *_ = (*time_name.split(), "", "")
     if (first_word == "mtu" and zone_word in _ENTSOE_TIMEZONES) or any(
         _ENTSOE_AREA.search(header) or header.lower().startswith("actual total load [mw] - ")
@@ -75,25 +80,41 @@ def _apply_smard(layout: Layout, default_decimal: str) -> Layout:
 
 
 def _apply_entsoe(layout: Layout, names: list[str], timezone: str | None) -> Layout:
-    # The older export names the bidding zone in a header, and the newer one in every row.
-    zone_headers = [header for header in layout.headers if header.upper().startswith("BZN|")]
-    columns = tuple(
-        replace(
-            column,
-            label=zone_headers[0] if zone_headers else column.label,
-            is_excluded="/" not in column.unit,
-            is_public=names[column.index].startswith("day ahead"),
-        )
+    # An export names the bidding zone in an empty column's header, in the price's, or in every row.
+    bare_indices = [i for i, header in enumerate(layout.headers) if _ENTSOE_ZONE.fullmatch(header)]
+    file_zone = layout.headers[bare_indices[0]] if bare_indices else ""
+    described = [
+        _describe_entsoe_column(column.index, layout.headers[column.index], file_zone)
         for column in layout.value_columns
-        if column.unit and "intraday" not in names[column.index]
-    )
+        if "intraday" not in names[column.index]
+    ]
+    columns = [column for column in described if column.unit or column.is_public]
+    if any(column.is_public and column.index not in bare_indices for column in columns):
+        columns = [column for column in columns if column.index not in bare_indices]
+    key_names = [name for name in _ENTSOE_KEY_NAMES if name in names]
     return replace(
         layout,
-        value_columns=columns,
-        name_indices=tuple(names.index(name) for name in ("area", "sequence") if name in names),
-        is_label_in_name="area" not in names or len(columns) > 1,
+        value_columns=tuple(columns),
+        name_indices=tuple(map(names.index, key_names)),
+        is_label_in_name={"area", "area code"}.isdisjoint(names) or len(columns) > 1,
+        unit_index=names.index("currency") if "currency" in names else None,
+        unit_suffix="/MWh",
         timezone=timezone,
         date_order="dmy",
         # These mark the main auction, which the older export does not label.
-        omitted_names=("without sequence", "sequence 1", "sequence sequence 1"),
+        omitted_names=("without sequence", "sequence 1", "sequence sequence 1", "1", "day-ahead"),
     )
+
+
+def _describe_entsoe_column(index: int, header: str, file_zone: str) -> ValueColumn:
+    zone = _ENTSOE_ZONE.search(header)
+    label, unit = split_header(_ENTSOE_ZONE.sub("", header).strip(" -:/_"))
+    is_excluded = bool(unit) and "/" not in unit
+    quantity = " ".join(split_words(label.replace(unit, "")))
+    is_price = not is_excluded and bool(re.fullmatch(r"(day ahead.*|prices?)?", quantity))
+    if is_price:
+        label = zone[0] if zone else file_zone or label
+    elif zone:
+        label = f"{zone[0]} {label}"
+    unit = "" if unit.lower() == "currency/mwh" else unit
+    return ValueColumn(index, label, unit, is_excluded=is_excluded, is_public=is_price)

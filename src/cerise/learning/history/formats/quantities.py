@@ -6,6 +6,7 @@ labels describe quantities of one meter, and any other label may be the name of 
 
 import functools
 import re
+from collections import Counter
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -14,36 +15,55 @@ from cerise.learning.history.units import is_energy_unit, parse_unit
 
 # A table with more unexplained columns than this has one column for each site.
 _MAX_ATTRIBUTE_COUNT = 8
+_MONEY_WORDS = r"costs?|prices?|charges?|eur|usd|gbp|aud|kosten|preis|prijs|prix|pris|lb?mp|rrp"
 _WORD_PATTERNS = {
     "consumption": r"consum\w*|usage|used?|import\w*|load|demand|delivered|offtake|purchased"
     r"|(strom|energie|netz)?(verbrauch|bezug)|verbruik|afname|levering|consommation|soutirage",
     "other_quantity": r"export\w*|generat\w+|produc(ed|tion|tie)|solar|pv|feed(in)?|inject\w+"
     r"|received|returned|surplus|sold|\w*(einspeisung|erzeugung)|teruglevering|forecast|prognose"
     r"|reactive|apparent|blind\w+|gas|cumulative|(zähler|meter)stand|self|eigenverbrauch",
-    "attribute": r"costs?|price|amount|charges?|bill|tax|vat|eur|usd|gbp|aud|kosten|preis|betrag"
+    "attribute": rf"{_MONEY_WORDS}|amount|bill|tax|vat|betrag|nbr|nr"
     r"|ean|mpan|mprn|nmi|pod|cups|id|account|serial|number|code|duration|dauer|length|minutes?"
     r"|seconds|hour|month|year|weekday|temp|temperature?|humidity|voltage|volts|current|amps"
     r"|frequency|factor|multiplier|quality|status|flag|version|co2e?|carbon|emissions?",
-    "tariff": r"day|night|(off|on)?peak|shoulder|controlled|[hn]t|tag|nacht|dag|dal|normaal",
+    "tariff": r"day|night|(off|on)?peak|shoulder|controlled|[hn]t|tag|nacht|dag|dal|normaal"
+    r"|(hoch|nieder)tarif|(dal|normaal|piek)tarief",
     "total": r"total|net|sum|summe|gesamt",
     "neutral": r"energy|energie|power|leistung|electric(ity)?|active|real|grid|meter|register"
-    r"|reading|read|value|wert|volume|quantity|menge|interval|period|rate|tariff|natural|actual"
+    r"|reading|read|value|wert|volume|quantity|menge|interval|period|rate|tariff?|tarief|natural|actual"
     r"|average|avg|mean|max|maximum|min|minimum|estimated|from|to|in|of|off|on",
 }
+_NON_PRICE_CLASSES = {"attribute", "consumption", "other_quantity"}
 _WORD = re.compile("|".join(f"(?P<{name}>{words})" for name, words in _WORD_PATTERNS.items()))
-# OBIS codes and NEM12 suffixes.
-_REGISTER_CODES = {
-    r"(1-\d:)?1\.(8|29)\.0": "import total",
-    r"(1-\d:)?1\.(8|29)\.\d|E\d": "import peak",
-    r"(1-\d:)?[2-8]\.(8|29)\.\d|[BKQ]\d": "export",
+# Phrases and codes in a label, with words of the same meaning.
+_PHRASES = {
+    re.compile(pattern, re.IGNORECASE): words
+    for pattern, words in {
+        r"(?<![\w.])(1-\d:)?1\.(8|29)\.0(?![\w.])": "import total",
+        r"(?<![\w.])(1-\d:)?1\.(8|29)\.\d(?![\w.])": "import peak",
+        r"(?<![\w.])(1-\d:)?[2-8]\.(8|29)\.\d(?![\w.])": "export",
+        r"\bA\+(?!\w)": "import",
+        r"\b(A-|R[-+])(?!\s*\w)": "export",
+        r"(?<![a-z])(low|high|normal|standard|laag|hoog)[ _](tariff?|tarief|rate)": "peak",
+        # The number in `Electricity 2 (night)` is a tariff's, unlike in `Meter 2 (night)`.
+        r"electricity[ _]?\d(?=\D*(peak|day|night))": "electricity",
+        r"(?<![a-z])(tariff?|tarief|rate)[ _]?\d(?!\d)": "peak",
+        r"(import|consumption|usage|verbruik|bezug)[ _]T[1-4](?!\d)": "import peak",
+    }.items()
 }
+_NEM12_SUFFIXES = {r"E\d": "import peak", r"[BKQ]\d": "export"}
 
 
 class Label(NamedTuple):
-    """The classes of `_WORD_PATTERNS` that a label's words have, and whether every word has one."""
+    """The classes of `_WORD_PATTERNS` that a label's words have."""
 
     classes: frozenset[str]
-    is_generic: bool
+    # The words that have no class.
+    name: str
+
+    @property
+    def is_generic(self) -> bool:
+        return not self.name
 
     @property
     def is_register(self) -> bool:
@@ -57,14 +77,36 @@ def split_words(header: str) -> list[str]:
 
 @functools.lru_cache(maxsize=4096)
 def parse_label(text: str) -> Label:
-    matches = [_WORD.fullmatch(word) for word in split_words(text) if not parse_unit(word)]
-    return Label(frozenset(str(match.lastgroup) for match in matches if match), all(matches))
+    for pattern, words in _PHRASES.items():
+        text = pattern.sub(f" {words} ", text)
+    matches = {word: _WORD.fullmatch(word) for word in split_words(text) if not parse_unit(word)}
+    return Label(
+        frozenset(str(match.lastgroup) for match in matches.values() if match),
+        " ".join(word for word, match in matches.items() if not match),
+    )
 
 
 def parse_register(text: str) -> Label:
     """Return the label of a cell that names a register in words or by its code."""
-    meanings = (words for code, words in _REGISTER_CODES.items() if re.fullmatch(code, text))
+    meanings = (words for code, words in _NEM12_SUFFIXES.items() if re.fullmatch(code, text))
     return parse_label(next(meanings, text))
+
+
+def classify_prices(columns: Sequence[tuple[str, str]]) -> list[SeriesKind]:
+    """Classify the columns, as (label, unit), given that those without a unit get a price unit."""
+    kinds = [SeriesKind.PRICE if unit or len(columns) == 1 else None for _, unit in columns]
+    names_money = {
+        index: any(re.fullmatch(_MONEY_WORDS, word) for word in split_words(columns[index][0]))
+        for index, kind in enumerate(kinds)
+        if kind is None
+    }
+    for index, is_money in names_money.items():
+        if not is_money and parse_label(columns[index][0]).classes & _NON_PRICE_CLASSES:
+            kinds[index] = SeriesKind.OTHER
+    # Either one column remains, or the table has one column of the same sort for each zone.
+    is_uniform = SeriesKind.OTHER not in kinds and len(set(names_money.values())) == 1
+    is_known = kinds.count(None) == 1 or is_uniform
+    return [kind or (SeriesKind.PRICE if is_known else SeriesKind.UNKNOWN) for kind in kinds]
 
 
 def classify_columns(
@@ -105,9 +147,13 @@ def classify_columns(
         has_site_column or any("attribute" in label.classes for label in labels)
     )
     has_stated_load = any(columns[index][1] for index in named)
+    tariff_counts = Counter(labels[i].name for i in named if "tariff" in labels[i].classes)
     for index in named:
         classes, unit = labels[index].classes, columns[index][1]
-        if unit:
+        if tariff_counts[labels[index].name] > 1:
+            # As separate sites, the registers of one meter would spend several privacy budgets.
+            kinds[index] = SeriesKind.UNKNOWN
+        elif unit:
             is_known = not best or "consumption" in classes
             kinds[index] = SeriesKind.LOAD if is_known else SeriesKind.UNKNOWN
         elif not best and not (has_stated_load and "attribute" in classes):

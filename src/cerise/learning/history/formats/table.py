@@ -13,13 +13,19 @@ import pyarrow.compute as pc
 from cerise.errors import InputError
 from cerise.learning.history.formats.buffer import ReadingBuffer, SeriesKey
 from cerise.learning.history.formats.grid import infer_series, sum_readings
+from cerise.learning.history.formats.interval_numbers import parse_interval_numbers
 from cerise.learning.history.formats.layout import Layout, ValueColumn
 from cerise.learning.history.formats.numbers import NumberParser
 from cerise.learning.history.formats.quantities import parse_label, parse_register
-from cerise.learning.history.formats.timestamps import parse_timestamps
+from cerise.learning.history.formats.sections import mask_title
+from cerise.learning.history.formats.timestamps import (
+    ParsedTimestamps,
+    join_date_and_time,
+    parse_timestamps,
+)
 from cerise.learning.history.options import MAX_SERIES_COUNT, MAX_TIMESTAMP_COUNT, ReadOptions
 from cerise.learning.history.series import Series, SeriesKind, Timestamps, Values
-from cerise.learning.history.units import classify_unit, parse_unit
+from cerise.learning.history.units import classify_unit, is_volume_unit, parse_unit
 
 # Cells that are converted and grouped at once. It bounds memory and the number of extents.
 BATCH_CELL_COUNT = 3_000_000
@@ -59,17 +65,14 @@ def read_table(layout: Layout, batches: Iterable[Batch], options: ReadOptions) -
     with ReadingBuffer(options.series_names) as buffer:
         for batch in batches:
             _add_batch(buffer, layout, batch, timestamp_table, number_parser, key_cache, options)
-        parsed = parse_timestamps(
-            timestamp_table.line_numbers,
-            timezone=layout.timezone or options.timezone,
-            date_order=options.date_order or layout.date_order,
-        )
-        is_interval_end = (
-            options.timestamps == "end" if options.timestamps else layout.is_interval_end
-        )
+        parsed, is_interval_end = _parse_times(timestamp_table.line_numbers, layout, options)
         keys_by_series: dict[SeriesKey, list[SeriesKey]] = {}
+        # A gas meter reports each interval as a volume and as energy.
+        gas_names = {key.name for key in buffer.get_keys() if is_volume_unit(key.unit.lower())}
+        gas_names -= set(options.series_names)
         for key in buffer.get_keys():
-            keys_by_series.setdefault(key._replace(channel=""), []).append(key)
+            kind = SeriesKind.OTHER if key.name in gas_names else key.kind
+            keys_by_series.setdefault(key._replace(channel="", kind=kind), []).append(key)
         for key, register_keys in keys_by_series.items():
             try:
                 registers = {}
@@ -84,15 +87,39 @@ def read_table(layout: Layout, batches: Iterable[Batch], options: ReadOptions) -
                     raise
 
 
+def _parse_times(
+    line_numbers: dict[str, int], layout: Layout, options: ReadOptions
+) -> tuple[ParsedTimestamps, bool]:
+    """Return the times of the keys of `line_numbers`, and whether they end their intervals."""
+    arguments = list(line_numbers), list(line_numbers.values())
+    timezone = layout.timezone or options.timezone
+    date_order = options.date_order or layout.date_order
+    is_end = options.timestamps == "end" if options.timestamps else layout.is_interval_end or None
+    if not layout.has_interval_numbers:
+        return parse_timestamps(*arguments, timezone=timezone, date_order=date_order), bool(is_end)
+    return parse_interval_numbers(
+        *arguments,
+        timezone=timezone,
+        date_order=date_order,
+        interval_minutes=options.interval_minutes or 60,
+        is_interval_end=is_end,
+    )
+
+
+def _infer_kind(column: ValueColumn, unit: str) -> SeriesKind:
+    """Return what the table shows `column` to be, if its readings have `unit`."""
+    is_price = classify_unit(unit) is SeriesKind.PRICE
+    return column.inferred_price_kind if is_price else column.inferred_kind
+
+
 def _list_needed(layout: Layout, options: ReadOptions) -> list[ValueColumn]:
     """Return the columns that may be stored. An error in another one does not fail the file."""
     return [
         column
         for column in layout.value_columns
-        if (kind := classify_unit(column.unit or options.unit or "")) is not SeriesKind.OTHER
+        if classify_unit(unit := column.unit or options.unit or "") is not SeriesKind.OTHER
         and (
-            kind is SeriesKind.PRICE
-            or column.inferred_kind is not SeriesKind.OTHER
+            _infer_kind(column, unit) is not SeriesKind.OTHER
             or any(name.endswith(column.label) for name in options.series_names)
         )
     ] or list(layout.value_columns)
@@ -120,20 +147,23 @@ class _TimestampTable:
 
     def __init__(self, layout: Layout) -> None:
         self.line_numbers: dict[str, int] = {}
-        header = " ".join(layout.headers[index] for index in layout.time_indices)
-        self._indices = {"": _NO_TIMESTAMP, header: _REPEATED_HEADER}
+        header = " ".join(layout.headers[index] for index in layout.time_indices).strip()
+        self._indices = {header: _REPEATED_HEADER, "": _NO_TIMESTAMP}
         self._time_indices = layout.time_indices
+        self._titles = layout.titles
 
     def index_rows(self, batch: Batch) -> Timestamps:
         codes, first_rows, cells = _encode_rows(batch, self._time_indices)
-        texts = (
-            cells[0] if len(cells) == 1 else [" ".join(pair) for pair in zip(*cells, strict=True)]
-        )
+        texts = cells[0]
+        if len(cells) == 2:
+            texts = list(map(join_date_and_time, *(map(clean_text, column) for column in cells)))
         indices = np.empty(len(texts), np.int64)
         for code, raw_text in enumerate(texts):
             index = self._indices.get(raw_text)
             if index is None:
                 text = clean_text(raw_text)
+                if self._titles and text[:1].isalpha() and mask_title([text]) in self._titles:
+                    text = ""
                 index = self._indices.setdefault(text, len(self.line_numbers))
                 if index == len(self.line_numbers):
                     self.line_numbers[text] = int(batch.line_numbers[first_rows[code]])
@@ -179,6 +209,7 @@ def _add_batch(
     timestamp_indices = timestamp_table.index_rows(batch)
     if (timestamp_indices < 0).any():
         _require_empty_rows(needed_indices, batch, timestamp_indices == _NO_TIMESTAMP)
+        _require_same_header(layout, batch, timestamp_indices == _REPEATED_HEADER)
         rows = np.flatnonzero(timestamp_indices >= 0)
         if len(rows) == 0:
             return
@@ -200,9 +231,13 @@ def _add_batch(
                 raise InputError(f"the file has more than {MAX_SERIES_COUNT} series; split it")
         groups.append((key_cache[row_cells], timestamp_indices[start:end], slice(start, end)))
     for position, column in enumerate(layout.value_columns):
+        texts = batch.columns[column.index]
+        if options.series_names:
+            is_selected = [keys[position].name in options.series_names for keys, _, _ in groups]
+            texts = pc.if_else(np.array(is_selected)[codes], texts, None)
         try:
             values = number_parser.parse_column(
-                layout.headers[column.index], batch.columns[column.index], batch.line_numbers
+                layout.headers[column.index], texts, batch.line_numbers
             )[order]
         except InputError:
             if column.index in needed_indices:
@@ -224,6 +259,19 @@ def _require_empty_rows(column_indices: Iterable[int], batch: Batch, is_selected
             )
 
 
+def _require_same_header(layout: Layout, batch: Batch, is_selected: pa.Array) -> None:
+    rows = np.flatnonzero(is_selected)
+    for column in layout.value_columns:
+        header = layout.headers[column.index]
+        for row, cell in zip(rows, batch.columns[column.index].take(rows).to_pylist(), strict=True):
+            # The first header may have been joined with a row of units.
+            if not f"{header} [".startswith(f"{clean_text(cell)} [") and clean_text(cell):
+                raise InputError(
+                    f"line {batch.line_numbers[row]} starts a table with another column in place "
+                    f"of {header!r}; split the file there"
+                )
+
+
 def _build_keys(
     layout: Layout, row_cells: tuple[str, ...], line_number: int, options: ReadOptions
 ) -> list[SeriesKey]:
@@ -240,6 +288,11 @@ def _build_key(
     layout: Layout, column: ValueColumn, cells: dict[int, str], options: ReadOptions
 ) -> SeriesKey:
     parts = [cells[i] for i in layout.name_indices if cells[i].lower() not in layout.omitted_names]
+    unit = column.unit
+    if not unit and layout.unit_index is not None and cells[layout.unit_index]:
+        unit_text = cells[layout.unit_index] + layout.unit_suffix
+        unit = parse_unit(unit_text) or unit_text
+    unit = unit or options.unit or ""
     inferred_kind = column.inferred_kind
     if any(
         each.is_generic and "other_quantity" in each.classes for each in map(parse_label, parts)
@@ -254,15 +307,13 @@ def _build_key(
         if inferred_kind is SeriesKind.LOAD:
             is_other = "other_quantity" in label.classes
             inferred_kind = SeriesKind.OTHER if is_other else SeriesKind.UNKNOWN
-    unit = column.unit
-    if not unit and layout.unit_index is not None:
-        unit = parse_unit(cells[layout.unit_index]) or cells[layout.unit_index]
-    unit = unit or options.unit or ""
     name = " ".join(filter(None, parts))
     kind = SeriesKind.OTHER if column.is_excluded else classify_unit(unit)
     is_inferred = name not in options.series_names and inferred_kind is not SeriesKind.LOAD
     if is_inferred and kind in (SeriesKind.LOAD, SeriesKind.UNKNOWN):
         kind = inferred_kind
+    elif kind is SeriesKind.PRICE and name not in options.series_names:
+        kind = column.inferred_price_kind
     return SeriesKey(
         name,
         kind,

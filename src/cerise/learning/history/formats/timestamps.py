@@ -36,16 +36,20 @@ _ZONE_OFFSETS = {
 _MONTH = r"[^\W\d_]{3,9}\.?"
 _DATE = (
     r"\d{4}[-/.]\d\d?[-/.]\d\d?|\d\d?[-/.]\d\d?[-/.]\d\d(?:\d\d)?|(?:19|20)\d{6}"
+    r"|\d\d?\. ?\d\d?\. ?\d{4}\.?|\d{4}\. ?\d\d?\. ?\d\d?\.?"
     rf"|{_MONTH} \d\d?,? \d{{4}}|\d\d?\.?[- ]{_MONTH}[- ]\d\d(?:\d\d)?"
 )
-_TIME = r"\d\d?:\d\d(?::\d\d(?:[.,]0+)?)?(?: ?[AP]M)?|(?<=T)\d{4}(?:\d\d)?"
-_ZONE = rf"(?:UTC|GMT)?[-+]\d\d?(?::?\d\d)?|{'|'.join(_ZONE_OFFSETS)}"
+_TIME = r"\d\d?[:.]\d\d(?:[:.]\d\d(?:[.,]0+)?)?(?: ?[AP]M)?|(?<=T)\d{4}(?:\d\d)?"
+_ZONE = rf"(?:UTC|GMT)?[-+]\d\d?(?:[:.]?\d\d)?|{'|'.join(_ZONE_OFFSETS)}"
 # An interval may be written as "start - end" or "start to end".
 _SUFFIX = rf" ?\(?({_ZONE})?\)?(?:(?: (?:-|to|bis|until) | ?[\u2013~] ?|/(?=\d{{4}}-)).*)?"
 TIMESTAMP_PATTERN = re.compile(rf"({_DATE})(?:(?:T|,? )({_TIME}))?{_SUFFIX}", re.IGNORECASE)
-TIME_OF_DAY_PATTERN = re.compile(rf"(?:{_TIME}){_SUFFIX}", re.IGNORECASE)
+# Without a date, `10.15` is a number.
+TIME_OF_DAY_PATTERN = re.compile(rf"(?=\d\d?:)(?:{_TIME}){_SUFFIX}", re.IGNORECASE)
+HOUR_RANGE_PATTERN = re.compile(r"([01]?\d|2[0-3]) ?[-\u2013] ?([01]?\d|2[0-4])")
+MIDNIGHT_PATTERN = re.compile(r"[T ](0?0:00(:00(\.0+)?)?|12:00(:00)? ?AM)$", re.IGNORECASE)
 UNIX_TIME_PATTERN = re.compile(r"\d{9,10}|\d{10}000")
-_CLOCK_RANGE = re.compile(r"(.*[ T](\d\d?):(\d\d)) ?-(\d\d?):(\d\d)")
+_CLOCK_RANGE = re.compile(r"(.*[ T](\d\d?)[:.](\d\d)) ?-(\d\d?)[:.](\d\d)")
 _UNIX_EPOCH_ORDINAL = date(1970, 1, 1).toordinal()
 
 
@@ -94,12 +98,20 @@ class ParsedTimestamps:
         return result
 
 
+def join_date_and_time(date_text: str, time_text: str) -> str:
+    """Return the timestamp of a date cell and a time cell. A range of hours gives its start."""
+    if match := HOUR_RANGE_PATTERN.fullmatch(time_text):
+        # A clock change makes a range such as `01 - 03` or `02 - 02` one hour long.
+        is_one_hour = (int(match[2]) - int(match[1])) % 24 <= 2
+        time_text = f"{match[1]}:00" if is_one_hour else time_text
+    return f"{MIDNIGHT_PATTERN.sub('', date_text) if time_text else date_text} {time_text}".strip()
+
+
 def parse_timestamps(
-    line_numbers: dict[str, int], *, timezone: str | None, date_order: str | None
+    texts: list[str], line_numbers: Sequence[int], *, timezone: str | None, date_order: str | None
 ) -> ParsedTimestamps:
-    """Parse the keys of `line_numbers`. `timezone` applies to those without a UTC offset."""
-    texts = list(line_numbers)
-    parts = list(map(_split_timestamp, _remove_range_ends(texts), line_numbers.values()))
+    """Parse `texts`. `timezone` applies to those without a UTC offset."""
+    parts = list(map(_split_timestamp, _remove_range_ends(texts), line_numbers))
     dates = {date_text for date_text, _, _ in parts}
     date_order = date_order or _infer_date_order(dates)
     midnights = {date_text: _parse_date(date_text, date_order) for date_text in dates}
@@ -107,7 +119,7 @@ def parse_timestamps(
     for index, (date_text, day_seconds, _) in enumerate(parts):
         midnight = midnights[date_text]
         if midnight is None or day_seconds is None:
-            raise _describe_invalid(texts[index], line_numbers[texts[index]])
+            raise describe_invalid_time(texts[index], line_numbers[index])
         seconds[index] = midnight + day_seconds
     earliest, latest = seconds, seconds.copy()
     local_indices = np.flatnonzero([is_local for _, _, is_local in parts])
@@ -146,7 +158,8 @@ def _remove_range_ends(texts: list[str]) -> list[str]:
     return starts if len({text[-5:] for text in texts}) > 1 else texts
 
 
-def _describe_invalid(text: str, line_number: int) -> InputError:
+def describe_invalid_time(text: str, line_number: int) -> InputError:
+    """Return the error for a `text` that is no timestamp."""
     return InputError(
         f"line {line_number}: {text[:60]!r} is not a valid time; "
         "write it as 2025-01-31T14:00:00Z or 2025-01-31 14:00"
@@ -160,7 +173,7 @@ def _split_timestamp(text: str, line_number: int) -> tuple[str, int | None, bool
         return match[1], _parse_time_of_day(match[2], match[3]), match[3] is None
     if UNIX_TIME_PATTERN.fullmatch(text):
         return "1970-01-01", int(text[:10]), False
-    raise _describe_invalid(text, line_number)
+    raise describe_invalid_time(text, line_number)
 
 
 @functools.lru_cache(maxsize=8192)
