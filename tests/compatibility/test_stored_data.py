@@ -103,7 +103,7 @@ def test_settlement_totals_start_from_the_stored_shifts(stored: Fixture, region_
 
     check_totals(machine)
     assert read_totals(machine, direction=0)
-    assert machine.store.file_set.find_deleted_zone(Selection()) is None
+    assert machine.store.find_deleted_zone(Selection()) is None
 
 
 # Later releases keep totals from the start.

@@ -140,6 +140,24 @@ def test_forced_recovery_restores_the_totals_of_forgotten_shifts(region_index, s
     assert count_rows(region, direction=direction, start_interval=START_INTERVAL + 8 * DAY) == 14
 
 
+@pytest.mark.parametrize("is_frozen", [False, True])
+def test_scan_of_unrestored_shifts_is_refused_before_the_table_is_sealed(is_frozen):
+    grid = ScriptedGrid()
+    north = grid.regions[NORTH]
+    backup = north.take_snapshot()
+    book_days(grid, 10)
+
+    force_recovery(north, backup)
+    resend_records(grid)
+    if is_frozen:
+        north.machine.freeze_table(0)
+
+    with pytest.raises(InputError, match="there is data from"):
+        count_rows(north)
+    with pytest.raises(InputError, match="there is data from"):
+        count_rows(north, ReadEvents, cursor=1)
+
+
 @pytest.mark.parametrize("is_sealed", [False, True])
 def test_earlier_ending_from_another_region_replaces_a_counted_one(is_sealed):
     grid = ScriptedGrid()

@@ -82,14 +82,13 @@ def _create_scan_job(machine: StateMachine, call: control.ScanShifts, selection:
     if isinstance(call, control.ListShifts):
         start_interval = max(selection.start_interval, machine.get_register("current_interval"))
         selection = selection._replace(include_released=False, start_interval=start_interval)
-    file_set = machine.store.file_set
-    if zone := file_set.find_deleted_zone(selection._replace(status_mask=~REFUSED_MASK)):
+    if zone := machine.store.find_deleted_zone(selection._replace(status_mask=~REFUSED_MASK)):
         raise InputError(
             "shifts of this period were deleted after retention_seconds; there is data from "
             f"{_format_time(zone.end_interval * INTERVAL_SECONDS)}, so start there or later. "
             "Before that, --summary of release 0.2.0 or later has totals for 5-minute bounds"
         )
-    if zone := file_set.find_deleted_zone(selection):
+    if zone := machine.store.find_deleted_zone(selection):
         raise InputError(
             "refusals for this period were deleted after refusal_retention_seconds; there is data "
             f"from {_format_time_after(zone.max_stamp)}, so pass that or a later time as --since"
@@ -111,7 +110,7 @@ def _create_events_job(
     check_range("limit", call.limit, 1, MAX_INTEGER)
     stamp = machine.get_register("stamp")
     selection = selection._replace(after_stamp=stamp if call.cursor is None else call.cursor)
-    if zone := machine.store.file_set.find_deleted_zone(selection):
+    if zone := machine.store.find_deleted_zone(selection):
         if call.cursor != 0:
             raise InputError(
                 "events after this cursor were deleted after their retention; there is data from "

@@ -17,7 +17,6 @@ from cerise.reservations.store.kernels.zones import (
     Zone,
     create_empty_zones,
     find_matching_zones,
-    merge_zones,
 )
 from cerise.reservations.store.sealed_file import RowCategory, SealedFile
 
@@ -122,8 +121,3 @@ class FileSet:
 
     def list_files(self, *categories: str) -> list[SealedFile]:
         return [file for file in self.files if file.info.category in categories]
-
-    def find_deleted_zone(self, selection: Selection) -> Zone | None:
-        """Return a zone that covers the deleted rows which `selection` may match, if any do."""
-        indexes = find_matching_zones(self.deleted_zones, selection)
-        return merge_zones(self.deleted_zones.take(indexes)) if len(indexes) > 0 else None

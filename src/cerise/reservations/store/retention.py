@@ -67,6 +67,16 @@ def add_deleted_zones(deleted_zones: Records, zones: Iterable[Zone]) -> Records:
     return deleted_zones
 
 
+def list_unrestored_zones(total_messages: Records) -> list[Zone]:
+    """Return zones over the shifts that the senders of `total_messages` have forgotten."""
+    unrestored = total_messages[total_messages["has_rows"] == 0]
+    zones = []
+    for operator_index in set(unrestored["operator_index"].tolist()):
+        intervals = unrestored["interval"][unrestored["operator_index"] == operator_index]
+        zones.append(create_past_zone(int(intervals.max()) + 1, 1 << operator_index))
+    return zones
+
+
 def create_past_zone(end_interval: int, operator_mask: int = -1) -> Zone:
     """Return a zone that covers every shift, but no refusal, that ends by `end_interval`."""
     end_ms = end_interval * INTERVAL_MS

@@ -14,8 +14,8 @@ from cerise.reservations.store.file_set import FileChange, FileSet
 from cerise.reservations.store.retention import (
     StoreTimes,
     add_deleted_zones,
-    create_past_zone,
     find_expired_files,
+    list_unrestored_zones,
 )
 from cerise.reservations.store.row_files import create_filter, encode_rows
 from cerise.reservations.store.sealed_file import FileWriter, RowCategory, get_key
@@ -73,11 +73,7 @@ def seal_table(
 
     expired = find_expired_files(previous, times)
     deleted_zones = [file.info.zone for file in expired]
-    # The other regions have forgotten the shifts of these totals, so no rebuild restores them.
-    unrestored = records.total_messages[records.total_messages["has_rows"] == 0]
-    for operator_index in set(unrestored["operator_index"].tolist()):
-        intervals = unrestored["interval"][unrestored["operator_index"] == operator_index]
-        deleted_zones.append(create_past_zone(int(intervals.max()) + 1, 1 << operator_index))
+    deleted_zones += list_unrestored_zones(records.total_messages)
     if table.has_carried_all:
         expired.update(previous.list_files("open"))
     files = dict.fromkeys(file for file in previous.files if file not in expired)

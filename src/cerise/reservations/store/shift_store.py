@@ -17,6 +17,8 @@ from cerise.reservations.kernels.layout import SEGMENT_DTYPE, SLOT_DTYPE, TABLE_
 from cerise.reservations.kernels.scanning import ANY, MAX_INTEGER, Selection
 from cerise.reservations.records import ROW_DTYPE, TOTAL_MESSAGE_DTYPE
 from cerise.reservations.store.file_set import Catalog, FileSet
+from cerise.reservations.store.kernels.zones import Zone, find_matching_zones, merge_zones
+from cerise.reservations.store.retention import add_deleted_zones, list_unrestored_zones
 from cerise.reservations.store.sealed_file import Key, UnreadableFileError
 from cerise.reservations.store.totals import TableRecords, TotalsView
 from cerise.reservations.store.view import StoreView, select_rows, widen_selection
@@ -174,6 +176,17 @@ class ShiftStore:
         tables = [table.records for table in self._frozen_tables]
         tables.append(self._collect_records(self._select_live_rows(recent)))
         return TotalsView(selection, self.file_set.totals, tables)
+
+    def find_deleted_zone(self, selection: Selection) -> Zone | None:
+        """Return a zone that covers the deleted rows which `selection` may match, if any do."""
+        zones = self.file_set.deleted_zones
+        # The file set has a table's unrestored zones only once that table is sealed.
+        unsealed_messages = [table.records.total_messages for table in self._frozen_tables]
+        unsealed_messages.append(np.frombuffer(self._total_messages.copy(), TOTAL_MESSAGE_DTYPE))
+        for messages in unsealed_messages:
+            zones = add_deleted_zones(zones, list_unrestored_zones(messages))
+        indexes = find_matching_zones(zones, selection)
+        return merge_zones(zones.take(indexes)) if len(indexes) > 0 else None
 
     def _select_live_rows(self, selection: Selection) -> Records:
         rows = self.live_rows
