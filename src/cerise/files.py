@@ -1,5 +1,6 @@
 """Durable file operations."""
 
+import errno
 import os
 from collections.abc import Iterable
 from pathlib import Path
@@ -66,3 +67,8 @@ def overwrite_file_in_steps(path: Path, data: bytes) -> None:
     with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
         write_in_steps(file, [data], _WRITE_STEP_BYTES)
         file.truncate()
+
+
+def is_resource_error(error: OSError) -> bool:
+    """Return whether the process lacked descriptors or memory, which says nothing about a file."""
+    return error.errno in (errno.EMFILE, errno.ENFILE, errno.ENOMEM)

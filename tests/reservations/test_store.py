@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import random
+import resource
 from pathlib import Path
 
 import numpy as np
@@ -193,6 +194,27 @@ def test_entry_that_needs_an_unreadable_row_sets_the_file_aside(grid, tmp_path):
     assert not path.exists()
 
 
+def test_file_that_cannot_be_opened_is_not_taken_for_corrupt(grid, tmp_path):
+    north, central, _ = grid.regions
+    north.files = DirectoryStorage(tmp_path)
+    request = grid.book_shift(north, central, 1)
+    snapshot = north.take_snapshot()
+    north.restore_snapshot(snapshot)
+    north.get_status(request)
+    north.restore_snapshot(snapshot)
+    limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+
+    resource.setrlimit(resource.RLIMIT_NOFILE, (0, limits[1]))
+    try:
+        with pytest.raises(OSError, match="open files"):
+            north.submit(request)
+    finally:
+        resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+
+    north.restore_snapshot(snapshot)
+    assert north.get_status(request) == Status.ACCEPTED
+
+
 def test_sealed_files_hold_no_descriptors(grid):
     north, central, _ = grid.regions
     descriptor_count = len(list(Path("/proc/self/fd").iterdir()))
@@ -230,7 +252,7 @@ def test_full_disk_delays_sealing_and_loses_nothing(grid, monkeypatch):
 
 
 def test_entry_of_a_newer_format_is_refused_and_not_taken_for_damage():
-    with pytest.raises(CeriseError, match=r"format_version=4.*upgrade") as raised:
-        decode_batch(encode_message([4, "unknown", "fields"]))
+    with pytest.raises(CeriseError, match=r"format_version=99.*upgrade") as raised:
+        decode_batch(encode_message([99, "unknown", "fields"]))
 
     assert not isinstance(raised.value, StorageError)

@@ -4,7 +4,7 @@ import pytest
 
 from cerise.protocol.codes import Kind, Status
 from cerise.reservations.store.kernels.pages import PAGE_SIZE
-from tests.reservations.simulation.grid import SimulatedGrid
+from tests.reservations.simulation.grid import START_INTERVAL, SimulatedGrid
 from tests.reservations.support import NORTH, SOUTH, shrink_store
 
 
@@ -86,3 +86,30 @@ def test_wiped_replica_recovers_although_each_other_has_a_damaged_file():
     assert {Status.ACCEPTED, Status.REFUSED} <= {
         x.last_status for x in grid.history.shifts.values()
     }
+
+
+@pytest.mark.parametrize("first_page", ["first_page", "index_page"])
+def test_another_damaged_page_on_each_replica_is_repaired(first_page):
+    grid = SimulatedGrid(2, snapshot_interval_seconds=1000)
+    start = START_INTERVAL + 3
+    for index in range(1500):
+        grid.request_shift(NORTH, SOUTH, 1, start_interval=start + index // 10)
+        if index % 100 == 0:
+            grid.simulation.run_for(0.02)
+    grid.simulation.run_for(1)
+    nodes, names = grid.groups[NORTH].nodes, []
+    for index, node in enumerate(nodes):
+        replica = node.application
+        replica._snapshotter.start_snapshot(replica.applied_index, 0)
+        grid.simulation.run_until(lambda each=replica: each.machine.store.file_set.files)
+        (file,) = replica.machine.store.file_set.list_files("accepted")
+        page_index = int(file.groups[-1][first_page]) + 2 * index * (first_page == "first_page")
+        assert file.groups[-1]["zone_page"] - file.groups[-1]["first_page"] > 4
+        replica.host.files.flip_bit(file.name, page_index * PAGE_SIZE)
+        names.append(file.name)
+    for node, name in zip(nodes, names, strict=True):
+        node.application.host.files.damaged_names.add(name)
+
+    grid.simulation.run_until(lambda: not any(x in node.files for x in names for node in nodes))
+
+    grid.check_final_state()

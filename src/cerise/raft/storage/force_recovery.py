@@ -10,7 +10,12 @@ from cerise.files import sync_directory
 from cerise.raft.core.log import HardState
 from cerise.raft.core.messages import DiskState
 from cerise.raft.storage.directory import MemberDirectory
-from cerise.raft.storage.inspection import StorageReport, check_log_exists, inspect_storage
+from cerise.raft.storage.inspection import (
+    CorruptFileError,
+    StorageReport,
+    check_log_exists,
+    inspect_storage,
+)
 from cerise.raft.storage.segments import append_hard_state
 
 # 2025-01-01T00:00:00Z. Epochs counted in seconds from here fit 31 bits until 2093.
@@ -40,7 +45,13 @@ def force_recover(
     directory.acquire()
     try:
         try:
-            report, hard_state = inspect_storage(path)
+            report, hard_state = inspect_storage(path, verify_contents=not discard_log)
+        except CorruptFileError as error:
+            # Dropping the page could revive an older state of a shift, whose power is already free.
+            raise StorageError(
+                f"{error}; choose another survivor, or pass --discard-log to rebuild a region's "
+                "shifts and totals from the other regions"
+            ) from error
         except StorageError as error:
             raise StorageError(
                 f"{error}; choose another survivor, or start this node once so that it sets "

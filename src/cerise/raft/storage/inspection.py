@@ -13,6 +13,10 @@ from cerise.raft.storage.snapshots import SnapshotStore
 from cerise.raft.storage.startup import check_continuity
 
 
+class CorruptFileError(StorageError):
+    """One of the application's files is corrupt, which a start would not notice."""
+
+
 class StorageReport(msgspec.Struct, frozen=True):
     """What a directory holds. Of two members, the higher (last_term, last_index) has more."""
 
@@ -30,8 +34,11 @@ def check_log_exists(directory: MemberDirectory) -> None:
         raise InputError(f"{directory.path} holds no Raft log; pass a node that has run before")
 
 
-def inspect_storage(path: Path) -> tuple[StorageReport, HardState]:
-    """Verify every checksum under `path`, which no member may be writing, or raise StorageError."""
+def inspect_storage(path: Path, *, verify_contents: bool = True) -> tuple[StorageReport, HardState]:
+    """Verify every checksum under `path`, which no member may be writing, or raise StorageError.
+
+    Without `verify_contents`, the application's files are checked only as a start checks them.
+    """
     directory = MemberDirectory(path)
     hard_state = HardState()
     log = RaftLog()
@@ -45,8 +52,13 @@ def inspect_storage(path: Path) -> tuple[StorageReport, HardState]:
     except OSError as error:
         raise StorageError(f"cannot read {directory.files_directory}: {error}") from error
     files = metadata.files if metadata else ()
-    for file in files:
-        store.verify_file(file)
+    if metadata is not None:
+        store.verify_files(metadata)
+    for file in files if verify_contents else ():
+        try:
+            store.verify_file(file)
+        except StorageError as error:
+            raise CorruptFileError(str(error)) from error
     position = metadata.position if metadata else LogPosition()
     check_continuity(log, position)
     log.attach_snapshot(position)

@@ -12,6 +12,7 @@ from typing import NamedTuple
 import msgspec
 
 from cerise.errors import StorageError
+from cerise.files import is_resource_error
 from cerise.raft.core.messages import (
     CHUNK_BYTES,
     DECODE_ERRORS,
@@ -260,6 +261,8 @@ class SnapshotStore:
         try:
             return self.files.read_file(name, chunk_index * CHUNK_BYTES, CHUNK_BYTES)
         except OSError as error:
+            if is_resource_error(error):
+                raise
             raise StorageError(f"cannot read snapshot file {name}: {error}") from error
 
     def _iterate_chunks(self, name: str) -> Iterator[bytes]:

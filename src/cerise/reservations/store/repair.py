@@ -15,14 +15,14 @@ import numpy as np
 import structlog
 
 from cerise.protocol.codes import Status
-from cerise.protocol.records import Records, view_bytes
-from cerise.reservations.kernels.scanning import MAX_INTEGER, REFUSED_MASK, Selection
+from cerise.protocol.records import Records, join_records, view_bytes
+from cerise.reservations.kernels.scanning import ANY, MAX_INTEGER, REFUSED_MASK, Selection
 from cerise.reservations.node.host import ReplicaHost
 from cerise.reservations.records import ROW_DTYPE
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.store.file_set import Catalog, FileChange
 from cerise.reservations.store.kernels.totals import TOTAL_DTYPE, select_totals
-from cerise.reservations.store.kernels.zones import Zone, merge_zones
+from cerise.reservations.store.kernels.zones import ZONE_DTYPE, Zone, merge_zones
 from cerise.reservations.store.row_files import encode_rows
 from cerise.reservations.store.sealed_file import (
     MIN_KEY,
@@ -37,6 +37,9 @@ from cerise.reservations.store.totals import TotalsView, add_totals, compute_tot
 from cerise.reservations.store.view import StoreView, sort_current_rows
 
 _PAGE_ROW_COUNT = 16_384
+# More damaged pages than this are fetched with one query.
+_MAX_QUERY_COUNT = 16
+_MAX_OTHER_REPLICA_COUNT = 4
 _logger = structlog.get_logger(__name__)
 
 # A repair yields functions that start a step and pass its result, or None, to their argument.
@@ -89,24 +92,50 @@ def serve_fetch(
     host.run_job("queries", partial(run_file_job, encode_page), reply)
 
 
-def _copy_intact_groups(writer: FileWriter, file: SealedFile, region: int) -> Zone | None:
-    """Write the readable rows to a new file. Return a zone that covers the others, if any."""
-    info, damaged_indexes = file.info, []
+def _copy_intact_rows(writer: FileWriter, file: SealedFile, region: int) -> list[Zone]:
+    """Write the readable rows to a new file. Return zones that cover the others."""
+    info, lost_zones = file.info, []
     try:
-        groups = file.groups
+        group_count = len(file.groups)
     except UnreadableFileError:
-        return info.zone
+        return [info.zone]
 
     def read_rows(group_index: int) -> Records:
-        try:
-            return sort_current_rows(file.scan_group(group_index, Selection())[0])
-        except UnreadableFileError:
-            damaged_indexes.append(group_index)
-            return np.empty(0, ROW_DTYPE)
+        rows, zones = file.salvage_group(group_index)
+        lost_zones.append(zones)
+        return sort_current_rows(rows)
 
-    content = encode_rows(map(read_rows, range(len(groups))), region, info.category)
+    content = encode_rows(map(read_rows, range(group_count)), region, info.category)
     writer.write_file(info.category, content, info.sealed_stamp, info.checked_stamp)
-    return merge_zones(groups.take(damaged_indexes)) if damaged_indexes else None
+    zones = join_records(lost_zones, ZONE_DTYPE)
+    if len(zones) > _MAX_QUERY_COUNT:
+        return [merge_zones(zones)]
+    return [Zone(*fields) for fields in zones.tolist()]
+
+
+def _select_zone(zone: Zone, category: str) -> Selection:
+    """Return a narrow selection of the zone's rows, so that the peer reads few of its own pages.
+
+    It may omit a row that has changed since. This replica has that later copy itself.
+    """
+
+    def get_only_bit(mask: int) -> int:
+        return mask.bit_length() - 1 if mask.bit_count() == 1 else ANY
+
+    is_ended = zone.status_mask & (1 << Status.ACCEPTED | REFUSED_MASK) == 0
+    first_stamp = min(zone.min_ended_stamp, MAX_INTEGER if is_ended else zone.min_decided_stamp)
+    return Selection(
+        zone.min_id_time_ms,
+        zone.max_id_time_ms + 1,
+        after_stamp=first_stamp - 1,
+        last_stamp=zone.max_stamp,
+        source=get_only_bit(zone.source_mask),
+        operator_index=get_only_bit(zone.operator_mask),
+        # A cancellation that overtook its request has the empty window at 0.
+        start_interval=zone.start_interval or ANY,
+        end_interval=zone.end_interval or MAX_INTEGER,
+        status_mask=REFUSED_MASK if category == "refused" else ~REFUSED_MASK,
+    )
 
 
 def _compute_missing_totals(page: RecordPage, own: TotalsView, later: StoreView) -> Records:
@@ -119,7 +148,7 @@ def _compute_missing_totals(page: RecordPage, own: TotalsView, later: StoreView)
 
 
 class Repairer:
-    """Repairs one file at a time. A failed attempt is repeated, with the next replica."""
+    """Repairs one file at a time. Each page of rows comes from any replica that can read it."""
 
     def __init__(
         self, machine: StateMachine, host: ReplicaHost, adopt_change: Callable[[FileChange], None]
@@ -127,7 +156,7 @@ class Repairer:
         self._machine = machine
         self._host = host
         self._adopt_change = adopt_change
-        self._attempt_count = 0
+        self._member_index = 0
         self._is_running = False
         self._resume: Callable[[Any], None] | None = None
         self._retry_seconds = 0.0
@@ -142,7 +171,7 @@ class Repairer:
             files = [file for file in self._machine.store.file_set.files if file.name in names]
             names.intersection_update(file.name for file in files)
             if files:
-                self._is_running, self._attempt_count = True, self._attempt_count + 1
+                self._is_running = True
                 self._run_step(self._repair_files(files), None)
 
     def _run_step(self, steps: _Steps, result: object) -> None:
@@ -168,9 +197,19 @@ class Repairer:
         """Return a page once this replica has applied more than its sender had."""
         machine = self._machine
         call = FetchRecords(machine.streams.get_own_epoch(), min_stamp, selection, start_key)
-        data = yield partial(
-            self._host.call_member, self._attempt_count, msgspec.msgpack.encode(call)
-        )
+        request = msgspec.msgpack.encode(call)
+
+        def call_members(remaining_count: int, finish_step: Callable[[Any], None]) -> None:
+            def handle_result(data: bytes | None) -> None:
+                self._member_index += data is None
+                if data is None and remaining_count > 1:
+                    call_members(remaining_count - 1, finish_step)
+                else:
+                    finish_step(data)
+
+            self._host.call_member(self._member_index, request, handle_result)
+
+        data = yield partial(call_members, _MAX_OTHER_REPLICA_COUNT)
         page = msgspec.msgpack.decode(data, type=RecordPage)
         while machine.get_register("stamp") <= page.stamp:
             yield partial(setattr, self, "_resume")
@@ -190,18 +229,9 @@ class Repairer:
 
     def _restore_rows(self, writer: FileWriter, file: SealedFile) -> _Steps:
         info, region = file.info, self._machine.region
-        # Fail before the file is copied, if the other replica does not answer.
+        # Fail before the file is copied, if no other replica answers.
         yield from self._fetch_page(Selection(max_id_time_ms=0), MIN_KEY, info.sealed_stamp)
-        zone = yield from self._run_job(partial(_copy_intact_groups, writer, file, region))
-        if zone is None:
-            return []
-        is_ended = zone.status_mask & (1 << Status.ACCEPTED | REFUSED_MASK) == 0
-        selection = Selection(
-            zone.min_id_time_ms,
-            zone.max_id_time_ms + 1,
-            after_stamp=zone.min_ended_stamp - 1 if is_ended else 0,
-            status_mask=REFUSED_MASK if info.category == "refused" else ~REFUSED_MASK,
-        )
+        zones = yield from self._run_job(partial(_copy_intact_rows, writer, file, region))
 
         def write_rows(page: RecordPage) -> None:
             rows = np.frombuffer(page.records, ROW_DTYPE)
@@ -210,12 +240,15 @@ class Repairer:
                 content = encode_rows([part], region, category)
                 writer.write_file(category, content, info.sealed_stamp, info.checked_stamp)
 
-        start_key = MIN_KEY
-        while start_key is not None:
-            page = yield from self._fetch_page(selection, start_key, info.sealed_stamp)
-            yield from self._run_job(partial(write_rows, page))
-            start_key = page.next_position
-        return page.deleted_zones
+        deleted_zones: list[Zone] = []
+        for zone in zones:
+            selection, start_key = _select_zone(zone, info.category), MIN_KEY
+            while start_key is not None:
+                page = yield from self._fetch_page(selection, start_key, info.sealed_stamp)
+                yield from self._run_job(partial(write_rows, page))
+                start_key = page.next_position
+            deleted_zones += page.deleted_zones
+        return deleted_zones
 
     def _restore_totals(self, writer: FileWriter, files: list[SealedFile]) -> _Steps:
         start = min(file.info.zone.start_interval for file in files)

@@ -17,14 +17,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cerise.errors import CeriseError, StorageError, UnavailableError
+from cerise.files import is_resource_error
 from cerise.protocol.records import Records, view_bytes
 from cerise.raft.host import is_disk_full_error
 from cerise.reservations.kernels.scanning import Selection
 from cerise.reservations.node.host import FileStorage, Payload, Result
-from cerise.reservations.records import ROW_DTYPE
+from cerise.reservations.records import ROW_DTYPE, join_rows
 from cerise.reservations.store.kernels import groups, pages
 from cerise.reservations.store.kernels.pages import Words
-from cerise.reservations.store.kernels.zones import Zone, merge_zones
+from cerise.reservations.store.kernels.zones import ZONE_DTYPE, Zone, merge_zones
 
 FORMAT_VERSION = 3
 _MAGIC = b"CRSSHIFT"
@@ -42,21 +43,21 @@ Category = Literal[RowCategory, "totals", "outbox"]
 
 
 class UnreadableFileError(UnavailableError):
-    """A sealed file is damaged, or was merged and deleted during a read. A later read succeeds."""
+    """A read failed: the file is damaged, was merged meanwhile, or could not be opened."""
 
     def __init__(self, file: "SealedFile") -> None:
-        super().__init__(f"sealed file {file.name} is being replaced; repeat the call")
+        super().__init__(f"sealed file {file.name} cannot be read now; repeat the call")
         self.file = file
 
 
 def run_file_job(job: Callable[[], Result]) -> Result | None:
-    """Return None if `job` must be repeated later, for an unreadable file or a full disk."""
+    """Return None if `job` must be repeated later, for an unreadable file or lacking resources."""
     try:
         return job()
     except UnreadableFileError:
         return None
     except OSError as error:
-        if is_disk_full_error(error):
+        if is_disk_full_error(error) or is_resource_error(error):
             return None
         raise
 
@@ -112,11 +113,11 @@ class SealedFile:
         self._path_address: int = self._path.ctypes.data
         self._groups = np.empty(info.group_count, groups.GROUP_DTYPE)
         self._has_footer = False
+        if read_version(storage, self.name) != FORMAT_VERSION:
+            storage.damaged_names.add(self.name)
         with contextlib.suppress(UnreadableFileError):
             self._read_pages(info.footer_page, info.page_count, groups.GROUP_COLUMNS, self._groups)
             self._has_footer = True
-        if read_version(storage, self.name) != FORMAT_VERSION:
-            storage.damaged_names.add(self.name)
         first_key = (min(info.zone.min_id_time_ms, info.zone.max_id_time_ms) << 16, *MIN_KEY[1:])
         addresses = (self._path_address, self._groups.ctypes.data)
         group_count = info.group_count if self._has_footer else -1
@@ -135,11 +136,55 @@ class SealedFile:
         raise UnreadableFileError(self)
 
     def discard_damaged(self) -> NoReturn:
-        """Set the file aside and raise, so that the next start takes a snapshot from a peer."""
+        """Raise an error that stops the replica, after an entry needed a page that was unreadable.
+
+        Only a corrupt file is set aside, which makes the next start take a snapshot from a peer.
+        """
+        if not self._is_corrupt():
+            raise UnreadableFileError(self)
         self._storage.set_file_aside(self.name)
         raise StorageError(
             f"sealed file {self.name} is damaged; the replica restores it from a peer on start"
         )
+
+    def _is_corrupt(self) -> bool:
+        """Return whether a page is missing or wrong. Unlike a kernel, raise for an I/O error."""
+        try:
+            file = self._storage.get_path(self.name).open("rb")
+        except FileNotFoundError:
+            return True
+        with file:
+            file.seek(pages.PAGE_SIZE)
+            page = np.empty((1, pages.PAGE_WORD_COUNT), np.int64)
+            for page_index in range(1, self.info.page_count):
+                size, checksum = file.readinto(page.data), page[0, -1]
+                pages.write_checksums(page, self.info.file_id, page_index)
+                if size != pages.PAGE_SIZE or checksum != page[0, -1]:
+                    return True
+        return False
+
+    def salvage_group(self, group_index: int) -> tuple[Records, Records]:
+        """Return the rows of the group's intact pages, in no order, and the zones of the others."""
+        group = self.groups[group_index]
+        first_page, zone_page = int(group["first_page"]), int(group["zone_page"])
+        with contextlib.suppress(UnreadableFileError):
+            rows = self.read_group(group_index, ROW_DTYPE, groups.ROW_COLUMNS)
+            return rows, np.empty(0, ZONE_DTYPE)
+        parts, lost_indexes = [], []
+        for page_index in range(first_page, zone_page):
+            rows = np.zeros(pages.MAX_PAGE_RECORD_COUNT, ROW_DTYPE)
+            try:
+                self._read_pages(page_index, page_index + 1, groups.ROW_COLUMNS, rows)
+            except UnreadableFileError:
+                lost_indexes.append(page_index - first_page)
+            else:
+                parts.append(rows.compress(rows["status"] != 0))
+        zones = np.empty(zone_page - first_page, ZONE_DTYPE)
+        try:
+            self._read_pages(zone_page, int(group["index_page"]), groups.ZONE_COLUMNS, zones)
+        except UnreadableFileError:
+            zones[:] = merge_zones(self.groups[group_index : group_index + 1])
+        return join_rows(parts), zones.take(lost_indexes)
 
     def scan_group(self, group_index: int, selection: Selection) -> tuple[Records, int]:
         """Return the group's selected rows, in no order, and the number of pages read."""
@@ -183,7 +228,9 @@ def read_version(storage: FileStorage, name: str) -> int | None:
     try:
         with storage.get_path(name).open("rb") as file:
             header = file.read(HEADER.size)
-    except OSError:
+    except OSError as error:
+        if is_resource_error(error):
+            raise
         return None
     version: int = HEADER.unpack(header.ljust(HEADER.size, b"\0"))[1]
     if header != encode_header(version):
