@@ -1,4 +1,4 @@
-"""The procedure of docs/upgrading.md, with the last release's own code from the Git history."""
+"""The procedure of docs/upgrading.md, with each release's own code from the Git history."""
 
 import json
 import os
@@ -12,28 +12,40 @@ import pytest
 
 from cerise.cluster.local import LocalCluster
 from cerise.cluster.roles import RESERVATION_ROLES
+from cerise.config.alliance import Role
 from tests.compatibility.generate_fixture import SETTINGS
-from tests.support.clusters import format_topology, run_cerise, run_cerise_json, wait_until
+from tests.support.clusters import (
+    create_cluster,
+    format_topology,
+    run_cerise,
+    run_cerise_json,
+    wait_until,
+)
 from tests.support.documentation import REPOSITORY
 
-RELEASE_COMMIT = "a90dcbf"
+RELEASE_COMMITS = {"0.1.0": "a90dcbf", "0.2.0": "107a49e"}
 
 
-@pytest.fixture(scope="module")
-def run_release(pytestconfig):
-    """Runs the released command line. Its source, with its compiled kernels, is cached."""
-    directory = pytestconfig.cache.mkdir(RELEASE_COMMIT)
+@pytest.fixture(scope="module", params=RELEASE_COMMITS)
+def release_environment(request, pytestconfig):
+    """Makes Python import a release. Its source, with its compiled kernels, is cached."""
+    commit = RELEASE_COMMITS[request.param]
+    directory = pytestconfig.cache.mkdir(commit)
     if not (directory / "src").exists():
-        command = ["env", "git", "archive", RELEASE_COMMIT, "src"]
+        command = ["env", "git", "archive", commit, "src"]
         archive = subprocess.run(command, cwd=REPOSITORY, capture_output=True)
         if archive.returncode != 0:
             pytest.skip("the Git history is absent")
         subprocess.run(["tar", "-x"], cwd=directory, input=archive.stdout, check=True)
+    return os.environ | {"PYTHONPATH": str(directory / "src")}
 
+
+@pytest.fixture
+def run_release(release_environment):
     def run_command(*arguments, exit_code=0):
         result = subprocess.run(
             [sys.executable, "-m", "cerise", *map(str, arguments), "--format", "json"],
-            env=os.environ | {"PYTHONPATH": str(directory / "src")},
+            env=release_environment,
             capture_output=True,
         )
         assert result.returncode == exit_code, result.stderr.decode()
@@ -105,3 +117,20 @@ def test_alliance_is_upgraded_with_its_data_and_can_go_back(run_release, tmp_pat
         run_release("cluster", "start", path, *(f"--role={role}" for role in RESERVATION_ROLES))
 
         assert read_state(run_release) == expected
+
+
+def test_gateway_of_an_earlier_release_is_refused_and_named(release_environment, tmp_path):
+    with create_cluster(tmp_path, format_topology(("north", "south"))) as cluster:
+        cluster.start([Role.REPLICA])
+        gateway, replica = "north-gateway-0", "north-replica-0"
+        command = ["node", "run", cluster.get_node_directory(gateway).path]
+        with subprocess.Popen(
+            [sys.executable, "-m", "cerise", *command], env=release_environment
+        ) as process:
+            try:
+                wait_until(lambda: cluster.get_node_status(replica).get("incompatible_peers"))
+
+                assert gateway in cluster.get_node_status(replica)["action"]
+                assert not cluster.get_node_status(gateway)["ready"]
+            finally:
+                process.terminate()

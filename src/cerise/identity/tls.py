@@ -3,10 +3,12 @@
 import contextlib
 import re
 import ssl
+import time
 from pathlib import Path
 
 import msgspec
 
+from cerise import __version__
 from cerise.config.alliance import Alliance, Node, Role
 from cerise.config.layout import ClusterDirectory, NodeDirectory
 from cerise.errors import AuthorizationError, InputError
@@ -14,6 +16,13 @@ from cerise.errors import AuthorizationError, InputError
 _IDENTITY_URI = re.compile(
     rf"cerise://([0-9a-f]{{32}})/({'|'.join(Role)})/(\d{{1,3}})/(\d{{1,3}})/([0-9a-f]{{64}})"
 )
+
+
+# What nodes say to each other. Raise it with any change that the previous release would misread.
+# It is negotiated by ALPN, which releases before 0.3.0 do not offer.
+NODE_PROTOCOL = "cerise-node/3"
+# Links retry several times a second, so a peer that is still incompatible is seen again.
+_INCOMPATIBLE_PEER_SECONDS = 5.0
 
 
 class PeerIdentity(msgspec.Struct, frozen=True):
@@ -32,6 +41,8 @@ class AllianceContext(ssl.SSLContext):
     # accepted too, so that a client survives the replacement of a gateway.
     key_fingerprints: dict[PeerIdentity, str] | None = None
     revoked_fingerprints: frozenset[str] = frozenset()
+    # On a node, when each peer was last refused by `check_peer_protocol`.
+    incompatible_times: dict[PeerIdentity, float] | None = None
 
     def add_revoked_keys(self, alliance: Alliance) -> None:
         """Refuse the keys that `alliance` revokes. An older revision reinstates none."""
@@ -72,6 +83,17 @@ def get_peer_identity(ssl_object: ssl.SSLObject | ssl.SSLSocket) -> PeerIdentity
             "not in the manifest; the node was replaced, or this node's manifest is out of date"
         )
     return identity
+
+
+def check_peer_protocol(ssl_object: ssl.SSLObject, peer: PeerIdentity) -> None:
+    """On a node, record and refuse a `peer` that has not agreed to NODE_PROTOCOL."""
+    times = getattr(ssl_object.context, "incompatible_times", None)
+    if times is not None and ssl_object.selected_alpn_protocol() is None:
+        times[peer] = time.monotonic()
+        raise AuthorizationError(
+            f"{peer.role} {peer.index} in region {peer.region_index} does not speak protocol "
+            f"{NODE_PROTOCOL}; run release {__version__} on every node"
+        )
 
 
 def is_peer_key_revoked(ssl_object: ssl.SSLObject | ssl.SSLSocket) -> bool:
@@ -149,10 +171,20 @@ class NodeTls:
         self.peer_server = _create_context(alliance, is_server=True)
         self.peer_server.verify_mode = ssl.CERT_REQUIRED
         self.peer_client = _create_context(alliance, is_server=False)
+        self._incompatible_times: dict[PeerIdentity, float] = {}
+        for context in (self.peer_server, self.peer_client):
+            context.set_alpn_protocols([NODE_PROTOCOL])
+            context.incompatible_times = self._incompatible_times
         # For sites, which authenticate with a token.
         self.public_server = _create_context(alliance, is_server=True)
         self.reload_certificate()
         self.update_trusted_keys(alliance)
+
+    def list_incompatible_peers(self, alliance: Alliance) -> list[str]:
+        """Return the names of the nodes that were just refused for their protocol version."""
+        min_time = time.monotonic() - _INCOMPATIBLE_PEER_SECONDS
+        peers = {peer for peer, seen in self._incompatible_times.items() if seen > min_time}
+        return [node.name for node in alliance.nodes if get_node_identity(alliance, node) in peers]
 
     def reload_certificate(self) -> None:
         """Load the node's certificate again. On InputError the previous one stays in use."""

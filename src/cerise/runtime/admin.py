@@ -8,6 +8,7 @@ from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
 from cerise import __version__
 from cerise.errors import UnavailableError
+from cerise.identity.tls import NODE_PROTOCOL
 from cerise.runtime.context import NodeContext
 from cerise.transport.http.messages import Request, Response, Route
 from cerise.transport.http.plain import start_plain_server
@@ -43,6 +44,12 @@ async def start_admin_server(context: NodeContext) -> asyncio.Server:
             "is_certificate_expired": context.is_certificate_expired,
             "has_free_disk": context.has_free_disk,
         }
+        if names := context.tls.list_incompatible_peers(context.alliance):
+            status["incompatible_peers"] = names
+            status["action"] = (
+                f"refusing {', '.join(names)}, which do not speak protocol {NODE_PROTOCOL}; "
+                f"run release {__version__} on every node"
+            )
         return Response(msgspec.json.encode(status, enc_hook=str))
 
     handlers = {

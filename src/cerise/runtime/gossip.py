@@ -21,6 +21,7 @@ from cerise.config.alliance import (
     Alliance,
     Node,
     Revocation,
+    Role,
     load_alliance,
     read_manifest,
 )
@@ -116,6 +117,8 @@ class GossipService:
             lambda: context.tls.peer_server,
             router,
             _LIMITS,
+            # Revocations must reach the nodes of every release.
+            unversioned_roles=tuple(Role),
         )
 
     async def run(self) -> None:

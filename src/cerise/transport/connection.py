@@ -9,7 +9,7 @@ import msgspec
 import structlog
 
 from cerise.errors import AuthorizationError, CeriseError, InputError
-from cerise.identity.tls import PeerIdentity, get_peer_identity
+from cerise.identity.tls import PeerIdentity, check_peer_protocol, get_peer_identity
 from cerise.transport.calls import Buffer, CallTable
 from cerise.transport.connection_group import ConnectionGroup
 from cerise.transport.frames import (
@@ -136,6 +136,10 @@ class Connection:
     def buffered_byte_count(self) -> int:
         """Bytes that `send` accepted and the kernel has not."""
         return self._stream.unsent_byte_count
+
+    def check_protocol(self) -> None:
+        """Raise AuthorizationError if the peer is a node of an incompatible release."""
+        check_peer_protocol(self._stream.tls, self.peer)
 
     def read_path_statistics(self) -> PathStatistics:
         return read_path_statistics(self._stream.socket)

@@ -136,6 +136,7 @@ class Link:
             self._connection.close()
 
     def _handle_connect(self, connection: Connection) -> None:
+        connection.check_protocol()
         self._connection = connection
         self._connected.set()
         for handler in self._shared_router.connect_handlers:

@@ -3,12 +3,13 @@
 import asyncio
 import socket
 import ssl
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 
 import structlog
 
+from cerise.config.alliance import Role
 from cerise.errors import CeriseError, UnavailableError
-from cerise.identity.tls import get_peer_identity
+from cerise.identity.tls import check_peer_protocol, get_peer_identity
 from cerise.transport.addresses import create_listening_socket
 from cerise.transport.connection import Connection, Limits, Router
 from cerise.transport.tls_stream import TlsStream
@@ -30,6 +31,8 @@ class Listener:
     """Accepts connections from its construction, which needs a running event loop, until `close`.
 
     `get_tls_context` is called for each connection, so renewed certificates take effect.
+    Peers of other than the `unversioned_roles` must speak this release's protocol. By default those
+    are the roles whose certificates commands use, since a command may be of an earlier release.
     """
 
     def __init__(
@@ -39,7 +42,9 @@ class Listener:
         get_tls_context: Callable[[], ssl.SSLContext],
         router: Router,
         limits: Limits | None = None,
+        unversioned_roles: Collection[Role] = (Role.ADMIN, Role.OPERATOR),
     ) -> None:
+        self._unversioned_roles = unversioned_roles
         self._get_tls_context = get_tls_context
         self._router = router
         self._limits = limits or Limits()
@@ -117,6 +122,8 @@ class Listener:
             async with asyncio.timeout(self._limits.handshake_timeout_seconds):
                 await stream.perform_handshake()
             peer = get_peer_identity(stream.tls)
+            if peer.role not in self._unversioned_roles:
+                check_peer_protocol(stream.tls, peer)
         except (OSError, EOFError, CeriseError) as error:
             _logger.debug("handshake failed", reason=repr(error))
             tcp_socket.close()

@@ -51,6 +51,11 @@ def authorize_call(peer: PeerIdentity, call: protocol.Call, roster: Roster) -> N
             )
 
 
+def is_command_call(call: protocol.Call) -> bool:
+    """Return whether the command line makes `call`. Any other belongs to the node protocol."""
+    return Role.ADMIN in _get_permitted_roles(call)
+
+
 def verify_command_signature(command: commands.ClientCommand, roster: Roster) -> None:
     """Raise VerificationError if the command carries a statement that its author did not sign."""
     if isinstance(command, commands.SignedCommand):

@@ -15,6 +15,7 @@ from cerise.rounds.aggregator.admission import admit_contribution
 from cerise.rounds.aggregator.authorization import (
     CommandRateLimit,
     authorize_call,
+    is_command_call,
     verify_command_signature,
 )
 from cerise.rounds.aggregator.chunk_service import ChunkService
@@ -49,6 +50,8 @@ class CallDispatcher:
         """Answer one encoded call."""
         call: protocol.Call = _call_decoder.decode(request)
         authorize_call(connection.peer, call, self._replica.roster)
+        if not is_command_call(call):
+            connection.check_protocol()
         if isinstance(call, protocol.Submit):
             self._replica.require_leadership()
             self._rate_limit.charge_peer(connection.peer)
