@@ -151,3 +151,22 @@ def test_alliance_of_the_first_release_keeps_its_privacy_unit() -> None:
 
     assert parse_topology(SMALLEST, current).privacy == current.privacy
     assert parse_topology(SMALLEST).privacy.has_site_ledger
+
+
+def test_additions_keep_the_default_regions_and_owners() -> None:
+    def format_operators(count: int) -> str:
+        return "".join(f'[[operator]]\nname = "op{index}"\n' for index in range(count))
+
+    old = parse_topology(SMALLEST + format_operators(10))
+    new = parse_topology(SMALLEST + EXTRA_REGION + format_operators(10), old)
+    assert check_topology_change(old, new) == ["add region east", "add line south-east"]
+
+    untrained = SMALLEST + "[training]\nenabled = false\n"
+    old = parse_topology(untrained + format_operators(1))
+    new = parse_topology(untrained + format_operators(2), old)
+    assert check_topology_change(old, new) == ["add operator op1"]
+
+    owned = untrained.replace("400", '400\nreverse_owner = "op1"') + format_operators(2)
+    assert check_topology_change(new, parse_topology(owned, new)) == [
+        "change line north-south: owners from op0 and op0 to op0 and op1"
+    ]

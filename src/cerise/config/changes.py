@@ -25,9 +25,9 @@ _ADJUSTABLE_FIELDS_BY_TABLE: dict[str, Collection[str]] = {
 def check_topology_change(old: Topology, new: Topology) -> list[str]:
     """Describe how `new` differs from `old`, or raise InputError if a difference is not allowed."""
     changes = [
-        *_check_tables("region", old.regions, new.regions),
-        *_check_tables("line", old.lines, new.lines),
-        *_check_tables("operator", old.operators, new.operators),
+        *_check_tables("region", old.regions, new.regions, new),
+        *_check_tables("line", old.lines, new.lines, new),
+        *_check_tables("operator", old.operators, new.operators, new),
     ]
     changes += [
         f"change [sharing] {field} to {getattr(new.sharing, field)}"
@@ -70,7 +70,14 @@ def _check_tables(
     table: str,
     old_entries: Sequence[Region | Line | Operator],
     new_entries: Sequence[Region | Line | Operator],
+    topology: Topology,
 ) -> list[str]:
+    def format_value(entry: Region | Line | Operator, field: str) -> str:
+        value = getattr(entry, field)
+        if field == "owner_indexes":
+            return " and ".join(topology.operators[index].name for index in value)
+        return str(value)
+
     changes = []
     for index, old_entry in enumerate(old_entries):
         if index >= len(new_entries) or new_entries[index].name != old_entry.name:
@@ -82,8 +89,8 @@ def _check_tables(
             if (correction := _CORRECTION_BY_FIXED_FIELD.get((table, field))) is not None:
                 raise InputError(f"{table} {old_entry.name!r}: {field} cannot change; {correction}")
             changes.append(
-                f"change {table} {old_entry.name}: {field} from {getattr(old_entry, field)} "
-                f"to {getattr(new_entries[index], field)}"
+                f"change {table} {old_entry.name}: {field.replace('owner_indexes', 'owners')} from "
+                f"{format_value(old_entry, field)} to {format_value(new_entries[index], field)}"
             )
     return changes + [f"add {table} {entry.name}" for entry in new_entries[len(old_entries) :]]
 

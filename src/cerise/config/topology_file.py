@@ -116,7 +116,8 @@ def load_topology(path: Path | None = None) -> Topology:
 def parse_topology(text: str, current: Topology | None = None) -> Topology:
     """Validate the TOML document `text`. An InputError names the field and the correction.
 
-    An existing alliance with the topology `current` keeps the privacy defaults of its release.
+    An existing alliance with the topology `current` keeps the regions and owners that it got by
+    default, and the privacy defaults of its release.
     """
     try:
         document = tomllib.loads(text)
@@ -138,7 +139,7 @@ def parse_topology(text: str, current: Topology | None = None) -> Topology:
         privacy = msgspec.convert(defaults | document.get("privacy", {}), PrivacySettings)
     region_names = _normalize_names("region", file.region, 2, MAX_REGION_COUNT)
     line_names = _normalize_names("line", file.line, 1, MAX_LINE_COUNT)
-    operators = _build_operators(file, region_names)
+    operators = _build_operators(file, region_names, current)
     training = file.training
     if not file.operator:
         training = msgspec.structs.replace(training, enabled=False)
@@ -147,11 +148,11 @@ def parse_topology(text: str, current: Topology | None = None) -> Topology:
     topology = Topology(
         regions=tuple(map(_build_region, region_names, file.region)),
         lines=tuple(
-            _build_line(name, table, region_names, operators)
+            _build_line(name, table, region_names, operators, current)
             for name, table in zip(line_names, file.line, strict=True)
         ),
         operators=operators,
-        aggregators=_build_aggregators(file, region_names) if training.enabled else (),
+        aggregators=_build_aggregators(file, region_names, current) if training.enabled else (),
         reservations=file.reservations,
         raft=file.raft,
         training=training,
@@ -250,21 +251,28 @@ def _build_region(name: str, table: _RegionTable) -> Region:
     return Region(name, replica_count, gateway_count, table.replica_hosts, table.gateway_hosts)
 
 
-def _build_operators(file: _File, region_names: list[str]) -> tuple[Operator, ...]:
+def _build_operators(
+    file: _File, region_names: list[str], current: Topology | None
+) -> tuple[Operator, ...]:
+    home_indexes = {each.name: each.region_index for each in current.operators} if current else {}
     names = _normalize_names("operator", file.operator, 0, MAX_OPERATOR_COUNT)
     operators = []
     for index, (name, table) in enumerate(zip(names, file.operator, strict=True)):
-        region = table.region or region_names[index % len(region_names)]
+        region = table.region or region_names[home_indexes.get(name, index) % len(region_names)]
         region_index = find_name_index(f"operator {name!r}: region", region, region_names)
         host = _check_host(f"operator {name!r}", table.host)
         operators.append(Operator(name, region_index, host, table.active))
     return tuple(operators) or (Operator(IMPLICIT_OPERATOR_NAME),)
 
 
-def _build_aggregators(file: _File, region_names: list[str]) -> tuple[Aggregator, ...]:
+def _build_aggregators(
+    file: _File, region_names: list[str], current: Topology | None
+) -> tuple[Aggregator, ...]:
     if not file.aggregator:
+        indexes = [each.region_index for each in current.aggregators] if current else []
         return tuple(
-            Aggregator(index % len(region_names)) for index in range(_DEFAULT_AGGREGATOR_COUNT)
+            Aggregator(index % len(region_names))
+            for index in indexes or range(_DEFAULT_AGGREGATOR_COUNT)
         )
     if len(file.aggregator) not in (3, 5):
         raise InputError(f"found {len(file.aggregator)} [[aggregator]] tables; write 3, 5 or none")
@@ -278,7 +286,11 @@ def _build_aggregators(file: _File, region_names: list[str]) -> tuple[Aggregator
 
 
 def _build_line(
-    name: str, table: _LineTable, region_names: list[str], operators: Sequence[Operator]
+    name: str,
+    table: _LineTable,
+    region_names: list[str],
+    operators: Sequence[Operator],
+    current: Topology | None,
 ) -> Line:
     prefix = f"line {name!r}:"
     first, second = (
@@ -307,6 +319,9 @@ def _build_line(
     def get_owner_index(owner: str | None, source: int) -> int:
         if owner is not None:
             return find_name_index(f"{prefix} owner", owner, [each.name for each in operators])
+        for line in current.lines if current else ():
+            if line.name == name:
+                return line.owner_indexes[source != first]
         home_regions = [operator.region_index for operator in operators]
         return home_regions.index(source) if source in home_regions else 0
 
