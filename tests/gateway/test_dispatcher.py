@@ -261,6 +261,18 @@ def test_site_that_floods_the_store_is_limited(
     assert len(harness.sent) == 2
 
 
+def test_lookups_do_not_use_the_budget_for_cancellations(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("cerise.gateway.admission.MAX_SITE_BURST", 200)
+    harness = Harness()
+    for _ in range(10):
+        harness.submit_requests(range(100), Kind.LOOKUP)
+        harness.send_answers(harness.sent.pop(), Status.ACCEPTED)
+
+    harness.submit_requests(range(1), Kind.CANCEL)
+
+    assert len(harness.sent) == 1
+
+
 def test_flooding_operator_does_not_starve_another() -> None:
     harness = Harness()
     other_sender = harness.add_site(5 << 24)

@@ -306,7 +306,10 @@ class Dispatcher:
                 count -= statuses.count(Status.REJECTED)
                 self.statistics.count_statuses(statuses)
             decision_count += count
-            self._budgets.charge_site(sender.site_key, count, now)
+            # Only what the budget can block is charged, or the debt would be unbounded.
+            kinds = answers[KIND_OFFSET::_ANSWER_SIZE]
+            charged_count = min(count, kinds.count(Kind.RESERVE) + kinds.count(Kind.CANCEL))
+            self._budgets.charge_site(sender.site_key, charged_count, now)
             sender.receive_answers(answers)
         return max(decision_count, 0)
 
