@@ -67,6 +67,13 @@ def test_commands_start_report_and_stop_a_cluster(tmp_path: Path) -> None:
         assert json.loads(last_line)["event"] == "node_stopped"
 
 
+def test_stop_refuses_the_directory_of_one_node(tmp_path: Path) -> None:
+    cluster = create_cluster(tmp_path, TOPOLOGY)
+    directory = cluster.get_node_directory(cluster.list_nodes()[0].name)
+
+    assert "one node" in run_cerise("cluster", "stop", directory.path, exit_code=2).stderr
+
+
 def test_clusters_created_before_either_starts_get_distinct_ports(tmp_path: Path) -> None:
     clusters = [create_cluster(tmp_path / name, TOPOLOGY) for name in "ab"]
 

@@ -10,6 +10,8 @@ from cerise.cli.common import format_option, format_table, print_result
 from cerise.cluster.local import START_TIMEOUT_SECONDS, LocalCluster, ProcessStatus
 from cerise.cluster.rolling_restart import restart_nodes
 from cerise.config.alliance import Role
+from cerise.config.layout import NodeDirectory
+from cerise.errors import InputError
 
 directory_argument = click.argument(
     "directory", type=click.Path(exists=True, file_okay=False, path_type=Path)
@@ -109,6 +111,11 @@ def restart_cluster(directory: Path, roles: list[Role] | None) -> None:
 @format_option
 def stop_cluster(directory: Path) -> None:
     """Stop every node, and return when all have exited. The data is kept."""
+    if NodeDirectory(directory).settings_path.exists():
+        raise InputError(
+            f"{directory} is the directory of one node; pass its cluster directory, or send "
+            "SIGTERM to the node's process"
+        )
     cluster = LocalCluster(directory)
     cluster.stop()
     print_status(cluster)

@@ -82,12 +82,16 @@ class ReplicaCollector(Collector):
                 utilization.add_metric(labels, machine.lines.compute_utilization(direction))
         yield utilization
 
-        for name, description in (
-            ("backlog_count", "Messages that the peer region has not acknowledged"),
-            ("reachable", "1 while new shifts are sent to the peer region"),
-            ("halted", "1 if the stream has lost or altered messages and needs a forced recovery"),
+        for name, field, description in (
+            (
+                "backlog_messages",
+                "backlog_count",
+                "Messages that the peer region has not acknowledged",
+            ),
+            ("reachable", "reachable", "1 while new shifts are sent to the peer region"),
+            ("halted", "halted", "1 if the stream needs a forced recovery"),
         ):
             family = GaugeMetricFamily(f"cerise_stream_{name}", description, labels=["peer"])
             for stream in status.streams:
-                family.add_metric([regions[stream.peer_region].name], float(getattr(stream, name)))
+                family.add_metric([regions[stream.peer_region].name], float(getattr(stream, field)))
             yield family
