@@ -11,6 +11,12 @@ from pathlib import Path
 RADIAL_TOPOLOGY_PATH = Path(__file__).with_name("radial.toml")
 OPTIONS_BY_SCENARIO = {
     "accepted": "",
+    "young": "--traffic young",
+    "stored": "--stored 5000000",
+    **{
+        f"flood-{kind}": f"--flood {kind}"
+        for kind in ("unfit", "lookups", "cancellations", "plain")
+    },
     "refused": "--mix refused",
     "flexible": "--flexible",
     "flexible-refused": "--flexible --mix refused",
@@ -21,6 +27,8 @@ OPTIONS_BY_SCENARIO = {
     "kill": "--fault kill-leader",
     "pause": "--fault pause-leader",
     "machine": "--fault pause-machine",
+    "slow": "--fault slow-machine",
+    "restart": "--fault rolling-restart",
     "partition": "--fault partition-region",
     "burst": "--burst 3",
     "storm": "--reconnect-storm 9000",
@@ -30,6 +38,8 @@ OPTIONS_BY_SCENARIO = {
     "batches-refused": "--rate 1700000 --batch-size 500 --mix refused",
 }
 REPORT_KEYS = (
+    *("disturbed", "steal_cores", "timeout_count", "late_count_by_stage", "flood"),
+    *("burst_timely_per_second", "snapshot_accepted_p99_ms", "no_snapshot_accepted_p99_ms"),
     *("decided_per_second", "server_cores", "late_count", "overdue_count"),
     *("late_unknown_count", "late_cancelling_count", "unresolved_count", "repeat_count"),
     *("count_by_reason", "accepted_p50_ms", "accepted_p99_ms", "decided_p999_ms"),

@@ -58,6 +58,35 @@ def test_own_cluster_with_delay_and_killed_leader(tmp_path: Path) -> None:
     assert counts["lookup", "accepted"] > 0
 
 
+def test_other_checkout_with_a_store_a_flood_and_a_slow_machine(tmp_path: Path) -> None:
+    topology_path, marker_path = tmp_path / "topology.toml", tmp_path / "started-nodes"
+    settings = "[reservations]\nsnapshot_interval_seconds = 0.5"
+    topology_path.write_text(
+        format_topology(("north", "south"), operator_count=0, settings=settings)
+    )
+    # Without __init__.py the installed package takes precedence, and its kernels are compiled.
+    (tmp_path / "src" / "cerise").mkdir(parents=True)
+    (tmp_path / "src" / "cerise" / "__main__.py").touch()
+    # Each process that imports from the checkout logs its command line.
+    (tmp_path / "src" / "sitecustomize.py").write_text(
+        f"import sys\nprint(*sys.orig_argv, file=open({str(marker_path)!r}, 'a'), flush=True)"
+    )
+
+    report = run_benchmark(
+        *("--topology", topology_path, "--rate", 200, "--sites", 20, "--duration", 3),
+        *("--stored", 1000, "--flood", "lookups", "--flood-rate", 100),
+        *("--fault", "slow-machine", "--servers", tmp_path),
+    )
+
+    assert (report["request_count"], report["flood"]["request_count"]) == (600, 300)
+    assert report["lookup_count"] > 0
+    assert report["snapshot_seconds"]
+    assert report["stages_by_region"]["north"].keys() >= {"batch", "commit", "peer", "gateway"}
+    assert list(report["steal_cores_by_machine"]) == ["load-1"]
+    commands = marker_path.read_text()
+    assert "replica" in commands and "cerise.bench" not in commands
+
+
 def test_trace_replays_on_a_running_cluster(cluster: LocalCluster, tmp_path: Path) -> None:
     (tmp_path / "trace.csv").write_text(
         f"""{TRACE_HEADER}

@@ -34,6 +34,11 @@ def count_violations(record: Record) -> dict[str, int]:
 
 
 VALID_HISTORIES = {
+    "expired, then not found and cancelled without power": [
+        create_request(0, Status.REFUSED, reason=Reason.EXPIRED),
+        create_request(50, Status.REJECTED, reason=Reason.NOT_FOUND, **LOOKUP),
+        create_request(100, Status.CANCELLED, answer={"power_kw": 0}, **CANCEL),
+    ],
     "refusal": [create_request(0), create_request(1, Status.REFUSED, reason=Reason.CAPACITY)],
     "exact fit": [create_request(0), create_request(1, power_kw=100_000)],
     "adjacent intervals": [create_request(0), create_request(1, start=3)],
@@ -71,6 +76,10 @@ VALID_HISTORIES = {
 }
 
 INVALID_HISTORIES = [
+    (
+        "one_decision refusal_booked",
+        [create_request(0), create_request(50, Status.REFUSED, reason=Reason.EXPIRED, **RETRY)],
+    ),
     ("limit_exceeded", [create_request(0), create_request(1, start=2, **FROM_CENTRAL)]),
     ("limit_exceeded", [create_request(0), create_request(1, power_kw=100_001)]),
     # The overload has ended by the end of the run.

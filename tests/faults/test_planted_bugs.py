@@ -10,17 +10,33 @@ from tests.faults.settings import SLOW_MACHINE_SETTINGS
 from tests.support.clusters import format_topology
 
 
-def test_lost_writes_and_inflated_limits_are_found(tmp_path, monkeypatch):
+def find_failed_checks(tmp_path, monkeypatch, bug_directory_name, options, gap_seconds, kind):
     topology_path = tmp_path / "topology.toml"
     settings = f"{SLOW_MACHINE_SETTINGS}\n[training]\nenabled = false"
     topology_path.write_text(format_topology(("north", "south"), settings=settings))
-    paths = [str(Path(__file__).with_name("planted_bugs")), os.environ.get("PYTHONPATH")]
+    paths = [str(Path(__file__).with_name(bug_directory_name)), os.environ.get("PYTHONPATH")]
     monkeypatch.setenv("PYTHONPATH", os.pathsep.join(filter(None, paths)))
+    record = run_local_faults(options, topology_path, 1, gap_seconds, (kind,))
+    return {each.check for each in check_record(record, should_check_times=False).violations}
+
+
+def test_expired_booking_and_inflated_totals_are_found_without_flexible_requests(
+    tmp_path, monkeypatch
+):
+    options = session.RunOptions(rate=300, site_count=32, seed=3, is_flexible=False)
+
+    checks = find_failed_checks(
+        tmp_path, monkeypatch, "planted_answer_bugs", options, 1.0, "wipe-disk"
+    )
+
+    assert {"one_decision", "refusal_booked", "settlement_total"} <= checks
+
+
+def test_lost_writes_and_inflated_limits_are_found(tmp_path, monkeypatch):
     # The lost writes may halt the stream between the regions, so the run may never settle.
     monkeypatch.setattr(session, "SETTLE_TIMEOUT_SECONDS", 3.0)
 
     options = session.RunOptions(rate=300, site_count=32, seed=3)
-    record = run_local_faults(options, topology_path, 1, 6.0, ("kill-all",))
+    checks = find_failed_checks(tmp_path, monkeypatch, "planted_bugs", options, 6.0, "kill-all")
 
-    checks = {each.check for each in check_record(record, should_check_times=False).violations}
     assert {"not_on_majority", "acceptance_lost", "limit_change_lost", "limit_exceeded"} <= checks

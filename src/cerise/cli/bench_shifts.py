@@ -37,7 +37,8 @@ _INPUT_DIRECTORY = click.Path(exists=True, file_okay=False, path_type=Path)
 _TEXT_KEYS = (
     *("offered_per_second", "decided_per_second", "decided_per_core_second", "server_cores"),
     *(f"{name}_count" for name in ("accepted", "refused", "cancelled", "retried", "rejected")),
-    *("lookup_count", "timeout_count", "flood"),
+    *("lookup_count", "timeout_count", "flood", "late_count_by_stage", "burst_timely_per_second"),
+    *("disturbed", "steal_cores", "snapshot_accepted_p99_ms", "no_snapshot_accepted_p99_ms"),
     *(
         "cancelling_count",
         "unknown_count",
@@ -327,4 +328,7 @@ def _format_report(report: dict[str, Any]) -> str:
         for role, each in report["usage_by_role"].items()
     ]
     usage_header = ("ROLE", "PROCESSES", "CORES", "BUSIEST", "PEAK MIB")
-    return f"{format_table(('MEASURE', 'VALUE'), measures)}\n\n{format_table(usage_header, usages)}"
+    tables = [format_table(("MEASURE", "VALUE"), measures), format_table(usage_header, usages)]
+    if periods := [tuple(period.values()) for period in report["late_periods"]]:
+        tables.append(format_table(("SENT FROM S", "TO S", "LATE", "STAGES", "SOURCES"), periods))
+    return "\n\n".join(tables)

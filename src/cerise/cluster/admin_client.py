@@ -1,4 +1,4 @@
-"""Reading the admin port of a node on this machine."""
+"""Reading the admin port of a node."""
 
 import contextlib
 import http.client
@@ -16,11 +16,16 @@ _TIMEOUT_SECONDS = 1.0
 def fetch_admin_page(directory: NodeDirectory, path: str) -> bytes | None:
     """Return the body of `path` on the node's admin port, or None without a 200 response."""
     settings = directory.load_settings()
-    connection = http.client.HTTPConnection(
+    return fetch_page(
         LOOPBACK_HOST if settings.admin_host == "0.0.0.0" else settings.admin_host,
         load_alliance(directory.path).get_node(settings.name).admin_port,
-        timeout=_TIMEOUT_SECONDS,
+        path,
     )
+
+
+def fetch_page(host: str, port: int, path: str) -> bytes | None:
+    """Return the body of `path` at `host` and `port`, or None without a 200 response."""
+    connection = http.client.HTTPConnection(host, port, timeout=_TIMEOUT_SECONDS)
     try:
         connection.request("GET", path)
         response = connection.getresponse()

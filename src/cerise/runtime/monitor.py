@@ -20,7 +20,7 @@ from cerise.config.alliance import (
 from cerise.errors import CeriseError
 from cerise.identity.authority import verify_manifest
 from cerise.runtime.context import NodeContext
-from cerise.runtime.steal import StealMeter
+from cerise.runtime.steal import StealCollector, StealMeter
 
 _CHECK_INTERVAL_SECONDS = 0.5
 
@@ -42,6 +42,7 @@ class NodeMonitor:
             return Gauge(f"cerise_{name}", description, registry=context.registry)
 
         ProcessCollector(registry=context.registry)
+        context.registry.register(StealCollector())
         self._free_disk_bytes = create_gauge("disk_free_bytes", "Free space for the node's data.")
         create_gauge(
             "certificate_expiry_timestamp_seconds", "When the certificate in use expires."

@@ -35,9 +35,7 @@ class ShiftHistory:
         self.size = int(requests["number"].max(initial=0)) + 1
         is_own = (answers["marker"] == self.observations.marker) & (answers["number"] < self.size)
         self.answers = answers = answers if is_own.all() else select_rows(answers, is_own)
-        # An expired ID is refused without a record, so its cancellation may still leave one.
-        is_expired = (answers["status"] == Status.REFUSED) & (answers["reason"] == Reason.EXPIRED)
-        self._statuses = answers["status"] * ~is_expired
+        self._statuses = answers["status"].copy()
         self.recoveries = [
             each for each in self.observations.faults if each.kind == "forced-recovery"
         ]
@@ -48,6 +46,11 @@ class ShiftHistory:
             self._statuses[
                 is_lost & ((answers["status"] == Status.REFUSED) | (answers["power_kw"] == 0))
             ] = 0
+        # An expired ID is refused without a record. A lookup may then find nothing, and a
+        # cancellation may leave a record without power, but the shift must never be granted.
+        is_expired = (self._statuses == Status.REFUSED) & (answers["reason"] == Reason.EXPIRED)
+        self.was_expired = np.isfinite(self._get_first_times(answers, is_expired))
+        self._statuses[is_expired] = 0
         self.reserve_time, self.cancel_time, self.acknowledge_time = (
             self._get_first_times(requests, requests["kind"] == kind)
             for kind in (Kind.RESERVE, Kind.CANCEL, Kind.ACKNOWLEDGE_REVOCATION)

@@ -81,7 +81,10 @@ def check_decisions(history: ShiftHistory) -> Iterator[Violation]:
     was_refused = np.isfinite(history.get_answer_times(Status.REFUSED))
     end_time = history.end_time
     was_booked = np.isfinite(history.accept_time) | np.isfinite(end_time)
-    yield from report_shifts("one_decision", np.flatnonzero(was_refused & was_booked))
+    was_granted = np.isfinite(history.accept_time)
+    was_granted |= np.isfinite(history.get_answer_times(Status.REVOKED))
+    has_two_decisions = (was_refused & was_booked) | (history.was_expired & was_granted)
+    yield from report_shifts("one_decision", np.flatnonzero(has_two_decisions))
     cancelled_time = history.get_answer_times(Status.CANCELLING, Status.CANCELLED)
     is_cancelled = final_status == Status.CANCELLED
     is_unrequested = (cancelled_time < history.cancel_time) | (
@@ -124,6 +127,9 @@ def check_stored_shifts(history: ShiftHistory) -> Iterator[Violation]:
         "acceptance_lost", np.flatnonzero(np.isfinite(history.accept_time) & ~is_kept)
     )
     was_refused = np.isfinite(history.get_answer_times(Status.REFUSED))
+    has_power = np.zeros(history.size, bool)
+    has_power[history.stored["number"]] = history.stored["power_kw"] > 0
+    was_refused |= history.was_expired & has_power
     yield from report_shifts("refusal_booked", np.flatnonzero(was_refused & is_kept))
     has_ended = np.isfinite(history.end_time)
     is_booked = final_status == Status.ACCEPTED

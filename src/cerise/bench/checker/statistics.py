@@ -34,6 +34,7 @@ class Outcomes:
             is_selected &= (requests["site_key"] == flood_site_key) == is_flood
         indexes = np.flatnonzero(is_selected)
         indexes = indexes[np.argsort(requests["time"][indexes], kind="stable")]
+        self.request_indexes = indexes
         self.time, self.action, self.source, self.number, replaced_marker = (
             requests[field][indexes]
             for field in ("time", "action", "source", "number", "replaced_marker")

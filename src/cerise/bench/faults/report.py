@@ -51,6 +51,7 @@ def _count_coverage(history: ShiftHistory) -> dict[str, int]:
             for reason in (Reason.LINE_CLOSED, Reason.QUOTA)
         },
         "events": sum(map(len, observations.events_by_operator.values())),
+        "settlement_totals": int(np.count_nonzero(observations.settled_mwh)),
         "limit_changes": len(observations.line_updates),
         "disk_audits": len(record.disk_audits),
         "final_disks": len(observations.disk_digests),

@@ -97,8 +97,6 @@ class ClientSession:
         region_count = len(observations.topology.regions)
         plans = _plan_load(options, region_count, cluster_directory, directory)
         self.load = LoadPool(stack, plans)
-        # Release 0.1.0 has neither flexible requests nor settlement totals.
-        self._has_totals = options.is_flexible
         self._reader = OperatorReader(cluster_directory, observations)
         site_keys = compute_site_keys(
             np.array(plans[0].partition.sites), len(observations.topology.operators)
@@ -133,8 +131,7 @@ class ClientSession:
             failures.append("some shifts got no final answer")
         record = self.load.collect_record(observations)
         record.stored = self.run_call(self._reader.read_shifts(), _SCAN_TIMEOUT_SECONDS)
-        if self._has_totals:
-            observations.settled_mwh = self.run_call(self._reader.read_settlement(self._window))
+        observations.settled_mwh = self.run_call(self._reader.read_settlement(self._window))
         self._reader.is_settled = True
         self._wait_for_task(self._event_feed, "the event feed did not catch up")
         if self._observer is not None:

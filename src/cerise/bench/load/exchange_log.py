@@ -23,12 +23,21 @@ class ExchangeLog:
         self._times = array("d")
         self._sizes = array("q")
         self._requests = bytearray()
+        # For each scheduled message: its first tag, its number of requests and its send lag.
+        self.message_tags, self.message_sizes = array("q"), array("q")
+        self.lags_seconds = array("f")
         self._answers = bytearray()
 
     def append_requests(self, rows: Rows) -> None:
         """Assign the tags of `rows`, and keep a copy."""
         rows["tag"] = len(self._requests) // rows.itemsize + np.arange(len(rows))
         self._requests += get_row_bytes(rows).tobytes()
+
+    def append_messages(self, rows: Rows, starts: Rows) -> None:
+        """Log `rows`, of which each of `starts` begins a message. Senders append the lags."""
+        self.append_requests(rows)
+        self.message_tags.frombytes(rows["tag"][starts[:-1]].astype(np.int64).tobytes())
+        self.message_sizes.frombytes(np.diff(starts).tobytes())
 
     def copy_requests(self, first_tag: int = 0, count: int = 2**32) -> Rows:
         size = REQUEST_DTYPE.itemsize
@@ -47,6 +56,10 @@ class ExchangeLog:
         for kind, data in self.written.items():
             tags = np.frombuffer(data, "<u4")[4 :: REQUEST_SIZES[kind] // 4]
             requests["copy_count"] += np.bincount(tags, minlength=len(requests)).astype(np.uint16)
+        sizes = np.array(self.message_sizes[: len(self.lags_seconds)], np.int64)
+        offsets = np.array(self.message_tags[: len(sizes)], np.int64) - (sizes.cumsum() - sizes)
+        sent_tags = offsets.repeat(sizes) + np.arange(sizes.sum())
+        requests["lag_seconds"][sent_tags] = np.repeat(self.lags_seconds, sizes)
         get_row_bytes(requests).tofile(directory / "requests")
         counts = np.array(self._sizes, np.int64) // ANSWER_SIZE
         table = np.zeros((counts.sum(), ANSWER_DTYPE.itemsize), np.uint8)

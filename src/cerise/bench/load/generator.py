@@ -5,7 +5,6 @@ A process reads a GeneratorPlan and then commands, and replies to each with a Ge
 
 import itertools
 import time
-from array import array
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Literal
@@ -130,7 +129,6 @@ class Generator:
         self.log = ExchangeLog()
         self.start = RunStart()
         self.phase: Phase | None = None
-        self.lags_seconds = array("f")
         topology, workload = self.alliance.topology, plan.workload
         sites = np.array(plan.partition.sites, np.int64)
         keys = compute_site_keys(sites, len(topology.operators)) << 8 | sites % len(
@@ -164,7 +162,7 @@ class Generator:
             self._start_chunks(self._iterate_load())
         if command.phase in ("verify", "exit") and previous_phase != "verify":
             # The lookups are not timed, so their lag does not count.
-            lags_ms = 1000 * np.percentile(self.lags_seconds or [0.0], (99, 100))
+            lags_ms = 1000 * np.percentile(self.log.lags_seconds or [0.0], (99, 100))
             self.status.lag_p99_ms, self.status.lag_max_ms = lags_ms.round(2).tolist()
         if command.phase == "verify" != previous_phase:
             self._start_chunks(_split_schedule(self._create_lookups(), _LOOKUP_BATCH_SIZE))
@@ -179,7 +177,9 @@ class Generator:
             self._chunks = None
             self.status.unresolved_count -= 1
         else:
-            self.log.append_requests(chunk[0])
+            if self.plan.partition.uses_library:
+                chunk = chunk[0], find_message_starts(chunk[0], 1)
+            self.log.append_messages(*chunk)
             self.status.unresolved_count += len(chunk[0])
         return chunk
 

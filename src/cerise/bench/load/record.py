@@ -85,13 +85,15 @@ _STATE_FIELDS = _SHIFT_FIELDS | {
     "revision": ("u1", 63),
 }
 # A flexible request, whose first 32 bytes are a plain one, and its circumstances. `time` is the
-# scheduled send time, and `copy_count` how often the site wrote it to a connection.
+# scheduled send time, and `copy_count` how often the site wrote it to a connection. `lag_seconds`
+# is how late the generator sent it, and is zero until the log is saved.
 REQUEST_DTYPE = _create_dtype(
     88,
     _SHIFT_FIELDS
     | {
         "tag": ("<u4", 16),
         "kind": ("u1", 30),
+        "lag_seconds": ("<f4", 32),
         "max_delay": ("<i2", 38),
         "min_power_kw": ("<u4", 40),
         "alternative_count": ("u1", 44),
@@ -171,6 +173,15 @@ class GeneratorStatus(msgspec.Struct):
     reconnect_seconds: float = 0.0
 
 
+class MachineSteal(msgspec.Struct):
+    """The mean number of cores that a machine's host withheld. None if it is unknown."""
+
+    name: str
+    cores: float | None = None
+    # The regions with a server on it. A machine that sends load has none.
+    regions: set[int] = set()
+
+
 class RoundObservation(msgspec.Struct):
     """Every distinct value that any source reported for one round."""
 
@@ -231,6 +242,11 @@ class Observations(msgspec.Struct, kw_only=True):
     flood_site_key: int | None = None
     generators: list[GeneratorStatus] = []
     usage_by_role: dict[str, RoleUsage] = {}
+    steal_times: list[MachineSteal] = []
+    # When the leader of the busiest region began to write a snapshot.
+    snapshot_times: list[float] = []
+    # In seconds from `start`.
+    burst_period: tuple[float, float] | None = None
     # Further entries of the report.
     details: dict[str, Any] = {}
     faults: list[Fault] = []

@@ -186,7 +186,7 @@ class SessionGenerator(Generator):
             while (messages or self._queue_messages()) and messages[0][0] <= now < poll_time:
                 due_time, session, kind, records = messages.popleft()
                 session.submit_requests(records, now, DEFAULT_TIMEOUT_SECONDS, kind)
-                self.lags_seconds.append(now - due_time)
+                self.log.lags_seconds.append(now - due_time)
                 now = get_time()
             self.loop.run_iteration(messages[0][0] if messages else now + 1)
 

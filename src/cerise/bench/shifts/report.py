@@ -5,6 +5,8 @@ from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
+import numpy as np
+
 from cerise.bench.checker.arbiter import compute_accepted_energy, compute_serial_energy
 from cerise.bench.checker.checks import find_violations
 from cerise.bench.checker.history import ShiftHistory
@@ -12,6 +14,7 @@ from cerise.bench.checker.statistics import Outcomes
 from cerise.bench.checker.timing import Timeline
 from cerise.bench.load.record import GeneratorStatus, Record, join_exchanges
 from cerise.bench.resources import RoleUsage
+from cerise.bench.shifts import diagnosis
 from cerise.config.alliance import Role
 from cerise.errors import InputError
 
@@ -36,6 +39,7 @@ def merge_shards(records: Sequence[Record]) -> Record:
             raise InputError("two directories hold the same shard; pass each shard once")
         merged.shard_indexes += shard.shard_indexes
         merged.generators += shard.generators
+        merged.steal_times += shard.steal_times
         merged.details = shard.details | merged.details
         for rows in (record.requests, record.answers):
             rows["time"] += merged.start - shard.start
@@ -60,6 +64,12 @@ def build_report(history: ShiftHistory) -> dict[str, Any]:
     )
     return {
         **summary,
+        **diagnosis.summarize_steal(
+            observations, int(np.bincount(timeline.source, minlength=1).argmax())
+        ),
+        **diagnosis.summarize_late_requests(timeline),
+        **diagnosis.summarize_snapshots(timeline),
+        "burst_timely_per_second": diagnosis.summarize_burst(timeline),
         "accepted_energy_ratio": (
             round(compute_accepted_energy(history) / serial_energy.result(), 4)
             if serial_energy.result()

@@ -34,6 +34,7 @@ from cerise.bench.shifts.options import (
     size_topology,
 )
 from cerise.bench.shifts.planning import plan_generators, plan_storm
+from cerise.bench.shifts.probes import ServerProbe, find_snapshot_directory, start_machine_probe
 from cerise.bench.workers import WorkerProcess
 from cerise.cluster.local import LocalCluster
 from cerise.cluster.roles import RESERVATION_ROLES
@@ -155,6 +156,7 @@ class ShiftRun:
         if options.runs_rounds:
             _wait_for_first_model(self._downloaders)
         initial_term_sum = _sum_terms(cluster)
+        snapshot_directory = find_snapshot_directory(cluster, int(self._demand.peak_rates.argmax()))
         start_seconds, offset_seconds = (
             _choose_start_seconds(options, cluster.alliance.topology),
             time.time() - time.monotonic(),
@@ -176,7 +178,13 @@ class ShiftRun:
             site = np.array(find_flood_site(options.workload, observations.topology))
             operator_count = len(observations.topology.operators)
             observations.flood_site_key = int(compute_site_keys(site, operator_count))
-        self._measure_load(observations)
+        if options.workload.burst_factor > 1 and not observations.is_trace:
+            quiet_seconds = (self._demand.duration_seconds - options.workload.burst_seconds) / 2
+            observations.burst_period = (
+                quiet_seconds,
+                quiet_seconds + options.workload.burst_seconds,
+            )
+        self._measure_load(observations, snapshot_directory)
         if initial_term_sum:
             observations.details["election_count"] = _sum_terms(cluster) - initial_term_sum
         deadline = time.monotonic() + _DRAIN_TIMEOUT_SECONDS
@@ -187,11 +195,14 @@ class ShiftRun:
         observations.generators += self._storm.set_phase("exit")
         return self._load.collect_record(observations)
 
-    def _measure_load(self, observations: Observations) -> None:
+    def _measure_load(self, observations: Observations, snapshot_directory: Path | None) -> None:
         options, details = self._options, observations.details
         start, duration_seconds = observations.start, self._demand.duration_seconds
         self._load.start_load(observations)
+        _sleep_until(start - _START_DELAY_SECONDS)
+        server_probe = ServerProbe(self._cluster) if options.shard_index == 0 else None
         _sleep_until(start)
+        machine_probe = start_machine_probe(observations, snapshot_directory)
         monitor = ResourceMonitor(self._role_by_pid)
         initial_download_count = _count_downloads(self._downloaders)
         with ThreadPoolExecutor() as executor:
@@ -210,6 +221,9 @@ class ShiftRun:
             )
         # A status query occupies a generator, which would delay the last answers.
         _sleep_until(observations.end + _START_DELAY_SECONDS)
+        machine_probe.join()
+        if server_probe is not None:
+            server_probe.record_results(observations)
         self._storm.connect_sites("storm")
 
     def _start_storm(self, start_time: float) -> None:

@@ -1,0 +1,34 @@
+"""Plants two bugs in the nodes of a test: `expired` for booked shifts, and inflated totals."""
+
+import sys
+
+from cerise.bench.faults.hooks import install_hooks
+from cerise.protocol.codes import Kind, Reason, Status
+
+
+def _expire_lookups():
+    from cerise.gateway.site_connection import SiteConnection
+
+    send_answers = SiteConnection._send_answers
+
+    def send_altered_answers(connection, records):
+        data = bytearray(records)
+        for offset in range(0, len(data), 64):
+            if (data[offset + 30], data[offset + 48]) == (Kind.LOOKUP, Status.ACCEPTED):
+                data[offset + 48], data[offset + 37] = Status.REFUSED, Reason.EXPIRED
+        send_answers(connection, bytes(data))
+
+    SiteConnection._send_answers = send_altered_answers
+
+
+def _inflate_totals():
+    from cerise.reservations.queries import settlement
+
+    settlement.KW_MS_PER_MWH //= 2
+
+
+install_hooks()
+if any("-replica-" in argument for argument in sys.orig_argv):
+    _inflate_totals()
+if any("-gateway-" in argument for argument in sys.orig_argv):
+    _expire_lookups()
