@@ -1,10 +1,13 @@
 """Log segments on a real file system."""
 
 import errno
+import fcntl
 import itertools
+import os
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 from hypothesis import given, settings
@@ -40,6 +43,17 @@ def create_log(path: Path) -> SynchronousLog:
     append_records(log, 1, RECORD_COUNT)
     log.close()
     return log
+
+
+def test_writes_are_buffered_where_sectors_may_exceed_a_block(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(os, "fstatvfs", lambda _descriptor: SimpleNamespace(f_bsize=16 << 10))
+    log = SynchronousLog(tmp_path)
+    append_records(log, 1, 3)
+
+    assert not fcntl.fcntl(log.store._descriptor, fcntl.F_GETFL) & os.O_DIRECT
+    log.close()
 
 
 operations = st.lists(

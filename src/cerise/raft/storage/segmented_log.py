@@ -17,7 +17,7 @@ from cerise.raft.core.log import HardState, LogWrite, RaftLog
 from cerise.raft.core.messages import Record
 from cerise.raft.host import ResultT, StoredLog, is_disk_full_error
 from cerise.raft.storage import segments
-from cerise.raft.storage.block_buffer import BlockBuffer
+from cerise.raft.storage.block_buffer import BLOCK_BYTES, BlockBuffer
 from cerise.raft.storage.directory import MemberDirectory
 from cerise.raft.storage.segment_format import HEADER_BYTES, decode_frame, encode_frame, seal_frame
 from cerise.raft.storage.segments import DamagedSegmentError, Segment
@@ -206,8 +206,10 @@ class SegmentedLog:
             os.close(self._descriptor)
         self._descriptor = os.open(segment.path, os.O_WRONLY)
         # Not every file system can bypass the page cache (journal/raft-fsync-placement.md).
+        # One with larger blocks may have larger sectors, to which a direct write must be aligned.
         with contextlib.suppress(OSError):
-            fcntl.fcntl(self._descriptor, fcntl.F_SETFL, os.O_DIRECT)
+            if os.fstatvfs(self._descriptor).f_bsize <= BLOCK_BYTES:
+                fcntl.fcntl(self._descriptor, fcntl.F_SETFL, os.O_DIRECT)
         self._offset = HEADER_BYTES
         self._add_segment(segment)
         self._next_size = min(2 * segment.header.size, MAX_SEGMENT_BYTES)
