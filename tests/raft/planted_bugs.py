@@ -201,4 +201,41 @@ def vouch_for_unverified_disks(monkeypatch: pytest.MonkeyPatch) -> None:
 
 def adopt_vouching_after_later_leader(monkeypatch: pytest.MonkeyPatch) -> None:
     old = "state.log.last_term <= request.vouched_term"
-    mutate_function(monkeypatch, RaftCore._handle_pre_vote_request, old, "True")
+    mutate_function(monkeypatch, resumption.adopt_vouching, old, "True")
+
+
+def fence_without_commit(monkeypatch: pytest.MonkeyPatch) -> None:
+    old = "if due_fence is None or due_fence[0] != absent.slot:"
+    new = "due_fence = absent.slot, 0\n    if False:"
+    mutate_function(monkeypatch, Leader._fence_absent_member, old, new)
+
+
+def fence_after_disk_fault(monkeypatch: pytest.MonkeyPatch) -> None:
+    """Restore the rule of release 0.2.0: fence at once beside any member that is unfit to lead."""
+    old = "if not self.is_fence_pending or"
+    new = (
+        "if self.is_fence_pending and not (state.is_fit_to_lead and present.is_fit_to_lead):\n"
+        "        due_fence = absent.slot, 0\n"
+        "    elif not self.is_fence_pending or"
+    )
+    mutate_function(monkeypatch, Leader._fence_absent_member, old, new)
+
+
+def obey_older_log(monkeypatch: pytest.MonkeyPatch) -> None:
+    old = " and message.term >= state.log.last_term"
+    mutate_function(monkeypatch, RaftCore.handle_message, old, "")
+
+
+def skip_pre_vote(monkeypatch: pytest.MonkeyPatch) -> None:
+    old = "is_pre_vote=True"
+    new = "is_pre_vote=state.is_recovering"
+    mutate_function(monkeypatch, RaftCore.check_timeouts, old, new)
+
+
+def establish_new_disks(monkeypatch: pytest.MonkeyPatch) -> None:
+    old = "self.hard_state = hard_state"
+    new = (
+        "self.hard_state = hard_state if hard_state.disk_state is not DiskState.NEW "
+        "else replace(hard_state, disk_state=DiskState.ESTABLISHED)"
+    )
+    mutate_function(monkeypatch, MemberState.__init__, old, new)

@@ -257,6 +257,30 @@ def run_operator_vouches_for_empty_disk():
     finish_scenario(scenario)
 
 
+def run_operator_vouches_for_initial_disk():
+    """A is copied again from the output of `cerise init`."""
+    scenario, a, b, _ = lose_power_while_b_lags()
+    a.restore_old_disk(a.initial_disk)
+    a.start()
+    scenario.run_for(0.5)
+    with pytest.raises(UnavailableError, match="force-recover"):
+        vouch_for_members(b.raft.state)
+        scenario.run_for(2.0)
+    assert not b.raft.core.needs_resumption()
+    finish_scenario(scenario)
+
+
+def run_two_initial_disks_beside_lagging_one():
+    scenario, _, b, _ = lose_power_while_b_lags()
+    for node in scenario.nodes:
+        if node is not b:
+            node.restore_old_disk(node.initial_disk)
+            node.start()
+    scenario.run_for(2.0)
+
+    assert scenario.group.get_leader() is None
+
+
 def run_vouching_outlives_its_outage():
     """B is vouched for and cut off. A and C recover and fence it. Then B meets A without C."""
     scenario, a, b, c = start_group(snapshot_interval=5)
@@ -277,6 +301,8 @@ def run_vouching_outlives_its_outage():
 
 TRAPS = [
     (run_vouching_outlives_its_outage, planted_bugs.adopt_vouching_after_later_leader),
+    (run_operator_vouches_for_initial_disk, planted_bugs.establish_new_disks),
+    (run_two_initial_disks_beside_lagging_one, planted_bugs.establish_new_disks),
     (run_fence_is_overwritten, planted_bugs.rely_on_uncommitted_fence),
     (run_old_disk_has_fence, planted_bugs.rely_on_fence_after_restart),
     (run_rejoin_commits_unnoticed, planted_bugs.keep_fence_until_rejoin_commits),
@@ -332,7 +358,7 @@ def test_planned_stop_first_fences_a_silent_member(stopping_index):
     scenario = Scenario()
     *running, silent = scenario.list_nodes_leader_first()
     silent.crash(is_power_loss=True)
-    scenario.run_for(0.3)
+    scenario.run_for(scenario.group.options.fence_before_stop_seconds)
     stopping = running[stopping_index]
     stopping.raft.begin_stop()
     scenario.run_until(

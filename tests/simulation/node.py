@@ -41,7 +41,9 @@ class SimulatedNode:
         self.slot = slot
         self.name = f"{group.name}-{slot}"
         self.disk = SimulatedDisk(self._start_sync)
-        self.disk.image.writes.append(LogWrite(HardState(disk_state=DiskState.ESTABLISHED)))
+        self.disk.image.writes.append(LogWrite(HardState(disk_state=DiskState.NEW)))
+        # What `cerise init` created.
+        self.initial_disk = self.disk.image.copy()
         self.raft: RaftMember
         self.application: Any = None
         self.is_running = False

@@ -19,13 +19,14 @@ from cerise.raft.core.messages import (
     VoteResponse,
 )
 from cerise.raft.core.quorum import Victory
-from cerise.raft.core.resumption import expire_vouching, list_resumable_nonces
+from cerise.raft.core.resumption import adopt_vouching, expire_vouching, list_resumable_nonces
 from cerise.raft.core.state import MemberState
 from cerise.raft.core.timing import LEADER_LEASE_FRACTION
 
 _FIRST_ATTEMPT_JITTER = 0.2
 _RETRY_JITTER = 1.0
 _RESUMPTION_ATTEMPT_COUNT = 10
+_RESPONSE_TYPES = (VoteResponse, AppendResponse)
 
 
 class RaftCore:
@@ -59,13 +60,16 @@ class RaftCore:
         if message.epoch != state.hard_state.epoch and not self._adopt_epoch(message.epoch):
             return False
         if type(message) is NonceSuperseded:
-            if message.superseded_nonce == state.nonce:
+            # An older log, such as a deposed leader's, may hold a fence that never committed.
+            if message.superseded_nonce == state.nonce and message.term >= state.log.last_term:
                 self._abandon_role()
                 self._pending_vote = None
                 state.begin_recovery()
             return False
-        if message.nonce in state.log.superseded_nonces and type(message) is not Append:
-            state.outbox.append((message.slot, NonceSuperseded(*state.get_header(), message.nonce)))
+        # A superseded process's votes and acknowledgements are discarded. Its requests are not,
+        # since it may have the newer log, which only its election and its entries can show.
+        if message.nonce in state.log.superseded_nonces and type(message) in _RESPONSE_TYPES:
+            state.report_superseded_nonce(message.slot, message.nonce)
             return False
         contact = state.contact_by_slot[message.slot]
         contact.contact_time, contact.nonce = state.now, message.nonce
@@ -239,14 +243,7 @@ class RaftCore:
         state = self.state
         is_granted = not self._has_live_leader()
         if is_granted:
-            # After a later leader, the members that the operator saw stopped may be running.
-            if (
-                state.nonce in request.vouched_nonces
-                and state.log.last_term <= request.vouched_term
-            ):
-                state.vouched_nonces = request.vouched_nonces
-                state.vouched_term = request.vouched_term
-                state.vouching_time = state.now
+            adopt_vouching(state, request)
             is_granted = election.is_log_current(state, request)
             campaign = self.campaign
             # Ranks apply only to the first attempt: in a partial partition the best-ranked member
@@ -267,7 +264,7 @@ class RaftCore:
         if not election.may_grant_vote(state, request):
             return
         if state.hard_state.vote is None:
-            state.hard_state = replace(state.hard_state, vote=(request.slot, request.nonce))
+            state.record_vote(request.slot, request.nonce, request.last_index)
         self.campaign = None
         self._restart_election_timer()
         response = election.create_vote_response(state, False, True, request.nonce)

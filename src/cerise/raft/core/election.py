@@ -65,9 +65,8 @@ class Campaign:
         self.is_pre_vote = is_pre_vote
         self._nonce_by_slot = nonce_by_slot
         if not is_pre_vote:
-            state.hard_state = replace(
-                state.hard_state, term=state.hard_state.term + 1, vote=(state.slot, state.nonce)
-            )
+            state.hard_state = replace(state.hard_state, term=state.hard_state.term + 1)
+            state.record_vote(state.slot, state.nonce, state.log.last_index)
         self.granted_by_slot = {
             state.slot: create_vote_response(state, is_pre_vote, True, state.nonce)
         }
@@ -85,6 +84,7 @@ class Campaign:
             self._nonce_by_slot.get(slot, 0),
             state.vouched_nonces,
             state.vouched_term,
+            int(1000 * (state.now - state.vouching_time)) if state.vouched_nonces else 0,
         )
         state.outbox.append((slot, request))
 

@@ -36,14 +36,17 @@ def is_fence_committed(state: MemberState, slot: int) -> bool:
     )
 
 
-def is_fence_due(state: MemberState, slot: int, silence_seconds: float) -> bool:
-    """Whether to fence an absent member although neither of the others plans to stop.
-
-    A fenced member cannot replace another that fails before it is readmitted. That costs nothing if
-    its process has ended, since it returns recovering. One that is only silent gets much longer.
-    """
+def is_fence_due(
+    state: MemberState, slot: int, silence_seconds: float, is_stop_planned: bool
+) -> bool:
+    """Whether to fence an absent member, which then cannot replace another until its Rejoin."""
     peer, options = state.contact_by_slot[slot], state.options
-    reset_age_seconds = state.now - peer.reset_time
-    return silence_seconds >= options.fence_after_silence_seconds or (
-        peer.reset_time >= peer.contact_time and reset_age_seconds < _RESET_LIFETIME_SECONDS
-    )
+    # A process that has ended returns recovering, so its fence costs no availability.
+    if peer.contact_time <= peer.reset_time > state.now - _RESET_LIFETIME_SECONDS:
+        return True
+    # Without a fence, a stopping member could not rejoin until the silent one returns. A shorter
+    # silence is probably a stall, after which that member must replace the stopped one.
+    if is_stop_planned and silence_seconds >= options.fence_before_stop_seconds:
+        return True
+    # A machine that loses power resets no connection.
+    return silence_seconds >= options.fence_after_silence_seconds

@@ -91,6 +91,7 @@ class Follower:
             state.wall_time_ms,
             self._conflict,
             state.is_fit_to_lead,
+            state.is_stopping,
         )
         state.outbox.append((self.leader_slot, response))
 

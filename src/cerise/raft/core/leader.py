@@ -9,7 +9,6 @@ from cerise.raft.core.messages import (
     FENCED_NONCE,
     Append,
     AppendResponse,
-    NonceSuperseded,
     Record,
     TimeoutNow,
     VoteResponse,
@@ -33,6 +32,7 @@ class Progress:
         # Whether this incarnation has finished recovery and the log admits its nonce.
         self.is_voter = False
         self.is_fit_to_lead = False
+        self.is_stopping = False
         self.match_index = 0
         self.next_index = next_index
         self.generation = 0
@@ -85,6 +85,8 @@ class Leader:
         self.is_fence_pending = any(
             state.log.is_admitted(slot, FENCED_NONCE) for slot in state.peer_slots
         )
+        # While a fence is due: its slot, and the index of the entry that must commit before it.
+        self._due_fence: tuple[int, int] | None = None
         # Check-quorum waits for these voters even while they catch up.
         self._founding_nonces = {nonce for _, nonce in victory.admitted_nonces}
         self._quorum_time = state.now
@@ -118,7 +120,7 @@ class Leader:
         if not progress.is_voter:
             self._admit_member(progress, message)
         progress.contact_time = state.now
-        progress.is_fit_to_lead = message.is_fit_to_lead
+        progress.is_fit_to_lead, progress.is_stopping = message.is_fit_to_lead, message.is_stopping
         state.clock.record_wall_time(state.now, message.slot, message.wall_time_ms)
         progress.read_sequence = max(progress.read_sequence, message.read_sequence)
         if progress.match_index < message.match_index <= log.last_index:
@@ -333,7 +335,8 @@ class Leader:
 
     def _continue_transfer(self) -> None:
         state = self._state
-        if state.commit_index < state.log.last_index:
+        # A successor would measure the absent member's silence from its own election.
+        if state.commit_index < state.log.last_index or self._due_fence is not None:
             return
         successors = [
             progress
@@ -368,7 +371,7 @@ class Leader:
                 self._founding_nonces.clear()
         elif not message.is_recovering:
             # It would count before its Rejoin is committed, and so could bypass a fence.
-            state.outbox.append((message.slot, NonceSuperseded(*state.get_header(), message.nonce)))
+            state.report_superseded_nonce(message.slot, message.nonce)
         else:
             # A member that holds its fence can no longer recover by an earlier Rejoin. The fence
             # also stays while the third member depends on it.
@@ -380,6 +383,7 @@ class Leader:
 
     def _fence_absent_member(self) -> None:
         state = self._state
+        due_fence, self._due_fence = self._due_fence, None
         absent, present = self._followers
         if absent.contact_time > present.contact_time:
             absent, present = present, absent
@@ -392,10 +396,21 @@ class Leader:
         self.is_fence_pending = (
             present.is_voter and absent.contact_time < absence_time < present.contact_time
         )
-        if self.is_fence_pending and (
-            not (state.is_fit_to_lead and present.is_fit_to_lead)
-            or fencing.is_fence_due(state, absent.slot, state.now - absent.contact_time)
+        if not self.is_fence_pending or not fencing.is_fence_due(
+            state,
+            absent.slot,
+            state.now - absent.contact_time,
+            state.is_stopping or present.is_stopping,
         ):
+            return
+        # A fence that cannot commit would only disable the absent member. An empty entry first
+        # shows that this leader is not deposed, and that both remaining disks complete writes.
+        if due_fence is None or due_fence[0] != absent.slot:
+            self.append_entry(b"")
+            self._due_fence = absent.slot, state.log.last_index
+        elif state.commit_index < due_fence[1]:
+            self._due_fence = due_fence
+        else:
             absent.is_voter = False
             self.append_entry(b"", ((absent.slot, FENCED_NONCE),))
 

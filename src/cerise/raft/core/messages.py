@@ -19,14 +19,17 @@ FileName = Annotated[str, msgspec.Meta(pattern=FILE_NAME_PATTERN)]
 
 
 class DiskState(enum.IntEnum):
-    """How far a member's disk is trusted in a unanimous election."""
+    """How far a member's disk is trusted in an election that needs recovering voters."""
 
     # Wiped, damaged or restored from a backup, with no recovery completed since.
     UNVERIFIED = 0
-    # Created by `cerise init`, or has completed a recovery.
+    # Has voted in the group's first election, or completed a recovery.
     ESTABLISHED = 1
     # Declared authoritative by a forced recovery, until the new epoch's first commit.
     FORCED = 2
+    # Created by `cerise init`. That output can be copied again later, so this state counts only
+    # in a unanimous election among empty logs.
+    NEW = 3
 
 
 class Record(msgspec.Struct, array_like=True, frozen=True, gc=False, omit_defaults=True):
@@ -93,6 +96,8 @@ class VoteRequest(BaseMessage, tag=1, frozen=True):
     # The incarnations for whose disks an operator has vouched, and the term at that time.
     vouched_nonces: tuple[Count, ...] = ()
     vouched_term: Count = 0
+    # The time since the operator's command, so that forwarding does not extend its lifetime.
+    vouching_age_ms: Count = 0
 
 
 class VoteResponse(BaseMessage, tag=2, frozen=True):
@@ -137,6 +142,7 @@ class AppendResponse(BaseMessage, tag=4, frozen=True):
     conflict: tuple[Count, Count] | None
     # False if this member is stopping, or its disk is stalled or nearly full.
     is_fit_to_lead: bool = True
+    is_stopping: bool = False
 
 
 class TimeoutNow(BaseMessage, tag=5, frozen=True):
@@ -144,7 +150,7 @@ class TimeoutNow(BaseMessage, tag=5, frozen=True):
 
 
 class NonceSuperseded(BaseMessage, tag=6, frozen=True):
-    """The sender's log admits a later nonce for the receiver's slot."""
+    """The sender's log, whose last entry has `term`, does not admit the receiver's nonce."""
 
     superseded_nonce: Count
 

@@ -46,4 +46,7 @@ def tally_votes(
         established_nonces = [nonce for nonce in established_nonces if nonce in vouched_nonces]
     elif any(vote.disk_state is DiskState.FORCED for vote in votes):
         return Victory(nonces)
+    elif log.last_index == 0:
+        # Every member has granted its vote to an empty log, so every log is empty.
+        established_nonces += [vote.nonce for vote in votes if vote.disk_state is DiskState.NEW]
     return Victory(nonces) if 2 * len(established_nonces) > member_count else None

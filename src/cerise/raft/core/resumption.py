@@ -5,7 +5,7 @@ and that the absent members are stopped. Their votes then count as in plain Raft
 """
 
 from cerise.errors import UnavailableError
-from cerise.raft.core.messages import DiskState
+from cerise.raft.core.messages import DiskState, VoteRequest
 from cerise.raft.core.state import MemberState
 
 VOUCHING_LIFETIME_SECONDS = 10.0
@@ -31,11 +31,25 @@ def vouch_for_members(state: MemberState) -> None:
     nonces = list_resumable_nonces(state)
     if not nonces:
         raise UnavailableError(
-            f"no majority of the {state.member_count} members is running with a disk that was not "
-            "wiped, damaged or restored; start more members, or see `cerise node force-recover`"
+            f"no majority of the {state.member_count} members is running with a disk that is not "
+            "new, wiped, damaged or restored; start more members, or see "
+            "`cerise node force-recover`"
         )
     state.vouched_nonces, state.vouched_term = tuple(nonces), state.hard_state.term
     state.vouching_time = state.now
+
+
+def adopt_vouching(state: MemberState, request: VoteRequest) -> None:
+    """Adopt the vouching in a pre-vote request, with its original start time."""
+    # After a later leader, the members that the operator saw stopped may be running.
+    if (
+        state.nonce in request.vouched_nonces
+        and request.vouched_nonces != state.vouched_nonces
+        and state.log.last_term <= request.vouched_term
+    ):
+        state.vouched_nonces, state.vouched_term = request.vouched_nonces, request.vouched_term
+        state.vouching_time = state.now - request.vouching_age_ms / 1000
+        expire_vouching(state)
 
 
 def expire_vouching(state: MemberState) -> None:

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from cerise.raft.core.clock import LogClock
 from cerise.raft.core.log import HardState, RaftLog
-from cerise.raft.core.messages import DiskState, Message
+from cerise.raft.core.messages import DiskState, Message, NonceSuperseded
 from cerise.raft.core.peers import PeerContact
 from cerise.raft.core.timing import FailureDetector, RaftOptions
 
@@ -45,6 +45,7 @@ class MemberState:
         self.durable_hard_state = hard_state
         self.commit_index = log.base.log_index
         self.is_fit_to_lead = True
+        self.is_stopping = False
         # The last entry that every member is known to hold.
         self.replicated_index = 0
         # (destination slot, message) pairs that may be sent at once.
@@ -58,6 +59,17 @@ class MemberState:
     def get_header(self) -> tuple[int, int, int, int]:
         """Return the fields with which every message starts."""
         return self.hard_state.epoch, self.hard_state.term, self.slot, self.nonce
+
+    def report_superseded_nonce(self, slot: int, nonce: int) -> None:
+        """Tell the process with `nonce` that this member's log does not admit it."""
+        header = self.hard_state.epoch, self.log.last_term, self.slot, self.nonce
+        self.outbox.append((slot, NonceSuperseded(*header, nonce)))
+
+    def record_vote(self, slot: int, nonce: int, candidate_last_index: int) -> None:
+        self.hard_state = replace(self.hard_state, vote=(slot, nonce))
+        # A candidate with an empty log has won a pre-vote, so the group has committed nothing yet.
+        if candidate_last_index == 0 and self.hard_state.disk_state is DiskState.NEW:
+            self.hard_state = replace(self.hard_state, disk_state=DiskState.ESTABLISHED)
 
     def get_clock_error_ms(self) -> int:
         """Return how far the wall clock is ahead of the time that the next entry would get."""
@@ -74,7 +86,7 @@ class MemberState:
         self.is_recovering = False
         # An earlier incarnation may have voted in this term.
         self.recovery_term = self.hard_state.term
-        if self.hard_state.disk_state is DiskState.UNVERIFIED:
+        if self.hard_state.disk_state in (DiskState.UNVERIFIED, DiskState.NEW):
             self.hard_state = replace(self.hard_state, disk_state=DiskState.ESTABLISHED)
 
     def advance_commit_index(self, commit_index: int) -> None:

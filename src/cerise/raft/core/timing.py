@@ -27,9 +27,10 @@ class RaftOptions:
     entry_interval_seconds: float = 0.002
     # A member whose log write takes longer gives up leadership and does not campaign.
     disk_stall_seconds: float = 1.0
-    # A member of a group of three is fenced after this long a silence, or sooner if its process
-    # ends or another member stops.
+    # A member of a group of three is fenced after this long a silence, unless its process ends.
     fence_after_silence_seconds: float = 30.0
+    # The same before another member's planned stop.
+    fence_before_stop_seconds: float = 1.0
     # Whether the members are in different regions, so that their own wall clocks can confirm a
     # clock step. Otherwise the application asks other groups.
     confirms_own_clock: bool = False

@@ -16,6 +16,7 @@ from cerise.identity.tls import PeerIdentity
 from cerise.raft.core.log import HardState
 from cerise.raft.core.messages import DiskState, Message, decode_message, encode_message
 from cerise.raft.core.timing import RaftOptions
+from cerise.raft.driver.duplicates import DuplicateDetector
 from cerise.raft.driver.member import RaftMember
 from cerise.raft.driver.scheduler import LoopScheduler
 from cerise.raft.host import ResultT
@@ -26,6 +27,7 @@ from cerise.raft.storage.segmented_log import SegmentedLog
 from cerise.raft.storage.segments import append_hard_state, replay_segments
 from cerise.raft.storage.syncer import Syncer
 from cerise.transport import Connection, Limits, Link, ProtocolError, Router
+from cerise.transport.connection import describe_peer
 from cerise.transport.connection_group import ConnectionGroup
 from cerise.transport.timer import Timer
 
@@ -54,7 +56,7 @@ def initialize_storage(path: Path) -> None:
     directory.acquire()
     try:
         if not any(frames for _, frames in replay_segments(directory.log_directory)):
-            append_hard_state(directory.log_directory, HardState(disk_state=DiskState.ESTABLISHED))
+            append_hard_state(directory.log_directory, HardState(disk_state=DiskState.NEW))
     finally:
         directory.release()
 
@@ -76,6 +78,7 @@ class RaftDriver:
         get_tls_context: Callable[[], ssl.SSLContext],
         router: Router,
         options: RaftOptions,
+        member_names: Sequence[str] = (),
         has_free_disk: Callable[[], bool] = lambda: True,
         create_syncer: Callable[[], Syncer] = ring_syncer.create_syncer,
     ) -> None:
@@ -87,6 +90,13 @@ class RaftDriver:
         self.has_free_disk = has_free_disk
         self._links: dict[int, Link] = {}
         self._connections: dict[int, Connection] = {}
+        # New connections whose slot has another one, which is being probed.
+        self._probe_by_connection: dict[Connection, asyncio.Task[None]] = {}
+        self.duplicate_detector = DuplicateDetector(
+            member_names or [describe_peer(peer.identity) for peer in peers],
+            slot,
+            options.max_election_timeout_seconds,
+        )
         self._is_started = self._is_closed = False
         self._outcome: asyncio.Future[None] = self._loop.create_future()
         # A long snapshot must not delay the preparation of the next log segment.
@@ -118,6 +128,7 @@ class RaftDriver:
         self._is_started = True
         router = Router()
         self._register_handlers(router)
+        self.duplicate_detector.register_handler(router)
         router.add_connect_handler(self._greet_peer)
         for slot, peer in self._peers.items():
             if slot > self.member.state.slot:
@@ -147,7 +158,9 @@ class RaftDriver:
             self._outcome.set_result(None)
         for link in self._links.values():
             link.close()
-        for connection in self._connections.values():
+        for probe in self._probe_by_connection.values():
+            probe.cancel()
+        for connection in (*self._connections.values(), *self._probe_by_connection):
             connection.close()
         self._timer.close()
         self.input_group.close()
@@ -222,9 +235,21 @@ class RaftDriver:
         if slot is None:
             raise ProtocolError(f"{connection.peer} is not a member of this group")
         previous = self._connections.get(slot)
-        self._connections[slot] = connection
-        if previous is not None and previous is not connection:
+        if previous is None or previous is connection or previous.is_closed:
+            self._connections[slot] = connection
+        elif connection not in self._probe_by_connection:
+            probe = self._loop.create_task(self._probe_connection(slot, previous, connection))
+            self._probe_by_connection[connection] = probe
+
+    async def _probe_connection(self, slot: int, previous: Connection, new: Connection) -> None:
+        """Replace `previous` by `new`, unless they belong to two running processes."""
+        is_duplicate = await self.duplicate_detector.detect_duplicate(slot, previous, new)
+        del self._probe_by_connection[new]
+        if is_duplicate:
+            new.close("another process has this identity")
+        elif not new.is_closed:
             previous.close("replaced by a new connection")
+            self._adopt_connection(new)
 
     def _handle_frame(self, connection: Connection, _kind: int, payload: bytes) -> None:
         if not payload:
@@ -235,6 +260,9 @@ class RaftDriver:
         except InputError as error:
             raise ProtocolError(str(error)) from None
         if self._connections.get(message.slot) is not connection:
+            is_own_slot = self._slot_by_identity.get(connection.peer) == message.slot
+            if is_own_slot and connection in self._probe_by_connection:
+                return
             raise ProtocolError(f"{connection.peer} is not connected as slot={message.slot}")
         if self._is_started:
             self._run_guarded(self.member.handle_message, message)

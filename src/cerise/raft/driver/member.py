@@ -69,7 +69,6 @@ class RaftMember:
         self._timer_deadline = math.inf
         self._next_check_time = self._next_proposal_time = self._next_read_time = 0.0
         self._is_input_paused = False
-        self._is_stopping = False
         self._is_disk_stalled = False
         self._is_proposal_requested = False
         self._write_start_time: float | None = None
@@ -158,7 +157,7 @@ class RaftMember:
 
     def begin_stop(self) -> None:
         """Hand over leadership, if any, and never campaign again."""
-        self._is_stopping = True
+        self.state.is_stopping = True
         self._next_check_time = 0.0
         self._wake()
 
@@ -318,7 +317,7 @@ class RaftMember:
             self._write_start_time is not None
             and self.state.now - self._write_start_time > self._options.disk_stall_seconds
         )
-        core.is_eligible = not (self._is_stopping or self._is_disk_stalled)
+        core.is_eligible = not (self.state.is_stopping or self._is_disk_stalled)
         self.state.is_fit_to_lead = (
             core.is_eligible
             and self._host.has_free_disk()

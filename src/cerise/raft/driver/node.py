@@ -41,6 +41,7 @@ def create_driver(context: NodeContext, router: Router) -> RaftDriver:
         get_tls_context=lambda: context.tls.peer_client,
         router=router,
         options=options,
+        member_names=[node.name for node in nodes],
         has_free_disk=lambda: context.has_free_disk,
     )
 
@@ -48,9 +49,14 @@ def create_driver(context: NodeContext, router: Router) -> RaftDriver:
         for node in nodes:
             driver.set_peer_address(node.index, *context.get_address(node))
 
+    def get_raft_status() -> dict[str, object]:
+        status = describe_member(driver.member)
+        # A duplicate is the cause of any other action, and makes `cerise node resume` unsafe.
+        return {**status, "action": driver.duplicate_detector.get_action() or status["action"]}
+
     context.on_alliance_change(update_addresses)
     context.registry.register(RaftCollector(driver.member))
-    context.set_raft_status(lambda: describe_member(driver.member))
+    context.set_raft_status(get_raft_status)
     identities = [get_node_identity(context.alliance, node) for node in nodes]
     serve_operator_calls(router, driver.member, identities)
     return driver

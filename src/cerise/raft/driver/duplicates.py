@@ -1,0 +1,75 @@
+"""Detects two running processes with one member's identity, such as a cloned machine.
+
+A member reconnects only after it has closed its connection. So if that connection still answers,
+the new one belongs to a second process. The first keeps its slot: otherwise each would supersede
+the other's nonce, and neither could commit its Rejoin while another member is down.
+"""
+
+import contextlib
+import math
+import time
+from collections.abc import Sequence
+
+import structlog
+
+from cerise.errors import CeriseError, UnavailableError
+from cerise.transport import Connection, Router
+
+# Tells the receiver that two processes have its identity.
+_DUPLICATE_CALL_METHOD = 30
+# A refused process reconnects several times within this time.
+_REPORT_LIFETIME_SECONDS = 3.0
+
+_logger = structlog.get_logger(__name__)
+
+
+class DuplicateDetector:
+    """`member_names` has one item for each slot, including `own_slot`."""
+
+    def __init__(self, member_names: Sequence[str], own_slot: int, timeout_seconds: float) -> None:
+        self._member_names = member_names
+        self._own_slot = own_slot
+        self._timeout_seconds = timeout_seconds
+        self._action = ""
+        self._detection_time = -math.inf
+
+    def register_handler(self, router: Router) -> None:
+        """Answer the calls on the connections that this member opens through `router`."""
+
+        async def handle_call(_connection: Connection, _request: bytes) -> bytes:
+            self._record_duplicate(self._own_slot)
+            return b""
+
+        router.add_call_handler(_DUPLICATE_CALL_METHOD, handle_call)
+
+    def get_action(self) -> str | None:
+        """Return the operator's action while a duplicate is running."""
+        is_current = time.monotonic() - self._detection_time < _REPORT_LIFETIME_SECONDS
+        return self._action if is_current else None
+
+    async def detect_duplicate(self, slot: int, current: Connection, new: Connection) -> bool:
+        """Return whether both connections of `slot` have a process, and if so notify both."""
+        if not await self._notify_process(current):
+            return False
+        self._record_duplicate(slot)
+        await self._notify_process(new)
+        return True
+
+    async def _notify_process(self, connection: Connection) -> bool:
+        # An error response also shows that the process runs.
+        with contextlib.suppress(CeriseError):
+            try:
+                await connection.call(_DUPLICATE_CALL_METHOD, timeout_seconds=self._timeout_seconds)
+            except UnavailableError:
+                return False
+        return True
+
+    def _record_duplicate(self, slot: int) -> None:
+        name = self._member_names[slot]
+        if self.get_action() is None:
+            _logger.warning("two processes have one identity", member=name)
+        self._detection_time = time.monotonic()
+        self._action = (
+            f"two processes run as {name}; stop the duplicate, such as a cloned machine, and "
+            "delete its copy of the node directory"
+        )
