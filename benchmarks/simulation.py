@@ -21,6 +21,8 @@ import structlog
 MODULE_BY_SCENARIO = {
     "raft": "tests.raft.scenario",
     "fencing": "tests.raft.fencing_scenario",
+    "liveness": "tests.raft.liveness_scenario",
+    "reservations-liveness": "tests.reservations.simulation.liveness_scenario",
     "reservations": "tests.reservations.simulation.scenario",
     "flexible": "tests.reservations.simulation.scenario",
     "rounds": "tests.rounds.simulated_log",

@@ -69,23 +69,28 @@ class RandomFaults:
             self._old_disks.setdefault(node.name, []).append(node.copy_disk())
             if self._random.random() < 0.5:
                 node = group.get_leader() or node
-            kind = self._random.choice(self._kinds)
-            self.counts[kind] += 1
-            self._injectors[kind](node)
+            self._inject_fault(self._random.choice(self._kinds), node)
 
     def heal(self) -> None:
         """End every fault and start every node."""
         self._is_healed = True
         self._simulation.network.heal()
         for node in self._simulation.nodes:
-            node.is_disk_stalled = node.disk.is_full = False
-            node.clock_offset_ms = 0
-            node.sync_seconds = min(node.sync_seconds, 0.001)
-            if self._stopping_member_by_name.get(node.name) is node.raft:
-                # Finish the planned stop now, or its timer would crash the node after healing.
-                node.crash()
-            node.resume()
-            node.start()
+            self._heal_node(node)
+
+    def _inject_fault(self, kind: str, node: SimulatedNode) -> None:
+        self.counts[kind] += 1
+        self._injectors[kind](node)
+
+    def _heal_node(self, node: SimulatedNode) -> None:
+        node.is_disk_stalled = node.disk.is_full = node.is_disk_nearly_full = False
+        node.clock_offset_ms = 0
+        node.sync_seconds = min(node.sync_seconds, 0.001)
+        if self._stopping_member_by_name.get(node.name) is node.raft:
+            # Finish the planned stop now, or its timer would crash the node after healing.
+            node.crash()
+        node.resume()
+        node.start()
 
     def _undo_later(self, undo: Callable[..., None], *arguments: object) -> None:
         delay_seconds = self._mean_gap_seconds * self._random.choice([0.02, 0.5, 2, 6])
@@ -118,7 +123,9 @@ class RandomFaults:
 
     def _wipe_disk(self, node: SimulatedNode) -> None:
         if self._may_lose_data(node):
-            node.wipe_disk()
+            # Every second one is copied again from the output of `cerise init`.
+            is_copy = self.counts["wiped_disk"] % 2
+            node.restore_old_disk(node.initial_disk if is_copy else DiskImage())
             self._undo_later(node.start)
 
     def _restore_old_disk(self, node: SimulatedNode) -> None:
