@@ -179,10 +179,10 @@ def test_newer_version_is_refused_and_left_alone(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     with monkeypatch.context() as patch:
-        patch.setattr(segment_format, "_VERSION", 2)
+        patch.setattr(segment_format, "_VERSION", 3)
         create_log(tmp_path)
     paths = sorted(tmp_path.rglob("*"))
-    with pytest.raises(UnsupportedVersionError, match="version=2"):
+    with pytest.raises(UnsupportedVersionError, match="version=3"):
         SynchronousLog(tmp_path)
     assert sorted(tmp_path.rglob("*")) == paths
 

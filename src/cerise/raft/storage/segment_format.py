@@ -15,7 +15,8 @@ from cerise.raft.storage.snapshots import UnsupportedVersionError
 HEADER_BYTES = 4096
 SALT_BYTES = 8
 _MAGIC = b"CERISLOG"
-_VERSION = 1
+# Version 1 has the same layout, without `DiskState.NEW`.
+_VERSION = 2
 # Magic, version, sequence number, allocated size and salt. Their CRC-32 follows.
 _HEADER = struct.Struct("<8sIQQ8s")
 # Salt, CRC-32 of everything after it, frame number and body size.
@@ -53,9 +54,9 @@ def decode_header(data: bytes) -> SegmentHeader:
     magic, version, sequence, size, salt = _HEADER.unpack_from(data)
     if magic != _MAGIC:
         raise StorageError("the file is not a log segment")
-    if version != _VERSION:
+    if not 1 <= version <= _VERSION:
         raise UnsupportedVersionError(
-            f"a log segment has version={version}, but this release reads version {_VERSION}; "
+            f"a log segment has version={version}, but this release reads up to {_VERSION}; "
             "upgrade this node"
         )
     return SegmentHeader(sequence, size, salt)
