@@ -16,7 +16,7 @@ from cerise.raft.storage.backup import create_backup, restore_backup, verify_bac
 from cerise.raft.storage.force_recovery import force_recover
 from cerise.raft.storage.segment_format import HEADER_BYTES
 from cerise.raft.storage.segments import list_segment_paths
-from cerise.transport import open_connection
+from cerise.transport import Router, open_connection
 from tests.raft.real_group import RealGroup
 from tests.raft.storage import flip_bit
 from tests.support.event_loop import wait_until_true
@@ -117,6 +117,30 @@ async def test_invalid_frames_close_only_their_connection(group: RealGroup, _: P
         await wait_until_true(lambda connection=connection: connection.is_closed)
     await group.commit_payloads(1)
     assert group.members[2].raft.term < 10**6
+
+
+@run_with_group
+async def test_connection_that_does_not_answer_is_replaced(group: RealGroup, _: Path) -> None:
+    await group.members[0].kill()
+    # The connections of a machine that has lost power stay open, and answer no call.
+    router = Router()
+    router.add_frame_handler(2, lambda *_arguments: None)
+    probed_connections = []
+    router.add_call_handler(30, lambda x, _: probed_connections.append(x) or asyncio.Future())
+    connections = []
+    for peer in group.peers[1:]:
+        connections.append(await open_connection(*peer, group.tls[0].peer_client, router))
+        connections[-1].send(2)
+    await group.commit_payloads(1)
+    # The second one also sends no keepalive, so it needs no probe.
+    connections[1]._timer.cancel()
+    await wait_until_true(lambda: group.members[2].driver._connections[0].idle_seconds > 1)
+    group.start_members(0)
+    await group.wait_converged()
+
+    await wait_until_true(lambda: all(connection.is_closed for connection in connections))
+    assert probed_connections == connections[:1]
+    assert not any(x.driver.duplicate_detector.get_action() for x in group.list_running())
 
 
 @run_with_group

@@ -141,6 +141,18 @@ class Connection:
         """Raise AuthorizationError if the peer is a node of an incompatible release."""
         check_peer_protocol(self._stream.tls, self.peer)
 
+    @property
+    def idle_seconds(self) -> float:
+        """How long no byte has arrived, to a keepalive interval, without this process's pauses."""
+        return self._idle_seconds
+
+    def get_peer_host(self) -> str:
+        """Return the peer's IP address, for messages."""
+        try:
+            return str(self._stream.socket.getpeername()[0])
+        except OSError:
+            return "an unknown address"
+
     def read_path_statistics(self) -> PathStatistics:
         return read_path_statistics(self._stream.socket)
 

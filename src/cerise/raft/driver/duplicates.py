@@ -5,7 +5,6 @@ the new one belongs to a second process. The first keeps its slot: otherwise eac
 the other's nonce, and neither could commit its Rejoin while another member is down.
 """
 
-import contextlib
 import math
 import time
 from collections.abc import Sequence
@@ -15,10 +14,13 @@ import structlog
 from cerise.errors import CeriseError, UnavailableError
 from cerise.transport import Connection, Router
 
-# Tells the receiver that two processes have its identity.
+# Tells the receiver that two processes have its identity. The request has their addresses.
 _DUPLICATE_CALL_METHOD = 30
 # A refused process reconnects several times within this time.
 _REPORT_LIFETIME_SECONDS = 3.0
+# A running process sends keepalives. Without this limit, every reconnection after a partition
+# would wait for the timeout of a call.
+_MAX_IDLE_SECONDS = 1.0
 
 _logger = structlog.get_logger(__name__)
 
@@ -36,8 +38,8 @@ class DuplicateDetector:
     def register_handler(self, router: Router) -> None:
         """Answer the calls on the connections that this member opens through `router`."""
 
-        async def handle_call(_connection: Connection, _request: bytes) -> bytes:
-            self._record_duplicate(self._own_slot)
+        async def handle_call(_connection: Connection, request: bytes) -> bytes:
+            self._record_duplicate(self._own_slot, request.decode(errors="replace"))
             return b""
 
         router.add_call_handler(_DUPLICATE_CALL_METHOD, handle_call)
@@ -49,27 +51,31 @@ class DuplicateDetector:
 
     async def detect_duplicate(self, slot: int, current: Connection, new: Connection) -> bool:
         """Return whether both connections of `slot` have a process, and if so notify both."""
-        if not await self._notify_process(current):
+        if current.idle_seconds > _MAX_IDLE_SECONDS:
             return False
-        self._record_duplicate(slot)
-        await self._notify_process(new)
+        addresses = f"{current.get_peer_host()} (connected) and {new.get_peer_host()} (refused)"
+        if not await self._notify_process(current, addresses):
+            return False
+        self._record_duplicate(slot, addresses)
+        await self._notify_process(new, addresses)
         return True
 
-    async def _notify_process(self, connection: Connection) -> bool:
-        # An error response also shows that the process runs.
-        with contextlib.suppress(CeriseError):
-            try:
-                await connection.call(_DUPLICATE_CALL_METHOD, timeout_seconds=self._timeout_seconds)
-            except UnavailableError:
-                return False
+    async def _notify_process(self, connection: Connection, addresses: str) -> bool:
+        try:
+            await connection.call(
+                _DUPLICATE_CALL_METHOD, addresses.encode(), timeout_seconds=self._timeout_seconds
+            )
+        except CeriseError as error:
+            # An error response also shows that the process runs.
+            return not isinstance(error, UnavailableError)
         return True
 
-    def _record_duplicate(self, slot: int) -> None:
+    def _record_duplicate(self, slot: int, addresses: str) -> None:
         name = self._member_names[slot]
         if self.get_action() is None:
-            _logger.warning("two processes have one identity", member=name)
+            _logger.warning("two processes have one identity", member=name, addresses=addresses)
         self._detection_time = time.monotonic()
         self._action = (
-            f"two processes run as {name}; stop the duplicate, such as a cloned machine, and "
-            "delete its copy of the node directory"
+            f"two processes run as {name}, at {addresses}; stop the duplicate, such as a cloned "
+            "machine, and delete its copy of the node directory"
         )
