@@ -142,8 +142,9 @@ def test_unacknowledged_revocation_ends_only_when_its_intervals_have_passed(grid
     commit_change(central, create_change(SetLimit, limit_kw=0, curtail=True))
     central.run_bulk_work()
 
-    for expected_open_count in (1, 1, 0):
-        grid.time_ms += INTERVAL_MS
+    # The last step is the tolerated error of log time.
+    for step_ms, expected_open_count in ((INTERVAL_MS, 1),) * 3 + ((30_000, 0),):
+        grid.time_ms += step_ms
         central.time_out(request)
         assert grid.count_open_shifts() == expected_open_count
 

@@ -15,6 +15,7 @@ import pytest
 from msgspec.structs import replace
 
 from cerise.cluster.local import LocalCluster
+from cerise.cluster.recovery import confirm_group_time
 from cerise.config.alliance import Revocation, load_alliance, read_manifest
 from cerise.errors import AuthorizationError, CeriseError, InputError, UnavailableError
 from cerise.identity.tls import (
@@ -56,6 +57,9 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCluster]:
     with create_cluster(tmp_path_factory.mktemp("authorization"), topology) as local_cluster:
         for name in REPLICA_NAMES:
             local_cluster.start_node(name, wait=False)
+        # The other regions stay down, so that the tests can use their identities.
+        local_cluster.wait_for_leader(NORTH)
+        confirm_group_time(local_cluster.get_node_directory(REPLICA_NAMES[0]), time.time())
         local_cluster.wait_until_ready(REPLICA_NAMES)
         yield local_cluster
 

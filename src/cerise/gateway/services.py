@@ -1,6 +1,7 @@
 """The state that all of a gateway's client connections share."""
 
 import asyncio
+import time
 from collections import Counter, defaultdict
 from collections.abc import Callable
 
@@ -14,7 +15,7 @@ from cerise.gateway.replicas import ReplicaGroup
 from cerise.gateway.revocations import RevocationRegistry
 from cerise.identity.principal import Principal, TokenRole
 from cerise.identity.tokens import ExpiredTokenError, TokenVerifier
-from cerise.protocol.control import Change, ControlCall, GetStatus, LineReport, ListLines
+from cerise.protocol.control import Change, ControlCall, GetStatus, LineReport, ListLines, SetLimit
 from cerise.protocol.health import RegionHealth
 from cerise.protocol.shifts import ShiftCodec
 from cerise.runtime.context import NodeContext
@@ -115,6 +116,8 @@ class GatewayServices:
                 for direction in report.directions
             ]
             return msgspec.msgpack.encode(msgspec.structs.replace(report, directions=directions))
+        if isinstance(call, SetLimit) and call.caller_time_ms == 0:
+            call = msgspec.structs.replace(call, caller_time_ms=time.time_ns() // 1_000_000)
         if isinstance(call, Change):
             call = authorization.authorize_change(principal, topology, call)
         else:

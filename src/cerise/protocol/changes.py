@@ -1,5 +1,6 @@
 """Changes to a line direction as users state them. The HTTP API takes the same fields."""
 
+import time
 import uuid
 from datetime import datetime
 from typing import Annotated, Any
@@ -111,4 +112,5 @@ def encode_change(topology: Topology, direction: int, change: LineChange) -> con
         raise InputError(f"end={change.end} is not after start={change.start}; choose a later end")
     if isinstance(change, ClosureChange):
         return control.SetClosed(**fields, closed=change.closed)
+    fields["caller_time_ms"] = time.time_ns() // 1_000_000
     return control.SetLimit(**fields, limit_kw=change.limit_kw, curtail=change.curtail)

@@ -34,6 +34,8 @@ class SetLimit(Change, frozen=True, kw_only=True):
     start_interval: int | None = None
     end_interval: int | None = None
     curtail: bool = False
+    # The caller's "now" in Unix time, or 0 for that of the gateway. It does not enter the log.
+    caller_time_ms: int = 0
 
 
 class SetClosed(Change, frozen=True, kw_only=True):

@@ -13,7 +13,7 @@ from cerise.protocol.records import (
     view_records,
 )
 from cerise.reservations.kernels import planning, scanning
-from cerise.reservations.kernels.clock import advance_log_time
+from cerise.reservations.kernels.clock import advance_log_time, compute_first_unfinished_interval
 from cerise.reservations.kernels.directives import apply_directives
 from cerise.reservations.kernels.messages import apply_messages
 from cerise.reservations.kernels.rebuilding import resend_totals, revoke_undecided_shifts
@@ -35,6 +35,7 @@ def load_kernels() -> None:
     machine.refresh_arrays()
     operations, keys = view_records(b"", REQUEST_DTYPE), np.empty(0, REQUEST_DTYPE)
     advance_log_time(machine.register_array, 0, 0, 0, 0)
+    compute_first_unfinished_interval(machine.register_array)
     apply_requests(machine.arrays, operations)
     apply_messages(machine.arrays, 0, view_records(b"", MESSAGE_DTYPE), np.uint64(0))
     apply_directives(machine.arrays, int(Kind.TIME_OUT), 0, view_records(b"", KEY_DTYPE))

@@ -205,7 +205,7 @@ class Gateway:
             return
         for answer in np.frombuffer(payload, ANSWER_DTYPE):
             self._deliver_answer(answer)
-            if answer["flags"] & Flag.UNACKNOWLEDGED:
+            if answer["flags"] & Flag.UNACKNOWLEDGED and self._grid.acknowledges_revocations:
                 shift = self._grid.history.shifts[int(answer["id_low"])]
                 delay_seconds = self._grid.generator.choice([0.0, 0.02, 0.4])
                 self._grid.simulation.call_later(
@@ -263,7 +263,10 @@ class ControlRoom:
         history = self._grid.history
         history.set_limit(direction, max(limit_kw, history.get_limit_kw(direction)))
         self._requested_limits_kw[direction] = limit_kw
-        self._submit_change(SetLimit, direction, limit_kw=limit_kw, curtail=True)
+        time_ms = self._grid.get_time_ms()
+        self._submit_change(
+            SetLimit, direction, limit_kw=limit_kw, curtail=True, caller_time_ms=time_ms
+        )
 
     def confirm_lines(self, region):
         """Read the region's lines, repeat the limits that it has lost, and confirm."""

@@ -26,7 +26,7 @@ _CHECKED_INTERVAL_COUNT = 8
 
 
 class SimulatedGrid:
-    def __init__(self, seed, start_seconds=0.0, limit_kw=400_000, **options):
+    def __init__(self, seed, start_seconds=0.0, limit_kw=400_000, is_started=True, **options):
         self.simulation = Simulation(seed)
         self.simulation.now = start_seconds
         self.generator = self.simulation.random
@@ -43,9 +43,18 @@ class SimulatedGrid:
             for region in range(len(self.groups))
         ]
         self.control_room = ControlRoom(self)
+        self.acknowledges_revocations = True
         self._digests = {}
         self._settlement = SettlementChecker()
+        if is_started:
+            self._run_until_started()
+
+    def _run_until_started(self):
         self.simulation.run_until(lambda: all(group.is_healthy() for group in self.groups))
+        # A region's first entry waits until the other regions have confirmed its time.
+        self.simulation.run_until(
+            lambda: all(each.configuration.revision >= 0 for each in self.list_newest_machines())
+        )
         self.simulation.run_for(0.1)
 
     def get_time_ms(self):

@@ -44,7 +44,7 @@ def _request_flexible_shift(grid):
     grid.submit(shift)
 
 
-def _generate_requests(grid, end_seconds, is_flexible):
+def generate_requests(grid, end_seconds, is_flexible):
     generator, simulation = grid.generator, grid.simulation
     if simulation.now > end_seconds:
         return
@@ -75,7 +75,7 @@ def _generate_requests(grid, end_seconds, is_flexible):
         direction = generator.randrange(grid.alliance.topology.direction_count)
         grid.control_room.set_limit(direction, generator.choice([0, 300, _LIMIT_KW]))
     simulation.call_later(
-        generator.expovariate(100), _generate_requests, grid, end_seconds, is_flexible
+        generator.expovariate(100), generate_requests, grid, end_seconds, is_flexible
     )
 
 
@@ -156,7 +156,7 @@ def run_random_scenario(seed, is_flexible=False):
         first_disks = [group.nodes[0].copy_disk() for group in grid.groups]
         duration_seconds = _RECOVERY_SECONDS if has_forced_recovery else _FAULT_SECONDS
         end_seconds = grid.simulation.now + duration_seconds
-        _generate_requests(grid, end_seconds, is_flexible)
+        generate_requests(grid, end_seconds, is_flexible)
         counts = _run_with_forced_recovery(grid) if has_forced_recovery else _run_with_faults(grid)
         grid.simulation.run_for(end_seconds + 0.06 - grid.simulation.now)
         grid.check_final_state()

@@ -51,7 +51,10 @@ def check_replacements(shifts, machines):
         else:
             # Only the old shift's route had heard of the decision when the source lost its log.
             assert old.ended_ms and old.reason == Reason.REPLACED, "settled beyond its replacement"
-            assert _is_revoked_by_recovery(machines[shift.source], new_id), "a replacement is lost"
+            # The rebuild ends by revoking the replacement, unless its site has cancelled it.
+            assert shift.replacement.last_status == Status.CANCELLED or _is_revoked_by_recovery(
+                machines[shift.source], new_id
+            ), "a replacement is lost"
 
 
 def _is_revoked_by_recovery(machine, id_low):

@@ -24,7 +24,14 @@ from cerise.reservations.store.file_set import FileSet
 from cerise.reservations.store.shift_store import ShiftStore
 from tests.reservations.simulation.grid import SimulatedGrid
 from tests.reservations.simulation.scenario import run_random_scenario
-from tests.reservations.support import CENTRAL, CENTRAL_TO_SOUTH, NORTH, SOUTH, TRIANGLE
+from tests.reservations.support import (
+    CENTRAL,
+    CENTRAL_TO_SOUTH,
+    NORTH,
+    SOUTH,
+    TRIANGLE,
+    change_fields,
+)
 from tests.simulation.faults import DAY_MS
 
 
@@ -129,6 +136,27 @@ def test_destination_with_a_nearly_full_disk_takes_no_shifts_until_it_has_room()
     host.has_free_disk = True
     grid.check_final_state()
     assert outbound.last_status == Status.ACCEPTED
+
+
+def test_region_with_a_nearly_full_disk_answers_the_lookups_of_a_frame():
+    grid = SimulatedGrid(0)
+    booked, new = grid.request_shift(NORTH, SOUTH, 1), grid.create_shift(NORTH, SOUTH, 1)
+    grid.simulation.run_for(0.2)
+    replica = grid.groups[NORTH].get_leader().application
+    replica.host.has_free_disk = False
+    answers = []
+    replica.host.send_to_gateway = lambda _, kind, payload: answers.extend(
+        view_records(bytes(payload), ANSWER_DTYPE) if kind == FrameKind.ANSWERS else ()
+    )
+
+    lookup = change_fields(booked.request, kind=Kind.LOOKUP)
+    replica.handle_requests(0, new.request.tobytes() + lookup.tobytes())
+    grid.simulation.run_for(0.1)
+
+    assert [answer[["kind", "status"]].item() for answer in answers] == [
+        (Kind.RESERVE, Status.REJECTED),
+        (Kind.LOOKUP, Status.ACCEPTED),
+    ]
 
 
 @pytest.mark.parametrize("region", [NORTH, CENTRAL, SOUTH])

@@ -1,20 +1,30 @@
 """Wrong wall clocks change nothing, and real outages catch up."""
 
+from collections import Counter
+
 import pytest
 
-from cerise.protocol.codes import Kind, Status
+from cerise.protocol.codes import INTERVAL_MS, Kind, Reason, Status
+from cerise.protocol.control import SetLimit
 from cerise.raft.core import clock
-from tests.reservations.scripted import ScriptedGrid
+from cerise.reservations.leader import leader
+from cerise.reservations.queries import control_service
+from tests.reservations.scripted import START_INTERVAL, ScriptedGrid
+from tests.reservations.simulation.clock_scenario import (
+    HOUR_MS,
+    confirm_time,
+    run_clock_scenario,
+    set_clocks,
+)
 from tests.reservations.simulation.grid import SimulatedGrid
+from tests.reservations.support import CENTRAL, CENTRAL_TO_SOUTH, NORTH, NORTH_TO_CENTRAL, SOUTH
 from tests.simulation.faults import DAY_MS
 
-NORTH, CENTRAL, SOUTH = range(3)
-HOUR_MS = DAY_MS // 24
+CLOCK_SEEDS = range(16)
 
 
 @pytest.fixture
-def grid(monkeypatch):
-    monkeypatch.setattr(clock, "PERSISTENCE_SECONDS", 1.0)
+def grid():
     return SimulatedGrid(0)
 
 
@@ -31,9 +41,22 @@ def look_up_status(grid, shift):
     return shift.last_status
 
 
-def set_clocks(nodes, offset_ms):
-    for node in nodes:
-        node.clock_offset_ms = offset_ms
+def get_refusal_reason(grid, start_interval, destination=SOUTH):
+    shift = grid.request_shift(NORTH, destination, 1000, start_interval)
+    grid.simulation.run_for(0.2)
+    assert shift.last_status == Status.REFUSED
+    return shift.first_answer["reason"]
+
+
+def adopt_wrong_time(grid, region, offset_ms):
+    set_clocks(grid.groups[region].nodes, offset_ms)
+    grid.simulation.run_for(0.1)
+    assert confirm_time(grid, region, offset_ms)
+    grid.simulation.run_for(0.6)
+
+
+def get_time_error_ms(grid, region=NORTH):
+    return grid.get_machine(region).get_register("log_time_ms") - grid.get_time_ms()
 
 
 def restart_nodes(grid, nodes, outage_seconds=0.1):
@@ -80,7 +103,7 @@ def test_restarted_region_without_a_right_clock_waits_for_one(grid):
 @pytest.mark.parametrize(("offset_ms", "has_peers"), [(-3000, True), (-4500, False)])
 def test_slow_clocks_do_not_hide_an_outage(grid, monkeypatch, offset_ms, has_peers):
     monkeypatch.setattr(clock, "AGREEMENT_MS", 500)
-    monkeypatch.setattr(clock, "MAX_UNCONFIRMED_GAP_MS", 1000)
+    monkeypatch.setattr(clock, "MAX_TIME_ERROR_MS", 1000)
     nodes = grid.groups[NORTH].nodes
     for node in nodes if has_peers else grid.simulation.nodes:
         node.crash()
@@ -116,10 +139,12 @@ def test_slow_clock_beside_a_dead_replica_fails_nothing():
     book_shift(grid)
 
 
-def test_brief_step_of_every_clock_changes_nothing(grid):
+def test_step_of_every_clock_changes_nothing(grid, monkeypatch):
+    monkeypatch.setattr(clock, "PERSISTENCE_SECONDS", 1.0)
     set_clocks(grid.simulation.nodes, 10 * DAY_MS)
-    grid.simulation.run_for(0.8)
+    grid.simulation.run_for(3.0)
     assert get_clock_state(grid) == "provisional"
+    book_shift(grid)
     set_clocks(grid.simulation.nodes, 0)
     grid.simulation.run_for(1.0)
     book_shift(grid)
@@ -131,7 +156,7 @@ def test_alliance_catches_up_after_days_without_power(grid):
 
 
 def test_one_running_region_confirms_another_while_the_third_is_down(grid, monkeypatch):
-    monkeypatch.setattr(clock, "MAX_UNCONFIRMED_GAP_MS", 1000)
+    monkeypatch.setattr(clock, "MAX_TIME_ERROR_MS", 1000)
     for node in grid.groups[SOUTH].nodes:
         node.crash()
     restart_nodes(grid, grid.groups[NORTH].nodes, outage_seconds=2.0)
@@ -149,34 +174,150 @@ def test_operator_confirms_the_time_of_a_region_that_returns_alone(grid):
     assert shift.last_status == Status.REJECTED
 
     log_clock = grid.groups[NORTH].get_leader().raft.clock
-    assert not log_clock.confirm_by_operator(grid.simulation.now, grid.get_time_ms() + HOUR_MS)
-    assert log_clock.confirm_by_operator(grid.simulation.now, grid.get_time_ms() + 60_000)
+    assert not log_clock.confirm_by_operator(grid.simulation.now, grid.get_time_ms() + 40_000)
+    assert log_clock.confirm_by_operator(grid.simulation.now, grid.get_time_ms() + 20_000)
     grid.simulation.run_for(0.5)
     assert shift.last_status == Status.ACCEPTED
 
 
-def test_nothing_is_deleted_when_every_clock_stays_wrong(grid):
+def test_nothing_is_deleted_when_every_region_restarts_with_wrong_clocks(grid):
     shift = book_shift(grid)
-    for group in grid.groups:
-        group.checker.max_time_error_ms = 10 * DAY_MS
     set_clocks(grid.simulation.nodes, 10 * DAY_MS)
-    grid.simulation.run_for(2.5)
+    restart_nodes(grid, grid.simulation.nodes)
     assert grid.get_machine(NORTH).get_register("log_time_ms") > grid.get_time_ms() + 9 * DAY_MS
     assert look_up_status(grid, shift) == Status.ACCEPTED
 
     set_clocks(grid.simulation.nodes, 0)
+    grid.simulation.run_for(0.1)
+    assert confirm_time(grid, CENTRAL)
     grid.simulation.run_for(4.0)
     assert get_clock_state(grid) == "ahead"
     assert look_up_status(grid, shift) == Status.REJECTED
 
 
-def test_deletion_follows_a_step_after_a_day():
+def test_deletion_follows_a_step_after_the_booking_horizon():
     grid = ScriptedGrid()
     north, central, _ = grid.regions
     request = grid.book_shift(north, central, 1000)
     grid.has_time_steps = True
     grid.time_ms += 10 * DAY_MS
-    for _ in range(24 * 60):
+    for _ in range((48 * 60 + 10) * 6):
         assert north.get_status(request) == Status.ACCEPTED
-        grid.time_ms += 60_000
+        grid.time_ms += 10_000
     assert north.get_status(request) == Status.FORGOTTEN
+
+
+@pytest.mark.parametrize("fast_count", [2, 3])
+def test_new_region_does_not_adopt_its_fast_clocks(fast_count):
+    grid = SimulatedGrid(0, is_started=False)
+    nodes = grid.groups[CENTRAL].nodes
+    set_clocks(nodes[:fast_count], 2 * HOUR_MS)
+    grid.simulation.run_for(2.0)
+    assert get_time_error_ms(grid, CENTRAL) <= 0
+
+    set_clocks(nodes[2:], 0)
+    grid.simulation.run_for(1.0)
+    book_shift(grid)
+
+
+def test_transit_region_books_no_interval_that_has_passed_by_its_time(grid):
+    adopt_wrong_time(grid, CENTRAL, 2 * HOUR_MS)
+
+    assert get_refusal_reason(grid, grid.get_current_interval() + 2) == Reason.EXPIRED
+
+
+@pytest.mark.parametrize("destination", [CENTRAL, SOUTH])
+def test_region_that_is_ahead_votes_no(grid, destination):
+    adopt_wrong_time(grid, CENTRAL, 2 * HOUR_MS)
+    set_clocks(grid.simulation.nodes, 0)
+    grid.simulation.run_for(4.0)
+    assert get_clock_state(grid, CENTRAL) == "ahead"
+
+    start_interval = grid.get_current_interval() + 100
+    assert get_refusal_reason(grid, start_interval, destination) == Reason.REGION_UNREACHABLE
+
+
+def test_limit_is_not_applied_to_a_shift_that_only_the_region_takes_for_past(grid):
+    book_shift(grid)
+    adopt_wrong_time(grid, CENTRAL, 2 * HOUR_MS)
+
+    grid.control_room.set_limit(CENTRAL_TO_SOUTH, 0)
+    grid.simulation.run_for(0.5)
+
+    assert grid.control_room.applied_count == 0
+
+
+@pytest.mark.parametrize("step_ms", [0, 6 * HOUR_MS])
+def test_revocation_expires_by_the_time_that_has_passed_without_steps(step_ms):
+    grid = ScriptedGrid()
+    north, central, _ = grid.regions
+    request = grid.book_shift(north, central, 1000)
+    fields = {"change_id": "1", "direction": NORTH_TO_CENTRAL, "actor": "", "reason": ""}
+    change = SetLimit(**fields, limit_kw=0, curtail=True)
+    north.commit(changes=[change])
+    north.run_bulk_work()
+    grid.has_time_steps = True
+    grid.time_ms += step_ms
+
+    elapsed_seconds = 0
+    north.time_out(request)
+    while north.get_reserved_kw(NORTH_TO_CENTRAL) > 0:
+        assert north.commit(changes=[change])[0].status == "pending"
+        grid.time_ms += 10_000
+        elapsed_seconds += 10
+        north.time_out(request)
+
+    end_seconds = (int(request["start_interval"][0]) + 1 - START_INTERVAL) * INTERVAL_MS // 1000
+    assert elapsed_seconds == end_seconds + clock.MAX_TIME_ERROR_MS // 1000
+
+
+def test_operator_confirms_the_closest_clock(grid):
+    for node in grid.simulation.nodes:
+        node.crash()
+    nodes = grid.groups[NORTH].nodes
+    set_clocks(nodes, 90_000)
+    restart_nodes(grid, nodes, outage_seconds=3600)
+    assert not confirm_time(grid, NORTH)
+
+    set_clocks(nodes[2:], 0)
+    grid.simulation.run_for(0.1)
+    assert confirm_time(grid, NORTH)
+    grid.simulation.run_for(0.6)
+    assert abs(get_time_error_ms(grid)) < 1000
+
+
+def test_regions_whose_clocks_are_wrong_in_opposite_directions_confirm_each_other():
+    grid = SimulatedGrid(0, lines=[(NORTH, CENTRAL)], is_started=False)
+    set_clocks(grid.groups[NORTH].nodes, 9000)
+    set_clocks(grid.groups[CENTRAL].nodes, -9000)
+    grid.simulation.run_for(1.0)
+    restart_nodes(grid, grid.groups[NORTH].nodes)
+
+    assert get_clock_state(grid) == "synchronized"
+    book_shift(grid, CENTRAL)
+
+
+def test_other_regions_confirm_no_step_away_from_their_time(grid):
+    set_clocks(grid.groups[NORTH].nodes, 15_000)
+    grid.simulation.run_for(1.0)
+
+    assert abs(get_time_error_ms(grid)) < 1000
+
+
+def test_limits_hold_in_true_time_under_clock_steps():
+    counts = sum(map(run_clock_scenario, CLOCK_SEEDS), Counter())
+
+    assert counts["ahead"] > 0 and counts["synchronized"] > 0 and counts["limit_changes"] > 0
+
+
+@pytest.mark.parametrize(
+    ("module", "name", "value"),
+    [(leader, "FORMAT_VERSION", 3), (control_service, "_check_caller_time", lambda *_: None)],
+    ids=["rules_of_version_3", "no_caller_time"],
+)
+def test_clock_steps_find_a_missing_rule(monkeypatch, module, name, value):
+    monkeypatch.setattr(module, name, value)
+
+    with pytest.raises(AssertionError, match=r"overloaded line|released while its site runs it"):
+        for seed in CLOCK_SEEDS:
+            run_clock_scenario(seed)

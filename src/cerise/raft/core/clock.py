@@ -1,7 +1,14 @@
 """The clock from which a leader takes log time.
 
 It runs on the monotonic clock, which nobody can set, and passes from leader to leader. Wall clocks
-only correct its drift. It steps to them once other groups or an operator confirm their time.
+only correct its drift. It steps to a member's wall clock by one of three rules:
+
+1. Other groups show that time (`confirm_by_readings`). A group that spans regions has no other
+   groups, and asks its own members (`confirm_by_majority`).
+2. The group restarts just after its last entry (`compare_wall_clocks`).
+3. An administrator confirms that time (`confirm_by_operator`).
+
+The rules keep a group available. No line limit depends on them (journal/log-time.md).
 """
 
 import math
@@ -12,23 +19,21 @@ ClockState = Literal["synchronized", "provisional", "unknown", "ahead"]
 # In these states, a decision by log time could be wrong.
 UNUSABLE_CLOCK_STATES = ("unknown", "ahead")
 
-# Two clocks agree if they differ by at most this.
+# A correct clock is this close to the true time, so two correct clocks can differ by twice this.
 AGREEMENT_MS = 10_000
-# A group that restarts this close to its last entry needs no confirmation, unless another group
-# knows a different time. Log time that is further ahead of the clock is unusable.
-MAX_UNCONFIRMED_GAP_MS = 30_000
-# An operator types the time, so it is less exact.
-OPERATOR_AGREEMENT_MS = 120_000
-# Wall clocks that contradict a running clock must persist this long before they confirm anything.
+# The error of log time that is tolerated. It is half of the default admission window, so the
+# requests of sites with correct clocks are still admitted.
+MAX_TIME_ERROR_MS = 30_000
+# Most wall clocks of a group that spans regions must contradict its clock this long to step it.
 PERSISTENCE_SECONDS = 60.0
 MAX_SLEW_MS_PER_SECOND = 10.0
 _SAMPLE_LIFETIME_SECONDS = 3.0
-# How long a restarted group listens for such an objection.
+# How long a restarted group listens for another group that knows a different time.
 _OBJECTION_WAIT_SECONDS = 1.0
 
 
 class ClockReading(NamedTuple):
-    """The times that one group confirms to the others. 0 stands for none."""
+    """What one group shows to the others: its running clock or else its wall clocks. 0 is none."""
 
     known_time_ms: int = 0
     unconfirmed_time_ms: int = 0
@@ -38,19 +43,32 @@ def _agrees(first_ms: float, second_ms: float) -> bool:
     return abs(first_ms - second_ms) <= AGREEMENT_MS
 
 
-def is_time_confirmed(time_ms: float, readings: Sequence[ClockReading]) -> bool:
+def _count_readings(
+    time_ms: float, tolerance_ms: float, readings: Sequence[ClockReading]
+) -> tuple[int, int, int]:
+    """Return the counts of (running clocks at `time_ms`, wall clocks at it, other running ones)."""
+    known_count = unconfirmed_count = objection_count = 0
+    for known_time_ms, unconfirmed_time_ms in readings:
+        if not known_time_ms:
+            unconfirmed_count += abs(unconfirmed_time_ms - time_ms) <= tolerance_ms
+        elif abs(known_time_ms - time_ms) <= tolerance_ms:
+            known_count += 1
+        else:
+            objection_count += 1
+    return known_count, unconfirmed_count, objection_count
+
+
+def _is_time_confirmed(
+    time_ms: float, tolerance_ms: float, readings: Sequence[ClockReading]
+) -> bool:
     """Whether most other groups confirm `time_ms`. `readings` has an item for each of them.
 
-    A group that knows the time breaks a tie, and outweighs any number that only read wall clocks.
+    All wall clocks may share one wrong time server, which cannot set a running clock. A running
+    clock therefore breaks a tie, and outweighs any number of wall clocks.
     """
-    known_count = unconfirmed_count = objection_count = 0
-    for reading in readings:
-        if _agrees(reading.known_time_ms, time_ms):
-            known_count += 1
-        elif _agrees(reading.unconfirmed_time_ms, time_ms):
-            unconfirmed_count += 1
-        elif reading.known_time_ms:
-            objection_count += 1
+    known_count, unconfirmed_count, objection_count = _count_readings(
+        time_ms, tolerance_ms, readings
+    )
     if known_count:
         return 2 * (known_count + unconfirmed_count) >= len(readings)
     return objection_count == 0 and 2 * unconfirmed_count > len(readings)
@@ -62,6 +80,8 @@ class LogClock:
     def __init__(self, member_count: int, now: float) -> None:
         self._member_count = member_count
         self._start_time = now
+        # Set by an application that calls `confirm_by_readings`.
+        self.has_peer_groups = False
         # When the wall clocks may be adopted unconfirmed. None before the first comparison.
         self._adoption_time: float | None = None
         self._offset_ms: float | None = None
@@ -81,7 +101,7 @@ class LogClock:
         time_ms = self.get_time_ms(now)
         if time_ms == 0:
             return "unknown"
-        if log_time_ms - time_ms > MAX_UNCONFIRMED_GAP_MS:
+        if log_time_ms - time_ms > MAX_TIME_ERROR_MS:
             return "ahead"
         return "synchronized" if _agrees(wall_time_ms, time_ms) else "provisional"
 
@@ -106,11 +126,13 @@ class LogClock:
             return
         majority_ms = offsets_ms[0]
         if self._offset_ms is None:
+            # Rule 2. The last entry confirms the wall clocks, so a short restart needs no other
+            # group. A new group has no such entry, and waits for its peer groups if it has any.
             self._adoption_time = self._adoption_time or now + _OBJECTION_WAIT_SECONDS
             # Measured at the start, or a slow clock would reach the last entry by waiting.
             gap_ms = abs(1000 * self._start_time + majority_ms - log_time_ms)
-            if log_time_ms == 0 or (
-                gap_ms <= MAX_UNCONFIRMED_GAP_MS and now >= self._adoption_time
+            if (log_time_ms == 0 and not self.has_peer_groups) or (
+                gap_ms <= MAX_TIME_ERROR_MS and now >= self._adoption_time
             ):
                 self._step_clock(majority_ms)
             return
@@ -124,61 +146,62 @@ class LogClock:
             self._disagreement = majority_ms, now
 
     def get_reading(self, now: float) -> ClockReading:
-        is_in_doubt = self._offset_ms is None or self._has_disagreed_for(now, PERSISTENCE_SECONDS)
-        if is_in_doubt and (offsets_ms := self._list_wall_offsets_ms(now)):
-            return ClockReading(self.get_time_ms(now), int(1000 * now + offsets_ms[0]))
+        if self._offset_ms is None and (offsets_ms := self._list_wall_offsets_ms(now)):
+            return ClockReading(0, int(1000 * now + offsets_ms[0]))
         return ClockReading(self.get_time_ms(now))
 
     def confirm_by_readings(self, now: float, readings: Sequence[ClockReading]) -> None:
-        """On the leader: step to a member's wall clock if the other groups confirm it.
-
-        A running clock steps only to the time of a majority of the members.
-        """
+        """On the leader: step to a member's wall clock if the other groups confirm it (rule 1)."""
         offsets_ms = self._list_wall_offsets_ms(now)
-        if self._offset_ms is not None:
+        if not offsets_ms:
+            return
+        majority_ms, tolerance_ms = offsets_ms[0], 2.0 * AGREEMENT_MS
+        if self._offset_ms is None:
+            # A machine without a hardware clock boots at its last saved time, so its long outage
+            # looks like a short restart. Another group's running clock overrules rule 2.
+            if _count_readings(1000 * now + majority_ms, tolerance_ms, readings)[2] > 0:
+                self._adoption_time = math.inf
+        else:
+            # A running clock is wrong only if its machines were frozen or it took a wrong time.
             # Messages that waited out a pause show a time that is too early, until they expire.
-            may_step_back = self._has_disagreed_for(now, _SAMPLE_LIFETIME_SECONDS)
-            offsets_ms = [
-                each
-                for each in offsets_ms[:1]
-                if not _agrees(each, self._offset_ms) and (may_step_back or each > self._offset_ms)
-            ]
+            step_ms = majority_ms - self._offset_ms
+            if abs(step_ms) <= AGREEMENT_MS or (
+                step_ms < 0 and not self._has_disagreed_for(now, _SAMPLE_LIFETIME_SECONDS)
+            ):
+                return
+            # A group that is closer to this clock than to the wall clocks confirms no step.
+            offsets_ms, tolerance_ms = [majority_ms], min(tolerance_ms, abs(step_ms) / 2)
         for offset_ms in offsets_ms:
-            if is_time_confirmed(1000 * now + offset_ms, readings):
+            if _is_time_confirmed(1000 * now + offset_ms, tolerance_ms, readings):
                 self._step_clock(offset_ms)
                 return
-        if (
-            self._offset_ms is None
-            and offsets_ms
-            and any(
-                reading.known_time_ms
-                and not _agrees(reading.known_time_ms, 1000 * now + offsets_ms[0])
-                for reading in readings
-            )
-        ):
-            self._adoption_time = math.inf
 
     def confirm_by_majority(self, now: float, log_time_ms: int) -> None:
-        """On the leader of a group without peers: step to the time of most members' wall clocks.
-
-        With a member down, one slow clock decides that time, so one before the log is no start.
-        """
-        reading = self.get_reading(now)
-        is_plausible = reading.unconfirmed_time_ms >= log_time_ms - MAX_UNCONFIRMED_GAP_MS
-        if reading.known_time_ms or is_plausible:
-            self.confirm_by_readings(now, [reading])
-        # Slewing would take minutes to make up for a start from a clock that is seconds slow.
+        """On the leader of a group that spans regions: step to most members' wall clocks."""
         for majority_ms in self._list_wall_offsets_ms(now)[:1]:
-            if self._offset_ms is not None and _agrees(majority_ms, self._offset_ms):
+            if self._offset_ms is None:
+                # With a member down, one slow clock decides `majority_ms`.
+                if 1000 * now + majority_ms >= log_time_ms - MAX_TIME_ERROR_MS:
+                    self._step_clock(majority_ms)
+            elif _agrees(majority_ms, self._offset_ms):
+                # Slewing would take minutes to correct a start from a clock that is seconds slow.
                 self._offset_ms = max(self._offset_ms, majority_ms)
+            elif self._has_disagreed_for(now, PERSISTENCE_SECONDS):
+                self._step_clock(majority_ms)
 
     def confirm_by_operator(self, now: float, time_ms: int) -> bool:
-        """On the leader: step to a member's wall clock that shows `time_ms`, or return False."""
-        for offset_ms in self._list_wall_offsets_ms(now):
-            if abs(1000 * now + offset_ms - time_ms) <= OPERATOR_AGREEMENT_MS:
-                self._step_clock(offset_ms)
-                return True
-        return False
+        """On the leader: step to the wall clock that is closest to `time_ms` (rule 3).
+
+        Return False if none is within MAX_TIME_ERROR_MS. Log time never decreases, so a typing
+        error alone must not advance it.
+        """
+        typed_ms = time_ms - 1000 * now
+        offsets_ms = self._list_wall_offsets_ms(now)
+        offset_ms = min(offsets_ms, key=lambda each: abs(each - typed_ms), default=math.inf)
+        if abs(offset_ms - typed_ms) > MAX_TIME_ERROR_MS:
+            return False
+        self._step_clock(offset_ms)
+        return True
 
     def _list_wall_offsets_ms(self, now: float) -> list[float]:
         """Return the live members' offsets, or none if those are no majority.

@@ -8,7 +8,7 @@ import structlog
 from cerise.config.units import format_time
 from cerise.errors import AuthorizationError, InputError, UnavailableError
 from cerise.identity.tls import PeerIdentity
-from cerise.raft.core.clock import OPERATOR_AGREEMENT_MS
+from cerise.raft.core.clock import MAX_TIME_ERROR_MS
 from cerise.raft.core.resumption import vouch_for_members
 from cerise.raft.driver.member import RaftMember
 from cerise.transport import Connection, Router
@@ -84,7 +84,7 @@ def _confirm_time(member: RaftMember, time_ms: int) -> None:
     time_text = format_time(time_ms / 1000)
     if not member.clock.confirm_by_operator(member.state.now, time_ms):
         raise InputError(
-            f"no member's clock is within {OPERATOR_AGREEMENT_MS // 1000} s of time={time_text}; "
-            "correct the clocks first"
+            f"no member's clock is within {MAX_TIME_ERROR_MS // 1000} s of time={time_text}; "
+            "pass the current time, or correct the clocks first"
         )
     _logger.warning("an operator confirmed the time", time=time_text)

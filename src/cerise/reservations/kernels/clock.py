@@ -1,12 +1,19 @@
-"""Derives the time registers from log time."""
+"""Derives the time registers from log time.
+
+A step of log time is an outage or a wrong clock, and a replica cannot tell which. So whatever ends
+a booking by time alone, a deletion or the expiry of a revocation, counts only the time that has
+passed between entries on the monotonic clock.
+"""
 
 from cerise.jit import compile_loop_kernel
-from cerise.protocol.codes import INTERVAL_MS, STAMP_COUNTER_BITS
+from cerise.protocol.codes import HORIZON_INTERVAL_COUNT, INTERVAL_MS, STAMP_COUNTER_BITS
 from cerise.protocol.records import Records
+from cerise.raft.core.clock import AGREEMENT_MS, MAX_TIME_ERROR_MS
 
-# A running region commits far more often, so a longer gap is an outage or a wrong clock.
-_MAX_ENTRY_GAP_MS = 60_000
-_MAX_DELETION_WAIT_SECONDS = 86_400
+# Every shift that was booked before a step has ended after this much monotonic time.
+_STEP_LAG_MS = (HORIZON_INTERVAL_COUNT + 2) * INTERVAL_MS
+_VERSION_3_MAX_GAP_MS = 60_000
+_VERSION_3_MAX_LAG_SECONDS = 86_400
 
 
 @compile_loop_kernel
@@ -19,11 +26,14 @@ def advance_log_time(
 ) -> None:
     registers = register_array[0]
     gap_ms = time_ms - registers.log_time_ms
-    # Entries of version 2 must have the effect that they had before an upgrade.
-    if gap_ms > _MAX_ENTRY_GAP_MS and registers.log_time_ms > 0 and registers.entry_version > 2:
+    # A running region commits twice a second, and a running clock makes no shorter step.
+    is_step, lag_duration_ms = gap_ms > AGREEMENT_MS, _STEP_LAG_MS
+    if registers.entry_version < 4:
+        is_step = registers.entry_version == 3 and gap_ms > _VERSION_3_MAX_GAP_MS
+        lag_duration_ms = 1000 * min(retention_seconds, _VERSION_3_MAX_LAG_SECONDS)
+    if is_step and registers.log_time_ms > 0:
         registers.deletion_lag_ms += gap_ms
-        wait_seconds = min(retention_seconds, _MAX_DELETION_WAIT_SECONDS)
-        registers.deletion_lag_end_ms = time_ms + 1000 * wait_seconds
+        registers.deletion_lag_end_ms = time_ms + lag_duration_ms
     elif time_ms >= registers.deletion_lag_end_ms:
         registers.deletion_lag_ms = 0
     deletion_time_ms = time_ms - registers.deletion_lag_ms
@@ -41,3 +51,13 @@ def advance_log_time(
         registers.retention_floor_interval,
         (deletion_time_ms - 1000 * retention_seconds) // INTERVAL_MS,
     )
+
+
+@compile_loop_kernel
+def compute_first_unfinished_interval(register_array: Records) -> int:
+    """Return the first interval that may not have ended in true time."""
+    registers = register_array[0]
+    time_ms = registers.log_time_ms
+    if registers.entry_version >= 4:
+        time_ms -= registers.deletion_lag_ms + MAX_TIME_ERROR_MS
+    return int(time_ms // INTERVAL_MS)

@@ -7,6 +7,7 @@ from cerise.jit import compile_loop_kernel, compile_subroutine
 from cerise.protocol.codes import Kind, Reason, Status
 from cerise.protocol.records import Records
 from cerise.reservations.kernels.capacity import Verdict, find_excess_interval
+from cerise.reservations.kernels.clock import compute_first_unfinished_interval
 from cerise.reservations.kernels.effects import (
     finish_message,
     send_reply,
@@ -59,9 +60,10 @@ def _time_out(state: State, key: Record) -> None:
     if row_index < 0:
         return
     shift = state.table.rows[row_index]
+    unfinished_interval = compute_first_unfinished_interval(state.registers)
     if shift.status == Status.PENDING and not is_in_doubt(shift):
         refuse_shift(state, shift, Reason.TIMEOUT.value)
-    elif is_unacknowledged(shift) and get_end_interval(shift) <= registers.current_interval:
+    elif is_unacknowledged(shift) and get_end_interval(shift) <= unfinished_interval:
         complete_revocation(state, shift)
 
 

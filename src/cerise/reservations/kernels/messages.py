@@ -91,10 +91,15 @@ def _apply_prepare(state: State, source: int, prepare: Record) -> None:
     direction = find_owned_direction(state.ledger, prepare)
     if row_index >= 0:
         verdict = _repeat_vote(state, state.table.rows[row_index], prepare, direction)
+    elif registers.entry_version >= 4 and registers.unreachable_mask >> registers.region & 1:
+        verdict = Verdict(Reason.REGION_UNREACHABLE.value, 0, 0, 0)
     elif prepare.destination != registers.region or (direction >= 0 and checks_peers(state)):
         if direction < 0 or registers.rebuilding_mask != 0:
             # The line is missing from this region's topology, or its bookings are incomplete.
             verdict = Verdict(Reason.LINE_CLOSED.value, prepare.start_interval + 0, 0, 0)
+        elif registers.entry_version >= 4 and prepare.start_interval < registers.current_interval:
+            # No limit change reaches that interval, although it may be to come for the source.
+            verdict = Verdict(Reason.EXPIRED.value, prepare.start_interval + 0, 0, 0)
         else:
             if is_replacement(terms):
                 base_index = _find_lender(state, source, prepare, direction)

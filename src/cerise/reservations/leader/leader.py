@@ -93,7 +93,7 @@ class RegionLeader:
         self.queries = QueryScheduler(host)
         self.curtailed_sites = CurtailedSites(machine, host)
         self._directives: list[Directive] = []
-        self._peer_clocks = PeerClocks()
+        self.peer_clocks = PeerClocks(machine.region, raft, host)
         self.clock_state = raft.get_clock_state()
         self._changes: list[LineChange] = []
         self._change_callbacks: deque[ChangeCallback] = deque()
@@ -116,6 +116,11 @@ class RegionLeader:
         self._is_periodic_entry_due = True
         self._raft.request_proposal()
 
+    def get_time_ms(self) -> int:
+        """Return the log time that an entry would get now."""
+        time_ms = self._raft.clock.get_time_ms(self._host.get_monotonic_seconds())
+        return max(time_ms, self._machine.get_register("log_time_ms"))
+
     def close(self) -> None:
         self._machine.set_gateway_count(0)
         self._cold_requests.close()
@@ -124,19 +129,23 @@ class RegionLeader:
             callback(None)
 
     def add_requests(self, gateway_index: int, payload: bytes) -> None:
-        """Add a gateway's frame to the open batch, or reject all of it."""
+        """Add a gateway's frame to the open batch, or reject the requests that cannot be served."""
         now = self._host.get_monotonic_seconds()
         if self.clock_state in UNUSABLE_CLOCK_STATES:
-            reason = Reason.NO_LEADER
-        elif self._intake.is_overloaded(now) or not self._has_storage():
-            reason = Reason.OVERLOADED
-        else:
+            self._reject_requests(gateway_index, payload, Reason.NO_LEADER)
+            return
+        if self._intake.is_overloaded(now):
+            self._reject_requests(gateway_index, payload, Reason.OVERLOADED)
+            return
+        if not self._has_storage():
+            # A lookup stores no shift, and a site needs it to resolve an `unknown` answer.
+            requests = view_records(payload, REQUEST_DTYPE)
+            is_lookup = requests["kind"] == Kind.LOOKUP
+            self._reject_requests(gateway_index, requests[~is_lookup].tobytes(), Reason.OVERLOADED)
+            payload = requests[is_lookup].tobytes()
+        if payload:
             self._intake.add_requests(gateway_index, payload, now)
             self._raft.request_proposal()
-            return
-        requests = view_records(payload, REQUEST_DTYPE)
-        answers = create_answers(requests, self._machine.region, Status.REJECTED, reason)
-        self._send_records(gateway_index, FrameKind.ANSWERS, answers)
 
     def submit_change(
         self, change: LineChange, callback: ChangeCallback, directives: Sequence[Directive] = ()
@@ -160,8 +169,6 @@ class RegionLeader:
         for direction, free_kw in (frame.free_kw or {}).items():
             self._remote_free_kw[direction] = np.frombuffer(free_kw, "<i4")
             self._unlogged_hints[direction] = free_kw
-        if frame.clock is not None:
-            self._peer_clocks.record_reading(frame.chunk.sender, frame.clock, now)
         if is_awaited(frame.chunk.messages):
             self._raft.request_proposal()
         elif frame.chunk.messages:
@@ -201,7 +208,8 @@ class RegionLeader:
             FORMAT_VERSION,
             self._raft.epoch,
             self._configuration if is_outdated else None,
-            self._unreachable_mask,
+            # A region that is ahead takes no line changes, so it must not book its lines either.
+            self._unreachable_mask | (self.clock_state == "ahead") << machine.region,
             chunks,
             directives,
             self._changes,
@@ -261,11 +269,11 @@ class RegionLeader:
                 self._directives.append(directive)
         self._revocations.send_next_rows()
         self._cold_requests.handle_tick()
+        self.peer_clocks.exchange_readings(self._alliance, now)
+        self.clock_state = self._raft.get_clock_state()
         if now >= self._next_hint_seconds:
             self._next_hint_seconds = now + _HINT_SECONDS
-            self._peer_clocks.confirm_clock(self._raft.clock, self.channels, now)
-            self.clock_state = self._raft.get_clock_state()
-            self._send_hints(now)
+            self._send_hints()
         if now >= self._next_periodic_entry_seconds:
             self._next_periodic_entry_seconds = now + _PERIODIC_ENTRY_SECONDS
             self._is_periodic_entry_due = True
@@ -275,6 +283,11 @@ class RegionLeader:
     def _has_storage(self) -> bool:
         is_sealing_behind = self._machine.store.frozen_table_count > _MAX_FROZEN_TABLE_COUNT
         return self._host.has_free_disk and not is_sealing_behind
+
+    def _reject_requests(self, gateway_index: int, payload: bytes, reason: Reason) -> None:
+        requests = view_records(payload, REQUEST_DTYPE)
+        answers = create_answers(requests, self._machine.region, Status.REJECTED, reason)
+        self._send_records(gateway_index, FrameKind.ANSWERS, answers)
 
     def _time_out_shifts(self, keys: Records) -> None:
         if len(keys) > 0:
@@ -289,13 +302,12 @@ class RegionLeader:
         mask |= -1 << len(self._alliance.topology.regions)
         self._unreachable_mask = mask & ((1 << len(self._epochs)) - 1)
 
-    def _send_hints(self, now: float) -> None:
+    def _send_hints(self) -> None:
         lines = self._machine.lines
         tables = (free_kw.astype("<i4").tobytes() for free_kw in lines.compute_free_kw())
         hint = dict(zip(lines.initial_limits_kw, tables, strict=True))
-        reading = self._raft.clock.get_reading(now)
         for channel in self.channels.values():
-            channel.send_hint(hint, reading)
+            channel.send_hint(hint)
 
     def _update_channels(self) -> None:
         """Have a channel to each region that both the log and the manifest know, for its epochs."""

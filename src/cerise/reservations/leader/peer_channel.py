@@ -6,7 +6,6 @@ from msgspec.structs import replace
 
 from cerise.config.reservations import ReservationSettings
 from cerise.protocol.codes import Kind
-from cerise.raft.core.clock import ClockReading
 from cerise.reservations.node.host import ReplicaHost
 from cerise.reservations.node.inbox import Inbox
 from cerise.reservations.records import (
@@ -133,9 +132,9 @@ class PeerChannel:
         if self._next_sequence != previous_sequence and self._inbox.leader_slot >= 0:
             self._send_outbox(self._inbox.leader_slot, now, is_heartbeat_due=False)
 
-    def send_hint(self, free_kw: dict[int, bytes], clock: ClockReading) -> None:
+    def send_hint(self, free_kw: dict[int, bytes]) -> None:
         if self._inbox.leader_slot >= 0:
-            self._send_chunk(self._inbox.leader_slot, 0, _NO_MESSAGES, 0, free_kw, clock)
+            self._send_chunk(self._inbox.leader_slot, 0, _NO_MESSAGES, 0, free_kw)
 
     def handle_tick(self, now: float) -> None:
         if self._next_sequence == self._acknowledged_sequence:
@@ -211,7 +210,6 @@ class PeerChannel:
         messages: memoryview,
         running_hash: int,
         free_kw: dict[int, bytes] | None = None,
-        clock: ClockReading | None = None,
     ) -> bool:
         chunk = Chunk(
             self._region,
@@ -223,5 +221,5 @@ class PeerChannel:
             messages,
         )
         return self._host.send_to_peer(
-            self._peer, slot, encode_message(StreamFrame(self._term, chunk, free_kw, clock))
+            self._peer, slot, encode_message(StreamFrame(self._term, chunk, free_kw))
         )

@@ -5,6 +5,7 @@ import numpy as np
 from cerise.protocol.codes import Flag, Status
 from cerise.protocol.records import ANSWER_DTYPE, Records, view_bytes
 from cerise.protocol.replica_wire import FrameKind
+from cerise.reservations.kernels.clock import compute_first_unfinished_interval
 from cerise.reservations.kernels.residency import refresh_rows
 from cerise.reservations.kernels.scanning import Selection
 from cerise.reservations.node.host import ReplicaHost
@@ -101,7 +102,7 @@ class Revocations:
 
     def take_ended_rows(self) -> Records:
         """Return the next shifts for a Kind.TIME_OUT directive. Each interval starts a pass."""
-        interval = self._machine.get_register("current_interval")
+        interval = compute_first_unfinished_interval(self._machine.register_array)
         if self._expiry is None:
             if interval == self._checked_interval:
                 return _NO_ROWS

@@ -43,6 +43,7 @@ class Replica:
     ) -> None:
         self.alliance = alliance
         self.raft = raft
+        raft.clock.has_peer_groups = True
         self.host = host
         self.machine = StateMachine(region)
         self.leader: RegionLeader | None = None
@@ -72,6 +73,8 @@ class Replica:
             frame = decode_stream_frame(payload)
         except msgspec.DecodeError as error:
             raise ProtocolError(f"invalid stream frame: {error}") from None
+        if frame.clock is not None and self.leader is not None:
+            self.leader.peer_clocks.record_reading(peer, frame.clock, now)
         streams = self.machine.streams
         if peer >= len(streams.epochs):
             return

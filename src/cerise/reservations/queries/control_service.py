@@ -1,8 +1,12 @@
 """Serves the calls of `cerise.protocol.control` on one replica."""
 
+from msgspec.structs import replace
+
+from cerise.config.units import format_time
 from cerise.errors import InputError, UnavailableError
 from cerise.protocol import control
-from cerise.raft.core.clock import UNUSABLE_CLOCK_STATES
+from cerise.protocol.codes import INTERVAL_MS
+from cerise.raft.core.clock import MAX_TIME_ERROR_MS, UNUSABLE_CLOCK_STATES
 from cerise.reservations.leader.leader import RegionLeader
 from cerise.reservations.node.replica import Replica
 from cerise.reservations.node.validation import check_change
@@ -81,10 +85,29 @@ def _serve_call(
             raise UnavailableError(
                 f"the region's time is {leader.clock_state}; see `cerise node status`"
             )
-        check_change(call, machine.lines)
+        change = call
+        if isinstance(change, control.SetLimit) and change.caller_time_ms != 0:
+            _check_caller_time(leader.get_time_ms(), change)
+            # A repetition must equal the change in the audit trail.
+            change = replace(change, caller_time_ms=0)
+        check_change(change, machine.lines)
         # A limit would be reported as in force although bookings yet to be restored exceed it.
         _check_rebuilt(machine, "change")
-        serve_change(machine, leader, call, reply)
+        serve_change(machine, leader, change, reply)
+
+
+def _check_caller_time(time_ms: int, change: control.SetLimit) -> None:
+    """Refuse a limit for an interval that has passed in the region but not for the caller.
+
+    The limit would not reach that interval's shifts, and would still be reported as applied.
+    """
+    caller_interval = (change.caller_time_ms + MAX_TIME_ERROR_MS) // INTERVAL_MS
+    if max(change.start_interval or 0, caller_interval) < time_ms // INTERVAL_MS:
+        raise UnavailableError(
+            f"the region's time, {format_time(time_ms / 1000)}, is "
+            f"{(time_ms - change.caller_time_ms) // 1000} s ahead of the caller's clock; correct "
+            "the wrong one or, if the region is right, pass its time as the start"
+        )
 
 
 def _check_rebuilt(machine: StateMachine, action: str) -> None:

@@ -89,7 +89,7 @@ class StreamFrame(msgspec.Struct, frozen=True, array_like=True, gc=False):
     chunk: Chunk
     # A routing hint: by direction, the free kW in each ring position as little-endian int32.
     free_kw: dict[int, bytes] | None = None
-    # Sent with each hint.
+    # In a frame of its own (`leader/peer_clocks.py`).
     clock: ClockReading | None = None
 
 

@@ -75,6 +75,8 @@ class OwnedLines:
         self._region = region
         self.get_recovery_epoch = get_recovery_epoch
         self.current_interval = 0
+        # From here to `current_interval`, intervals may have passed only by a wrong clock.
+        self.first_unfinished_interval = 0
         # By direction, in the order of the ledger's arrays.
         self.initial_limits_kw: dict[int, int] = {}
         self.records: dict[str, ChangeRecord] = {}
@@ -170,11 +172,17 @@ class OwnedLines:
         if not isinstance(change, SetLimit):
             return ()
         start, end = _get_range(record)
-        start = max(start, self.current_interval)
+        start = max(
+            start, self.first_unfinished_interval, self.current_interval - PAST_INTERVAL_COUNT
+        )
         end = min(end, self.current_interval + FUTURE_INTERVAL_COUNT)
         cells = self.read_cells(change.direction, start, end)
         reserved_kw = cells["booked_kw"] + cells["held_kw"]
-        is_over = reserved_kw > change.limit_kw
+        # A past interval keeps the change pending only while it has unacknowledged revocations.
+        is_relevant = (np.arange(start, end) >= self.current_interval) | (
+            cells["curtailing_kw"] > 0
+        )
+        is_over = is_relevant & (reserved_kw > change.limit_kw)
         if change.change_id in self.records:
             # A later change may have raised the limit again.
             is_over &= reserved_kw > cells["limit_kw"]

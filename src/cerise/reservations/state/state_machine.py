@@ -24,7 +24,7 @@ from cerise.protocol.records import (
     view_bytes,
     view_records,
 )
-from cerise.reservations.kernels.clock import advance_log_time
+from cerise.reservations.kernels.clock import advance_log_time, compute_first_unfinished_interval
 from cerise.reservations.kernels.directives import apply_directives
 from cerise.reservations.kernels.layout import (
     BACKOFF_DTYPE,
@@ -236,6 +236,9 @@ class StateMachine:
             settings.admission_window_seconds,
             settings.refusal_retention_seconds,
             settings.retention_seconds,
+        )
+        self.lines.first_unfinished_interval = compute_first_unfinished_interval(
+            self.register_array
         )
         shared_time_ms = time_ms + round(3_600_000 * settings.sharing.beyond_hours)
         self._set_register("first_shared_interval", shared_time_ms // INTERVAL_MS + 1)
