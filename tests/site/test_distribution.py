@@ -243,9 +243,9 @@ async def test_only_the_operators_own_sites_are_served(idle_cluster: LocalCluste
                 assert (await fetch_path(idle_cluster, path, token)).status == status
         response = await fetch_path(idle_cluster, "/v1/sites", issue_test_token(idle_cluster))
         assert response.status == 403
-        counts = msgspec.json.decode(
-            (await fetch_path(idle_cluster, "/v1/sites", viewer_token)).body
-        )
+        assert (await fetch_path(idle_cluster, "/v1/sites", viewer_token)).status == 403
+        own_token = issue_test_token(idle_cluster, TokenRole.VIEWER)
+        counts = msgspec.json.decode((await fetch_path(idle_cluster, "/v1/sites", own_token)).body)
         assert (counts["served_version"], counts["site_count"]) == (100, 0)
 
 

@@ -90,9 +90,18 @@ class Roster:
             return False
         return True
 
-    def verify_signed(self, signed: Signed, statement_type: type[StatementType]) -> StatementType:
-        """Return the statement if a current member signed it, or raise VerificationError."""
-        if signed.operator_index not in self.active_indexes or not self.is_signature_valid(
+    def verify_signed(
+        self, signed: Signed, statement_type: type[StatementType], round_number: int | None = None
+    ) -> StatementType:
+        """Return the statement if a member signed it, or raise VerificationError.
+
+        That is a current member, or with `round_number` also one that left in that round or later.
+        """
+        is_member = signed.operator_index in self.active_indexes or (
+            round_number is not None
+            and round_number <= self.departure_rounds.get(signed.operator_index, -1)
+        )
+        if not is_member or not self.is_signature_valid(
             signed.operator_index, signed.payload, signed.signature
         ):
             raise VerificationError(

@@ -11,7 +11,7 @@ FORMAT_VERSION = 1
 ANNOUNCEMENT_PATH = "/v1/announcement"
 MANIFEST_PATH = "/v1/alliance"
 MODEL_PATH = "/v1/models/{digest}"
-# Counts of sites by state, for any token of the alliance that is not a site's.
+# Counts of sites by state, for any of the operator's own tokens that is not a site's.
 SITES_PATH = "/v1/sites"
 MAX_WAIT_SECONDS = 30.0
 # A model is usable while the current round minus its round is at most this.

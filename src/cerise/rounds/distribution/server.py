@@ -169,6 +169,8 @@ class ModelServer:
     def _handle_sites(self, request: Request[Principal]) -> Response:
         if request.principal.role is TokenRole.SITE:
             raise AuthorizationError("a site token cannot read the site counts; use a viewer token")
+        if request.principal.operator_index != self._context.node.index:
+            raise AuthorizationError("only this operator's own tokens can read its site counts")
         return Response(msgspec.json.encode(self.get_status()))
 
     async def _handle_announcement(self, request: Request[Principal]) -> Response:

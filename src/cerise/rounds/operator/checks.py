@@ -11,7 +11,8 @@ def verify_header(
     signed: Signed, roster: Roster, cipher: RoundCipher, round_number: int, parent_digest: bytes
 ) -> Header:
     """Return the header if a holder signed it for this key, round and parent."""
-    header = roster.verify_signed(signed, Header)
+    # A sealed manifest cannot drop the header of an operator that leaves during the round.
+    header = roster.verify_signed(signed, Header, round_number)
     public_key = cipher.public_key
     for name, is_valid in (
         ("operator_index", header.operator_index == signed.operator_index),

@@ -7,6 +7,7 @@ from functools import partial
 from pathlib import Path
 
 import msgspec
+import structlog
 
 from cerise.errors import CeriseError
 from cerise.files import write_file_atomically
@@ -18,6 +19,7 @@ from cerise.rounds.signing import Signed, decode_statement
 from cerise.rounds.statements import Header
 
 FORMAT_VERSION = 1
+_logger = structlog.get_logger(__name__)
 
 
 class Upload(msgspec.Struct, frozen=True):
@@ -57,8 +59,17 @@ async def _train_in_fixed_time(session: RoundSession) -> Upload | None:
     loop = asyncio.get_running_loop()
     upload = await loop.run_in_executor(services.trainer_executor, create_upload, session)
     # The duration of the training would tell the aggregators how many units were sampled.
-    if services.release_interval_seconds:
-        await asyncio.sleep((start_seconds - time.monotonic()) % services.release_interval_seconds)
+    if interval_seconds := services.release_interval_seconds:
+        duration_seconds = time.monotonic() - start_seconds
+        if duration_seconds > interval_seconds:
+            _logger.warning(
+                "training outlasted its fixed wait, so the upload's time reveals the workload",
+                round=session.round_number,
+                duration_seconds=round(duration_seconds, 2),
+                wait_seconds=interval_seconds,
+                correction="give the operator more processor time",
+            )
+        await asyncio.sleep(-duration_seconds % interval_seconds)
     return upload
 
 

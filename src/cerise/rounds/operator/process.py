@@ -70,9 +70,7 @@ class Operator:
         if has_noise and privacy.has_site_ledger:
             backup = _create_ledger_backup(context, signer, confirmation)
         release_interval_seconds = min(
-            settings.period_seconds / 60,
-            settings.grace_seconds / 2,
-            settings.collection_timeout_seconds / 4,
+            settings.period_seconds / 10, settings.collection_timeout_seconds / 4
         )
         self._services = OperatorServices(
             signer=signer,
