@@ -53,6 +53,7 @@ def main() -> None:
     simulation = Simulation(layout, quantizer, scenario.test.start_hour, arguments.seed)
     comparison = Comparison(scenario, arguments.threads)
     privacy = msgspec.json.decode(arguments.privacy, type=PrivacySettings)
+    privacy = msgspec.structs.replace(privacy, budget_period="lifetime")
     models = comparison.train_models(simulation, privacy, 643, arguments.models)
     results = comparison.score_models(models, [TASKS[name] for name in arguments.tasks])
     for name, savings in zip(arguments.tasks, results, strict=True):

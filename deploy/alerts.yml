@@ -103,6 +103,11 @@ groups:
           and on (instance) cerise_privacy_units{state="retired"} == 0
         labels: {severity: warning}
         annotations: {summary: "The first sites of {{ $labels.instance }} will soon stop training."}
+      - alert: CeriseMetersUnconfirmed
+        expr: cerise_privacy_units{state="unconfirmed"} > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} meters of {{ $labels.instance }} do not train."}
       - alert: CerisePrivacyLedgerMissing
         expr: cerise_privacy_ledger_missing == 1
         labels: {severity: warning}

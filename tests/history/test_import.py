@@ -122,11 +122,11 @@ def test_price_is_public_only_if_all_of_its_values_are(store: HistoryStore, tmp_
     import_files(store, [path], name="tariff")
 
     import_files(store, [path], name="tariff", public_prices=True)
-    with pytest.raises(InputError, match="stored as a public price"):
-        import_files(store, [path], name="market")
+    import_files(store, [path], name="mixed", public_prices=True)
+    import_files(store, [path], name="mixed")
 
     actual = {summary.name: summary.is_public for summary in store.list_series()}
-    assert actual == {"market": True, "tariff": False}
+    assert actual == {"market": True, "mixed": False, "tariff": False}
 
 
 def test_command_reports_the_prices_that_training_leaves_out(tmp_path: Path) -> None:

@@ -157,5 +157,5 @@ def test_budget_command_shows_what_an_operator_has_spent(tmp_path: Path) -> None
 
     assert (budget["epsilon"], budget["last_charged_round"], budget["site_count"]) == (3, 144, 4)
     assert budget["cohorts"][0]["charged_round_count"] == 144
-    assert 2 < budget["epsilon_spent"] < 2.3
-    assert "no complete 8-day block" in run_cerise(*arguments, "op1").stdout
+    assert 0.95 < budget["epsilon_spent"] < 1.05
+    assert "No site has enough readings" in run_cerise(*arguments, "op1").stdout

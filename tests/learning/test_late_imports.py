@@ -21,7 +21,9 @@ from cerise.learning.privacy.ledger import (
 from tests.learning.builders import START_HOUR, create_schedule
 
 # A live block has 8 rounds of one day.
-SCHEDULE = create_schedule(86_400, backlog_round_count=5, unit="block", budget_start="backlog")
+SCHEDULE = create_schedule(
+    86_400, backlog_round_count=5, unit="block", budget_start="backlog", budget_period="lifetime"
+)
 
 
 def create_meter(start_day: int, end_day: int) -> SeriesSummary:
@@ -101,7 +103,7 @@ def test_version_2_ledger_keeps_its_rounds_charged(tmp_path: Path) -> None:
 
     assert charge_round(tmp_path, SCHEDULE, 2, []) is None
     assert list(count_uses(tmp_path, range(3, 20), [create_meter(-16, 0)]).values()) == [2]
-    assert load_ledger(tmp_path).format_version == 3
+    assert load_ledger(tmp_path).format_version == 4
 
 
 @pytest.mark.parametrize("seed", range(20))

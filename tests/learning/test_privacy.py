@@ -48,7 +48,7 @@ from tests.support.clusters import create_cluster, format_topology
 KEY = bytes(range(32))
 STATE = create_random_state()
 # With this budget every eligible unit is sampled in the single backlog round.
-FULL_SAMPLING = {"backlog_round_count": 1, "epsilon": 5.0}
+FULL_SAMPLING = {"backlog_round_count": 1, "epsilon": 5.0, "budget_period": "lifetime"}
 
 
 def test_noise_is_gaussian_and_never_repeats() -> None:

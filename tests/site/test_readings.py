@@ -109,10 +109,12 @@ def test_forwarded_meter_trains_only_if_it_cannot_be_an_imported_one(tmp_path):
     def add_meter(name):
         series = Series(name, SeriesKind.LOAD, "kW", START, 900, np.ones(4))
         store.append_series([series], is_forwarded=name != "depot")
-        return [meter.name for meter in store.list_training_meters()]
+        return list(store.list_training_meters())
 
     assert add_meter("site-1") == ["site-1"]
-    assert add_meter("depot") == add_meter("site-1") == add_meter("site-2") == ["depot", "site-1"]
+    assert add_meter("depot") == ["site-1"]
+    store.confirm_meters(["depot"])
+    assert add_meter("site-1") == add_meter("site-2") == ["depot", "site-1"]
     store.remove_series(["depot"])
     assert add_meter("site-3") == ["site-1"]
     store.confirm_meters(["site-2"])

@@ -182,10 +182,16 @@ def import_history(
         for summary in store.list_series(SeriesKind.PRICE)
         if summary.name in imported_names and not summary.is_public
     ]
-    skipped_text = ", ".join(report.skipped_names)
+    unconfirmed_names = sorted(imported_names & store.list_unconfirmed_names())
+    notes = {
+        "Not imported (neither a site's load nor a price)": report.skipped_names,
+        "Stored, but not trained on until `cerise data confirm` (a new meter) or `cerise data "
+        "rename` (a known one)": unconfirmed_names,
+    }
     _print_series(
         [dataclasses.asdict(result) for result in report.series],
-        skipped_text and f"Not imported (neither a site's load nor a price): {skipped_text}",
+        "\n".join(f"{note}: {', '.join(names)}" for note, names in notes.items() if names),
+        unconfirmed_names=unconfirmed_names,
         skipped_names=report.skipped_names,
         confidential_price_names=confidential_names,
     )
@@ -216,13 +222,37 @@ def list_history(directory: NodeDirectory) -> None:
 
 
 @command.command("confirm")
-@click.argument("names", nargs=-1, required=True)
+@click.argument("names", nargs=-1)
+@click.option("--all", "is_all", is_flag=True, help="Every meter that `list` shows as unconfirmed.")
 @add_store_options
 @format_option
-def confirm_meters(names: tuple[str, ...], directory: NodeDirectory) -> None:
-    """Let the forwarded meters NAMES train: none of them was imported under another name."""
-    HistoryStore(directory.data_directory / DIRECTORY_NAME).confirm_meters(names)
+def confirm_meters(names: tuple[str, ...], is_all: bool, directory: NodeDirectory) -> None:
+    """Let the meters NAMES train: none of them has ever had another name."""
+    if bool(names) == is_all:
+        raise InputError("pass either NAMES or --all")
+    store = HistoryStore(directory.data_directory / DIRECTORY_NAME)
+    names = names or tuple(sorted(store.list_unconfirmed_names()))
+    store.confirm_meters(names)
     print_result({"confirmed_names": names}, lambda: f"Confirmed {len(names)} meters.")
+
+
+@command.command("rename")
+@click.argument("old_name")
+@click.argument("new_name")
+@add_store_options
+@format_option
+def rename_meter(old_name: str, new_name: str, directory: NodeDirectory) -> None:
+    """Move a meter's readings to NEW_NAME, which may exist. It keeps one privacy budget."""
+    from cerise.learning.privacy.eligibility import compute_site_id
+    from cerise.learning.privacy.ledger import load_ledger
+
+    ledger = load_ledger(directory.data_directory)
+    site_ids = ledger.schedule.first_round_by_site if ledger else {}
+    HistoryStore(directory.data_directory / DIRECTORY_NAME).rename_meter(
+        old_name, new_name, lambda name: compute_site_id(name) in site_ids
+    )
+    document = {"old_name": old_name, "new_name": new_name}
+    print_result(document, lambda: f"Moved the readings of {old_name} to {new_name}.")
 
 
 @command.command("remove")

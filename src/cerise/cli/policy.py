@@ -11,7 +11,7 @@ import msgspec
 
 from cerise.cli.common import format_option, format_table, print_result
 from cerise.cli.data import add_read_options
-from cerise.cli.policy_budget import show_budget
+from cerise.cli.policy_budget import opt_in, show_budget
 from cerise.cli.policy_score import score_model
 from cerise.config.privacy import PrivacySettings
 from cerise.config.units import parse_time_seconds
@@ -33,6 +33,7 @@ def command() -> None:
 
 
 command.add_command(show_budget)
+command.add_command(opt_in)
 command.add_command(score_model)
 
 
@@ -155,7 +156,8 @@ def evaluate_policy(
     trainer = read_trainer_file(trainer_path) if trainer_path else compute_gradient_sum
     fields = {"unit": privacy_unit, "epsilon": epsilon, "backlog_round_count": round_count}
     try:
-        privacy = msgspec.convert(fields, PrivacySettings)
+        # The evaluation spends the whole budget in consecutive rounds.
+        privacy = msgspec.convert(fields | {"budget_period": "lifetime"}, PrivacySettings)
     except msgspec.ValidationError as error:
         raise InputError(f"epsilon={epsilon} is out of range: {error}") from None
     until_seconds = None if until is None else int(parse_time_seconds(until))

@@ -1,6 +1,8 @@
-"""`cerise policy budget`: show the privacy budget."""
+"""`cerise policy budget` and `cerise policy opt-in`."""
 
+import math
 import time
+from typing import TYPE_CHECKING
 
 import click
 
@@ -8,6 +10,68 @@ from cerise.cli.common import format_option, format_table, print_result
 from cerise.cli.data import add_store_options
 from cerise.config.alliance import load_alliance
 from cerise.config.layout import NodeDirectory
+from cerise.errors import InputError
+from cerise.files import write_file_atomically
+
+if TYPE_CHECKING:
+    from cerise.learning.privacy.eligibility import PrivacySchedule
+
+_PROJECTED_YEARS = (1, 2, 5, 10)
+
+
+def _project_epsilon(schedule: "PrivacySchedule") -> dict[int, float]:
+    """Return the epsilon of a site that starts from now on, by the years since its start."""
+    from cerise.learning.privacy.budget import compute_site_epsilon
+    from cerise.learning.privacy.site_rounds import YEAR_SECONDS
+
+    if (first_round := schedule.common_start_round) is None:
+        return {}
+    year_round_count = math.ceil(YEAR_SECONDS / schedule.period_seconds)
+    return {
+        years: compute_site_epsilon(
+            schedule, first_round, first_round + years * year_round_count - 1
+        )
+        for years in _PROJECTED_YEARS
+    }
+
+
+def _format_projection(epsilon_by_year: dict[int, float]) -> str:
+    values = ", ".join(f"{epsilon:.2f}" for epsilon in epsilon_by_year.values())
+    return f"After {', '.join(map(str, epsilon_by_year))} years, a site has spent {values}."
+
+
+@click.command("opt-in")
+@add_store_options
+@click.option("--preview", is_flag=True, help="Only show what it would spend.")
+@format_option
+def opt_in(directory: NodeDirectory, preview: bool) -> None:
+    """Let this operator's sites go on training, beyond the lifetime budget of an older alliance.
+
+    It cannot be undone.
+    """
+    from msgspec.structs import replace
+
+    from cerise.learning.privacy.ledger import get_opt_in_path
+    from cerise.rounds.operator.trainers import create_privacy_schedule
+
+    schedule = create_privacy_schedule(load_alliance(directory.path))
+    settings = schedule.settings
+    if not settings.has_site_ledger or settings.budget_period != "lifetime":
+        raise InputError(
+            'an opt-in needs [privacy] unit="site", budget_start="first-use" and budget_period='
+            f'"lifetime"; this alliance has "{settings.unit}", "{settings.budget_start}" and '
+            f'"{settings.budget_period}"'
+        )
+    epsilon_by_year = _project_epsilon(replace(schedule, opt_in_round=0))
+    if not preview:
+        path = get_opt_in_path(directory.data_directory)
+        path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+        write_file_atomically(path, b"")
+    outcome = "Nothing was changed." if preview else "The sites join from the next round on."
+    print_result(
+        {"opted_in": not preview, "epsilon_by_year": epsilon_by_year},
+        lambda: f"{_format_projection(epsilon_by_year)} {outcome}",
+    )
 
 
 @click.command("budget")
@@ -33,7 +97,11 @@ def show_budget(directory: NodeDirectory) -> None:
     )
     settings, last_round = schedule.settings, ledger.last_round if ledger else None
     round_number = max(rounds.get_round_number(time.time()), last_round or 0)
-    meters = HistoryStore(directory.data_directory / DIRECTORY_NAME).list_training_meters()
+    store = HistoryStore(directory.data_directory / DIRECTORY_NAME)
+    meters, unconfirmed_names = (
+        [*store.list_training_meters().values()],
+        store.list_unconfirmed_names(),
+    )
     cohorts = compute_budget(meters, schedule, round_number)
     is_private = settings.unit != "none"
     epsilon_spent = max((c.epsilon_spent for c in cohorts), default=0.0) if is_private else None
@@ -41,6 +109,14 @@ def show_budget(directory: NodeDirectory) -> None:
     if settings.unit == "block" and cohorts:
         site_epsilon = estimate_site_epsilon(meters, schedule, round_number)
         note = f"The longest site's blocks together have spent about epsilon {site_epsilon:.1f}.\n"
+
+    epsilon_by_year = _project_epsilon(schedule)
+    if epsilon_by_year:
+        note = f"Training goes on. {_format_projection(epsilon_by_year)}\n"
+    if unconfirmed_names:
+        note += (
+            f"{len(unconfirmed_names)} unconfirmed meters do not train; see `cerise data list`.\n"
+        )
 
     def render_text() -> str:
         if epsilon_spent is None:
@@ -50,17 +126,20 @@ def show_budget(directory: NodeDirectory) -> None:
                 cohort.origin,
                 cohort.state,
                 cohort.unit_count,
-                f"{cohort.charged_round_count} of {cohort.lifetime_round_count}",
+                cohort.charged_round_count
+                if cohort.lifetime_round_count is None
+                else f"{cohort.charged_round_count} of {cohort.lifetime_round_count}",
                 f"{cohort.epsilon_spent:.2f}",
             )
             for cohort in cohorts
         ]
         header = ("ORIGIN", "STATE", f"{settings.unit.upper()}S", "ROUNDS", "EPSILON")
+        limit = "" if epsilon_by_year else f" of {settings.epsilon:g}"
         return (
             f"By round {round_number}, no {settings.unit} has spent more than epsilon "
-            f"{epsilon_spent:.2f} of {settings.epsilon:g} (delta {settings.delta:g}).\n"
+            f"{epsilon_spent:.2f}{limit} (delta {settings.delta:g}).\n"
             + note
-            + (format_table(header, rows) if rows else "The history has no complete 8-day block.")
+            + (format_table(header, rows) if rows else "No site has enough readings.")
         )
 
     document = {
@@ -72,6 +151,8 @@ def show_budget(directory: NodeDirectory) -> None:
         "round": round_number,
         "last_charged_round": last_round,
         "site_count": len(meters),
+        "unconfirmed_count": len(unconfirmed_names),
+        "epsilon_by_year": epsilon_by_year,
         "cohorts": cohorts,
     }
     print_result(document, render_text)

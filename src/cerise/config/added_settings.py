@@ -38,8 +38,8 @@ def separate_added_settings(topology: dict[str, Any]) -> None:
 def merge_added_settings(topology: dict[str, Any]) -> None:
     """Undo `separate_added_settings`, and drop the settings of later releases."""
     added = msgspec.convert(topology.pop(_KEY, {}), dict[str, dict[str, Any]])
-    # A manifest of 0.1.0 must not get the default, which would grant its sites a second budget.
-    added.setdefault("privacy", {"budget_start": "backlog"})
+    # An earlier manifest must not get the defaults, which would spend more than it promised.
+    added.setdefault("privacy", {"budget_start": "backlog"}).setdefault("budget_period", "lifetime")
     for field in msgspec.structs.fields(Topology):
         if field.name in added and field.name in _ORIGINAL_FIELDS:
             original = msgspec.convert(topology.get(field.name, {}), dict[str, Any])

@@ -134,8 +134,11 @@ def parse_topology(text: str, current: Topology | None = None) -> Topology:
         raise InputError(_describe_validation_error(error)) from None
 
     privacy = file.privacy
-    if current is not None and current.privacy.budget_start == "backlog":
-        defaults = {"unit": current.privacy.unit, "budget_start": "backlog"}
+    if current is not None:
+        # An alliance keeps the defaults of the release that created it.
+        defaults: dict[str, str] = {"budget_period": current.privacy.budget_period}
+        if current.privacy.budget_start == "backlog":
+            defaults |= {"unit": current.privacy.unit, "budget_start": "backlog"}
         privacy = msgspec.convert(defaults | document.get("privacy", {}), PrivacySettings)
     region_names = _normalize_names("region", file.region, 2, MAX_REGION_COUNT)
     line_names = _normalize_names("line", file.line, 1, MAX_LINE_COUNT)

@@ -60,7 +60,7 @@ def create_demo_cluster(path: Path, scale: Scale, duration_seconds: float) -> No
     period_seconds = scale.topology.training.period_seconds
     # The history's whole privacy budget is spent over the demonstration's few rounds.
     round_count = math.ceil((duration_seconds + _START_ALLOWANCE_SECONDS) / period_seconds)
-    privacy = PrivacySettings(backlog_round_count=round_count)
+    privacy = PrivacySettings(budget_period="lifetime", backlog_round_count=round_count)
     topology = replace(scale.topology, privacy=privacy)
     alliance = initialize_cluster(path, topology)
     for node in alliance.list_nodes(Role.OPERATOR):

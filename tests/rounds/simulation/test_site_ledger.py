@@ -26,7 +26,7 @@ def rounds_by_site(monkeypatch: pytest.MonkeyPatch) -> dict[str, list[int]]:
 
     def record_units(sites, schedule, round_number):
         groups = list(list_units(sites, schedule, round_number))
-        for unit in groups[0][0]:
+        for unit in (unit for units, _ in groups for unit in units):
             rounds[unit.name[0]].append(round_number)
         return groups
 
@@ -53,7 +53,7 @@ def import_sites(alliance, *names: str) -> None:
     store = HistoryStore(alliance.operators[0].directory / "history")
     for name in names:
         store.append_series(
-            generate_history(name, "north", alliance.manifest.start_time_seconds, 1, 20)[1:]
+            generate_history(name, "north", alliance.manifest.start_time_seconds, 1, 30)[1:]
         )
 
 
@@ -75,7 +75,10 @@ def test_site_starts_at_its_import_and_no_disk_refunds_it(
     operator.restore_disk(backup)
     import_sites(alliance, "a", "b")
     operator.start()
-    run_rounds(alliance, 6)
+    run_rounds(alliance, 4)
+    assert not rounds_by_site["b"]
+    HistoryStore(operator.directory / "history").confirm_meters(["b site 0"])
+    run_rounds(alliance, 5)
 
     assert [len(rounds_by_site[name]) for name in "ab"] == [ROUND_COUNT] * 2
     ledgers = alliance.get_leader_state().ledgers

@@ -1,8 +1,8 @@
 """Training rounds in one process, with the operators' own update and model-step code."""
 
 import hashlib
-from collections import deque
-from collections.abc import Callable, Iterable, Iterator, Sequence
+import sys
+from collections.abc import Callable, Sequence
 from concurrent.futures import Executor
 from dataclasses import dataclass
 
@@ -32,24 +32,30 @@ class Quantizer:
 
 
 class SimulatedOperator:
-    """An operator whose sites are in memory and all start in the first backlog round."""
+    """An operator whose sites are in memory. Those that it has at first start together."""
 
     def __init__(
         self, sites: Sequence[HourlySeries], schedule: PrivacySchedule, trainer: Trainer, seed: str
     ) -> None:
-        self._site_by_name = {site.name: site for site in sites}
-        self._spans = [Span(site.name, site.start_hour, site.end_hour) for site in sites]
-        round_number = schedule.backlog_rounds.start - 1
-        self._schedule = register_sites(schedule, round_number, self._spans, round_number)
+        self.schedule = schedule
         self._mechanism = UpdateMechanism(schedule.settings, trainer)
         self._random = SecureRandom(hashlib.sha256(seed.encode()).digest())
+        self.set_history(sites, schedule.backlog_rounds.start - 1)
+
+    def set_history(self, sites: Sequence[HourlySeries], round_number: int) -> None:
+        """Replace the readings during `round_number`, and enter the new sites in the ledger."""
+        self._site_by_name = {site.name: site for site in sites}
+        self._spans = [Span(site.name, site.start_hour, site.end_hour) for site in sites]
+        # No simulated disk fails, so every round counts as confirmed.
+        self.schedule = register_sites(self.schedule, round_number, self._spans, sys.maxsize)
 
     def compute_update(self, state: ModelState, round_number: int) -> Update | None:
-        sample = sample_units(self._spans, self._schedule, round_number, self._random)
+        sample = sample_units(self._spans, self.schedule, round_number, self._random)
         units = [
             self._site_by_name[name].select_hours(start, end) for name, start, end in sample.units
         ]
-        return self._mechanism.compute_update(state, units, self._random)
+        round_kind = self.schedule.get_round_kind(round_number)
+        return self._mechanism.compute_update(state, units, self._random, round_kind)
 
 
 @dataclass(frozen=True)
@@ -69,19 +75,6 @@ class Simulation:
         executor: Executor,
     ) -> bytes:
         """Return the inference file after the last backlog round, given each operator's sites."""
-        first_round = privacy.backlog_first_round
-        rounds = range(first_round, first_round + privacy.backlog_round_count)
-        (state,) = deque(self.run_rounds(operators, privacy, executor, rounds), maxlen=1)
-        return encode_compact_model(state)
-
-    def run_rounds(
-        self,
-        operators: Sequence[Sequence[HourlySeries]],
-        privacy: PrivacySettings,
-        executor: Executor,
-        round_numbers: Iterable[int],
-    ) -> Iterator[ModelState]:
-        """Yield the state after each of `round_numbers`."""
         schedule = PrivacySchedule(
             privacy, 3600 * self.start_hour, TrainingSettings().period_seconds
         )
@@ -90,6 +83,18 @@ class Simulation:
             SimulatedOperator(sites, schedule, self.trainer, f"{self.seed} {index}")
             for index, sites in enumerate(operators)
         ]
+        for round_number in schedule.backlog_rounds:
+            state = self.run_round(members, state, round_number, executor)
+        return encode_compact_model(state)
+
+    def run_round(
+        self,
+        members: Sequence[SimulatedOperator],
+        state: ModelState,
+        round_number: int,
+        executor: Executor,
+    ) -> ModelState:
+        """Return the state that the round publishes."""
 
         def contribute(member: SimulatedOperator) -> tuple[NDArray[np.int32], float] | None:
             update = member.compute_update(state, round_number)
@@ -99,13 +104,11 @@ class Simulation:
                 else (self.quantizer.quantize_update(update.values), update.activity)
             )
 
-        for round_number in round_numbers:  # noqa: B007
-            total, activities = np.zeros(self.layout.parameter_count, np.int32), []
-            for values, activity in filter(None, executor.map(contribute, members)):
-                total += values
-                activities.append(activity)
-            if len(members) == 1:
-                # An operator that trains its own model is not limited by the solo allowance.
-                activities *= 2
-            state = apply_update_sum(state, total * self.quantizer.step, activities)
-            yield state
+        total, activities = np.zeros(self.layout.parameter_count, np.int32), []
+        for values, activity in filter(None, executor.map(contribute, members)):
+            total += values
+            activities.append(activity)
+        if len(members) == 1:
+            # An operator that trains its own model is not limited by the solo allowance.
+            activities *= 2
+        return apply_update_sum(state, total * self.quantizer.step, activities)

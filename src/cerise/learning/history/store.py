@@ -3,7 +3,7 @@
 import math
 import sqlite3
 import time
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import closing, contextmanager
 from dataclasses import dataclass, replace
 from pathlib import Path
@@ -12,7 +12,8 @@ import numpy as np
 
 from cerise.config.units import format_time
 from cerise.errors import InputError, StorageError
-from cerise.learning.history import duplicates, shapes
+from cerise.learning.history import duplicates, meter_names, shapes
+from cerise.learning.history.meter_names import MeterNames
 from cerise.learning.history.series import Series, SeriesKind, Values
 
 FORMAT_VERSION = 2
@@ -34,14 +35,6 @@ _SCHEMA = (
     duplicates.SCHEMA,
     shapes.SCHEMA,
     f"PRAGMA user_version = {FORMAT_VERSION}",
-)
-
-# Release 0.1.0 lacked this table. The empty name stands for an imported meter that is gone.
-_UNCONFIRMED_SCHEMA = "CREATE TABLE IF NOT EXISTS unconfirmed (name TEXT PRIMARY KEY)"
-FORWARDED_NAME_PREFIX = "site-"
-_IMPORTED_METERS = (
-    f"SELECT 1 FROM series WHERE kind = 'load' AND name != '{FORWARDED_NAME_PREFIX}' || "
-    f"CAST(substr(name, {len(FORWARDED_NAME_PREFIX) + 1}) AS INTEGER)"
 )
 
 
@@ -89,33 +82,38 @@ class HistoryStore:
         return [_decode_summary(row) for row in rows if kind in (None, row[1])]
 
     def list_unconfirmed_names(self) -> set[str]:
-        """Return the forwarded meters that may also have been imported under another name."""
+        """Return the meters that may also be, or have been, stored under another name."""
         if not self.path.exists():
             return set()
         with self._open_transaction("DEFERRED") as connection:
-            rows = connection.execute("SELECT name FROM unconfirmed JOIN series USING (name)")
-            return {name for (name,) in rows}
+            return MeterNames(connection).list_unconfirmed()
 
-    def list_training_meters(self) -> list[SeriesSummary]:
-        """Return the loads that may spend a privacy budget."""
-        # In this order, a series that is added in between is in neither result or in both.
-        meters, unconfirmed_names = self.list_series(SeriesKind.LOAD), self.list_unconfirmed_names()
-        return [meter for meter in meters if meter.name not in unconfirmed_names]
+    def list_training_meters(self) -> dict[str, SeriesSummary]:
+        """Return the loads that may spend a budget, by stored name. Each has its ledger name."""
+        if not self.path.exists():
+            return {}
+        with self._open_transaction("DEFERRED") as connection:
+            names = MeterNames(connection)
+            ledger_names, unconfirmed_names = names.get_ledger_names(), names.list_unconfirmed()
+            rows = connection.execute("SELECT * FROM series WHERE kind = 'load' ORDER BY name")
+            return {
+                row[0]: replace(_decode_summary(row), name=ledger_names[row[0]])
+                for row in rows
+                if row[0] not in unconfirmed_names
+            }
 
-    def record_lost_meter(self) -> None:
-        """Record that an imported meter is gone. The first time, any forwarded one may be it."""
-        with self._open_transaction("IMMEDIATE") as connection:
-            if connection.execute("INSERT OR IGNORE INTO unconfirmed VALUES ('')").rowcount:
-                connection.execute(
-                    "INSERT OR IGNORE INTO unconfirmed SELECT name FROM series WHERE name GLOB ?",
-                    (f"{FORWARDED_NAME_PREFIX}[0-9]*",),
-                )
+    @contextmanager
+    def open_meter_names(self, mode: str = "IMMEDIATE") -> Iterator[MeterNames]:
+        """Yield the meters' names for one transaction of that SQLite `mode`."""
+        self._create_file()
+        with self._open_transaction(mode) as connection:
+            yield MeterNames(connection)
 
     def confirm_meters(self, names: Collection[str]) -> None:
-        """Record that none of the forwarded meters `names` was imported under another name."""
+        """Record that none of the meters `names` was ever stored under another name."""
         self._check_names(names)
-        with self._open_transaction("IMMEDIATE") as connection:
-            connection.executemany("DELETE FROM unconfirmed WHERE name = ?", zip(names))
+        with self.open_meter_names() as stored_names:
+            stored_names.mark_confirmed(names)
 
     def read_series(
         self,
@@ -167,23 +165,13 @@ class HistoryStore:
         same values again changes nothing. A value that differs from the stored one raises
         InputError unless `replace_values` is set. A missing value never erases a stored one.
         A load that repeats another load's readings raises InputError unless `allow_duplicates`.
-        A price is public only if all of its values are, and a public one refuses other values.
-        With `is_forwarded`, a new series is unconfirmed if a meter was ever stored by another name.
+        A price is public only if all of its values are.
+        A new load is unconfirmed unless `MeterNames` knows it to be a new meter.
         """
-        self.path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-        if not self.path.exists():
-            # SQLite gives its write-ahead log the mode of the database file.
-            self.path.touch(mode=0o600)
+        self._create_file()
         with self._open_transaction("IMMEDIATE") as connection:
-            if is_forwarded:
-                series_list = list(series_list)
-                connection.executemany(
-                    "INSERT OR IGNORE INTO unconfirmed SELECT :name "
-                    "WHERE NOT EXISTS (SELECT 1 FROM series WHERE name = :name) AND "
-                    f"EXISTS ({_IMPORTED_METERS} UNION ALL "
-                    "SELECT 1 FROM unconfirmed WHERE name = '')",
-                    ({"name": series.name} for series in series_list),
-                )
+            names = MeterNames(connection)
+            previous_names = names.get_ledger_names()
             trimmed = (series.trim_missing() for series in series_list)
             detector = duplicates.DuplicateDetector(connection)
             results = [
@@ -193,18 +181,37 @@ class HistoryStore:
             ]
             if not allow_duplicates:
                 detector.check_duplicates()
+            names.record_additions(previous_names, is_forwarded)
             return results
+
+    def rename_meter(self, old_name: str, new_name: str, has_entry: Callable[[str], bool]) -> None:
+        """Move a load and its ledger entry to `new_name`, whose own readings take precedence.
+
+        `has_entry` returns whether the ledger has an entry for a ledger name.
+        """
+        self._check_names([old_name])
+        if old_name == new_name or not new_name.strip():
+            raise InputError(f"new_name={new_name!r} must not be blank or equal the old name")
+        with self._open_transaction("IMMEDIATE") as connection:
+            stored = [name for name in (old_name, new_name) if _find_summary(connection, name)]
+            # The write lock keeps these other connections' view equal to this one's.
+            parts = list(map(self.read_series, stored))
+            for part in parts:
+                if part.kind is not SeriesKind.LOAD:
+                    raise InputError(f"series {part.name!r} is a {part.kind}; expected a load")
+            MeterNames(connection).record_rename(old_name, new_name, has_entry)
+            for table in ("series", "chunks", "fingerprints", "shapes"):
+                connection.execute(f"DELETE FROM {table} WHERE name = ?", (old_name,))
+            detector = duplicates.DuplicateDetector(connection)
+            for part in parts:
+                _append_one(connection, detector, replace(part, name=new_name), True)
 
     def remove_series(self, names: Collection[str]) -> None:
         """Erase the series in `names`, or raise InputError and erase none if one is not stored."""
         self._check_names(names)
         with self._open_transaction("IMMEDIATE") as connection:
             connection.execute("PRAGMA secure_delete = ON")
-            connection.executemany(
-                "INSERT OR IGNORE INTO unconfirmed "
-                f"SELECT '' FROM ({_IMPORTED_METERS} AND name = ?)",
-                zip(names),
-            )
+            MeterNames(connection).record_removal(names)
             for table in ("series", "chunks"):
                 connection.executemany(f"DELETE FROM {table} WHERE name = ?", zip(names))
             # Under another name, recent readings would fall into other blocks and train again.
@@ -213,6 +220,12 @@ class HistoryStore:
                     f"DELETE FROM {table} WHERE name = ? AND start < ?",
                     ((name, time.time() - 2 * CHUNK_SECONDS) for name in names),
                 )
+
+    def _create_file(self) -> None:
+        self.path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+        if not self.path.exists():
+            # SQLite gives its write-ahead log the mode of the database file.
+            self.path.touch(mode=0o600)
 
     def _check_names(self, names: Collection[str]) -> None:
         if unknown_names := set(names) - {summary.name for summary in self.list_series()}:
@@ -250,7 +263,8 @@ class HistoryStore:
                 f"{self.path}: format version {version} is not supported "
                 f"(this release reads up to version {FORMAT_VERSION}); upgrade cerise"
             )
-        connection.execute(_UNCONFIRMED_SCHEMA)
+        for statement in meter_names.SCHEMA:
+            connection.execute(statement)
 
 
 def _decode_summary(row: tuple[str, str, str, str, int, int, int, int]) -> SeriesSummary:
@@ -293,11 +307,6 @@ def _merge_summary(connection: sqlite3.Connection, series: Series) -> None:
             f"series {series.name!r} is stored as a {stored.kind} in {stored.unit}, but the new "
             f"values are a {series.kind} in {series.unit}; import them under another name"
         )
-    if stored.is_public and not series.is_public:
-        raise InputError(
-            f"series {series.name!r} is stored as a public price, which training uses without "
-            "noise; pass --public-prices if the new values are published too, or use --name"
-        )
     connection.execute(
         "INSERT OR REPLACE INTO series VALUES (?, ?, ?, ?, ?, ?, ?, ?)",
         (
@@ -308,7 +317,7 @@ def _merge_summary(connection: sqlite3.Connection, series: Series) -> None:
             math.gcd(series.interval_seconds, stored.interval_seconds),
             min(series.first_start, stored.first_start),
             max(series.end, stored.end),
-            stored.is_public and series.kind is SeriesKind.PRICE,
+            stored.is_public and series.is_public and series.kind is SeriesKind.PRICE,
         ),
     )
 

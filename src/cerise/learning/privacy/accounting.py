@@ -12,17 +12,24 @@ _SMALLEST_RATE = 1e-7
 _RATE_TOLERANCE = 1.01
 
 
-@functools.lru_cache(maxsize=4096)
 def compute_epsilon(settings: PrivacySettings, sampling_rate: float, round_count: int) -> float:
     """Return the epsilon, at `settings.delta`, of a unit eligible in `round_count` rounds."""
-    if round_count == 0 or sampling_rate == 0:
+    return compose_epsilon(settings, (sampling_rate, round_count))
+
+
+@functools.lru_cache(maxsize=4096)
+def compose_epsilon(settings: PrivacySettings, *phases: tuple[float, int]) -> float:
+    """Return the epsilon of one unit over `phases`, each a sampling rate and a round count."""
+    if not any(map(all, phases)):
         return 0.0
     # The import takes about a second, and most commands never need it.
     from dp_accounting import GaussianDpEvent, PoissonSampledDpEvent, pld
 
     accountant = pld.PLDAccountant(value_discretization_interval=_LOSS_GRID_STEP)
-    event = PoissonSampledDpEvent(sampling_rate, GaussianDpEvent(settings.noise_multiplier))
-    return float(accountant.compose(event, round_count).get_epsilon(settings.delta))
+    for sampling_rate, round_count in filter(all, phases):
+        event = PoissonSampledDpEvent(sampling_rate, GaussianDpEvent(settings.noise_multiplier))
+        accountant.compose(event, round_count)
+    return float(accountant.get_epsilon(settings.delta))
 
 
 @functools.cache

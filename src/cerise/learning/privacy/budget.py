@@ -1,5 +1,6 @@
 """How much of their privacy budget an operator's readings have used."""
 
+from collections import defaultdict
 from collections.abc import Sequence
 
 import msgspec
@@ -10,6 +11,7 @@ from cerise.config.privacy import PrivacySettings
 from cerise.learning.history.store import SeriesSummary
 from cerise.learning.privacy.accounting import (
     calibrate_sampling_rate,
+    compose_epsilon,
     compute_epsilon,
     compute_group_epsilon,
 )
@@ -24,7 +26,8 @@ class CohortBudget(msgspec.Struct, frozen=True):
     state: str
     unit_count: int
     charged_round_count: int
-    lifetime_round_count: int
+    # None for sites that go on training in the common rounds.
+    lifetime_round_count: int | None
     sampling_rate: float
     epsilon_spent: float
 
@@ -41,8 +44,7 @@ def compute_budget(
     if settings.unit == "none":
         return []
     if settings.has_site_ledger:
-        counts = np.array([_count_site_rounds(meter, schedule, round_number) for meter in meters])
-        return _group_by_state(settings, "site", counts, settings.backlog_round_count)
+        return _compute_site_budgets(meters, schedule, round_number)
     budgets = []
     for charges in schedule.list_charges(round_number):
         parts = [_count_block_rounds(meter, settings, charges) for meter in meters]
@@ -71,9 +73,48 @@ def estimate_site_epsilon(
     return compute_group_epsilon(settings, phases)
 
 
-def _count_site_rounds(meter: SeriesSummary, schedule: PrivacySchedule, round_number: int) -> int:
-    first_round = schedule.first_round_by_site.get(compute_site_id(meter.name), round_number + 1)
-    return min(max(round_number + 1 - first_round, 0), schedule.settings.backlog_round_count)
+def compute_site_epsilon(schedule: PrivacySchedule, first_round: int, last_round: int) -> float:
+    """Return what a site that starts in `first_round` has spent once `last_round` is over."""
+    settings, rounds = schedule.settings, schedule.site_rounds
+    initial_count, common_count = schedule.count_site_rounds(first_round, range(last_round + 1))
+    counts: defaultdict[float, int] = defaultdict(int)
+    counts[calibrate_sampling_rate(settings, rounds.initial_calibration_count)] += initial_count
+    if common_count:
+        counts[calibrate_sampling_rate(settings, rounds.first_year_round_count)] += common_count
+    return compose_epsilon(settings, *counts.items())
+
+
+def _compute_site_budgets(
+    meters: Sequence[SeriesSummary], schedule: PrivacySchedule, round_number: int
+) -> list[CohortBudget]:
+    settings, rounds = schedule.settings, schedule.site_rounds
+    lifetime_count = settings.backlog_round_count if schedule.common_start_round is None else None
+    first_rounds_by_state = defaultdict(list)
+    for meter in meters:
+        first = schedule.first_round_by_site.get(compute_site_id(meter.name), round_number + 1)
+        is_retired = lifetime_count is not None and round_number + 1 >= first + lifetime_count
+        state = "waiting" if first > round_number else "retired" if is_retired else "eligible"
+        first_rounds_by_state[state].append(first)
+    budgets = []
+    for state in ("retired", "eligible", "waiting"):
+        if first_rounds := first_rounds_by_state[state]:
+            # After an opt-in, a later site can have more common rounds than an earlier one.
+            counts_by_first_round = {
+                first: schedule.count_site_rounds(first, range(round_number + 1))
+                for first in set(first_rounds)
+            }
+            first, counts = max(counts_by_first_round.items(), key=lambda item: item[1])
+            calibration_count = (
+                rounds.first_year_round_count if counts[1] else rounds.initial_calibration_count
+            )
+            rate = calibrate_sampling_rate(settings, calibration_count)
+            epsilon = compute_site_epsilon(schedule, first, round_number)
+            budgets.append(
+                CohortBudget(
+                    "site", state, len(first_rounds), sum(counts), lifetime_count, rate, epsilon
+                )
+            )
+    return budgets
 
 
 def _count_block_rounds(

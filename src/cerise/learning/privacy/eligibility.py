@@ -1,8 +1,9 @@
 """Which sites and blocks may be used in which round.
 
-A unit is charged for every round from its first, until its budget is spent. A site's first round is
-in the ledger. A block's follows from its end and from the exemptions, of which an old or empty disk
-has fewer, so that neither it nor a second import can make a retired block eligible.
+A unit is charged for every round in which it is eligible. A site's first round is in the ledger,
+and `SiteRounds` gives the others. A block's follows from its end and from the exemptions, of which
+an old or empty disk has fewer, so that neither it nor a second import can make a retired block
+eligible.
 """
 
 import hashlib
@@ -15,6 +16,7 @@ from numpy.typing import NDArray
 
 from cerise.config.privacy import PrivacySettings
 from cerise.learning.features import EXAMPLE_HOURS
+from cerise.learning.privacy.site_rounds import SiteRounds
 
 BLOCK_HOURS = EXAMPLE_HOURS
 # Later than the end of any block.
@@ -87,10 +89,23 @@ class PrivacySchedule(msgspec.Struct, frozen=True):
     start_seconds: float
     period_seconds: float
     exemptions: tuple[Exemption, ...] = ()
-    # By site ID. A site is entered in the round before its first.
+    # By site ID. A site is entered before its first round.
     first_round_by_site: dict[str, int] = {}
     # The latest round whose ledger a quorum of operators has recorded.
     confirmed_round: int = -1
+    # Under a lifetime budget: the round from which this operator's sites join the common rounds.
+    opt_in_round: int | None = None
+
+    @property
+    def site_rounds(self) -> SiteRounds:
+        return SiteRounds(self.settings, self.period_seconds)
+
+    @property
+    def common_start_round(self) -> int | None:
+        """The round from which this operator's sites join the common rounds, if they do."""
+        if not self.settings.has_site_ledger:
+            return None
+        return self.opt_in_round if self.settings.budget_period == "lifetime" else 0
 
     @property
     def start_hour(self) -> int:
@@ -106,13 +121,33 @@ class PrivacySchedule(msgspec.Struct, frozen=True):
         first_round = self.settings.backlog_first_round
         return range(first_round, first_round + self.settings.backlog_round_count)
 
-    def is_site_eligible(self, site_name: str, round_number: int) -> bool:
-        """Return whether `round_number` is one of the site's, and no disk can lose that fact."""
-        first_round = self.first_round_by_site.get(compute_site_id(site_name))
+    def count_site_rounds(self, first_round: int, within: range) -> tuple[int, int]:
+        """Return how many of the consecutive rounds `within` are a site's initial and common."""
+        initial = self.site_rounds.list_initial_rounds(first_round)
+        initial = range(max(initial.start, within.start), min(initial.stop, within.stop))
+        if (start := self.common_start_round) is None:
+            return len(initial), 0
+        within = range(max(start, within.start), within.stop)
+        return len(initial), sum(map(len, self.site_rounds.list_common_rounds(first_round, within)))
+
+    def find_calibration_count(self, first_round: int, round_number: int) -> int | None:
+        """Return the round count that sets a site's sampling rate, or None if it is not eligible.
+
+        A site is eligible only once no disk can lose its entry.
+        """
+        if first_round - 1 > self.confirmed_round:
+            return None
+        match self.count_site_rounds(first_round, range(round_number, round_number + 1)):
+            case (1, _):
+                return self.site_rounds.initial_calibration_count
+            case (_, 1):
+                return self.site_rounds.first_year_round_count
+        return None
+
+    def get_round_kind(self, round_number: int) -> int:
+        """Return a number that is equal for rounds in which about the same units are eligible."""
         return (
-            first_round is not None
-            and first_round - 1 <= self.confirmed_round
-            and 0 <= round_number - first_round < self.settings.backlog_round_count
+            0 if self.common_start_round is None else self.site_rounds.get_round_kind(round_number)
         )
 
     def get_released_hour(self, round_number: int) -> int:

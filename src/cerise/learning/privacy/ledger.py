@@ -15,7 +15,7 @@ from cerise.learning.privacy.exemptions import exempt_absent_hours
 from cerise.learning.privacy.sampling import Span
 from cerise.versioning import decode_versioned_json
 
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 # The capacity of the encrypted copy, whose size must not depend on the sites.
 MAX_SITE_COUNT = 16_384
 
@@ -45,16 +45,23 @@ def get_ledger_path(data_directory: Path) -> Path:
     return data_directory / "privacy" / "ledger.json"
 
 
+def get_opt_in_path(data_directory: Path) -> Path:
+    """Return the empty file by which an operator asks to go on training under a lifetime budget."""
+    return data_directory / "privacy" / "opt-in"
+
+
 def load_ledger(data_directory: Path) -> Ledger | None:
     """Return the ledger, or None if no round has been charged."""
     path = get_ledger_path(data_directory)
     if not path.exists():
         return None
     ledger = decode_versioned_json(
-        path.read_bytes(), path, Ledger, FORMAT_VERSION, earlier_versions=(2,)
+        path.read_bytes(), path, Ledger, FORMAT_VERSION, earlier_versions=(2, 3)
     )
-    if ledger.format_version == 2:
-        settings = replace(ledger.schedule.settings, budget_start="backlog")
+    if ledger.format_version < FORMAT_VERSION:
+        settings = replace(ledger.schedule.settings, budget_period="lifetime")
+        if ledger.format_version == 2:
+            settings = replace(settings, budget_start="backlog")
         return Ledger(
             schedule=replace(ledger.schedule, settings=settings), last_round=ledger.last_round
         )
@@ -64,12 +71,13 @@ def load_ledger(data_directory: Path) -> Ledger | None:
 def register_sites(
     schedule: PrivacySchedule, round_number: int, sites: Iterable[Span], confirmed_round: int
 ) -> PrivacySchedule:
-    """Let each new site that has an example start in the round after `round_number`."""
+    """Let each new site that has enough history begin at the next start after `round_number`."""
     first_rounds = dict(schedule.first_round_by_site)
     if round_number + 1 >= schedule.settings.backlog_first_round:
+        start_round = schedule.site_rounds.find_start(round_number + 1)
         for site in sites:
-            if site.has_example and len(first_rounds) < MAX_SITE_COUNT:
-                first_rounds.setdefault(compute_site_id(site.name), round_number + 1)
+            if site.has_start_history and len(first_rounds) < MAX_SITE_COUNT:
+                first_rounds.setdefault(compute_site_id(site.name), start_round)
     confirmed_round = max(confirmed_round, schedule.confirmed_round)
     return replace(schedule, first_round_by_site=first_rounds, confirmed_round=confirmed_round)
 
@@ -89,7 +97,9 @@ def charge_round(
     schedule could make retired blocks eligible again.
     """
     ledger = load_ledger(data_directory) or Ledger(schedule=schedule, last_round=-1)
-    recorded = replace(ledger.schedule, exemptions=(), first_round_by_site={}, confirmed_round=-1)
+    recorded = PrivacySchedule(
+        ledger.schedule.settings, ledger.schedule.start_seconds, ledger.schedule.period_seconds
+    )
     if recorded != schedule:
         raise InputError(
             f"{get_ledger_path(data_directory)}: the budget was spent under "
@@ -101,6 +111,8 @@ def charge_round(
     if schedule.settings.has_site_ledger:
         sites = map(Span.from_summary, meters)
         schedule = register_sites(ledger.schedule, round_number, sites, confirmed_round)
+        if schedule.opt_in_round is None and get_opt_in_path(data_directory).exists():
+            schedule = replace(schedule, opt_in_round=round_number)
     else:
         schedule = exempt_absent_hours(ledger.schedule, round_number, meters)
     save_ledger(data_directory, Ledger(schedule=schedule, last_round=round_number))

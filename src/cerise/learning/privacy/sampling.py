@@ -1,5 +1,6 @@
 """Selection of one round's privacy units."""
 
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
@@ -7,11 +8,15 @@ import numpy as np
 
 from cerise.learning.history.store import SeriesSummary
 from cerise.learning.privacy.accounting import calibrate_sampling_rate
-from cerise.learning.privacy.eligibility import BLOCK_HOURS, PrivacySchedule
+from cerise.learning.privacy.eligibility import BLOCK_HOURS, PrivacySchedule, compute_site_id
 from cerise.learning.privacy.noise import SecureRandom
 
 # The sites that a round draws under unit = "none".
 _SITE_BATCH_SIZE = 64
+# A site enters the ledger once its readings span this long. Its forecasts read the last 28 days.
+MIN_HISTORY_HOURS = 30 * 24
+# A site trains on this much of its latest readings, so that the model follows a change.
+_RECENT_HOURS = 365 * 24
 
 
 class Span(NamedTuple):
@@ -28,6 +33,10 @@ class Span(NamedTuple):
     @property
     def has_example(self) -> bool:
         return self.end_hour - self.start_hour >= BLOCK_HOURS
+
+    @property
+    def has_start_history(self) -> bool:
+        return self.end_hour - self.start_hour >= MIN_HISTORY_HOURS
 
 
 class Sample(NamedTuple):
@@ -58,11 +67,18 @@ def sample_units(
 def _list_eligible_units(
     sites: Sequence[Span], schedule: PrivacySchedule, round_number: int
 ) -> Iterator[tuple[list[Span], int]]:
-    """Yield groups of disjoint units, each with the number of rounds in its units' lifetime."""
+    """Yield groups of disjoint units, each with the round count that sets its sampling rate."""
     settings = schedule.settings
     if settings.has_site_ledger:
-        units = [site for site in sites if schedule.is_site_eligible(site.name, round_number)]
-        yield units, settings.backlog_round_count
+        sites_by_first_round = defaultdict(list)
+        for name, start_hour, end_hour in sites:
+            first_round = schedule.first_round_by_site.get(compute_site_id(name))
+            if first_round is not None:
+                start_hour = max(start_hour, end_hour - _RECENT_HOURS)
+                sites_by_first_round[first_round].append(Span(name, start_hour, end_hour))
+        for first_round, units in sites_by_first_round.items():
+            if round_count := schedule.find_calibration_count(first_round, round_number):
+                yield units, round_count
         return
     for cohort in schedule.list_cohorts(round_number):
         units = []

@@ -44,14 +44,19 @@ class UpdateMechanism:
     def __init__(self, settings: PrivacySettings, trainer: Trainer = compute_gradient_sum) -> None:
         self._settings = settings
         self._trainer = trainer
-        self._activity = 0.0
+        self._activity_by_round_kind: dict[int, float] = {}
 
     def compute_update(
-        self, state: ModelState, units: Sequence[HourlySeries], random: SecureRandom
+        self,
+        state: ModelState,
+        units: Sequence[HourlySeries],
+        random: SecureRandom,
+        round_kind: int = 0,
     ) -> Update | None:
         """Return the update, or None if there is neither noise nor an example.
 
         An update of zeros would count toward the quorum, and leave fewer updates in the sum.
+        The activity is smoothed over the rounds of one `round_kind`.
         """
         if self._settings.unit == "none":
             return _normalize_gradient(self._compute_gradient(state, units, random), state)
@@ -69,9 +74,11 @@ class UpdateMechanism:
             gradient *= np.float32(max_norm / norm)
         noised = np.append(gradient, np.float32(COUNT_WEIGHT * len(units)))
         random.add_gaussian_noise(noised, deviation)
-        self._activity = update_activity(self._activity, float(noised[-1]) / deviation)
+        activity = self._activity_by_round_kind[round_kind] = update_activity(
+            self._activity_by_round_kind.get(round_kind, 0.0), float(noised[-1]) / deviation
+        )
         noised *= np.float32(bounds.get_noise_scale(state.layout) / deviation)
-        return Update(noised[:-1], self._activity)
+        return Update(noised[:-1], activity)
 
     def _try_gradient(
         self, state: ModelState, units: Sequence[HourlySeries], random: SecureRandom

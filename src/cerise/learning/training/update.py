@@ -7,19 +7,18 @@ import structlog
 
 from cerise.errors import StorageError
 from cerise.learning.custom_trainer import load_trainer
-from cerise.learning.history.store import DIRECTORY_NAME, FORWARDED_NAME_PREFIX, HistoryStore
+from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
 from cerise.learning.privacy.accounting import calibrate_sampling_rate
 from cerise.learning.privacy.budget import CohortBudget, compute_budget
-from cerise.learning.privacy.eligibility import PrivacySchedule, compute_site_id
+from cerise.learning.privacy.eligibility import PrivacySchedule
 from cerise.learning.privacy.ledger import LedgerConfirmation, charge_round, load_ledger
+from cerise.learning.privacy.name_review import Membership, NameReview
 from cerise.learning.privacy.noise import SecureRandom
 from cerise.learning.privacy.sampling import Sample, Span, sample_units
 from cerise.learning.series import HourlySeries, convert_to_hourly
 from cerise.learning.training.gradient import Update, UpdateMechanism
 from cerise.learning.training.optimizer import ModelState
 
-# A lost series with a higher site number counts as an imported one, which is the safe side.
-_SEARCHED_SITE_COUNT = 65_536
 _logger = structlog.get_logger(__name__)
 
 
@@ -27,17 +26,22 @@ class UpdateProducer:
     """Computes one operator's updates from `data_directory`. Use it from one thread at a time."""
 
     def __init__(
-        self, data_directory: Path, schedule: PrivacySchedule, confirmation: LedgerConfirmation
+        self,
+        data_directory: Path,
+        schedule: PrivacySchedule,
+        confirmation: LedgerConfirmation,
+        membership: Membership | None = None,
     ) -> None:
         self._data_directory = data_directory
         self._schedule = schedule
         self._confirmation = confirmation
         self._mechanism = UpdateMechanism(schedule.settings, load_trainer(data_directory))
         self._store = HistoryStore(data_directory / DIRECTORY_NAME)
-        self._compared_names: set[str] | None = None
+        self._review = NameReview(self._store, membership or Membership())
         # These describe the latest round without noise, so they must not leave the operator.
         self.has_history = False
-        self.eligible_count = 0
+        self.eligible_count = self.unconfirmed_count = 0
+        self.has_lifetime_limit = schedule.common_start_round is None
         self.budgets: list[CohortBudget] = []
 
     def compute_update(self, state: ModelState, round_number: int) -> Update | None:
@@ -47,12 +51,16 @@ class UpdateProducer:
         caller must pass only rounds to which this operator has never contributed.
         """
         self._calibrate_rates()
-        if self._confirmation.is_current:
-            self._detect_lost_meters()
-        meters = self._store.list_training_meters()
+        has_site_ledger = self._schedule.settings.has_site_ledger
+        if self._confirmation.is_current and has_site_ledger:
+            ledger = load_ledger(self._data_directory)
+            first_rounds = ledger.schedule.first_round_by_site if ledger else {}
+            self._review.review_names(first_rounds, round_number)
+        meter_by_stored_name = self._store.list_training_meters()
+        meters = list(meter_by_stored_name.values())
         sites = list(map(Span.from_summary, meters))
         schedule, sample, random = None, Sample([], 0), SecureRandom()
-        if self._confirmation.is_current or not self._schedule.settings.has_site_ledger:
+        if self._confirmation.is_current or not has_site_ledger:
             confirmed_round = self._confirmation.round_number
             schedule = charge_round(
                 self._data_directory, self._schedule, round_number, meters, confirmed_round
@@ -60,31 +68,26 @@ class UpdateProducer:
         if schedule is not None:
             sample = sample_units(sites, schedule, round_number, random)
             self.budgets = compute_budget(meters, schedule, round_number)
-        self.has_history = any(site.has_example for site in sites)
-        self.eligible_count = sample.eligible_count
-        return self._mechanism.compute_update(
-            state, list(map(self._read_unit, sample.units)), random
+        self.has_history = any(
+            site.has_start_history if has_site_ledger else site.has_example for site in sites
         )
-
-    def _detect_lost_meters(self) -> None:
-        """Tell the store if the ledger has an imported meter that a wiped or old disk lacks."""
-        stored_names = {summary.name for summary in self._store.list_series()}
-        previous_names, self._compared_names = self._compared_names, stored_names
-        if previous_names is not None and previous_names <= stored_names:
-            return
-        ledger = load_ledger(self._data_directory)
-        lost_ids = set(ledger.schedule.first_round_by_site if ledger else ())
-        lost_ids -= set(map(compute_site_id, stored_names))
-        names = (f"{FORWARDED_NAME_PREFIX}{number}" for number in range(_SEARCHED_SITE_COUNT))
-        if lost_ids and lost_ids - set(map(compute_site_id, names)):
-            self._store.append_series([])
-            self._store.record_lost_meter()
+        self.eligible_count = sample.eligible_count
+        self.unconfirmed_count = len(self._store.list_unconfirmed_names())
+        self.has_lifetime_limit = (schedule or self._schedule).common_start_round is None
+        stored_names = {meter.name: name for name, meter in meter_by_stored_name.items()}
+        units = [
+            self._read_unit(unit._replace(name=stored_names[unit.name])) for unit in sample.units
+        ]
+        round_kind = (schedule or self._schedule).get_round_kind(round_number)
+        return self._mechanism.compute_update(state, units, random, round_kind)
 
     def _calibrate_rates(self) -> None:
         """Fill the cache in the first round. Later, the delay would show when data arrived."""
         settings = self._schedule.settings
         if settings.unit != "none":
             calibrate_sampling_rate(settings, settings.backlog_round_count)
+        if settings.has_site_ledger:
+            calibrate_sampling_rate(settings, self._schedule.site_rounds.first_year_round_count)
         if settings.unit == "block":
             calibrate_sampling_rate(settings, self._schedule.live_round_count)
 

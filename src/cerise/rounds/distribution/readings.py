@@ -15,8 +15,9 @@ import numpy as np
 
 from cerise.errors import AuthorizationError, CeriseError, InputError
 from cerise.identity.principal import Principal, TokenRole
+from cerise.learning.history.meter_names import FORWARDED_NAME_PREFIX
 from cerise.learning.history.series import Series, SeriesKind
-from cerise.learning.history.store import CHUNK_SECONDS, FORWARDED_NAME_PREFIX, HistoryStore
+from cerise.learning.history.store import CHUNK_SECONDS, HistoryStore
 from cerise.transport.http.messages import Request, Response
 
 READINGS_PATH = "/v1/readings"

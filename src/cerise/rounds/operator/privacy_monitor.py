@@ -1,5 +1,7 @@
 """Training data and privacy budget in an operator's own log, status and metrics."""
 
+import math
+
 import structlog
 from prometheus_client import CollectorRegistry, Gauge
 
@@ -25,7 +27,7 @@ class MonitoredTrainer:
         # None before the first update.
         self.networks_without_data: list[str] | None = None
         self._has_data = create_gauge(
-            "cerise_has_training_data", "Whether a site has 8 days of readings.", "network"
+            "cerise_has_training_data", "Whether a site has enough readings.", "network"
         )
         self._units = create_gauge(
             "cerise_privacy_units", "Sites or blocks by the state of their budget.", "state"
@@ -33,8 +35,11 @@ class MonitoredTrainer:
         self._epsilon = create_gauge(
             "cerise_privacy_epsilon_spent", "The largest epsilon that a site or block has spent."
         )
-        limit = create_gauge("cerise_privacy_epsilon_limit", "The budget of a site or block.")
-        limit.set(float("inf") if settings.unit == "none" else settings.epsilon)
+        self._budget = math.inf if settings.unit == "none" else settings.epsilon
+        self._limit = create_gauge(
+            "cerise_privacy_epsilon_limit", "The lifetime budget of a site or block, if it has one."
+        )
+        self._limit.set(self._budget)
 
     def compute_update(self, state: ModelState, round_number: int) -> Update | None:
         update = self._trainer.compute_update(state, round_number)
@@ -44,12 +49,14 @@ class MonitoredTrainer:
 
     def _report_round(self, producer: UpdateProducer, round_number: int) -> None:
         if not producer.has_history and not self.networks_without_data:
-            correction = "import at least 8 days of meter readings with `cerise data import`"
+            correction = "import at least 30 days of meter readings with `cerise data import`"
             _logger.warning("no training data", round=round_number, correction=correction)
         self.networks_without_data = [] if producer.has_history else ["meter"]
         self._has_data.labels("meter").set(producer.has_history)
         budgets = producer.budgets
         self._epsilon.set(max((budget.epsilon_spent for budget in budgets), default=0))
+        self._limit.set(self._budget if producer.has_lifetime_limit else math.inf)
+        self._units.labels("unconfirmed").set(producer.unconfirmed_count)
         for state in ("waiting", "eligible", "retired"):
             count = sum(budget.unit_count for budget in budgets if budget.state == state)
             self._units.labels(state).set(count)

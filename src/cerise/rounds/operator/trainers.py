@@ -10,6 +10,7 @@ from cerise.errors import InputError
 from cerise.learning.model.layout import FloatArray
 from cerise.learning.privacy.eligibility import PrivacySchedule
 from cerise.learning.privacy.ledger import LedgerConfirmation
+from cerise.learning.privacy.name_review import Membership
 from cerise.learning.training.bounds import UPDATE_NORM_BOUND
 from cerise.learning.training.gradient import Update
 from cerise.learning.training.optimizer import ModelState
@@ -82,4 +83,7 @@ def create_trainer(
             f'trainer="{settings.trainer}" may use it only in a local cluster; create the alliance '
             'with parameter_set="secure"'
         )
-    return UpdateProducer(data_directory, create_privacy_schedule(alliance), confirmation)
+    has_former_operator = any(alliance.operator_public_keys[i] for i in alliance.departure_rounds)
+    membership = Membership(f"{alliance.cluster_id}/{operator_index}", has_former_operator)
+    schedule = create_privacy_schedule(alliance)
+    return UpdateProducer(data_directory, schedule, confirmation, membership)

@@ -1,0 +1,132 @@
+"""Which stored loads may train, and under which name the privacy ledger knows each.
+
+A new name may be an old meter, which would then spend a second budget. Such a name is
+*unconfirmed*: it is stored but does not train. See journal/meter-names.md.
+"""
+
+import re
+import sqlite3
+import time
+from collections.abc import Callable, Collection, Iterable
+
+FORWARDED_NAME_PREFIX = "site-"
+# Earlier releases lacked these tables, so each is created if missing.
+SCHEMA = (
+    # The empty name stands for a meter that is gone, and that any forwarded one could be.
+    "CREATE TABLE IF NOT EXISTS unconfirmed (name TEXT PRIMARY KEY)",
+    "CREATE TABLE IF NOT EXISTS ledger_names (name TEXT PRIMARY KEY, ledger_name TEXT NOT NULL)",
+    # Has one row once an operator has trained on the store.
+    "CREATE TABLE IF NOT EXISTS trained_by (operator_id TEXT NOT NULL)",
+)
+_LOST_METER = ""
+_FORWARDED_NAME = re.compile(rf"{FORWARDED_NAME_PREFIX}(0|[1-9][0-9]*)")
+
+
+def is_forwarded_name(name: str) -> bool:
+    return _FORWARDED_NAME.fullmatch(name) is not None
+
+
+def _normalize_name(name: str) -> str:
+    return " ".join(re.findall(r"[^\W_]+", name.casefold()))
+
+
+class MeterNames:
+    """Reads and changes the tables during one transaction of the history store."""
+
+    def __init__(self, connection: sqlite3.Connection) -> None:
+        self._connection = connection
+
+    def get_ledger_names(self) -> dict[str, str]:
+        """Return each load's name in the ledger, by its stored name. The values are distinct."""
+        return dict(
+            self._connection.execute(
+                "SELECT name, coalesce(ledger_name, name) FROM series "
+                "LEFT JOIN ledger_names USING (name) WHERE kind = 'load' ORDER BY series.rowid"
+            )
+        )
+
+    def list_unconfirmed(self) -> set[str]:
+        rows = self._connection.execute("SELECT name FROM unconfirmed JOIN series USING (name)")
+        return {name for (name,) in rows}
+
+    def get_trained_by(self) -> str | None:
+        """Return the ID of the operator that has trained on the store, if one has."""
+        row = self._connection.execute("SELECT operator_id FROM trained_by").fetchone()
+        return None if row is None else str(row[0])
+
+    def set_trained_by(self, operator_id: str) -> None:
+        self._connection.execute("DELETE FROM trained_by")
+        self._connection.execute("INSERT INTO trained_by VALUES (?)", (operator_id,))
+
+    def mark_unconfirmed(self, names: Iterable[str]) -> None:
+        self._connection.executemany("INSERT OR IGNORE INTO unconfirmed VALUES (?)", zip(names))
+
+    def mark_confirmed(self, names: Iterable[str]) -> None:
+        self._connection.executemany("DELETE FROM unconfirmed WHERE name = ?", zip(names))
+
+    def has_lost_meter(self) -> bool:
+        query = "SELECT 1 FROM unconfirmed WHERE name = ?"
+        return self._connection.execute(query, (_LOST_METER,)).fetchone() is not None
+
+    def record_lost_meter(self) -> None:
+        """Make every later forwarded name unconfirmed."""
+        self.mark_unconfirmed([_LOST_METER])
+
+    def record_additions(self, previous: dict[str, str], is_forwarded: bool) -> None:
+        """Review the loads that were added since `get_ledger_names` returned `previous`."""
+        new_names = [name for name in self.get_ledger_names() if name not in previous]
+        if not new_names:
+            return
+        forwarded_flags = set(map(is_forwarded_name, previous))
+        if is_forwarded:
+            # Site tokens are distinct, so only an imported or lost meter can be the same one.
+            is_uncertain = False in forwarded_flags or self.has_lost_meter()
+        else:
+            is_uncertain = self.get_trained_by() is not None
+        spellings, used_ledger_names = set(map(_normalize_name, previous)), set(previous.values())
+        for name in new_names:
+            is_other_source = (not is_forwarded_name(name)) in forwarded_flags
+            if is_uncertain or is_other_source or _normalize_name(name) in spellings:
+                self.mark_unconfirmed([name])
+            spellings.add(_normalize_name(name))
+            if name in used_ledger_names:
+                # A renamed series has taken this name's entry with it.
+                self._set_ledger_name(name, f"{name}\n{time.time_ns()}")
+                self.mark_unconfirmed([name])
+
+    def record_removal(self, names: Collection[str]) -> None:
+        """Call this before the series `names` are deleted."""
+        meter_names = self.get_ledger_names().keys() & names
+        has_trained = self.get_trained_by() is not None
+        if any(has_trained or not is_forwarded_name(name) for name in meter_names):
+            self.record_lost_meter()
+        self._forget_names(names)
+
+    def record_rename(self, old_name: str, new_name: str, has_entry: Callable[[str], bool]) -> None:
+        """Call this before the load moves. It keeps the ledger name that has spent a budget."""
+        ledger_names, unconfirmed = self.get_ledger_names(), self.list_unconfirmed()
+        kept_name = old_name
+        if new_name in ledger_names:
+            if has_entry(ledger_names[new_name]) or not (
+                has_entry(ledger_names[old_name]) or old_name not in unconfirmed
+            ):
+                kept_name = new_name
+        elif (
+            has_entry(new_name)
+            and not has_entry(ledger_names[old_name])
+            and new_name not in ledger_names.values()
+        ):
+            # The readings return to the name of a removed or lost series.
+            kept_name = new_name
+        self._forget_names([old_name, new_name])
+        self._set_ledger_name(new_name, ledger_names.get(kept_name, kept_name))
+        if kept_name in unconfirmed:
+            self.mark_unconfirmed([new_name])
+
+    def _set_ledger_name(self, name: str, ledger_name: str) -> None:
+        statement = "INSERT OR REPLACE INTO ledger_names VALUES (?, ?)"
+        self._connection.execute(statement, (name, ledger_name))
+
+    def _forget_names(self, names: Collection[str]) -> None:
+        self.mark_confirmed(names)
+        self._connection.executemany("DELETE FROM ledger_names WHERE name = ?", zip(names))

@@ -1,0 +1,181 @@
+"""No ordinary operation gives one meter a second entry in the ledger."""
+
+import shutil
+from dataclasses import replace
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from cerise.errors import InputError
+from cerise.learning.history.series import Series, SeriesKind
+from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
+from cerise.learning.privacy.eligibility import compute_site_id
+from cerise.learning.privacy.ledger import LedgerConfirmation, get_ledger_path, load_ledger
+from cerise.learning.privacy.name_review import Membership
+from cerise.learning.training.update import UpdateProducer
+from tests.learning.builders import START_SECONDS, create_random_state, create_schedule
+
+STATE = create_random_state()
+MONTH_HOURS = 30 * 24
+
+
+class Operator:
+    """An operator's data directory, whose rounds a test runs one by one."""
+
+    def __init__(self, directory: Path) -> None:
+        self.directory, self.round_number = directory, 0
+        self.store = HistoryStore(directory / DIRECTORY_NAME)
+        self.start(Membership("first"))
+
+    def start(self, membership: Membership) -> None:
+        confirmation = LedgerConfirmation(True, 10**6)
+        self.producer = UpdateProducer(self.directory, create_schedule(), confirmation, membership)
+
+    def add_month(self, name: str, month: int = 0, meter: int = 0, **options: bool) -> None:
+        values = np.random.default_rng([meter, month]).uniform(1, 9, MONTH_HOURS)
+        start = START_SECONDS + 3600 * MONTH_HOURS * (month - 12)
+        self.store.append_series(
+            [Series(name, SeriesKind.LOAD, "kW", start, 3600, values)], **options
+        )
+
+    def count_eligible_sites(self) -> int:
+        """Run the round that enters new sites and the next, and return how many may train."""
+        for _ in range(2):
+            self.producer.compute_update(STATE, self.round_number)
+            self.round_number += 1
+        return self.producer.eligible_count
+
+    def count_entries(self) -> int:
+        self.count_eligible_sites()
+        return len(load_ledger(self.directory).schedule.first_round_by_site)
+
+    def rename_meter(self, old_name: str, new_name: str) -> None:
+        entries = load_ledger(self.directory).schedule.first_round_by_site
+        self.store.rename_meter(old_name, new_name, lambda name: compute_site_id(name) in entries)
+
+
+@pytest.fixture
+def operator(tmp_path: Path) -> Operator:
+    """An operator that has trained on the imported meter `depot-7`."""
+    operator = Operator(tmp_path)
+    operator.add_month("depot-7")
+    assert operator.count_eligible_sites() == 1
+    return operator
+
+
+@pytest.mark.parametrize("has_trained", [False, True])
+def test_older_history_of_a_forwarding_site(tmp_path: Path, has_trained: bool) -> None:
+    operator = Operator(tmp_path)
+    operator.add_month("site-7", 1, is_forwarded=True)
+    assert not has_trained or operator.count_eligible_sites() == 1
+
+    operator.add_month("utility name")
+
+    assert operator.count_entries() == 1
+    operator.rename_meter("utility name", "site-7")
+    assert operator.count_entries() == operator.count_eligible_sites() == 1
+    assert operator.store.read_series("site-7").count_values() == 2 * MONTH_HOURS
+
+
+def test_removal_and_import_under_a_corrected_name(operator: Operator) -> None:
+    operator.store.remove_series(["depot-7"])
+    operator.add_month("harbour")
+
+    assert (operator.count_entries(), operator.count_eligible_sites()) == (1, 0)
+    operator.rename_meter("harbour", "depot-7")
+    operator.rename_meter("depot-7", "harbour")
+    assert operator.count_entries() == operator.count_eligible_sites() == 1
+
+
+def test_removed_site_that_forwards_under_a_new_token(tmp_path: Path) -> None:
+    operator = Operator(tmp_path)
+    operator.add_month("site-7", is_forwarded=True)
+    operator.count_eligible_sites()
+    operator.store.remove_series(["site-7"])
+
+    operator.add_month("site-8", is_forwarded=True)
+
+    assert operator.count_entries() == 1
+
+
+@pytest.mark.parametrize("name", ["Depot-7", "DEPOT_07"])
+def test_next_file_spells_the_name_differently(operator: Operator, name: str) -> None:
+    operator.add_month(name, 1)
+
+    assert operator.count_entries() == 1
+    operator.rename_meter("depot-7", name)
+    assert operator.count_entries() == operator.count_eligible_sites() == 1
+    assert [each.name for each in operator.store.list_series()] == [name]
+
+
+def test_other_letter_case_is_unconfirmed_before_any_training(tmp_path: Path) -> None:
+    operator = Operator(tmp_path)
+    for month, name in enumerate(["depot-7", "Depot 7", "depot-8"]):
+        operator.add_month(name, month)
+
+    assert operator.store.list_unconfirmed_names() == {"Depot 7"}
+
+
+@pytest.mark.parametrize("starts_first", [False, True])
+def test_wiped_disk_resumes_known_names_only(operator: Operator, starts_first: bool) -> None:
+    # The round log restores the ledger.
+    shutil.rmtree(operator.directory / DIRECTORY_NAME)
+    assert not starts_first or operator.count_eligible_sites() == 0
+
+    operator.add_month("harbour", 1)
+    operator.add_month("depot-7")
+
+    assert operator.count_entries() == operator.count_eligible_sites() == 1
+    assert operator.store.list_unconfirmed_names() == {"harbour"}
+
+
+@pytest.mark.parametrize("keeps_history", [False, True])
+def test_operator_that_joins_again_without_its_ledger(
+    operator: Operator, keeps_history: bool
+) -> None:
+    get_ledger_path(operator.directory).unlink()
+    if not keeps_history:
+        shutil.rmtree(operator.directory / DIRECTORY_NAME)
+        operator.add_month("depot-7")
+
+    operator.start(Membership("second", has_former_operator=not keeps_history))
+
+    assert operator.count_entries() == 0
+
+
+def test_operator_that_joins_again_with_its_ledger_goes_on(operator: Operator) -> None:
+    operator.start(Membership("second", has_former_operator=True))
+
+    assert operator.count_entries() == operator.count_eligible_sites() == 1
+
+
+def test_new_meters_train_once_known_or_confirmed(tmp_path: Path) -> None:
+    operator = Operator(tmp_path)
+    for meter in (1, 2):
+        operator.add_month(f"site-{meter}", meter=meter, is_forwarded=True)
+        assert operator.count_eligible_sites() == meter
+
+    operator.add_month("depot", meter=3)
+    assert operator.count_eligible_sites() == 2
+    operator.store.confirm_meters(["depot"])
+    assert operator.count_eligible_sites() == 3
+
+
+def test_old_name_of_a_renamed_meter_does_not_share_its_entry(operator: Operator) -> None:
+    operator.rename_meter("depot-7", "harbour")
+    operator.add_month("depot-7", 1)
+
+    assert operator.count_entries() == operator.count_eligible_sites() == 1
+
+
+def test_rename_keeps_the_target_s_readings_and_refuses_a_price(operator: Operator) -> None:
+    expected = operator.store.read_series("depot-7")
+    operator.add_month("other", meter=1)
+    operator.store.append_series([replace(expected, name="price", kind=SeriesKind.PRICE)])
+
+    with pytest.raises(InputError, match="expected a load"):
+        operator.rename_meter("other", "price")
+    operator.rename_meter("other", "depot-7")
+
+    np.testing.assert_array_equal(operator.store.read_series("depot-7").values, expected.values)
