@@ -116,3 +116,21 @@ register that resets every day is not recognized.
 
 Time zones: Arrow reads the host's zone files and ignores the rule at the end of a slim file. Offsets now
 come from `zoneinfo` on the `tzdata` package, once for each distinct quarter hour.
+
+## Times, and values that only look like loads
+
+Twelve synthetic files in utilities' layouts failed in release 0.2.0. Five stored wrong data with exit code 0, and seven were refused.
+
+| Problem | Options | Choice |
+| --- | --- | --- |
+| A revision time was taken for the interval | A list of audit words alone misses other languages. Always requiring an option (considered) breaks every file with a start and an end | Rank the candidates: no audit word, not much coarser than another, a start, a stated zone. A tie between different dates is refused, and `--time-column` settles it |
+| Hour numbers start at 0 or at 1 | Guessing from the first row (considered) shifts a partial day by an hour | The whole file decides: a 0 means clock times, and a day's last number means a count from midnight. Otherwise `--timestamps` is required. A day whose count does not fit its length is refused |
+| An idle register is constant, like a flat load | A limit on the level or on the digits (considered) refuses a flat data centre or an estimated profile | Refuse it only beside a register that rises by less than a quarter of its level. With `--series`, the file is read again to look for one. A file with only the idle register is not recognized |
+| Title rows between sections | Skipping every short row (considered) hides a truncated line, and joins two meters | Skip a row only if it repeats a line above the first header, apart from dates and small numbers |
+| ENTSO-E calls a zone `Belgium`, `BZN\|BE` or by its code | One name in the readers (considered) would start a second series in every existing store | The readers keep their names. Import adds to the stored series of the same zone and auction |
+
+The zone table and the File Library layout come from descriptions in public repositories, not from real exports.
+
+Variants of eleven of these files and of two real exports found one silent error: a missing reading of one tariff register counted as 0. It is now a gap. They also found that hour numbers written as `7.0` were refused. Writing the hour rule showed that `01:00` to `24:00` had been read as interval starts, an hour late.
+
+Not solved: a day of 25 hours whose extra hour is numbered 25 but lies after hour 2.

@@ -76,6 +76,8 @@ def test_columns_with_different_dates_need_the_option(tmp_path: Path) -> None:
     [
         ("2025-02-20", range(1, 25), "2025-02-19T23:00Z"),
         ("2025-02-20", range(24), "2025-02-19T23:00Z"),
+        ("2025-02-20", [f"{hour}.0" for hour in range(1, 25)], "2025-02-19T23:00Z"),
+        ("2025-02-20", [f"{hour}:00" for hour in range(1, 25)], "2025-02-19T23:00Z"),
         ("2025-03-30", range(1, 24), "2025-03-29T23:00Z"),
         ("2025-03-30", [0, 1, *range(3, 24)], "2025-03-29T23:00Z"),
         ("2025-10-26", range(1, 26), "2025-10-25T22:00Z"),
@@ -95,7 +97,7 @@ def test_numbered_hours_fill_their_day(tmp_path: Path, date, numbers, first_star
         ("2025-10-26", range(1, 25), "has 25 intervals"),
         ("2025-02-20", range(1, 49), "--interval-minutes"),
         ("2025-02-20", range(9, 12), "ambiguous.*--timestamps end"),
-        ("2025-02-20", [1, 2, "x"], "line 4"),
+        ("2025-02-20", ["x", 2, 3], "line 2"),
     ],
 )
 def test_unclear_hour_numbers_are_refused(tmp_path: Path, date, numbers, message) -> None:

@@ -136,6 +136,14 @@ def test_constant_load_beside_its_own_register_is_stored(tmp_path: Path) -> None
     assert import_path(write_text(tmp_path, text)) == {"Usage": (START, [1, 1, 1])}
 
 
+def test_missing_tariff_reading_is_a_gap(tmp_path: Path) -> None:
+    text = format_rows("time,Day,Night", "{time},{load},0").replace("4.25", "n/a")
+
+    (_, values) = import_path(write_text(tmp_path, text))["consumption"]
+
+    np.testing.assert_array_equal(values, [7.5, np.nan, 6.0])
+
+
 def test_gas_in_two_columns_is_no_load(tmp_path: Path) -> None:
     text = format_rows("time,Volume (m³),Energy (kWh)", "{time},{half},{load}")
     with pytest.raises(InputError, match="no series is a site load"):

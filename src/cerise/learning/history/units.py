@@ -46,7 +46,7 @@ def split_header(header: str) -> tuple[str, str]:
 
     The unit is empty if there is none. Unknown text in square brackets is kept as the unit.
     """
-    if match := _BRACKETED_UNIT.fullmatch(header):
+    if match := _BRACKETED_UNIT.fullmatch(header.replace("\uff08", "(").replace("\uff09", ")")):
         unit = parse_unit(match[2]) or (
             match[2] if "[" in header or is_volume_unit(match[2]) else ""
         )

@@ -11,6 +11,7 @@ import pyarrow as pa
 import pyarrow.csv
 
 from cerise.errors import InputError
+from cerise.learning.history.formats.arrow_references import track_references
 from cerise.learning.history.formats.layout import infer_layout
 from cerise.learning.history.formats.numbers import NUMBER_PATTERN
 from cerise.learning.history.formats.publishers import apply_publisher_conventions
@@ -33,6 +34,7 @@ MAX_HEADER_LINE_NUMBER = 50
 SAMPLE_ROW_COUNT = 30
 _BLOCK_BYTES_PER_COLUMN = 1000
 _MAX_TITLE_CELL_COUNT = 8
+_DECIMAL_FRACTION = re.compile(r"-?\d+[.,]\d+")
 
 
 @dataclass(frozen=True)
@@ -95,6 +97,9 @@ def _find_header(lines: Sequence[str], separator: str, options: ReadOptions) -> 
             continue
         if any(is_timestamp("", cell) for cell in cells) or NUMBER_PATTERN.fullmatch(cells[0]):
             continue
+        if any(map(_DECIMAL_FRACTION.fullmatch, cells)):
+            # A reading with an invalid time. Whole numbers may be the names of meters.
+            continue
         cells = _join_unit_row(rows[position - 1][1] if position else [], cells)
         for index, name in enumerate(cells):
             name = "time" if name in options.time_columns else name
@@ -152,6 +157,7 @@ def _read_batches(
     next_line_number = header.line_number + 1
     try:
         with source.open_stream() as stream:
+            track_references(stream, handle_invalid_row)
             reader = pa.csv.open_csv(
                 stream,
                 pa.csv.ReadOptions(

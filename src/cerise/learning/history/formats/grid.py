@@ -98,10 +98,20 @@ def infer_series(
 def sum_readings(
     name: str, parts: Iterable[tuple[Timestamps, Values]]
 ) -> tuple[Timestamps, Values]:
-    """Add up the registers of one meter. A register has no reading while another is active."""
+    """Add up the registers of one meter. A register may have no reading while another is active.
+
+    If the registers usually have a reading together, one that is missing makes the sum a gap.
+    """
     timestamps, values = zip(*(_sort_readings(name, *part) for part in parts), strict=True)
     distinct, indices = np.unique(np.concatenate(timestamps), return_inverse=True)
-    return distinct, np.bincount(indices, np.concatenate(values)).astype(np.float64)
+    sums = np.bincount(indices, np.concatenate(values)).astype(np.float64)
+    is_zero, is_shared = sums == 0, np.bincount(indices) > 1
+    for register_times in timestamps:
+        is_present = np.isin(distinct, register_times)
+        if 2 * np.count_nonzero(is_present & is_shared) > len(distinct):
+            is_installed = (register_times[0] < distinct) & (distinct < register_times[-1])
+            sums[~is_present & (is_installed | is_zero)] = np.nan
+    return distinct, sums
 
 
 def limit_gaps(series_list: Iterable[Series]) -> Iterator[Series]:

@@ -6,6 +6,7 @@ import numpy as np
 
 from cerise.errors import InputError
 from cerise.learning.history.formats.timestamps import (
+    INTERVAL_NUMBER_PATTERN,
     ParsedTimestamps,
     describe_invalid_time,
     parse_timestamps,
@@ -31,10 +32,11 @@ def parse_interval_numbers(
     dates, numbers = [], np.empty(len(texts), np.int64)
     for index, text in enumerate(texts):
         date, _, number = text.rpartition(" ")
-        if not (number.isdecimal() and len(number) <= 4):
+        match = INTERVAL_NUMBER_PATTERN.fullmatch(number)
+        if not (date and match):
             raise describe_invalid_time(text, line_numbers[index])
         dates.append(date)
-        numbers[index] = int(number)
+        numbers[index] = int(match[1])
     minutes = numbers * interval_minutes
 
     def parse_times(times: Sequence[str]) -> ParsedTimestamps:

@@ -17,11 +17,12 @@ from cerise.learning.history.formats.source import UnusableDocumentError
 from cerise.learning.history.formats.time_columns import (
     choose_time_columns,
     find_header_timezone,
-    is_clock_number,
+    has_clock_numbers,
     is_interval_end,
     is_time_cell,
     is_timestamp,
 )
+from cerise.learning.history.formats.timestamps import INTERVAL_NUMBER_PATTERN
 from cerise.learning.history.options import ReadOptions
 from cerise.learning.history.series import SeriesKind
 from cerise.learning.history.units import classify_unit, is_volume_unit, parse_unit, split_header
@@ -122,7 +123,7 @@ def infer_layout(
     for index, (header, cells) in enumerate(zip(headers, columns, strict=True)):
         if index in time_indices or (cells and is_time_cell(header, cells[0])):
             continue
-        if cells and len(time_indices) == 2 and is_clock_number(header, cells[0]):
+        if len(time_indices) == 2 and has_clock_numbers(header, cells):
             continue
         if 2 * sum(map(is_number_or_missing, cells)) < len(cells):
             text_indices.append(index)
@@ -149,7 +150,8 @@ def infer_layout(
         register_index=register_index,
         is_label_in_name=not name_indices or len(value_columns) > 1,
         is_interval_end=is_interval_end(time_headers),
-        has_interval_numbers=len(time_indices) == 2 and columns[time_indices[1]][0].isdigit(),
+        has_interval_numbers=len(time_indices) == 2
+        and any(map(INTERVAL_NUMBER_PATTERN.fullmatch, columns[time_indices[1]])),
         timezone=find_header_timezone(time_headers),
     )
     for index in text_indices:

@@ -20,6 +20,7 @@ from cerise.learning.history.formats.quantities import parse_label, parse_regist
 from cerise.learning.history.formats.sections import mask_title
 from cerise.learning.history.formats.timestamps import (
     ParsedTimestamps,
+    has_end_of_day,
     join_date_and_time,
     parse_timestamps,
 )
@@ -96,7 +97,8 @@ def _parse_times(
     date_order = options.date_order or layout.date_order
     is_end = options.timestamps == "end" if options.timestamps else layout.is_interval_end or None
     if not layout.has_interval_numbers:
-        return parse_timestamps(*arguments, timezone=timezone, date_order=date_order), bool(is_end)
+        parsed = parse_timestamps(*arguments, timezone=timezone, date_order=date_order)
+        return parsed, has_end_of_day(parsed.texts) if is_end is None else is_end
     return parse_interval_numbers(
         *arguments,
         timezone=timezone,

@@ -8,6 +8,7 @@ from cerise.errors import InputError
 from cerise.learning.history.formats.quantities import split_words
 from cerise.learning.history.formats.timestamps import (
     HOUR_RANGE_PATTERN,
+    INTERVAL_NUMBER_PATTERN,
     MIDNIGHT_PATTERN,
     TIME_OF_DAY_PATTERN,
     TIMESTAMP_PATTERN,
@@ -23,7 +24,7 @@ _CLOCK_HEADER = re.compile(
     r"( (of day|ending|end|beginning|start|number|no|utc|gmt|local))*|from|to|start|end|von|bis"
 )
 _DURATION_WORDS = {"run", "running", "operating", "on", "idle", "sun", "sunshine", "duration"}
-_CLOCK_NUMBER = re.compile(r"\d\d?(\.[0-5]\d(\.00)?)?")
+_CLOCK_NUMBER = re.compile(rf"{INTERVAL_NUMBER_PATTERN.pattern}|\d\d?\.[0-5]\d(\.00)?")
 # When a record was written, as opposed to when it was measured.
 _AUDIT_WORD = re.compile(
     r"revis\w+|updated?|modifi\w+|created|creation|changed|inserted|published|publication"
@@ -111,7 +112,7 @@ def _list_candidates(
     for index, (header, cells) in enumerate(zip(headers, columns, strict=True)):
         if not cells:
             continue
-        if is_clock_number(header, cells[0]):
+        if has_clock_numbers(header, cells):
             number_indices.append(index)
         elif is_timestamp(header, cells[0]):
             match = TIMESTAMP_PATTERN.fullmatch(cells[0])
@@ -127,9 +128,9 @@ def _list_candidates(
     return [*zip(timestamp_indices), *pairs] or list(zip(date_indices[:1]))
 
 
-def is_clock_number(header: str, cell: str) -> bool:
-    """Return whether `cell` is an hour number or a time such as `10.15`, given its `header`."""
-    if not _CLOCK_NUMBER.fullmatch(cell):
+def has_clock_numbers(header: str, cells: Sequence[str]) -> bool:
+    """Return whether most `cells` are hour numbers or times such as `10.15`, given the `header`."""
+    if 2 * sum(bool(_CLOCK_NUMBER.fullmatch(cell)) for cell in cells) <= len(cells):
         return False
     words = split_words(header)
     return bool(_CLOCK_HEADER.fullmatch(" ".join(words))) and _DURATION_WORDS.isdisjoint(words)

@@ -47,9 +47,12 @@ TIMESTAMP_PATTERN = re.compile(rf"({_DATE})(?:(?:T|,? )({_TIME}))?{_SUFFIX}", re
 # Without a date, `10.15` is a number.
 TIME_OF_DAY_PATTERN = re.compile(rf"(?=\d\d?:)(?:{_TIME}){_SUFFIX}", re.IGNORECASE)
 HOUR_RANGE_PATTERN = re.compile(r"([01]?\d|2[0-3]) ?[-\u2013] ?([01]?\d|2[0-4])")
+# A data frame writes 7 as `7.0` if its column has a gap.
+INTERVAL_NUMBER_PATTERN = re.compile(r"(\d{1,3})(?:[.,]0)?")
 MIDNIGHT_PATTERN = re.compile(r"[T ](0?0:00(:00(\.0+)?)?|12:00(:00)? ?AM)$", re.IGNORECASE)
 UNIX_TIME_PATTERN = re.compile(r"\d{9,10}|\d{10}000")
 _CLOCK_RANGE = re.compile(r"(.*[ T](\d\d?)[:.](\d\d)) ?-(\d\d?)[:.](\d\d)")
+_END_OF_DAY = re.compile(r"[ T]24[:.]?00")
 _UNIX_EPOCH_ORDINAL = date(1970, 1, 1).toordinal()
 
 
@@ -105,6 +108,12 @@ def join_date_and_time(date_text: str, time_text: str) -> str:
         is_one_hour = (int(match[2]) - int(match[1])) % 24 <= 2
         time_text = f"{match[1]}:00" if is_one_hour else time_text
     return f"{MIDNIGHT_PATTERN.sub('', date_text) if time_text else date_text} {time_text}".strip()
+
+
+def has_end_of_day(texts: Sequence[str]) -> bool:
+    """Return whether a time is `24:00`, at which an interval can end but not start."""
+    matches = (TIMESTAMP_PATTERN.fullmatch(text) for text in texts if _END_OF_DAY.search(text))
+    return any(match and (match[2] or "").startswith("24") for match in matches)
 
 
 def parse_timestamps(
