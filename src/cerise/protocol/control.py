@@ -270,6 +270,8 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
     streams: list[StreamStatus]
     # Names of the lines whose direction from this region awaits a ConfirmLimits.
     unconfirmed_lines: list[str] = []
+    # Why this replica rejects every request, or would as the leader. Empty if it does not.
+    rejection_cause: str = ""
 
 
 ControlCall = LineChange | ListLines | ScanShifts | ListShifts | ReadEvents | ReadTotals | GetStatus

@@ -39,6 +39,14 @@ def handle_call(replica: Replica, call: control.ControlCall, reply: Reply) -> No
     replica.raft.request_read(handle_read_index)
 
 
+def _find_rejection_cause(replica: Replica) -> str:
+    if not replica.host.has_free_disk:
+        return "disk_full"
+    if replica.leader is not None and replica.leader.clock_state in UNUSABLE_CLOCK_STATES:
+        return "clock"
+    return "rebuilding" if replica.machine.get_register("rebuilding_mask") != 0 else ""
+
+
 def get_status(replica: Replica) -> control.ReplicaStatus:
     machine = replica.machine
     now = replica.host.get_monotonic_seconds()
@@ -53,6 +61,7 @@ def get_status(replica: Replica) -> control.ReplicaStatus:
         accepted_count=machine.get_register("accepted_count"),
         refused_count=machine.get_register("refused_count"),
         open_count=machine.get_register("open_count"),
+        rejection_cause=_find_rejection_cause(replica),
         streams=[
             control.StreamStatus(
                 peer,
