@@ -12,7 +12,7 @@ from pathlib import Path
 import pyarrow.parquet
 import pytest
 
-from cerise.client import LimitChange, Shift, SiteAcknowledgement
+from cerise.client import LimitChange, Shift, SiteAcknowledgement, SiteAttestation, create_shift_id
 from cerise.cluster.local import LocalCluster
 from cerise.errors import AuthorizationError
 from cerise.identity.tokens import TokenRole
@@ -20,11 +20,12 @@ from cerise.protocol.lines import LineStatus
 from tests.gateway.support import (
     TIMEOUT_SECONDS,
     allocate_start,
+    call_api,
     create_client,
     create_request,
     read_reserved_kw,
 )
-from tests.support.clusters import run_cerise, run_cerise_json, wait_until
+from tests.support.clusters import issue_test_token, run_cerise, run_cerise_json, wait_until
 
 
 def get_owner_index(cluster: LocalCluster, direction: int) -> int:
@@ -75,7 +76,7 @@ def test_operator_acknowledges_for_its_dead_site_on_the_audit_trail(cluster: Loc
         def read_status() -> LineStatus:
             return owner.list_lines(start, 1, "central").lines[0]
 
-        owner.change_line("central-south", "central", limit)
+        assert owner.change_line("central-south", "central", limit).shift_count == 600
         wait_until(lambda: read_status().intervals[0].held_kw == 150_000)
         assert read_status().intervals[0].booked_kw == 0
         with pytest.raises(AuthorizationError, match="role=operator"):
@@ -95,6 +96,68 @@ def test_operator_acknowledges_for_its_dead_site_on_the_audit_trail(cluster: Loc
     assert read_reserved_kw(cluster, start) == 0
     with create_client(cluster, TokenRole.OPERATOR, 1) as rival:
         assert "fire" not in repr(rival.list_lines())
+
+
+def test_owners_attest_a_replacement_that_its_site_never_acknowledges(
+    cluster: LocalCluster,
+) -> None:
+    start = allocate_start()
+    site_token = issue_test_token(cluster, TokenRole.SITE, 1, site_index=13)
+    body = {"destination": "south", "start": start.isoformat(), "duration_seconds": 900}
+    _, old = call_api(
+        cluster,
+        site_token,
+        "POST",
+        "/v1/shifts",
+        body | {"id": create_shift_id(), "power_kw": 100_000},
+    )
+    body |= {"id": create_shift_id(), "power_kw": 1, "replaces": old["id"]}
+    assert call_api(cluster, site_token, "POST", "/v1/shifts", body)[1]["status"] == "accepted"
+    summary = (
+        "shift",
+        "export",
+        "--cluster",
+        cluster.path,
+        "--summary",
+        "--start",
+        start.isoformat(),
+    )
+    for minute_count, expected_mwh in ((15, 25), (6, 10)):
+        end = start + timedelta(minutes=minute_count)
+        (row,) = run_cerise_json(*summary, "--end", end.isoformat())["rows"]
+        assert (row["replaced_mwh"], row["held_mwh"]) == (expected_mwh, expected_mwh)
+
+    attestation = SiteAttestation(operator="op1", site_index=13)
+    for role, index in (
+        (TokenRole.OPERATOR, 1),
+        (TokenRole.CONTROL, 1 - get_owner_index(cluster, 2)),
+    ):
+        with create_client(cluster, role, index) as client, pytest.raises(AuthorizationError):
+            client.change_line("central-south", "central", attestation)
+    attest = ("line", "attest", "--cluster", cluster.path, "central-south", "--from", "central")
+    attest += ("--for", "op1", "--reason", "breaker open")
+    run_cerise(*attest, exit_code=2)
+    assert run_cerise_json(*attest, "--site", 14)["directions"][0]["shift_count"] == 0
+    (result,) = run_cerise_json(*attest, "--site", 13)["directions"]
+    assert (result["status"], result["shift_count"]) == ("applied", 1)
+    assert [read_reserved_kw(cluster, start, each) for each in ("north", "central")] == [100_000, 1]
+    owner_token = issue_test_token(cluster, TokenRole.CONTROL, get_owner_index(cluster, 0))
+    change = {"action": "attest", "operator": "op1", "site_index": None}
+    _, result = call_api(cluster, owner_token, "POST", "/v1/lines/north-central/changes", change)
+    assert (result["status"], read_reserved_kw(cluster, start)) == ("applied", 1)
+
+    with create_client(cluster, TokenRole.OPERATOR, 1) as operator:
+        events = operator.read_events(source="north", limit=50_000).events
+        entry = operator.list_lines(source="central").lines[0].changes[-1]
+    actual_lines = [event.attested_line for event in events if event.shift.id == old["id"]]
+    assert actual_lines == [None, None, "central-south", "north-central"]
+    assert (entry.action, entry.site_index, entry.reason) == ("attest", 13, "")
+    (row,) = run_cerise_json(*summary, "--end", end.isoformat())["rows"]
+    assert (row["replaced_mwh"], row["held_mwh"]) == (10, 0)
+    revoked: queue.Queue[Shift] = queue.Queue()
+    with create_client(cluster, operator_index=1, site_index=13, on_revocation=revoked.put) as site:
+        site.subscribe(["north"])
+        assert revoked.get(timeout=TIMEOUT_SECONDS).id == old["id"]
 
 
 def test_closure_and_quota_refuse_new_shifts(cluster: LocalCluster) -> None:
@@ -197,8 +260,8 @@ def test_export_says_who_reserved_a_line_and_how_much_energy(
         (local.id, "op1", "central-south", "60000"),
     ]
     assert [list(row.values()) for row in summary] == [
-        ["op0", "north", "south", 2, 10.0, 4.0],
-        ["op1", "central", "south", 1, 6.0, 0.0],
+        ["op0", "north", "south", 2, 10.0, 4.0, 0.0, 0.0],
+        ["op1", "central", "south", 1, 6.0, 0.0, 0.0, 0.0],
     ]
     table = pyarrow.parquet.read_table(tmp_path / "a.parquet").to_pylist()
     assert sorted((row["status"], row["energy_mwh"]) for row in table) == [

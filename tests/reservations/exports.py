@@ -7,10 +7,10 @@ import numpy as np
 
 from cerise.client.export import ExportQuery
 from cerise.protocol.codes import INTERVAL_MS, SITE_INDEX_BITS, STAMP_COUNTER_BITS, Reason, Status
-from cerise.protocol.control import ReadTotals, ShiftFilter
+from cerise.protocol.control import ReadEvents, ReadTotals, ShiftFilter
 from cerise.protocol.records import SHIFT_DTYPE
 from cerise.reservations.kernels.scanning import REFUSED_MASK, Selection
-from cerise.reservations.kernels.source_times import move_times_to_stamps
+from cerise.reservations.kernels.source_times import encode_release_times, move_times_to_stamps
 from cerise.reservations.queries.jobs import create_job
 from cerise.reservations.records import convert_to_public
 from cerise.reservations.store.totals import resolve_imports
@@ -43,13 +43,42 @@ def read_export(machine):
     return export
 
 
-def read_totals(machine, **conditions):
-    """Return (shift_count, energy_mwh, cancelled_mwh) by (operator, route), through ReadTotals."""
-    sums, cursor = defaultdict(lambda: np.zeros(3)), None
+def _list_release_times(rows):
+    return np.frombuffer(encode_release_times(rows), "<i8").tolist() or [0] * len(rows)
+
+
+def read_release_times(machine):
+    """Return `ShiftPage.released_ms` of the accepted and revoked shifts, by `id_low`."""
+    return {
+        int(row["id_low"]): released_ms
+        for rows in machine.store.create_view(machine.select_retained()).iterate_pages()
+        for row, released_ms in zip(rows, _list_release_times(rows), strict=True)
+        if released_ms and row["decided_stamp"]
+    }
+
+
+def read_attestations(machine, direction=None):
+    """Return (id_high, id_low, direction, time_ms) of each attestation in the event feed."""
+    events, cursor, has_more = [], 0, True
+    while has_more:
+        call = ReadEvents(filter=ShiftFilter(direction=direction), cursor=cursor)
+        page = create_job(machine, call)()
+        rows, times_ms = np.frombuffer(page.rows, SHIFT_DTYPE), np.frombuffer(page.times_ms, "<u8")
+        events += [
+            (*rows[["id_high", "id_low"]][index].item(), attested_direction, int(times_ms[index]))
+            for index, attested_direction in page.attested_directions.items()
+        ]
+        cursor, has_more = page.next_cursor, page.has_more
+    return events
+
+
+def read_totals(machine, names=("shift_count", "energy_mwh", "cancelled_mwh"), **conditions):
+    """Return the sums of the fields `names` by (operator, route), through ReadTotals."""
+    sums, cursor = defaultdict(lambda: np.zeros(len(names))), None
     while True:
         page = create_job(machine, ReadTotals(filter=ShiftFilter(**conditions), cursor=cursor))()
         for total in page.totals:
-            values = (total.shift_count, total.energy_mwh, total.cancelled_mwh)
+            values = [getattr(total, name) for name in names]
             sums[total.operator_index, total.directions] += values
         if (cursor := page.next_interval) is None:
             return {key: tuple(values.round(9).tolist()) for key, values in sums.items()}
@@ -60,7 +89,8 @@ def check_totals(machine):
     expected = defaultdict(Counter)
     for rows in machine.store.create_view(Selection(status_mask=~REFUSED_MASK)).iterate_pages():
         move_times_to_stamps(rows)
-        for row in rows[rows["decided_stamp"] != 0]:
+        rows = rows[rows["decided_stamp"] != 0]
+        for row, released_ms in zip(rows, _list_release_times(rows), strict=True):
             decided_ms = int(row["decided_stamp"]) >> STAMP_COUNTER_BITS
             ended_ms = int(row["ended_stamp"]) >> STAMP_COUNTER_BITS or 2**62
             first, power_kw = int(row["start_interval"]), int(row["power_kw"])
@@ -68,7 +98,16 @@ def check_totals(machine):
                 start_ms = max(interval * INTERVAL_MS, decided_ms)
                 end_ms = (interval + 1) * INTERVAL_MS
                 unused_ms = max(end_ms - max(start_ms, ended_ms), 0)
-                expected[row["site_key"] >> SITE_INDEX_BITS, bytes(row["route"]), interval].update(
+                key = row["site_key"] >> SITE_INDEX_BITS, bytes(row["route"]), interval
+                if released_ms:
+                    held_ms = max(min(end_ms, released_ms) - max(start_ms, ended_ms), 0)
+                    expected[*key, row["reason"]].update(
+                        shift_count=0,
+                        start_count=0,
+                        energy_kw_ms=power_kw * held_ms,
+                        cancelled_kw_ms=power_kw * unused_ms,
+                    )
+                expected[*key, Reason.NONE].update(
                     shift_count=1,
                     start_count=interval == first,
                     energy_kw_ms=power_kw * max(min(end_ms, ended_ms) - start_ms, 0),
@@ -76,9 +115,11 @@ def check_totals(machine):
                 )
     names = ("shift_count", "start_count", "energy_kw_ms", "cancelled_kw_ms")
     actual = {
-        (total["operator_index"], bytes(total["route"]), total["interval"]): {
+        (total["operator_index"], bytes(total["route"]), total["interval"], total["reason"]): {
             name: total[name] for name in names
         }
         for total in resolve_imports(machine.store.create_totals_view(Selection()).read_totals())
+        # An earlier ending with another reason leaves an empty total.
+        if total["event_count"] != 0
     }
     assert actual == expected, f"the totals of region {machine.region} differ from its shifts"

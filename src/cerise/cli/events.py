@@ -32,7 +32,7 @@ def _get_cells(event: ShiftEvent) -> tuple[object, ...]:
         format_moment(event.time),
         shift.id,
         f"{event.operator}/{event.site_index}",
-        shift.status,
+        shift.status if event.attested_line is None else f"attested:{event.attested_line}",
         shift.reason,
         shift.source,
         shift.destination,
@@ -89,7 +89,7 @@ def command(
     limit: int,
     **selection: Any,
 ) -> None:
-    """Show the acceptances, cancellations and revocations of one operator's shifts."""
+    """Show the acceptances, cancellations, revocations and attestations of an operator's shifts."""
     start_cursor = format_cursor(get_start_stamps(len(access.topology.regions), cursor, since))
     if selection["line"] is None:
         token = access.find_token(TokenRole.OPERATOR)

@@ -4,6 +4,7 @@ import asyncio
 import getpass
 import math
 import sys
+import time
 from collections.abc import Callable
 from datetime import datetime
 from typing import Any
@@ -28,9 +29,10 @@ from cerise.client import (
     LimitConfirmation,
     QuotaChange,
     SiteAcknowledgement,
+    SiteAttestation,
 )
 from cerise.config.units import format_power, parse_power_kw
-from cerise.errors import CeriseError, UnavailableError
+from cerise.errors import CeriseError, InputError, UnavailableError
 from cerise.identity.principal import TokenRole
 from cerise.protocol.changes import LineChange
 from cerise.protocol.codes import INTERVAL_SECONDS
@@ -44,6 +46,7 @@ from cerise.protocol.lines import (
 
 _READ_ROLES = (TokenRole.OPERATOR, TokenRole.SITE, TokenRole.VIEWER)
 _MAX_PRINTED_EXCESS_COUNT = 12
+_ATTESTATION_POLL_SECONDS = 0.25
 
 _source_option = click.option(
     "--from", "source", help="Only the direction that leaves this region. Default: both."
@@ -233,7 +236,7 @@ def _format_result(result: LineChangeResult) -> str:
     explanations = {
         "applied": "",
         "pending": ": the newest shifts are revoked, and the limit is in force once their sites "
-        "acknowledge; see `cerise line show`",
+        "acknowledge or the owner attests; see `cerise line show`",
         "refused": ": more is already reserved; raise the limit or pass --curtail",
     }
     verb = "would be " if result.preview and result.status != "refused" else ""
@@ -247,6 +250,8 @@ def _format_result(result: LineChangeResult) -> str:
     ]
     if (omitted_count := len(result.excess) - _MAX_PRINTED_EXCESS_COUNT) > 0:
         lines.append(f"  and {omitted_count} more intervals")
+    if result.shift_count > 0 and not result.preview:
+        lines.append(f"Shifts that are being revoked: {result.shift_count}")
     if result.shifts:
         rows = [
             (
@@ -432,3 +437,44 @@ def acknowledge_for_site(access: ClusterAccess, **fields: Any) -> None:
     if errors:
         report_unavailable_regions(errors)
         sys.exit(UnavailableError.exit_code)
+
+
+async def _attest_direction(
+    client: AsyncClient, line: str, source: str, change: SiteAttestation
+) -> LineChangeResult:
+    """Repeat `change` while it is pending, within the client's timeout."""
+    deadline_seconds = time.monotonic() + client.timeout_seconds
+    first_result = result = await client.change_line(line, source, change)
+    while result.status == "pending" and time.monotonic() < deadline_seconds:
+        await asyncio.sleep(_ATTESTATION_POLL_SECONDS)
+        result = await client.change_line(line, source, change)
+    return msgspec.structs.replace(first_result, status=result.status)
+
+
+@command.command("attest")
+@_change_options
+@click.option("--from", "source", required=True, help="The region that the direction leaves.")
+@click.option("--for", "subject", required=True, help="The operator of the site.")
+@click.option("--site", "site_index", type=int, help="The index of the site.")
+@click.option("--all-sites", is_flag=True, help="Every site of the operator, instead of --site.")
+def attest_for_site(
+    access: ClusterAccess, line: str, source: str, subject: str, all_sites: bool, **fields: Any
+) -> None:
+    """Free LINE of a site's unacknowledged revocations and replacements, as the line's owner.
+
+    First make sure that their load has stopped, or the line can be overloaded.
+    """
+    if all_sites == (fields["site_index"] is not None):
+        raise InputError("pass exactly one of --site and --all-sites")
+    (direction,) = select_directions(access.topology, line, source)
+    owner_index = access.topology.get_direction(direction).owner_index
+    token = access.find_token(TokenRole.CONTROL, owner_index=owner_index)
+    change = SiteAttestation(operator=subject, **fields)
+    result = access.run_client(
+        token, lambda client: _attest_direction(client, line, source, change)
+    )
+    outcome = "would be attested" if change.preview else "attested"
+    if result.status == "pending":
+        outcome = "pending until their source regions commit the attestation; repeat the command"
+    text = f"{line} from {source} to {result.destination}: {result.shift_count} {outcome}"
+    print_result({"status": result.status, "directions": [result]}, lambda: text)

@@ -9,6 +9,7 @@ from cerise.protocol.changes import (
     LimitConfirmation,
     QuotaChange,
     SiteAcknowledgement,
+    SiteAttestation,
 )
 from cerise.protocol.shifts import Shift, ShiftRequest, create_shift_id
 
@@ -22,6 +23,7 @@ __all__ = [
     "Shift",
     "ShiftRequest",
     "SiteAcknowledgement",
+    "SiteAttestation",
     "create_shift_id",
     "load_alliance",
 ]

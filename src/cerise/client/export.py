@@ -21,7 +21,7 @@ from cerise.protocol.codes import (
     Reason,
     Status,
 )
-from cerise.protocol.control import KW_MS_PER_MWH, ShiftFilter, ShiftPage
+from cerise.protocol.control import KW_MS_PER_MWH, NOT_RELEASED_MS, ShiftFilter, ShiftPage
 from cerise.protocol.events import get_start_stamps
 from cerise.protocol.lines import get_operator_name
 from cerise.protocol.records import SHIFT_DTYPE, TERMS_DTYPE, Records
@@ -55,6 +55,8 @@ SHIFT_SCHEMA = pa.schema(
         "earliest_start": pa.timestamp("s", "UTC"),
         "latest_start": pa.timestamp("s", "UTC"),
         "destinations": _NAME,
+        "released_at": pa.timestamp("ms", "UTC"),
+        "held_mwh": pa.float64(),
     },
     metadata={"cerise_export_version": "1"},
 )
@@ -100,14 +102,30 @@ class ExportQuery:
         rows = np.frombuffer(page.rows, SHIFT_DTYPE)
         is_selected, energy_mwh = self._measure_rows(rows)
         terms = np.frombuffer(page.terms, TERMS_DTYPE).compress(is_selected) if page.terms else None
-        return create_shift_table(codec, rows.compress(is_selected), energy_mwh[is_selected], terms)
+        rows, released_ms = rows.compress(is_selected), _read_release_times(page)[is_selected]
+        releases = released_ms, self._measure_held(rows, released_ms)
+        return create_shift_table(codec, rows, energy_mwh[is_selected], terms, releases)
 
-    def measure_cancelled(self, rows: Records) -> NDArray[np.float64]:
-        """Return the MWh that each of the accepted `rows` lost by its site's cancellation."""
+    def measure_page(self, page: ShiftPage) -> tuple[Records, list[NDArray[np.float64]]]:
+        """Return the selected rows, and their reserved, cancelled, replaced and held MWh."""
+        rows = np.frombuffer(page.rows, SHIFT_DTYPE)
+        is_selected, energy_mwh = self._measure_rows(rows)
+        rows, released_ms = rows.compress(is_selected), _read_release_times(page)[is_selected]
         start_ms, end_ms, window_end_ms = _get_spans_ms(rows)
+        unused_mwh = self._measure_energy(rows, np.maximum(start_ms, end_ms), window_end_ms)
         is_cancelled = np.isin(rows["status"], (Status.CANCELLING, Status.CANCELLED))
-        return (
-            self._measure_energy(rows, np.maximum(start_ms, end_ms), window_end_ms) * is_cancelled
+        is_replaced = (rows["reason"] == Reason.REPLACED) & (released_ms != 0)
+        return rows, [
+            energy_mwh[is_selected],
+            unused_mwh * is_cancelled,
+            unused_mwh * is_replaced,
+            self._measure_held(rows, released_ms),
+        ]
+
+    def _measure_held(self, rows: Records, released_ms: NDArray[np.int64]) -> NDArray[np.float64]:
+        start_ms, end_ms, window_end_ms = _get_spans_ms(rows)
+        return self._measure_energy(
+            rows, np.maximum(start_ms, end_ms), np.minimum(released_ms, window_end_ms)
         )
 
     def _measure_rows(self, rows: Records) -> tuple[NDArray[np.bool_], NDArray[np.float64]]:
@@ -127,6 +145,12 @@ class ExportQuery:
         end_ms = end_ms.clip(max=_convert_to_ms(self.end, _NEVER_MS))
         energy_kw_ms: NDArray[np.int64] = (end_ms - start_ms).clip(min=0) * rows["power_kw"]
         return energy_kw_ms / KW_MS_PER_MWH
+
+
+def _read_release_times(page: ShiftPage) -> NDArray[np.int64]:
+    if page.released_ms:
+        return np.frombuffer(page.released_ms, "<i8")
+    return np.zeros(len(page.rows) // SHIFT_DTYPE.itemsize, np.int64)
 
 
 def _get_spans_ms(rows: Records) -> tuple[NDArray[np.int64], ...]:
@@ -211,9 +235,13 @@ def _create_terms_columns(topology: Topology, terms: Records) -> list[pa.Array]:
 
 
 def create_shift_table(
-    codec: ShiftCodec, rows: Records, energy_mwh: NDArray[np.float64], terms: Records | None = None
+    codec: ShiftCodec,
+    rows: Records,
+    energy_mwh: NDArray[np.float64],
+    terms: Records | None = None,
+    releases: tuple[NDArray[np.int64], NDArray[np.float64]] | None = None,
 ) -> pa.Table:
-    """Return `rows` with SHIFT_SCHEMA."""
+    """Return `rows` with SHIFT_SCHEMA. `releases` has each row's release time and held MWh."""
     region_names = list_region_names(codec.topology)
     start_seconds = rows["start_interval"].astype(np.int64) * INTERVAL_SECONDS
     times_ms = [_get_times_ms(rows[name]) for name in ("decided_stamp", "ended_stamp")]
@@ -234,7 +262,11 @@ def create_shift_table(
     ]
     if terms is not None:
         columns += _create_terms_columns(codec.topology, terms)
-    columns += [pa.nulls(len(rows), each) for each in SHIFT_SCHEMA.types[len(columns) :]]
+    released_ms, held_mwh = releases or (np.zeros(len(rows), np.int64), np.zeros(len(rows)))
+    is_null = (released_ms == 0) | (released_ms == NOT_RELEASED_MS)
+    last_columns = [pa.array(released_ms, pa.timestamp("ms", "UTC"), mask=is_null), held_mwh]
+    null_types = SHIFT_SCHEMA.types[len(columns) : -len(last_columns)]
+    columns += [*(pa.nulls(len(rows), each) for each in null_types), *last_columns]
     return pa.Table.from_arrays(columns, schema=SHIFT_SCHEMA)
 
 

@@ -25,6 +25,8 @@ SUMMARY_SCHEMA = pa.schema(
         "shift_count": pa.int64(),
         "energy_mwh": pa.float64(),
         "cancelled_mwh": pa.float64(),
+        "replaced_mwh": pa.float64(),
+        "held_mwh": pa.float64(),
     },
     metadata=SHIFT_SCHEMA.metadata,
 )
@@ -35,8 +37,8 @@ class EnergySummary:
 
     def __init__(self, query: ExportQuery) -> None:
         self._query = query
-        # The (shift_count, energy_mwh, cancelled_mwh) that add up to each row.
-        self._parts: dict[tuple[int, int, int], list[tuple[int, float, float]]] = defaultdict(list)
+        # The values from `shift_count` on that add up to each row.
+        self._parts: dict[tuple[int, int, int], list[tuple[float, ...]]] = defaultdict(list)
 
     async def add_region(self, client: AsyncClient, region: str, direction: int | None) -> None:
         """Add the region's own shifts, or those on its `direction`, that the client may read.
@@ -53,10 +55,12 @@ class EnergySummary:
         totals = await client.read_totals(region, outer)
         for total in totals:
             key = (total.operator_index, total.source, total.destination)
-            self._parts[key].append((total.shift_count, 0, 0))
+            self._parts[key].append((total.shift_count, 0, 0, 0, 0))
         for total in totals if inner == outer else await client.read_totals(region, inner):
             key = (total.operator_index, total.source, total.destination)
-            self._parts[key].append((0, total.energy_mwh, total.cancelled_mwh))
+            self._parts[key].append(
+                (0, total.energy_mwh, total.cancelled_mwh, total.replaced_mwh, total.held_mwh)
+            )
         cut_intervals = {
             outer.start_interval if outer.start_interval != inner.start_interval else None,
             inner.end_interval if outer.end_interval != inner.end_interval else None,
@@ -73,17 +77,15 @@ class EnergySummary:
             query, start=max(start, query.start or start), end=min(end, query.end or end)
         )
         try:
-            async for page in client.scan_shifts(region, query.create_filter(direction)):
-                rows, energy_mwh = query.select_rows(page)
+            async for page in client.scan_pages(region, query.create_filter(direction)):
+                rows, energies_mwh = query.measure_page(page)
                 operators = rows["site_key"].astype(int) >> SITE_INDEX_BITS
                 packed = (operators << 8 | rows["source"]) << 8 | rows["destination"]
                 keys, indexes = np.unique(packed, return_inverse=True)
-                sums = (
-                    np.bincount(indexes, x) for x in (energy_mwh, query.measure_cancelled(rows))
-                )
-                for key, reserved_mwh, cancelled_mwh in zip(keys.tolist(), *sums, strict=True):
+                sums = (np.bincount(indexes, each) for each in energies_mwh)
+                for key, *sums_mwh in zip(keys.tolist(), *sums, strict=True):
                     group = (key >> 16, key >> 8 & 0xFF, key & 0xFF)
-                    self._parts[group].append((0, reserved_mwh, cancelled_mwh))
+                    self._parts[group].append((0, *sums_mwh))
         except InputError as error:
             raise InputError(
                 f"the period cuts the 5-minute interval from {start.isoformat()}: {error}"

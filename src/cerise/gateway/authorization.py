@@ -9,7 +9,14 @@ from cerise.errors import AuthorizationError, InputError
 from cerise.identity.principal import Principal, TokenRole
 from cerise.protocol.changes import MAX_ACTOR_LENGTH, MAX_CHANGE_ID_LENGTH, MAX_REASON_LENGTH
 from cerise.protocol.codes import SITE_INDEX_BITS
-from cerise.protocol.control import AcknowledgeSite, Change, DirectionReport, ShiftFilter
+from cerise.protocol.control import (
+    AcknowledgeSite,
+    AttestStopped,
+    Change,
+    ChangeRecord,
+    DirectionReport,
+    ShiftFilter,
+)
 
 _ChangeT = TypeVar("_ChangeT", bound=Change)
 
@@ -51,7 +58,7 @@ def authorize_change(principal: Principal, topology: Topology, change: _ChangeT)
     else:
         raise AuthorizationError(
             f"a token with role={principal.role} cannot acknowledge for a site; use the token "
-            "with role=operator of the site's operator"
+            "with role=operator of the site's operator, or attest as the line's owner"
         )
     for name, text, max_length in (
         ("actor", change.actor, MAX_ACTOR_LENGTH),
@@ -93,6 +100,10 @@ def restrict_filter(
     return replace(requested, operator_index=principal.operator_index, site_key=site_key)
 
 
+def _redact_record(record: ChangeRecord) -> ChangeRecord:
+    return replace(record, change=replace(record.change, change_id="", actor="", reason=""))
+
+
 def redact_report(
     principal: Principal, topology: Topology, report: DirectionReport
 ) -> DirectionReport:
@@ -102,10 +113,13 @@ def redact_report(
     operator_index = principal.operator_index
     return replace(
         report,
-        changes=[
-            replace(record, change=replace(record.change, change_id="", actor="", reason=""))
-            for record in report.changes
-            if record.pending
+        changes=[_redact_record(record) for record in report.changes if record.pending],
+        attestations=[
+            _redact_record(record)
+            for record in report.attestations
+            if principal.role is TokenRole.OPERATOR
+            and isinstance(record.change, AttestStopped)
+            and record.change.operator_index == operator_index
         ],
         acknowledgements=[
             record

@@ -19,6 +19,7 @@ MAX_CHANGE_ID_LENGTH = 64
 _MAX_EPOCH = 2**32 - 1
 
 _PowerKw = Annotated[int, msgspec.Meta(ge=0, le=MAX_POWER_KW)]
+_SiteIndex = Annotated[int, msgspec.Meta(ge=0, lt=1 << SITE_INDEX_BITS)]
 _Time = Annotated[datetime, msgspec.Meta(tz=True)]
 
 
@@ -77,10 +78,28 @@ class SiteAcknowledgement(
     It releases those whose route starts with this direction. Repeat it while it is `pending`.
     """
 
-    site_index: Annotated[int, msgspec.Meta(ge=0, lt=1 << SITE_INDEX_BITS)]
+    site_index: _SiteIndex
 
 
-LineChange = LimitChange | ClosureChange | QuotaChange | LimitConfirmation | SiteAcknowledgement
+class SiteAttestation(_Change, frozen=True, kw_only=True, tag_field="action", tag="attest"):
+    """Declare, as the line's owner, that a site has stopped its revoked and replaced shifts.
+
+    It frees only this direction. `site_index=None` covers every site of `operator`. Repeat it while
+    it is `pending`.
+    """
+
+    operator: str
+    site_index: _SiteIndex | None
+
+
+LineChange = (
+    LimitChange
+    | ClosureChange
+    | QuotaChange
+    | LimitConfirmation
+    | SiteAcknowledgement
+    | SiteAttestation
+)
 
 
 def convert_to_interval(name: str, moment: datetime | None, *, round_up: bool) -> int | None:
@@ -95,12 +114,18 @@ def encode_change(topology: Topology, direction: int, change: LineChange) -> con
     """Return the call for `change`. A range covers every interval that it touches."""
     fields: dict[str, Any] = {name: getattr(change, name) for name in _Change.__struct_fields__}
     fields["direction"] = direction
+    if (
+        isinstance(change, SiteAcknowledgement | SiteAttestation)
+        and (change.site_index or 0) >> SITE_INDEX_BITS != 0
+    ):
+        raise InputError(
+            f"site_index={change.site_index} is out of range; use 0 to {2**SITE_INDEX_BITS - 1}"
+        )
     if isinstance(change, SiteAcknowledgement):
-        if change.site_index >> SITE_INDEX_BITS != 0:
-            raise InputError(
-                f"site_index={change.site_index} is out of range; use 0 to {2**SITE_INDEX_BITS - 1}"
-            )
         return control.AcknowledgeSite(**fields, site_key=change.site_index)
+    if isinstance(change, SiteAttestation):
+        fields["operator_index"] = topology.get_operator_index(change.operator)
+        return control.AttestStopped(**fields, site_index=change.site_index)
     if isinstance(change, LimitConfirmation):
         return control.ConfirmLimits(**fields, recovery_epoch=change.recovery_epoch)
     if isinstance(change, QuotaChange):

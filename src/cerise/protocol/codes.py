@@ -33,6 +33,7 @@ class Kind(IntEnum):
     RESEND_AS_PARTICIPANT = 19
     FINISH_RESEND = 20
     RESEND_TOTALS = 21
+    ATTEST = 22
     # From a shift's source region to a participant.
     PREPARE = 32
     COMMIT = 33
@@ -42,6 +43,8 @@ class Kind(IntEnum):
     RESTORE = 36
     # To every region, after a forced recovery: end this replaced shift, and report it if known.
     REPLACED = 37
+    # An attestation record, for the event feed.
+    ATTESTATION = 38
     # From a participant to the source region.
     VOTE = 48
     RELEASED = 49
@@ -49,9 +52,12 @@ class Kind(IntEnum):
     # After a forced recovery: the record of a shift that the sender holds, or has released.
     REPORT = 51
     REPORT_RELEASE = 52
+    REPORT_ATTESTATION = 53
+    # The owner of the sender's line attests that the load of a revoked shift has stopped.
+    REQUEST_ATTESTATION = 54
     # In either direction, after a forced recovery: the sender has resent all of its records.
     RESEND_FINISHED = 64
-    # In either direction: what was requested for the flexible shift of the next message.
+    # In either direction: the request and the release state of the shift of the next message.
     TERMS = 65
     # In either direction, after a forced recovery: a settlement total of a shared route.
     TOTAL = 66
@@ -87,6 +93,8 @@ class Reason(IntEnum):
     LINE_UNCONFIRMED = 8
     # The replaced shift is undecided, or part of another replacement that is not complete.
     REPLACEMENT_PENDING = 9
+    # The replaced shift was revoked for a reason that its site does not control.
+    REPLACED_SHIFT_REVOKED = 10
     # Status.REVOKED
     CURTAILED = 16
     REGION_RECOVERED = 17
@@ -135,3 +143,5 @@ class Flag(IntFlag):
     CURTAILING = 4
     # Until the decision: the source chose the start among several, because hints showed room.
     HINTED_START = 8
+    # The unacknowledged shift no longer holds this region's line, whose owner has attested.
+    ATTESTED = 16

@@ -10,6 +10,7 @@ import msgspec
 
 MAX_PAGE_ROW_COUNT = 50_000
 KW_MS_PER_MWH = 1000 * 3_600_000
+NOT_RELEASED_MS = 2**62
 
 
 class Call(msgspec.Struct, frozen=True, tag=True, kw_only=True):
@@ -69,7 +70,18 @@ class AcknowledgeSite(Change, frozen=True, kw_only=True):
     site_key: int
 
 
-LineChange = SetLimit | SetClosed | SetQuota | ConfirmLimits | AcknowledgeSite
+class AttestStopped(Change, frozen=True, kw_only=True):
+    """Declare, as the owner, that a site has stopped its revoked shifts on the direction.
+
+    It frees only this direction, once each shift's source commits it. Repeat it while `pending`.
+    """
+
+    operator_index: int
+    # None covers every site of the operator.
+    site_index: int | None
+
+
+LineChange = SetLimit | SetClosed | SetQuota | ConfirmLimits | AcknowledgeSite | AttestStopped
 
 
 class Excess(msgspec.Struct, frozen=True):
@@ -97,7 +109,7 @@ class ChangeResult(msgspec.Struct, frozen=True):
 
     status: Literal["applied", "pending", "refused"]
     excess: tuple[Excess, ...] = ()
-    # How many shifts a previewed curtailment would revoke, or an acknowledgement covers.
+    # How many shifts this call revokes, or its acknowledgement or attestation covers.
     shift_count: int = 0
     victims: tuple[Victim, ...] = ()
 
@@ -138,6 +150,8 @@ class DirectionReport(msgspec.Struct, frozen=True):
     recovery_epoch: int = 0
     # Apart from `changes`, in which release 0.1.0 refuses an AcknowledgeSite.
     acknowledgements: list[ChangeRecord] = []
+    # Apart from both, in which release 0.2.0 refuses an AttestStopped.
+    attestations: list[ChangeRecord] = []
 
 
 class LineReport(msgspec.Struct, frozen=True):
@@ -180,9 +194,9 @@ class ListShifts(ScanShifts, frozen=True, kw_only=True):
 class ReadEvents(Call, frozen=True, kw_only=True):
     """Read transitions with a stamp above `cursor`, in stamp order. Returns EventPage.
 
-    Each row is one event: the shift as it was decided (`ended_stamp` is 0), or as it was cancelled
-    or revoked. The event's stamp is the larger of the row's two. `cursor=None` starts from now,
-    and 0 after the last deleted event. Any other cursor that deleted events follow is refused.
+    Each row is one event: the shift as it was decided (`ended_stamp` is 0), or as it was cancelled,
+    revoked or attested. The event's stamp is the larger of the row's two. `cursor=None` starts from
+    now, and 0 after the last deleted event. Any other cursor that deleted events follow is refused.
     """
 
     filter: ShiftFilter = ShiftFilter()
@@ -211,6 +225,10 @@ class RouteTotal(msgspec.Struct, frozen=True):
     energy_mwh: float
     # Reserved, and then cancelled by the site.
     cancelled_mwh: float
+    # Reserved, and then given up by a replacement.
+    replaced_mwh: float = 0.0
+    # Between a revocation or replacement and the release of the shift's last line.
+    held_mwh: float = 0.0
 
 
 class TotalsPage(msgspec.Struct, frozen=True):
@@ -228,6 +246,9 @@ class ShiftPage(msgspec.Struct, frozen=True):
     has_more: bool
     # A TERMS_DTYPE record for each row, or none if all rows are plain.
     terms: bytes = b""
+    # For each row as little-endian int64, when a revoked shift released its last line, or
+    # NOT_RELEASED_MS. Otherwise 0. It is empty if all are 0.
+    released_ms: bytes = b""
 
 
 class EventPage(msgspec.Struct, frozen=True):
@@ -240,6 +261,8 @@ class EventPage(msgspec.Struct, frozen=True):
     times_ms: bytes = b""
     # As in ShiftPage.
     terms: bytes = b""
+    # By row index, the line direction that an attestation has freed. The row reads as revoked.
+    attested_directions: dict[int, int] = {}
 
 
 class GetStatus(Call, frozen=True, kw_only=True):

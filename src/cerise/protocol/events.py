@@ -1,4 +1,4 @@
-"""The feed of decisions, cancellations and revocations, and its cursor."""
+"""The feed of decisions, cancellations, revocations and attestations, and its cursor."""
 
 import re
 import struct
@@ -35,6 +35,8 @@ class ShiftEvent(msgspec.Struct, frozen=True, gc=False):
     site_index: int
     shift: Shift
     terms: ShiftTerms | None = None
+    # In an attestation, the line that its owner has freed of the revoked shift.
+    attested_line: str | None = None
 
 
 class EventBatch(msgspec.Struct, frozen=True):
@@ -100,7 +102,11 @@ def merge_pages(
         shift = codec.decode_answer(answer)
         time = _get_event_time(pages[region_index], row_index, stamp)
         terms = decode_terms(codec.topology, pages[region_index].terms, row_index)
-        events.append(ShiftEvent(time, format_cursor(stamps), operator, site_index, shift, terms))
+        direction = pages[region_index].attested_directions.get(row_index)
+        line = None if direction is None else codec.get_line_name(direction)
+        events.append(
+            ShiftEvent(time, format_cursor(stamps), operator, site_index, shift, terms, line)
+        )
     for region_index, page in pages.items():
         if not unread_counts[region_index]:
             stamps[region_index] = max(stamps[region_index], page.next_cursor)

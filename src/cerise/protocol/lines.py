@@ -32,7 +32,7 @@ class LineChangeEntry(msgspec.Struct, frozen=True, kw_only=True):
     """A change in the audit trail. Only the line's owner sees `actor` and `reason`."""
 
     time: datetime
-    action: Literal["set-limit", "close", "open", "set-quota", "confirm", "acknowledge"]
+    action: Literal["set-limit", "close", "open", "set-quota", "confirm", "acknowledge", "attest"]
     actor: str
     reason: str
     pending: bool
@@ -100,9 +100,9 @@ class LineChangeResult(msgspec.Struct, frozen=True):
     status: Literal["applied", "pending", "refused"]
     preview: bool
     excess: list[ExcessInterval]
-    # How many shifts a previewed curtailment would revoke, or an acknowledgement covers.
+    # How many shifts this call revokes, or its acknowledgement or attestation covers.
     shift_count: int = 0
-    # The newest 10,000 of those that would be revoked.
+    # In a preview, the newest 10,000 of those that would be revoked.
     shifts: list[CurtailedShift] = []
 
 
@@ -206,7 +206,10 @@ def _describe_direction(
         for interval, (limit_kw, booked_kw, held_kw, closed) in enumerate(columns, start_interval)
     ]
     line, source, destination = get_direction_names(topology, report.direction)
-    records = sorted(report.changes + report.acknowledgements, key=lambda record: record.stamp)
+    records = sorted(
+        report.changes + report.acknowledgements + report.attestations,
+        key=lambda record: record.stamp,
+    )
     return LineStatus(
         line=line,
         source=source,
@@ -243,6 +246,11 @@ def _describe_change(topology: Topology, record: control.ChangeRecord) -> LineCh
         operator, site_index = split_site_key(topology, change.site_key)
         return msgspec.structs.replace(
             entry, action="acknowledge", operator=operator, site_index=site_index
+        )
+    if isinstance(change, control.AttestStopped):
+        operator = get_operator_name(topology, change.operator_index)
+        return msgspec.structs.replace(
+            entry, action="attest", operator=operator, site_index=change.site_index
         )
     if isinstance(change, control.SetQuota):
         operator = get_operator_name(topology, change.operator_index)

@@ -82,6 +82,9 @@ _REASON_DETAILS = {
         "the shift to replace is undecided, or part of another replacement; acknowledge the shift "
         "that was replaced, and try again with a new id"
     ),
+    Reason.REPLACED_SHIFT_REVOKED: (
+        "the shift to replace was revoked; stop it, acknowledge, and request a new shift"
+    ),
     Reason.REPLACED: "another shift has replaced this one; stop this one and acknowledge",
     Reason.CURTAILED: "the owner of a line lowered its limit; stop the shift and acknowledge",
     Reason.REGION_RECOVERED: "a region on the route lost its data; stop the shift and acknowledge",

@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 
 from cerise.config.routes import MAX_ROUTE_LENGTH
-from cerise.protocol.codes import MAX_DESTINATION_COUNT
+from cerise.protocol.codes import MAX_DESTINATION_COUNT, Status
 from cerise.protocol.records import (
     BOOKING_FIELDS,
     KEY_FIELDS,
@@ -51,6 +51,22 @@ ROW_DTYPE = np.dtype(
     ]
 )
 
+# The fields of a REVOKED row that reuse those which it no longer needs.
+_REVOKED_FIELD_ALIASES = {
+    # While the shift is unacknowledged, bit `i` is set if the owner of `route[i]` has attested.
+    "attested_mask": "awaited_mask",
+    # The source's time at which the shift stopped holding its last line, or NO_RELEASE_OFFSET. It
+    # is 0 for a revocation before entry version 4, which settlement does not count.
+    "release_offset_ms": "free_kw",
+    # This region's stamp of that release, or 0. A shift that holds no line has no partner.
+    "released_stamp": "partner_id_low",
+}
+REVOKED_ROW_DTYPE = ROW_DTYPE[list(_REVOKED_FIELD_ALIASES.values())]
+REVOKED_ROW_DTYPE.names = tuple(_REVOKED_FIELD_ALIASES)
+NO_RELEASE_OFFSET = 2**32 - 1
+# The `status` of a row that is the event of an attestation (`kernels/attestation.py`).
+ATTESTATION_STATUS = 15
+
 # Every message between regions has 48 bytes, with `kind` at the same offset.
 _MESSAGE_TAIL: Fields = [("reason", "u1"), ("route", "u1", (MAX_ROUTE_LENGTH,))]
 # PREPARE, ABORT and RESEND_FINISHED. It is also the element type of arrays of mixed messages.
@@ -70,7 +86,7 @@ REPLY_MESSAGE_DTYPE = np.dtype(
         *_MESSAGE_TAIL,
     ]
 )
-# COMMIT, RELEASE, RELEASED, RESTORE, REPLACED, REPORT and REPORT_RELEASE.
+# COMMIT, RELEASE, RELEASED, RESTORE, REPLACED, ATTESTATION and the REPORT kinds.
 OUTCOME_MESSAGE_DTYPE = np.dtype(
     [
         *KEY_FIELDS,
@@ -92,9 +108,11 @@ TERMS_MESSAGE_DTYPE = np.dtype(
         ("site_key", "<u4"),
         ("requested_power_kw", "<u4"),
         ("min_power_kw", "<u4"),
-        ("reserved", "<u2"),
+        # This and `release_offset_ms` are those of REVOKED_ROW_DTYPE, or 0.
+        ("attested_mask", "<u2"),
         ("kind", "u1"),
-        ("padding", "u1", (5,)),
+        ("padding", "u1"),
+        ("release_offset_ms", "<u4"),
         ("earliest_start_interval", "<u4"),
         ("latest_start_interval", "<u4"),
         ("destinations", "u1", (MAX_DESTINATION_COUNT,)),
@@ -130,6 +148,7 @@ def convert_to_public(rows: Records, dtype: np.dtype[Any]) -> Records:
     """Return contiguous `rows` as ANSWER_DTYPE or SHIFT_DTYPE records."""
     records = copy_prefixes(rows, dtype)
     records["reserved"] = records["defect"] = 0
+    records["free_kw"][rows["status"] == Status.REVOKED] = 0
     records["revision"] = np.minimum(rows["revision"], MAX_PUBLIC_REVISION)
     return records
 

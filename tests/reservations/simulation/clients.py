@@ -12,7 +12,7 @@ import numpy as np
 
 from cerise.errors import CeriseError
 from cerise.protocol.codes import NO_DIRECTION, Defect, Flag, Kind, Reason, Status
-from cerise.protocol.control import ConfirmLimits, ListLines, SetLimit
+from cerise.protocol.control import AttestStopped, ConfirmLimits, ListLines, SetLimit
 from cerise.protocol.records import ANSWER_DTYPE
 from cerise.protocol.replica_wire import FrameKind, Leadership
 from tests.reservations.simulation.nodes import get_gateway_name
@@ -43,6 +43,8 @@ class SiteShift:
     is_running: bool = False
     has_stopped: bool = False
     is_cancelled: bool = False
+    # The directions whose owners attest that the load has stopped. It goes on on the others.
+    attested_directions: set = field(default_factory=set)
 
     @property
     def load_kw(self):
@@ -50,6 +52,10 @@ class SiteShift:
         power_kw, start, _ = self.grant
         intervals = range(start, start + int(self.request["interval_count"][0]))
         return dict.fromkeys(itertools.product(self.route, intervals), power_kw)
+
+    @property
+    def site_key(self):
+        return self.request["site_key"].item()
 
 
 class History:
@@ -148,9 +154,18 @@ class History:
             self._add_load(shift, -1)
         shift.is_running, shift.has_stopped = False, True
 
+    def disconnect_site(self, site_key, direction):
+        """Take the load of the site's shifts off `direction`, and off no other."""
+        for shift in self.shifts.values():
+            if shift.site_key == site_key and direction not in shift.attested_directions:
+                for cell, power_kw in shift.load_kw.items() if shift.is_running else ():
+                    self.load_kw[cell] -= power_kw * (cell[0] == direction)
+                shift.attested_directions.add(direction)
+
     def _add_load(self, shift, sign):
         for cell, power_kw in shift.load_kw.items():
-            self.load_kw[cell] += sign * power_kw
+            if cell[0] not in shift.attested_directions:
+                self.load_kw[cell] += sign * power_kw
         self._check_cells(shift.load_kw)
 
     def _check_cells(self, cells):
@@ -208,6 +223,9 @@ class Gateway:
             if answer["flags"] & Flag.UNACKNOWLEDGED and self._grid.acknowledges_revocations:
                 shift = self._grid.history.shifts[int(answer["id_low"])]
                 delay_seconds = self._grid.generator.choice([0.0, 0.02, 0.4])
+                if self._grid.attesting_room is not None:
+                    delay_seconds += 0.8
+                    self._grid.attesting_room.attest_revocation(shift)
                 self._grid.simulation.call_later(
                     delay_seconds, lambda shift=shift: self._acknowledge(shift)
                 )
@@ -250,10 +268,10 @@ class ControlRoom:
     It stays in force if a forced recovery loses it, because the physical line has not changed.
     """
 
-    def __init__(self, grid):
+    def __init__(self, grid, name="control-room"):
         self._grid = grid
-        self._endpoint = grid.simulation.add_endpoint("control-room", self._handle_message)
-        self._change_ids = map(str, itertools.count())
+        self._endpoint = grid.simulation.add_endpoint(name, self._handle_message)
+        self._change_ids = (f"{name}-{index}" for index in itertools.count())
         self._requested_limits_kw = {}
         # (region, call) pairs. The first is repeated until it succeeds.
         self.calls = deque()
@@ -267,6 +285,15 @@ class ControlRoom:
         self._submit_change(
             SetLimit, direction, limit_kw=limit_kw, curtail=True, caller_time_ms=time_ms
         )
+
+    def attest_revocation(self, shift):
+        """Disconnect the site from one line of the shift's route, and attest that."""
+        if directions := sorted(set(shift.route) - shift.attested_directions):
+            direction = self._grid.generator.choice(directions)
+            self._grid.history.disconnect_site(shift.site_key, direction)
+            self._submit_change(
+                AttestStopped, direction, operator_index=0, site_index=shift.site_key
+            )
 
     def confirm_lines(self, region):
         """Read the region's lines, repeat the limits that it has lost, and confirm."""
@@ -303,7 +330,7 @@ class ControlRoom:
         elif isinstance(call, SetLimit):
             self._grid.history.set_limit(call.direction, call.limit_kw)
             self.applied_count += 1
-        else:
+        elif isinstance(call, ConfirmLimits):
             self.confirmation_count += 1
         self.calls.popleft()
         if self.calls:

@@ -16,7 +16,11 @@ from cerise.reservations.store.sealed_file import SealedFile, UnreadableFileErro
 from tests.reservations.exports import check_totals
 from tests.reservations.simulation.clients import ControlRoom, Gateway, History, SiteShift
 from tests.reservations.simulation.nodes import SimulatedReplica
-from tests.reservations.simulation.settlement import SettlementChecker, check_replacements
+from tests.reservations.simulation.settlement import (
+    SettlementChecker,
+    check_attestations,
+    check_replacements,
+)
 from tests.reservations.support import create_alliance, create_request
 from tests.simulation.node import START_WALL_TIME_MS
 from tests.simulation.simulation import Simulation
@@ -26,7 +30,15 @@ _CHECKED_INTERVAL_COUNT = 8
 
 
 class SimulatedGrid:
-    def __init__(self, seed, start_seconds=0.0, limit_kw=400_000, is_started=True, **options):
+    def __init__(
+        self,
+        seed,
+        start_seconds=0.0,
+        limit_kw=400_000,
+        is_started=True,
+        has_attestations=False,
+        **options,
+    ):
         self.simulation = Simulation(seed)
         self.simulation.now = start_seconds
         self.generator = self.simulation.random
@@ -44,6 +56,8 @@ class SimulatedGrid:
         ]
         self.control_room = ControlRoom(self)
         self.acknowledges_revocations = True
+        # With it, each new shift has its own site, which acknowledges late.
+        self.attesting_room = ControlRoom(self, "attesting-room") if has_attestations else None
         self._digests = {}
         self._settlement = SettlementChecker()
         if is_started:
@@ -93,6 +107,10 @@ class SimulatedGrid:
             **options,
         )
         self.history.shifts[id_low] = shift = SiteShift(source, request, self.simulation.now)
+        if self.attesting_room is not None:
+            base = self.history.shifts.get(request["replaced_id_low"].item())
+            request["site_key"] = base.site_key if base else len(self.history.shifts)
+            shift.attested_directions = set(base.attested_directions if base else ())
         return shift
 
     def submit(self, shift, kind=Kind.RESERVE):
@@ -145,6 +163,7 @@ class SimulatedGrid:
             return (
                 not any(gateway.unanswered for gateways in self.gateways for gateway in gateways)
                 and not self.control_room.calls
+                and not (self.attesting_room and self.attesting_room.calls)
                 and not any(_has_damaged_file(x) for x in self.simulation.nodes if x.is_corrupted)
                 and not any(
                     machine.get_register(name)
@@ -195,6 +214,8 @@ class SimulatedGrid:
                 _check_replica(node.application.machine, expected_ids, expected_kw)
         check_replacements(self.history.shifts.values(), self.list_newest_machines())
         self._settlement.check_exports(self.list_newest_machines())
+        if self.attesting_room is not None:
+            check_attestations(self.history.shifts, self.list_newest_machines())
 
 
 def _has_damaged_file(node):

@@ -10,6 +10,7 @@ from cerise.protocol.codes import Kind
 from cerise.reservations.state import streams
 from cerise.reservations.store import shift_store
 from cerise.reservations.store.kernels.pages import PAGE_SIZE
+from tests.reservations.exports import read_attestations
 from tests.reservations.simulation.grid import SimulatedGrid
 from tests.reservations.support import CHAIN, TRIANGLE, shrink_store
 from tests.simulation.faults import RandomFaults
@@ -134,7 +135,7 @@ def _run_with_faults(grid):
     return faults.counts
 
 
-def run_random_scenario(seed, is_flexible=False):
+def run_random_scenario(seed, is_flexible=False, has_attestations=False):
     """Raise AssertionError on a violation, and otherwise return counts of what happened."""
     has_forced_recovery = seed % 10 == 9
     # Sizes so small that a short run fills tables, grows outboxes, merges files and reads pages.
@@ -148,6 +149,7 @@ def run_random_scenario(seed, is_flexible=False):
             # Every other run crosses into the next interval.
             start_seconds=299.0 * (seed % 2),
             limit_kw=_LIMIT_KW,
+            has_attestations=has_attestations,
             lines=TRIANGLE if seed % 3 else CHAIN,
             replica_count=5 if seed % 7 == 0 else 3,
             snapshot_interval_seconds=0.4,
@@ -170,6 +172,8 @@ def run_random_scenario(seed, is_flexible=False):
         differences = map(ne, shift.grant, requested)
         counts.update(compress(("partial", "delayed", "redirected"), differences))
         counts["replacing"] += shift.base is not None
+    for machine in grid.list_newest_machines() if has_attestations else ():
+        counts["attestations"] += len(read_attestations(machine))
     for group in grid.groups:
         counts += group.checker.counts
     return counts + Counter(

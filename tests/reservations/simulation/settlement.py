@@ -1,7 +1,9 @@
 """Checks that regions agree on the settlement export, and that a forced recovery preserves it."""
 
+import itertools
+
 from cerise.protocol.codes import Reason, Status
-from tests.reservations.exports import read_export
+from tests.reservations.exports import read_attestations, read_export, read_release_times
 
 
 class SettlementChecker:
@@ -31,9 +33,24 @@ class SettlementChecker:
             status = Status.CANCELLED if expected.status == Status.CANCELLING else expected.status
             actual = exports[expected.source][id_low]
             assert actual == expected._replace(status=status), "the export has another ending"
-        for export in exports:
+        release_times = list(map(read_release_times, machines))
+        for export, times_ms in zip(exports, release_times, strict=True):
             for id_low, row in export.items():
                 assert row == exports[row.source].get(id_low), "the exports of two regions differ"
+                expected_ms = release_times[row.source].get(id_low)
+                assert times_ms.get(id_low) == expected_ms, "two regions settle other held times"
+
+
+def check_attestations(shifts_by_id, machines):
+    """Check that the feeds of owner and source have the same attestations, and no others."""
+    source_events = [read_attestations(machine) for machine in machines]
+    for _, id_low, direction, _ in itertools.chain(*source_events):
+        assert direction in shifts_by_id[id_low].attested_directions, "no owner has attested"
+    for machine in machines:
+        for direction in machine.lines.initial_limits_kw:
+            actual = [x[:3] for x in read_attestations(machine, direction) if x[2] == direction]
+            expected = [x[:3] for x in itertools.chain(*source_events) if x[2] == direction]
+            assert sorted(actual) == sorted(expected), "the feeds of owner and source differ"
 
 
 def check_replacements(shifts, machines):

@@ -94,7 +94,7 @@ class LineEndpoints:
         return Response(msgspec.json.encode(lines.LineListing(statuses)))
 
     async def change_line(self, request: ApiRequest) -> Response:
-        """Set the limit, the closure or a quota of the direction that leaves this region.
+        """Change the direction that leaves this region, or attest that a load on it has stopped.
 
         It needs the owner's control token. 200 carries status `applied`, `pending` or `refused`.
         """

@@ -6,6 +6,7 @@ The leader only nominates shifts. Whether a directive changes anything depends o
 from cerise.jit import compile_loop_kernel, compile_subroutine
 from cerise.protocol.codes import Kind, Reason, Status
 from cerise.protocol.records import Records
+from cerise.reservations.kernels.attestation import apply_attestation_directive
 from cerise.reservations.kernels.capacity import Verdict, find_excess_interval
 from cerise.reservations.kernels.clock import compute_first_unfinished_interval
 from cerise.reservations.kernels.effects import (
@@ -41,6 +42,8 @@ def apply_directives(state: State, kind: int, region: int, keys: Records) -> Non
             _acknowledge(state, key)
         elif kind == Kind.CURTAIL:
             _curtail(state, region, key)
+        elif kind == Kind.ATTEST:
+            apply_attestation_directive(state, region, key)
         elif kind == Kind.RESEND_AS_SOURCE:
             resend_as_source(state, region, key)
         elif kind == Kind.RESEND_AS_PARTICIPANT:

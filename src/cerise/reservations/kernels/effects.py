@@ -14,7 +14,14 @@ from cerise.reservations.kernels.memory import (
     load_word,
     mix_word,
 )
-from cerise.reservations.kernels.shifts import count_hops, is_flexible
+from cerise.reservations.kernels.shifts import (
+    count_hops,
+    get_attested_mask,
+    has_release_offset,
+    is_flexible,
+    is_holding,
+    view_as_revoked,
+)
 from cerise.reservations.kernels.source_times import attach_times
 from cerise.reservations.kernels.table import initialize_shift
 from cerise.reservations.kernels.terms import copy_terms
@@ -90,12 +97,18 @@ def send_reply(state: State, source: int, shift: Record, kind: int, verdict: Ver
 @compile_subroutine
 def send_shift(state: State, peer: int, shift: Record, kind: int) -> None:
     """Send `kind` with the row's reason and, if that kind carries them, its terms and times."""
-    if is_flexible(shift) and kind != Kind.COMMIT and kind != Kind.ABORT:
+    attested_mask = get_attested_mask(shift)
+    has_release_state = attested_mask != 0 or (has_release_offset(shift) and not is_holding(shift))
+    if has_release_state or (is_flexible(shift) and kind != Kind.COMMIT and kind != Kind.ABORT):
         message = start_message(state, peer)
         clear_record(message)
         message.kind = Kind.TERMS.value
         message.site_key = shift.site_key
-        copy_terms(_view_as_terms(message), shift)
+        terms = _view_as_terms(message)
+        copy_terms(terms, shift)
+        if has_release_state:
+            terms.attested_mask = attested_mask
+            terms.release_offset_ms = view_as_revoked(shift).release_offset_ms
         finish_message(state, peer, message)
     message = _start_message_about(state, peer, shift, kind, shift.reason + 0)
     if kind != Kind.PREPARE and kind != Kind.ABORT:
@@ -129,6 +142,8 @@ def _append_answer(state: State, gateway_index: int) -> Record:
 def copy_to_answer(answer: Record, shift: Record) -> None:
     copy_prefix(answer, shift)
     answer.reserved = answer.defect = 0
+    if shift.status == Status.REVOKED:
+        answer.free_kw = 0
     answer.revision = min(shift.revision, MAX_PUBLIC_REVISION)
 
 

@@ -21,6 +21,7 @@ from cerise.reservations.kernels.layout import (
 )
 from cerise.reservations.kernels.memory import Record
 from cerise.reservations.kernels.shifts import (
+    ATTESTED_FLAG,
     CURTAILING_FLAG,
     count_hops,
     get_end_interval,
@@ -118,8 +119,13 @@ def set_booking(state: State, shift: Record, status: Any, flags: Any, power_kw: 
 
 
 @compile_subroutine
+def _holds_owned_line(shift: Record) -> Any:
+    return is_holding(shift) and not shift.flags & ATTESTED_FLAG
+
+
+@compile_subroutine
 def _measure_usage(shift: Record) -> Usage:
-    power_kw = np.int64(shift.power_kw) if is_holding(shift) else 0
+    power_kw = np.int64(shift.power_kw) if _holds_owned_line(shift) else 0
     return Usage(
         power_kw,
         0 if shift.status == Status.PENDING else power_kw,
@@ -172,7 +178,7 @@ def _update_shared_usage(state: State, shift: Record, direction: int, old_usage:
         if find_owned_direction(state.ledger, partner) == direction:
             overlap_change = _subtract_usage(usage, old_usage, _measure_usage(partner))
             overlap_start, overlap_end = partner.start_interval + 0, get_end_interval(partner)
-        if not is_holding(shift):
+        if not _holds_owned_line(shift):
             set_partner(state, shift, np.uint64(0), np.uint64(0))
             set_partner(state, partner, np.uint64(0), np.uint64(0))
     site_row = find_site_row(state.ledger, shift, direction)

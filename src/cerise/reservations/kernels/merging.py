@@ -1,7 +1,7 @@
 """Merges another region's record of a shift into this region's.
 
-The merged shift is accepted, with its grant, if either side is. It has the earlier ending, and is
-released if either side is. The order of merges therefore does not matter.
+The merged shift is accepted, with its grant, if either side is. It has the earlier ending and the
+earlier release, and the attestations of both. The order of merges therefore does not matter.
 """
 
 from typing import Any, NamedTuple
@@ -13,15 +13,28 @@ from cerise.reservations.kernels.effects import view_as_outcome
 from cerise.reservations.kernels.layout import State
 from cerise.reservations.kernels.ledger import set_booking, set_status, take_stamp
 from cerise.reservations.kernels.memory import Record, get_address
+from cerise.reservations.kernels.releases import (
+    get_attested_flag,
+    set_release_offset,
+    tracks_releases,
+)
 from cerise.reservations.kernels.shifts import (
     REVOKING_FLAGS,
+    get_attested_mask,
     get_id_time_ms,
+    has_release_offset,
     is_flexible,
     is_holding,
+    view_as_revoked,
 )
-from cerise.reservations.kernels.source_times import get_ending_offset, unpack_window
+from cerise.reservations.kernels.source_times import (
+    get_ending_offset,
+    get_release_offset,
+    unpack_window,
+)
 from cerise.reservations.kernels.table import StoreCall, call_store, find_live_row, insert_row
 from cerise.reservations.kernels.terms import copy_terms
+from cerise.reservations.records import NO_RELEASE_OFFSET
 
 
 class Outcome(NamedTuple):
@@ -32,17 +45,25 @@ class Outcome(NamedTuple):
     reason: Any
     power_kw: Any
     is_released: Any
+    attested_mask: Any
+    # NO_RELEASE_OFFSET while the shift holds a line.
+    release_offset_ms: Any
 
 
 @compile_subroutine
-def read_outcome(message: Record) -> Outcome:
-    record = view_as_outcome(message)
+def read_outcome(state: State, peer: int, message: Record) -> Outcome:
+    record, terms = view_as_outcome(message), state.outboxes.received_terms[peer]
+    is_released = record.kind == Kind.RELEASE or record.kind == Kind.REPORT_RELEASE
+    # A cancellation releases the shift when it ends it.
+    default_offset = max(record.ending_offset_ms + 0, 1) if is_released else NO_RELEASE_OFFSET
     return Outcome(
         record.acceptance_offset_ms + 0,
         record.ending_offset_ms + 0,
         record.reason + 0,
         record.power_kw + 0,
-        record.kind == Kind.RELEASE or record.kind == Kind.REPORT_RELEASE,
+        is_released,
+        terms.attested_mask + 0,
+        terms.release_offset_ms + 0 or default_offset,
     )
 
 
@@ -79,7 +100,7 @@ def trim_power(shift: Record, granted_kw: int) -> Any:
 @compile_cold_subroutine
 def merge_outcome(state: State, shift: Record, outcome: Outcome) -> bool:
     """Return whether `outcome` has changed the shift."""
-    acceptance_offset, ending_offset, reason, granted_kw, is_release = outcome
+    acceptance_offset, ending_offset, reason, granted_kw, is_release = outcome[:5]
     known_ending_offset = get_ending_offset(shift)
     adds_acceptance = acceptance_offset != 0 and shift.decided_stamp == 0
     adds_release = is_release and is_holding(shift)
@@ -87,12 +108,22 @@ def merge_outcome(state: State, shift: Record, outcome: Outcome) -> bool:
         adds_ending = is_release or ending_offset != 0
     else:
         adds_ending = 0 < ending_offset < known_ending_offset
+    known_mask, known_release_offset = get_attested_mask(shift), get_release_offset(shift)
+    attested_mask, release_offset = known_mask, known_release_offset
+    if tracks_releases(state) and (is_release or ending_offset != 0):
+        attested_mask |= outcome.attested_mask if is_holding(shift) else 0
+        release_offset = min(release_offset, outcome.release_offset_ms)
+    adds_release_time = has_release_offset(shift) and release_offset != known_release_offset
+    adds_release |= adds_release_time or attested_mask != known_mask
     if shift.status == Status.REFUSED or not (adds_acceptance or adds_ending or adds_release):
         return False
 
-    if adds_ending and known_ending_offset != 0:
+    # The totals replace a counted ending and its release together.
+    replaces_release = adds_release_time and known_release_offset != NO_RELEASE_OFFSET
+    if replaces_release or (adds_ending and known_ending_offset != 0):
         call_store(state.table, StoreCall.RECORD_SUPERSEDED_ROW.value, get_address(shift))
     status, flags, power_kw = shift.status + 0, shift.flags & REVOKING_FLAGS, shift.power_kw + 0
+    known_ended_stamp = shift.ended_stamp
     if adds_acceptance:
         power_kw = trim_power(shift, granted_kw)
         shift.acceptance_offset_ms = acceptance_offset
@@ -104,9 +135,17 @@ def merge_outcome(state: State, shift: Record, outcome: Outcome) -> bool:
     elif status == Status.PENDING:
         status = Status.ACCEPTED.value
     # In the event feed, the ending must follow an acceptance that this region learns of after it.
-    if adds_ending or (adds_acceptance and known_ending_offset != 0):
+    if adds_ending or replaces_release or (adds_acceptance and known_ending_offset != 0):
         shift.limiting_direction, shift.limiting_interval = NO_DIRECTION, 0
         shift.ending_offset_ms = ending_offset if adds_ending else known_ending_offset
         shift.ended_stamp = take_stamp(state)
+    if status != Status.REVOKED and has_release_offset(shift):
+        view_as_revoked(shift).release_offset_ms = 0
+    if attested_mask != 0:
+        view_as_revoked(shift).attested_mask = attested_mask
+        flags |= get_attested_flag(state, shift, attested_mask)
     set_booking(state, shift, status, 0 if is_release else flags, power_kw)
+    has_new_ending = tracks_releases(state) and shift.ended_stamp != known_ended_stamp
+    if status == Status.REVOKED and (has_new_ending or adds_release_time):
+        set_release_offset(state, shift, release_offset)
     return True

@@ -6,6 +6,7 @@ from cerise.config.routes import MAX_ROUTE_LENGTH
 from cerise.jit import compile_cold_subroutine, compile_loop_kernel, compile_subroutine
 from cerise.protocol.codes import NO_DIRECTION, Kind, Reason, Status
 from cerise.protocol.records import Records
+from cerise.reservations.kernels.attestation import apply_attestation_message
 from cerise.reservations.kernels.capacity import Verdict, check_capacity, find_unrestorable_interval
 from cerise.reservations.kernels.effects import (
     answer_waiter,
@@ -74,6 +75,11 @@ def apply_messages(state: State, peer: int, messages: Records, expected_hash: An
             apply_report(state, peer, message)
         elif message.kind == Kind.REPLACED:
             apply_replaced(state, peer, message)
+        elif (
+            message.kind == Kind.ATTESTATION
+            or Kind.REPORT_ATTESTATION <= message.kind <= Kind.REQUEST_ATTESTATION
+        ):
+            apply_attestation_message(state, peer, message)
         elif message.kind == Kind.TOTAL:
             import_total(state, peer, message)
         elif message.kind == Kind.RESEND_FINISHED:
@@ -164,7 +170,7 @@ def _apply_decision(state: State, source: int, decision: Record) -> None:
 @compile_subroutine
 def _apply_source_record(state: State, source: int, message: Record) -> None:
     """Apply a RELEASE or RESTORE."""
-    row_index, outcome = load_row(state, message, source), read_outcome(message)
+    row_index, outcome = load_row(state, message, source), read_outcome(state, source, message)
     if row_index < 0 and outcome.acceptance_offset_ms != 0:
         if message.kind == Kind.RESTORE and not _admit_restored_shift(state, source, message):
             return

@@ -12,6 +12,7 @@ from cerise.reservations.kernels.effects import (
 from cerise.reservations.kernels.layout import State
 from cerise.reservations.kernels.ledger import set_booking, set_status
 from cerise.reservations.kernels.memory import Record
+from cerise.reservations.kernels.releases import finish_hold, start_hold, tracks_releases
 from cerise.reservations.kernels.replacement import load_base
 from cerise.reservations.kernels.shifts import (
     HINTED_START_FLAG,
@@ -94,10 +95,11 @@ def revoke_shift(state: State, shift: Record, reason: int) -> None:
     shift.reason = reason
     shift.awaited_mask = 0
     set_status(state, shift, Status.REVOKED.value, REVOKING_FLAGS)
+    start_hold(state, shift)
     announce_revocation(state, shift)
     if not was_accepted(shift):
         answer_waiter(state, shift)
-    else:
+    if was_accepted(shift) or tracks_releases(state):
         # Without this, a forced recovery would lose every unacknowledged revocation.
         send_to_participants(state, shift, Kind.RESTORE.value)
 
@@ -105,7 +107,10 @@ def revoke_shift(state: State, shift: Record, reason: int) -> None:
 @compile_subroutine
 def complete_revocation(state: State, shift: Record) -> None:
     """Release an unacknowledged REVOKED shift, which its site has stopped or which has ended."""
+    if shift.status != Status.REVOKED:
+        start_hold(state, shift)
     set_status(state, shift, Status.REVOKED.value, 0)
+    finish_hold(state, shift)
     send_to_participants(state, shift, Kind.RELEASE.value)
     announce_revocation(state, shift)
 

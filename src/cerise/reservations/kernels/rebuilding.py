@@ -30,6 +30,7 @@ from cerise.reservations.kernels.merging import (
     read_outcome,
 )
 from cerise.reservations.kernels.outcomes import revoke_shift, start_cancellation
+from cerise.reservations.kernels.releases import tracks_releases
 from cerise.reservations.kernels.replacement import load_base
 from cerise.reservations.kernels.shifts import (
     CURTAILING_FLAG,
@@ -42,6 +43,7 @@ from cerise.reservations.kernels.shifts import (
 )
 from cerise.reservations.kernels.source_times import get_replacement_offset
 from cerise.reservations.kernels.table import StoreCall, call_store, find_live_row, load_row
+from cerise.reservations.records import ATTESTATION_STATUS, NO_RELEASE_OFFSET
 
 
 @compile_loop_kernel
@@ -61,9 +63,11 @@ def _send_outcome(state: State, participant: int, shift: Record) -> None:
         kind = Kind.PREPARE.value
     elif shift.status == Status.REFUSED:
         kind = Kind.ABORT.value
+    elif shift.status == ATTESTATION_STATUS:
+        kind = Kind.ATTESTATION.value
     elif not is_holding(shift):
         kind = Kind.RELEASE.value
-    elif was_accepted(shift):
+    elif was_accepted(shift) or (shift.status == Status.REVOKED and tracks_releases(state)):
         kind = Kind.RESTORE.value
     else:
         return
@@ -83,6 +87,8 @@ def resend_as_participant(state: State, source: int, key: Record) -> None:
     if row_index >= 0 and state.table.rows[row_index].status != Status.REFUSED:
         shift = state.table.rows[row_index]
         kind = Kind.REPORT.value if is_holding(shift) else Kind.REPORT_RELEASE.value
+        if shift.status == ATTESTATION_STATUS:
+            kind = Kind.REPORT_ATTESTATION.value
         send_shift(state, source, shift, kind)
         if shift.flags == CURTAILING_FLAG:
             # The REVOKE message may be lost, so the shift must be selected again.
@@ -105,7 +111,8 @@ def apply_report(state: State, participant: int, report: Record) -> None:
     if shift.status == Status.PENDING and not is_in_doubt(shift) and checks_peers(state):
         # Only the votes decide a shift that no forced recovery has interrupted.
         return
-    has_changed = _merge_at_source(state, shift, read_outcome(report), had_waiter)
+    outcome = read_outcome(state, participant, report)
+    has_changed = _merge_at_source(state, shift, outcome, had_waiter)
     if not has_changed and report.kind == Kind.REPORT and not is_holding(shift):
         _send_outcome(state, participant, shift)
     if is_replacement(shift) and was_accepted(shift) and state.registers[0].rebuilding_mask != 0:
@@ -143,7 +150,7 @@ def _restore_replacement(state: State, replacement: Record) -> None:
     base_index = load_base(state, replacement, region)
     if base_index >= 0:
         base = state.table.rows[base_index]
-        outcome = Outcome(0, ending_offset, Reason.REPLACED.value, 0, False)
+        outcome = Outcome(0, ending_offset, Reason.REPLACED.value, 0, False, 0, NO_RELEASE_OFFSET)
         _merge_at_source(state, base, outcome, has_waiter(base))
         return
     for peer in range(len(state.outboxes.streams)):
@@ -162,8 +169,8 @@ def _restore_replacement(state: State, replacement: Record) -> None:
 @compile_cold_subroutine
 def apply_replaced(state: State, source: int, message: Record) -> None:
     """End a replaced shift of which its source has lost the record, and report it again."""
-    row_index = load_row(state, message, source)
-    if row_index >= 0 and merge_outcome(state, state.table.rows[row_index], read_outcome(message)):
+    row_index, outcome = load_row(state, message, source), read_outcome(state, source, message)
+    if row_index >= 0 and merge_outcome(state, state.table.rows[row_index], outcome):
         resend_as_participant(state, source, message)
 
 

@@ -5,7 +5,7 @@ from typing import Any
 import numpy as np
 
 from cerise.jit import compile_subroutine
-from cerise.protocol.codes import Defect, Status
+from cerise.protocol.codes import Defect, Reason, Status
 from cerise.reservations.kernels.layout import Key, State
 from cerise.reservations.kernels.ledger import set_partner
 from cerise.reservations.kernels.memory import Record
@@ -27,7 +27,13 @@ def find_base_defect(state: State, base_index: int) -> int:
     if base_index < 0:
         return Defect.REPLACED_UNKNOWN.value
     base = state.table.rows[base_index]
-    if base.status != Status.ACCEPTED and base.status != Status.PENDING:
+    # A site cannot know of such a revocation in time, so its request is refused, not invalid.
+    is_preempted = (
+        base.status == Status.REVOKED
+        and base.reason != Reason.REPLACED
+        and state.registers[0].entry_version >= 4
+    )
+    if base.status != Status.ACCEPTED and base.status != Status.PENDING and not is_preempted:
         return Defect.REPLACED_NOT_ACCEPTED.value
     if get_end_interval(base) <= state.registers[0].current_interval:
         return Defect.REPLACED_FINISHED.value

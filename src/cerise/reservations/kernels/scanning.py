@@ -12,6 +12,7 @@ from cerise.reservations.kernels.memory import Record, get_address, get_record_a
 from cerise.reservations.kernels.shifts import (
     get_end_interval,
     get_id_time_ms,
+    get_last_stamp,
     is_forgotten,
     is_holding,
     is_open,
@@ -59,7 +60,7 @@ def is_selected(row: Record, selection: Selection) -> Any:
         and selection.status_mask >> np.int64(row.status) & 1 == 1
         and (selection.include_open if is_open(row) else selection.include_settled)
         and (selection.include_released or is_holding(row))
-        and np.int64(max(row.decided_stamp, row.ended_stamp)) > selection.after_stamp
+        and get_last_stamp(row) > selection.after_stamp
         and np.int64(row.decided_stamp or row.ended_stamp) <= selection.last_stamp
         and selection.min_id_time_ms <= get_id_time_ms(row) < selection.max_id_time_ms
         and (selection.source == ANY or row.source == selection.source)

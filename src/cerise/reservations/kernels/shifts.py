@@ -8,14 +8,18 @@ from cerise.config.routes import MAX_ROUTE_LENGTH
 from cerise.config.topology import MAX_OPERATOR_COUNT
 from cerise.jit import compile_subroutine
 from cerise.protocol.codes import NO_DIRECTION, SITE_INDEX_BITS, Flag, Status
-from cerise.reservations.kernels.memory import Record
+from cerise.reservations.kernels.memory import Record, create_record_cast
+from cerise.reservations.records import ATTESTATION_STATUS, REVOKED_ROW_DTYPE
 
 # Numba cannot combine IntFlag members with integers.
 REPEAT_FLAG = int(Flag.REPEAT)
 UNACKNOWLEDGED_FLAG = int(Flag.UNACKNOWLEDGED)
 CURTAILING_FLAG = int(Flag.CURTAILING)
 HINTED_START_FLAG = int(Flag.HINTED_START)
+ATTESTED_FLAG = int(Flag.ATTESTED)
 REVOKING_FLAGS = UNACKNOWLEDGED_FLAG | CURTAILING_FLAG
+
+view_as_revoked = create_record_cast(REVOKED_ROW_DTYPE)
 
 
 @compile_subroutine
@@ -92,12 +96,32 @@ def is_unacknowledged(shift: Record) -> Any:
 
 @compile_subroutine
 def is_holding(shift: Record) -> Any:
-    """Return whether the shift takes capacity in this region."""
+    """Return whether the shift's site may run it. It then holds every unattested line."""
     return (
         shift.status == Status.PENDING
         or shift.status == Status.ACCEPTED
         or is_unacknowledged(shift)
     )
+
+
+@compile_subroutine
+def get_attested_mask(shift: Record) -> Any:
+    return np.int64(view_as_revoked(shift).attested_mask) if is_unacknowledged(shift) else 0
+
+
+@compile_subroutine
+def has_release_offset(shift: Record) -> Any:
+    return shift.status == Status.REVOKED and view_as_revoked(shift).release_offset_ms != 0
+
+
+@compile_subroutine
+def get_released_stamp(shift: Record) -> Any:
+    return 0 if has_partner(shift) else np.int64(view_as_revoked(shift).released_stamp)
+
+
+@compile_subroutine
+def get_last_stamp(shift: Record) -> Any:
+    return max(np.int64(max(shift.decided_stamp, shift.ended_stamp)), get_released_stamp(shift))
 
 
 @compile_subroutine
@@ -128,4 +152,5 @@ def is_forgotten(shift: Record, refusal_floor_ms: int, retention_floor_interval:
     """Return whether the shift is past retention, whether or not its row has been deleted yet."""
     if is_open(shift) or get_id_time_ms(shift) >= refusal_floor_ms:
         return False
-    return not was_accepted(shift) or get_end_interval(shift) < retention_floor_interval
+    is_retained = was_accepted(shift) or shift.status == ATTESTATION_STATUS
+    return not is_retained or get_end_interval(shift) < retention_floor_interval

@@ -12,11 +12,19 @@ from typing import Any
 import numpy as np
 
 from cerise.jit import compile_kernel, compile_subroutine
-from cerise.protocol.codes import INTERVAL_MS, STAMP_COUNTER_BITS
+from cerise.protocol.codes import INTERVAL_MS, STAMP_COUNTER_BITS, Status
+from cerise.protocol.control import NOT_RELEASED_MS
 from cerise.protocol.records import Records
 from cerise.reservations.kernels.layout import Key
 from cerise.reservations.kernels.memory import Record
-from cerise.reservations.kernels.shifts import get_id_time_ms, was_accepted
+from cerise.reservations.kernels.shifts import (
+    get_id_time_ms,
+    has_release_offset,
+    is_holding,
+    view_as_revoked,
+    was_accepted,
+)
+from cerise.reservations.records import NO_RELEASE_OFFSET, REVOKED_ROW_DTYPE
 
 _OFFSET_BIAS_MS = 2**31
 # A packed window has 10 bits of interval count, and 14 bits of start relative to the ID's interval.
@@ -25,7 +33,7 @@ _START_BIAS = 2**13
 
 
 @compile_subroutine
-def _convert_to_offset(shift: Record, stamp: Any) -> Any:
+def convert_to_offset(shift: Record, stamp: Any) -> Any:
     offset = (np.int64(stamp) >> STAMP_COUNTER_BITS) - get_id_time_ms(shift) + _OFFSET_BIAS_MS
     return min(max(offset, 1), 2 * _OFFSET_BIAS_MS - 1)
 
@@ -41,7 +49,7 @@ def get_acceptance_offset(shift: Record) -> Any:
     """Return the offset of the shift's acceptance, or 0 if it has none."""
     if not was_accepted(shift):
         return 0
-    return np.int64(shift.acceptance_offset_ms) or _convert_to_offset(shift, shift.decided_stamp)
+    return np.int64(shift.acceptance_offset_ms) or convert_to_offset(shift, shift.decided_stamp)
 
 
 @compile_subroutine
@@ -49,7 +57,31 @@ def get_ending_offset(shift: Record) -> Any:
     """Return the offset of the shift's cancellation or revocation, or 0 if it has none."""
     if shift.ended_stamp == 0:
         return 0
-    return np.int64(shift.ending_offset_ms) or _convert_to_offset(shift, shift.ended_stamp)
+    return np.int64(shift.ending_offset_ms) or convert_to_offset(shift, shift.ended_stamp)
+
+
+@compile_subroutine
+def get_release_offset(shift: Record) -> Any:
+    """Return the offset at which the shift released its last line, or NO_RELEASE_OFFSET."""
+    if has_release_offset(shift):
+        return np.int64(view_as_revoked(shift).release_offset_ms)
+    return NO_RELEASE_OFFSET if is_holding(shift) else get_ending_offset(shift)
+
+
+@compile_subroutine
+def get_release_ms(shift: Record) -> Any:
+    return get_id_time_ms(shift) + get_release_offset(shift) - _OFFSET_BIAS_MS
+
+
+def encode_release_times(rows: Records) -> bytes:
+    """Return `ShiftPage.released_ms` for contiguous `rows`."""
+    offsets = rows.view(REVOKED_ROW_DTYPE)["release_offset_ms"].astype(np.int64)
+    offsets[rows["status"] != Status.REVOKED] = 0
+    if not offsets.any():
+        return b""
+    times_ms = (rows["id_high"] >> 16).astype(np.int64) + offsets - _OFFSET_BIAS_MS
+    times_ms[offsets == NO_RELEASE_OFFSET] = NOT_RELEASED_MS
+    return np.where(offsets == 0, 0, times_ms).astype("<i8").tobytes()
 
 
 @compile_subroutine
@@ -66,7 +98,7 @@ def get_ending_ms(shift: Record) -> Any:
 def get_replacement_offset(replacement: Record) -> Any:
     """Return the time at which `replacement` was accepted, as an offset of the replaced shift."""
     stamp = _replace_stamp_time(replacement, 0, get_acceptance_offset(replacement))
-    return _convert_to_offset(Key(replacement.replaced_id_high, 0, 0), stamp)
+    return convert_to_offset(Key(replacement.replaced_id_high, 0, 0), stamp)
 
 
 @compile_kernel

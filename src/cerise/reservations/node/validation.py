@@ -3,7 +3,14 @@
 from cerise.config.topology import MAX_OPERATOR_COUNT
 from cerise.errors import InputError
 from cerise.protocol.codes import MAX_POWER_KW, NO_DIRECTION, SITE_INDEX_BITS
-from cerise.protocol.control import AcknowledgeSite, ConfirmLimits, LineChange, SetLimit, SetQuota
+from cerise.protocol.control import (
+    AcknowledgeSite,
+    AttestStopped,
+    ConfirmLimits,
+    LineChange,
+    SetLimit,
+    SetQuota,
+)
 from cerise.reservations.kernels.layout import RING_LENGTH
 from cerise.reservations.records import (
     MESSAGE_DTYPE,
@@ -15,6 +22,7 @@ from cerise.transport import ProtocolError
 
 MAX_TEXT_LENGTH = 500
 MAX_ACKNOWLEDGEMENT_COUNT = 2000
+MAX_ATTESTATION_COUNT = 10_000
 _MAX_CHUNK_BYTE_COUNT = 2**13 * MESSAGE_DTYPE.itemsize
 _MAX_INTERVAL = 2**32 - 1
 
@@ -76,9 +84,25 @@ def check_change(change: LineChange, lines: OwnedLines) -> None:
                 "acknowledge with the site's token"
             )
         return
+    # So have each direction's attestations.
+    attested_directions = [
+        record.change.direction
+        for record in lines.records.values()
+        if isinstance(record.change, AttestStopped)
+    ]
+    if isinstance(change, AttestStopped):
+        check_range("operator_index", change.operator_index, 0, MAX_OPERATOR_COUNT - 1)
+        check_range("site_index", change.site_index, 0, (1 << SITE_INDEX_BITS) - 1)
+        if attested_directions.count(change.direction) >= MAX_ATTESTATION_COUNT:
+            raise InputError(
+                f"the direction holds {MAX_ATTESTATION_COUNT} attestations; repeat the change once "
+                "the oldest have expired"
+            )
+        return
+    change_count = len(lines.records) - len(operator_indexes) - len(attested_directions)
     # A full audit trail must not keep a direction unconfirmed.
     is_awaited = isinstance(change, ConfirmLimits) and lines.is_unconfirmed(change.direction)
-    if len(lines.records) - len(operator_indexes) >= MAX_CHANGE_COUNT and not is_awaited:
+    if change_count >= MAX_CHANGE_COUNT and not is_awaited:
         raise InputError(
             f"the region holds {MAX_CHANGE_COUNT} line changes; repeat the change once some "
             "have decided no interval for a day"

@@ -14,7 +14,8 @@ _SCAN_TIME_SHARE = 0.1
 
 
 def _find_site_keys(rows: Records) -> set[int]:
-    return set(np.unique(rows["site_key"][rows["flags"] & Flag.CURTAILING.value != 0]).tolist())
+    is_holding = rows["flags"] & (Flag.CURTAILING | Flag.ATTESTED).value == Flag.CURTAILING.value
+    return set(np.unique(rows["site_key"][is_holding]).tolist())
 
 
 class CurtailedSites:

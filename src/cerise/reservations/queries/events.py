@@ -9,6 +9,7 @@ from cerise.protocol.records import (
     Records,
     view_bytes,
 )
+from cerise.reservations.kernels.attestation import convert_records_to_revocations
 from cerise.reservations.kernels.scanning import MAX_INTEGER
 from cerise.reservations.kernels.source_times import move_times_to_stamps
 from cerise.reservations.records import (
@@ -98,10 +99,12 @@ def read_events(view: StoreView, latest_stamp: int, limit: int) -> EventPage:
     parts.append(view.select_table_rows(view.selection))
     merge_events()
     times_ms = _extract_times(events)
+    indexes, directions = convert_records_to_revocations(events)
     return EventPage(
         bytes(view_bytes(convert_to_public(events, SHIFT_DTYPE))),
         max(last_stamp, after_stamp),
         last_stamp < latest_stamp,
         times_ms,
         encode_terms(events),
+        dict(zip(indexes.tolist(), directions.tolist(), strict=True)),
     )

@@ -13,12 +13,12 @@ from cerise.protocol import control
 from cerise.protocol.codes import INTERVAL_SECONDS, STAMP_COUNTER_BITS
 from cerise.protocol.records import SHIFT_DTYPE, Records, view_bytes
 from cerise.reservations.kernels.scanning import ANY, MAX_INTEGER, REFUSED_MASK, Selection
-from cerise.reservations.kernels.source_times import move_times_to_stamps
+from cerise.reservations.kernels.source_times import encode_release_times, move_times_to_stamps
 from cerise.reservations.node.validation import check_range
 from cerise.reservations.queries.events import read_events
 from cerise.reservations.queries.scheduler import Job
 from cerise.reservations.queries.settlement import read_totals_page
-from cerise.reservations.records import convert_to_public, encode_terms
+from cerise.reservations.records import ATTESTATION_STATUS, convert_to_public, encode_terms
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.store.sealed_file import MIN_KEY, Key
 
@@ -98,10 +98,14 @@ def _create_scan_job(machine: StateMachine, call: control.ScanShifts, selection:
 
 def _read_shift_page(read_page: Callable[[], tuple[Records, Key | None]]) -> control.ShiftPage:
     rows, next_key = read_page()
+    if (is_record := rows["status"] == ATTESTATION_STATUS).any():
+        rows = rows.compress(~is_record)
     move_times_to_stamps(rows)
     cursor = b"" if next_key is None else _CURSOR.pack(*next_key)
     shifts = bytes(view_bytes(convert_to_public(rows, SHIFT_DTYPE)))
-    return control.ShiftPage(shifts, cursor, next_key is not None, encode_terms(rows))
+    return control.ShiftPage(
+        shifts, cursor, next_key is not None, encode_terms(rows), encode_release_times(rows)
+    )
 
 
 def _create_events_job(

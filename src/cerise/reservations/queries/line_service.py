@@ -1,44 +1,28 @@
 """Serves the calls that read and change line directions, on the leader."""
 
-import msgspec
-import numpy as np
 from msgspec.structs import replace
 
 from cerise.errors import UnavailableError
 from cerise.protocol import control
 from cerise.protocol.codes import (
     HORIZON_INTERVAL_COUNT,
-    SITE_INDEX_BITS,
-    STAMP_COUNTER_BITS,
-    Flag,
-    Kind,
 )
-from cerise.protocol.records import Records, copy_prefixes, join_records
 from cerise.reservations.kernels.layout import CLOSED_BIT, NO_QUOTA_KW, PAST_INTERVAL_COUNT
-from cerise.reservations.kernels.scanning import Selection
-from cerise.reservations.leader.bulk_work import create_directives
 from cerise.reservations.leader.curtailment import create_victim_scan
 from cerise.reservations.leader.leader import RegionLeader
 from cerise.reservations.node.validation import check_range
 from cerise.reservations.queries.curtailed_sites import CurtailedSites
-from cerise.reservations.queries.scheduler import Caller, Job, Reply, Result
-from cerise.reservations.records import KEY_DTYPE
-from cerise.reservations.state.batch import Directive
+from cerise.reservations.queries.scheduler import Caller, Job, Reply
+from cerise.reservations.queries.stopped_loads import (
+    LEADER_CHANGED,
+    acknowledge_for_site,
+    attest_for_site,
+)
 from cerise.reservations.state.lines import FUTURE_INTERVAL_COUNT
 from cerise.reservations.state.state_machine import StateMachine
 
 _REPORTED_CHANGE_COUNT = 100
 _LISTED_VICTIM_COUNT = 10_000
-# An acknowledgement releases this many shifts, and is `pending` if more remain.
-_MAX_ACKNOWLEDGED_COUNT = 2**17
-_LEADER_CHANGED = "the leader changed; repeat the call with the same change_id"
-
-
-class _Unacknowledged(msgspec.Struct):
-    """How many revocations an acknowledgement covers, and the first of this region's own."""
-
-    shift_count: int
-    own_keys: Records
 
 
 def serve_change(
@@ -46,13 +30,37 @@ def serve_change(
 ) -> None:
     """Preview or commit a change that `check_change` has accepted."""
     if isinstance(change, control.AcknowledgeSite):
-        _acknowledge_for_site(machine, leader, change, reply)
+        acknowledge_for_site(machine, leader, change, reply)
+    elif isinstance(change, control.AttestStopped):
+        attest_for_site(machine, leader, change, reply)
     elif not change.preview:
-        lost = UnavailableError(_LEADER_CHANGED)
-        leader.submit_change(change, lambda result: reply(result or lost))
+        _commit_change(machine, leader, change, reply)
     else:
         caller = Caller((None, change.direction))
         leader.queries.add_query(caller, lambda: _create_preview(machine, change), reply)
+
+
+def _commit_change(
+    machine: StateMachine, leader: RegionLeader, change: control.LineChange, reply: Reply
+) -> None:
+    is_repetition = change.change_id in machine.lines.records
+
+    def count_victims(result: control.ChangeResult | None) -> None:
+        if result is None or result.status != "pending" or is_repetition:
+            reply(result or UnavailableError(LEADER_CHANGED))
+            return
+        # The scan reads the shifts as of this entry, before the leader revokes any for it.
+        excess_kw = machine.lines.compute_excess_kw(change.direction)
+        if (scan := create_victim_scan(machine, change.direction, excess_kw)) is None:
+            reply(result)
+            return
+        leader.queries.add_query(
+            Caller((None, change.direction)),
+            lambda: lambda: replace(result, shift_count=len(scan())),
+            reply,
+        )
+
+    leader.submit_change(change, count_victims)
 
 
 def _create_preview(machine: StateMachine, change: control.LineChange) -> Job:
@@ -75,69 +83,6 @@ def _create_preview(machine: StateMachine, change: control.LineChange) -> Job:
         )
 
     return list_victims
-
-
-def _acknowledge_for_site(
-    machine: StateMachine, leader: RegionLeader, change: control.AcknowledgeSite, reply: Reply
-) -> None:
-    """Record `change`, and release the site's revoked shifts that start with its direction."""
-
-    def submit_directives(directives: list[Directive], result: control.ChangeResult) -> None:
-        """Commit one directive at a time, so that prepares do not queue behind the releases."""
-
-        def finish_entry(outcome: control.ChangeResult | None) -> None:
-            if outcome is not None and len(directives) > 1:
-                submit_directives(directives[1:], result)
-            else:
-                reply(result if outcome else UnavailableError(_LEADER_CHANGED))
-
-        leader.submit_change(change, finish_entry, directives[:1])
-
-    def submit_acknowledgement(found: Result) -> None:
-        if not isinstance(found, _Unacknowledged):
-            reply(found)
-        elif change.preview:
-            reply(control.ChangeResult("applied", (), found.shift_count))
-        else:
-            keys = found.own_keys[:_MAX_ACKNOWLEDGED_COUNT]
-            is_complete = len(keys) == len(found.own_keys)
-            result = control.ChangeResult(
-                "applied" if is_complete else "pending", (), found.shift_count
-            )
-            directives = create_directives(Kind.ACKNOWLEDGE_REVOCATION, machine.region, keys)
-            submit_directives(directives, result)
-
-    caller = Caller((change.site_key >> SITE_INDEX_BITS, None))
-    leader.queries.add_query(
-        caller, lambda: _create_search(machine, change), submit_acknowledgement
-    )
-
-
-def _create_search(machine: StateMachine, change: control.AcknowledgeSite) -> Job:
-    record = machine.lines.records.get(change.change_id)
-    # A repetition does not speak for later revocations.
-    last_stamp = record.stamp if record else machine.get_register("stamp")
-    last_stamp |= (1 << STAMP_COUNTER_BITS) - 1
-    selection = Selection(
-        direction=change.direction,
-        site_key=change.site_key,
-        start_interval=machine.lines.current_interval,
-        include_settled=False,
-    )
-    view = machine.store.create_view(selection)
-
-    def find_unacknowledged() -> _Unacknowledged:
-        count, own_keys = 0, np.empty(0, KEY_DTYPE)
-        for page in view.iterate_pages():
-            is_unacknowledged = page["flags"] & Flag.UNACKNOWLEDGED.value != 0
-            rows = page.compress(is_unacknowledged & (page["ended_stamp"] <= last_stamp))
-            count += len(rows)
-            if len(own_keys) <= _MAX_ACKNOWLEDGED_COUNT:
-                keys = copy_prefixes(rows.compress(rows["source"] == machine.region), KEY_DTYPE)
-                own_keys = join_records([own_keys, keys], KEY_DTYPE)
-        return _Unacknowledged(count, own_keys)
-
-    return find_unacknowledged
 
 
 def report_lines(
@@ -165,10 +110,12 @@ def _report_direction(
     owned_index = lines.ledger.owned_indexes[direction]
     records: list[control.ChangeRecord] = []
     acknowledgements: list[control.ChangeRecord] = []
+    attestations: list[control.ChangeRecord] = []
+    lists_by_type = {control.AcknowledgeSite: acknowledgements, control.AttestStopped: attestations}
     for record in lines.records.values():
         if record.change.direction == direction:
-            is_acknowledgement = isinstance(record.change, control.AcknowledgeSite)
-            (acknowledgements if is_acknowledgement else records).append(record)
+            lists_by_type.get(type(record.change), records).append(record)
+    pending_change_ids = lines.list_pending_change_ids(direction)
     site_keys = []
     if lines.ledger.cells["curtailing_kw"][owned_index].any():
         site_keys = sites.list_site_keys(direction)
@@ -183,11 +130,12 @@ def _report_direction(
             operator: quota for operator, quota in quotas if quota != NO_QUOTA_KW
         },
         changes=[
-            replace(record, pending=bool(lines.find_excess(record)))
+            replace(record, pending=record.change.change_id in pending_change_ids)
             for record in records[-_REPORTED_CHANGE_COUNT:]
         ],
         unacknowledged_site_keys=site_keys,
         unconfirmed=lines.is_unconfirmed(direction),
         recovery_epoch=lines.get_recovery_epoch(),
         acknowledgements=acknowledgements[-_REPORTED_CHANGE_COUNT:],
+        attestations=attestations[-_REPORTED_CHANGE_COUNT:],
     )

@@ -4,7 +4,7 @@ from itertools import islice
 
 import numpy as np
 
-from cerise.protocol.codes import NO_DIRECTION
+from cerise.protocol.codes import NO_DIRECTION, Reason
 from cerise.protocol.control import KW_MS_PER_MWH, RouteTotal, TotalsPage
 from cerise.protocol.records import Records
 from cerise.reservations.store.totals import TotalsView, add_totals, resolve_imports, view_values
@@ -31,7 +31,12 @@ def _sum_intervals(totals: Records, first_interval: int) -> list[RouteTotal]:
             ["operator_index", "source", "destination"]
         ].item()
         directions = tuple(each for each in low["route"].tolist() if each != NO_DIRECTION)
-        energies_mwh = energy_kw_ms / KW_MS_PER_MWH, cancelled_kw_ms / KW_MS_PER_MWH
+        energy_mwh, cancelled_mwh = energy_kw_ms / KW_MS_PER_MWH, cancelled_kw_ms / KW_MS_PER_MWH
+        if low["reason"] == Reason.NONE:
+            energies_mwh = energy_mwh, cancelled_mwh, 0.0, 0.0
+        else:
+            replaced_mwh = cancelled_mwh if low["reason"] == Reason.REPLACED else 0.0
+            energies_mwh = 0.0, 0.0, replaced_mwh, energy_mwh
         sums.append(
             RouteTotal(operator_index, source, destination, directions, count, *energies_mwh)
         )

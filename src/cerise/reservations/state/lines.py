@@ -14,6 +14,7 @@ from cerise.protocol.codes import (
 )
 from cerise.protocol.control import (
     AcknowledgeSite,
+    AttestStopped,
     ChangeRecord,
     ChangeResult,
     ConfirmLimits,
@@ -50,7 +51,7 @@ def _get_range(record: ChangeRecord) -> tuple[int, int]:
     """Return the intervals that a change covers. It never covers those that passed before it."""
     change = record.change
     first_interval = (record.stamp >> STAMP_COUNTER_BITS) // INTERVAL_MS
-    if isinstance(change, AcknowledgeSite):
+    if isinstance(change, AcknowledgeSite | AttestStopped):
         return first_interval, first_interval + 1 + HORIZON_INTERVAL_COUNT
     if isinstance(change, SetQuota | ConfirmLimits):
         return first_interval, _UNBOUNDED_INTERVAL
@@ -189,6 +190,20 @@ class OwnedLines:
         offsets = np.flatnonzero(is_over).tolist()
         return tuple(Excess(start + offset, int(reserved_kw[offset])) for offset in offsets)
 
+    def list_pending_change_ids(self, direction: int) -> set[str]:
+        """Return the IDs of the changes whose limit is the latest of an overbooked interval."""
+        first = self.current_interval
+        cells = self.read_cells(direction, first, first + FUTURE_INTERVAL_COUNT)
+        is_over = cells["booked_kw"] + cells["held_kw"] > cells["limit_kw"]
+        change_ids = set()
+        for record in reversed(self.records.values()) if is_over.any() else ():
+            if isinstance(record.change, SetLimit) and record.change.direction == direction:
+                start, end = (max(interval - first, 0) for interval in _get_range(record))
+                if is_over[start:end].any():
+                    change_ids.add(record.change.change_id)
+                    is_over[start:end] = False
+        return change_ids
+
     def evaluate_change(self, change: LineChange, stamp: int) -> ChangeResult:
         """Return the result that `change` would have, or has now if it was already applied."""
         record = self.records.get(change.change_id)
@@ -216,7 +231,7 @@ class OwnedLines:
 
     def _write_change(self, record: ChangeRecord) -> None:
         change = record.change
-        if isinstance(change, AcknowledgeSite):
+        if isinstance(change, AcknowledgeSite | AttestStopped):
             return
         owned_index = self.ledger.owned_indexes[change.direction]
         if isinstance(change, SetQuota):

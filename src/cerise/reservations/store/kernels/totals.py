@@ -3,6 +3,9 @@
 An acceptance adds the energy from its time to the end of the window, and an ending subtracts the
 energy from its own time on. Each is counted once, by the stamp that this region gave it, so the
 totals of consecutive ranges of stamps add up.
+
+Revoked shifts also have a total for each reason. There the revocation adds the energy from its time
+on, and the release of the last line subtracts it again.
 """
 
 from typing import Any
@@ -11,12 +14,22 @@ import numpy as np
 
 from cerise.config.routes import MAX_ROUTE_LENGTH
 from cerise.jit import compile_kernel, compile_subroutine
-from cerise.protocol.codes import INTERVAL_MS, SITE_INDEX_BITS, Status
+from cerise.protocol.codes import INTERVAL_MS, SITE_INDEX_BITS, Reason, Status
 from cerise.protocol.records import Records
 from cerise.reservations.kernels.memory import Record, load_word, mix_word
 from cerise.reservations.kernels.scanning import ANY, MAX_INTEGER, Selection
-from cerise.reservations.kernels.shifts import get_end_interval, has_direction, was_accepted
-from cerise.reservations.kernels.source_times import get_acceptance_ms, get_ending_ms
+from cerise.reservations.kernels.shifts import (
+    get_end_interval,
+    get_released_stamp,
+    has_direction,
+    has_release_offset,
+    was_accepted,
+)
+from cerise.reservations.kernels.source_times import (
+    get_acceptance_ms,
+    get_ending_ms,
+    get_release_ms,
+)
 from cerise.reservations.store.kernels.pages import create_columns
 from cerise.reservations.store.kernels.zones import add_route
 
@@ -29,9 +42,12 @@ TOTAL_DTYPE = np.dtype(
         ("destination", "u1"),
         ("operator_index", "<u2"),
         # 1 for another region's total, which it has sent after this region's forced recovery.
-        ("is_imported", "<u2"),
+        ("is_imported", "u1"),
+        # Reason.NONE for the total of all accepted shifts, or the reason of revoked ones.
+        ("reason", "u1"),
+        # What was reserved or, with a reason, held between the revocation and the release.
         ("energy_kw_ms", "<i8"),
-        # What was reserved and then cancelled by its site.
+        # What was reserved and then cancelled by its site or, with a reason, revoked.
         ("cancelled_kw_ms", "<i8"),
         # The accepted shifts whose window covers the interval, and those that start with it.
         ("shift_count", "<i8"),
@@ -40,9 +56,12 @@ TOTAL_DTYPE = np.dtype(
         ("event_count", "<i8"),
     ]
 )
-TOTAL_COLUMNS = create_columns(TOTAL_DTYPE, {})
-# The start, the end, and two intervals for each of the acceptance and the ending.
-_MAX_STEPS_PER_ROW = 6
+# Files store `is_imported` and `reason` as one column of 16 bits.
+TOTAL_COLUMNS = create_columns(
+    TOTAL_DTYPE[[name for name in TOTAL_DTYPE.names or () if name != "reason"]], {}
+)
+# For each total of a row: the start, the end, and two intervals for each of its two events.
+_MAX_STEPS_PER_TOTAL = 6
 
 
 @compile_subroutine
@@ -96,14 +115,44 @@ def _add_values(target: Record, total: Record, sign: int) -> None:
     target.event_count += sign * total.event_count
 
 
+@compile_subroutine
+def _add_event(
+    steps: Records, slots: Any, key: Record, row: Record, time_ms: Any, change: tuple[Any, Any, Any]
+) -> None:
+    """From `time_ms` on, add `change`: (power in kW, cancelled power in kW, shift count)."""
+    power_kw, cancelled_kw, shift_count = change
+    interval, elapsed_ms = divmod(time_ms, INTERVAL_MS)
+    for step_interval, duration_ms, count in (
+        (np.int64(row.start_interval), 0, 1),
+        (interval, INTERVAL_MS - elapsed_ms, 0),
+        (interval + 1, elapsed_ms, 0),
+        (get_end_interval(row), -INTERVAL_MS, -1),
+    ):
+        if duration_ms != 0 or count != 0:
+            step = _find_step(steps, slots, key, step_interval)
+            step.energy_kw_ms += power_kw * duration_ms
+            step.cancelled_kw_ms += cancelled_kw * duration_ms
+            step.event_count += count
+            step.shift_count += shift_count * count
+            step.start_count += shift_count * (count > 0)
+
+
+@compile_subroutine
+def _is_in_range(stamp: Any, stamp_range: tuple[int, int]) -> Any:
+    return stamp != 0 and stamp_range[0] < np.int64(stamp) <= stamp_range[1]
+
+
 @compile_kernel
 def compute_steps(rows: Records, accepted: tuple[int, int], ended: tuple[int, int]) -> Records:
     """Return by how much each total differs from that of the interval before.
 
-    Count the acceptances and endings whose stamps are above the first and up to the second value of
-    `accepted` and `ended`. `start_count` is no difference.
+    Count the acceptances whose stamps are above the first and up to the second value of `accepted`,
+    and the endings and releases within `ended`. `start_count` is no difference.
     """
-    steps = np.empty(_MAX_STEPS_PER_ROW * len(rows), TOTAL_DTYPE)
+    total_count = len(rows)
+    for row in rows:
+        total_count += has_release_offset(row)
+    steps = np.empty(_MAX_STEPS_PER_TOTAL * total_count, TOTAL_DTYPE)
     slots = np.zeros(_count_slots(len(steps)), np.int32)
     keys = np.zeros(1, TOTAL_DTYPE)
     for row in rows:
@@ -111,37 +160,27 @@ def compute_steps(rows: Records, accepted: tuple[int, int], ended: tuple[int, in
             continue
         key = keys[0]
         key.operator_index = row.site_key >> SITE_INDEX_BITS
-        key.source, key.destination = row.source, row.destination
+        key.source, key.destination, key.reason = row.source, row.destination, Reason.NONE.value
         for hop in range(MAX_ROUTE_LENGTH):
             key.route[hop] = row.route[hop]
-        start, end = np.int64(row.start_interval), get_end_interval(row)
-        time_ms = start * INTERVAL_MS
-        for is_ending in (False, True):
-            after_stamp, last_stamp = ended if is_ending else accepted
-            stamp = np.int64(row.ended_stamp if is_ending else row.decided_stamp)
-            if stamp == 0:
-                continue
-            event_ms = get_ending_ms(row) if is_ending else get_acceptance_ms(row)
-            time_ms = min(max(time_ms, event_ms), end * INTERVAL_MS)
-            if not after_stamp < stamp <= last_stamp:
-                continue
-            power_kw = -np.int64(row.power_kw) if is_ending else np.int64(row.power_kw)
-            cancelled_kw = -power_kw if is_ending and row.status != Status.REVOKED else 0
-            interval, elapsed_ms = divmod(time_ms, INTERVAL_MS)
-            for step_interval, duration_ms, count in (
-                (start, 0, 1),
-                (interval, INTERVAL_MS - elapsed_ms, 0),
-                (interval + 1, elapsed_ms, 0),
-                (end, -INTERVAL_MS, -1),
-            ):
-                if duration_ms != 0 or count != 0:
-                    step = _find_step(steps, slots, key, step_interval)
-                    step.energy_kw_ms += power_kw * duration_ms
-                    step.cancelled_kw_ms += cancelled_kw * duration_ms
-                    step.event_count += count
-                    if not is_ending:
-                        step.shift_count += count
-                        step.start_count += count > 0
+        power_kw, end_ms = np.int64(row.power_kw), get_end_interval(row) * INTERVAL_MS
+        start_ms = np.int64(row.start_interval) * INTERVAL_MS
+        time_ms = min(max(start_ms, get_acceptance_ms(row)), end_ms)
+        if _is_in_range(row.decided_stamp, accepted):
+            _add_event(steps, slots, key, row, time_ms, (power_kw, 0, 1))
+        if row.ended_stamp == 0:
+            continue
+        time_ms = min(max(time_ms, get_ending_ms(row)), end_ms)
+        if _is_in_range(row.ended_stamp, ended):
+            cancelled_kw = 0 if row.status == Status.REVOKED else power_kw
+            _add_event(steps, slots, key, row, time_ms, (-power_kw, cancelled_kw, 0))
+        if has_release_offset(row):
+            key.reason = row.reason
+            if _is_in_range(row.ended_stamp, ended):
+                _add_event(steps, slots, key, row, time_ms, (power_kw, power_kw, 0))
+            if _is_in_range(get_released_stamp(row), ended):
+                time_ms = min(max(time_ms, get_release_ms(row)), end_ms)
+                _add_event(steps, slots, key, row, time_ms, (-power_kw, 0, 0))
     return steps[: slots[-1]]
 
 

@@ -10,7 +10,12 @@ from cerise.protocol.codes import SITE_INDEX_BITS
 from cerise.protocol.records import Records
 from cerise.reservations.kernels.memory import Record
 from cerise.reservations.kernels.scanning import ANY, MAX_INTEGER, Selection
-from cerise.reservations.kernels.shifts import count_hops, get_end_interval, get_id_time_ms
+from cerise.reservations.kernels.shifts import (
+    count_hops,
+    get_end_interval,
+    get_id_time_ms,
+    get_last_stamp,
+)
 
 
 class Zone(NamedTuple):
@@ -69,7 +74,7 @@ def add_row(zone: Record, row: Record) -> None:
         zone.max_decided_stamp = max(zone.max_decided_stamp, np.int64(row.decided_stamp))
     if row.ended_stamp != 0:
         zone.min_ended_stamp = min(zone.min_ended_stamp, np.int64(row.ended_stamp))
-        zone.max_ended_stamp = max(zone.max_ended_stamp, np.int64(row.ended_stamp))
+        zone.max_ended_stamp = max(zone.max_ended_stamp, get_last_stamp(row))
     zone.start_interval = min(zone.start_interval, np.int64(row.start_interval))
     zone.end_interval = max(zone.end_interval, get_end_interval(row))
     zone.status_mask |= 1 << np.int64(row.status)

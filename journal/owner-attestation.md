@@ -1,0 +1,54 @@
+# An owner enforces its limit
+
+## The problem
+A revoked shift holds its lines until its site acknowledges, and only the site or its operator could.
+Two runs of 0.2.0 on real processes showed what that allows:
+
+- A site replaced 100 MW for 4 hours by 1 kW over HTTP and never acknowledged. Rivals were refused, the
+  owner's curtailment stayed `pending`, and settlement showed nothing, because totals stopped counting
+  at the revocation.
+- An operator with 300 MW booked was deactivated, as the manual says for a stolen key. Nobody held a
+  token that could release the shift.
+
+## Who may free what
+| Option | Result |
+| --- | --- |
+| Release after a timeout (considered) | A site that is cut off still runs its load, so the line is overloaded |
+| Let the owner acknowledge for the site (considered) | One owner frees its competitors' lines, and the site never hears of the revocation. The simulator catches this as a planted bug |
+| The owner frees its line locally (considered) | Works while the source is down, but a forced recovery of the owner's region loses it, and the operator's feed, which the source serves, lacks it |
+| **The source commits the owner's attestation for one line** | One more round trip, and `pending` while the source is unreachable. Every region of the route then has it |
+
+## Where the state lives
+Rows have 144 bytes and messages 48, and both were full. Wider ones would slow every request for the
+sake of a rare one, so nothing grew:
+
+| State | Stored in |
+| --- | --- |
+| The attested lines, the release time and its stamp | Three fields that a revoked row no longer needs (`REVOKED_ROW_DTYPE`) |
+| The same between regions | Padding of the TERMS message, which now also precedes the release of a plain revoked shift |
+| The event of each attestation | A separate immutable row, whose key has the hop in place of the UUID version |
+| Held and replaced energy | A second total for each revocation reason, keyed by a byte that was always 0 |
+
+The event was the hard part. A route has up to ten lines, each attestation needs its own cursor, and a
+replaced shift still uses its partner fields. Moving the revocation's stamp (considered) would drop the
+revocation from the feed. Reading the audit trail (considered) gives sites, not shifts, and exists only
+in the owner's region. A row of its own is sealed, retained, repaired and resent by the existing code.
+
+Two more columns in each total (considered) needed a new version of sealed files and a second message.
+The separate total needs neither, and 0.2.0's files open unchanged.
+
+## What settlement counts
+`held_mwh` runs until the last line is released, not for each line, because every region of a route
+must keep the same total: a forced recovery restores one region's from another's. `held_mwh` and
+`replaced_mwh` use the old shift's full power, and the replacement counts as a shift of its own.
+Revocations in entries before version 4 add to neither. Counting them would make totals depend on
+whether a replica sealed them before or after its upgrade.
+
+## A wrong guess
+Held power was thought to escape the shares. The ledger already counted it; a test now says so.
+
+## Found on the way
+A shift that a forced recovery left undecided was revoked without a message to its participants, so a
+transit owner saw only an undecided hold and had nothing to attest. Every revocation is now sent.
+
+The cost on the request path is a few comparisons for each shift. It was not measured.

@@ -1,0 +1,59 @@
+"""Which lines a revoked shift still holds, and when it released the last one."""
+
+from typing import Any
+
+import numpy as np
+
+from cerise.jit import compile_subroutine
+from cerise.reservations.kernels.layout import State
+from cerise.reservations.kernels.ledger import take_stamp
+from cerise.reservations.kernels.memory import Record
+from cerise.reservations.kernels.shifts import (
+    ATTESTED_FLAG,
+    count_hops,
+    get_released_stamp,
+    has_partner,
+    has_release_offset,
+    view_as_revoked,
+)
+from cerise.reservations.kernels.source_times import convert_to_offset
+from cerise.reservations.records import NO_RELEASE_OFFSET
+
+
+@compile_subroutine
+def tracks_releases(state: State) -> Any:
+    """Return False for an entry before version 4, which must have its original effect."""
+    return state.registers[0].entry_version >= 4
+
+
+@compile_subroutine
+def get_attested_flag(state: State, shift: Record, attested_mask: int) -> Any:
+    """Return ATTESTED_FLAG if `attested_mask` covers this region's line, and otherwise 0."""
+    for hop in range(count_hops(shift.route)):
+        if attested_mask >> hop & 1 and state.ledger.owned_indexes[shift.route[hop]] >= 0:
+            return ATTESTED_FLAG
+    return 0
+
+
+@compile_subroutine
+def set_release_offset(state: State, shift: Record, release_offset: Any) -> None:
+    """Give a REVOKED shift its source's release time, or NO_RELEASE_OFFSET, with a new stamp."""
+    revoked = view_as_revoked(shift)
+    revoked.release_offset_ms = release_offset
+    if release_offset != NO_RELEASE_OFFSET and not has_partner(shift):
+        revoked.released_stamp = take_stamp(state)
+
+
+@compile_subroutine
+def start_hold(state: State, shift: Record) -> None:
+    """Count the shift, which the source has just revoked, as held until `finish_hold`."""
+    if tracks_releases(state):
+        view_as_revoked(shift).release_offset_ms = NO_RELEASE_OFFSET
+
+
+@compile_subroutine
+def finish_hold(state: State, shift: Record) -> None:
+    """Record at the source that the REVOKED shift holds no line, unless that is recorded."""
+    if has_release_offset(shift) and get_released_stamp(shift) == 0:
+        offset = convert_to_offset(shift, state.registers[0].stamp)
+        set_release_offset(state, shift, np.int64(offset))

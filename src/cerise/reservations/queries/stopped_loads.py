@@ -1,0 +1,159 @@
+"""Serves the two declarations that a site has stopped its revoked shifts, on the leader.
+
+The site's operator acknowledges, which releases every line. A line's owner attests, which frees
+only its own.
+"""
+
+from collections.abc import Callable
+
+import msgspec
+import numpy as np
+
+from cerise.errors import UnavailableError
+from cerise.protocol import control
+from cerise.protocol.codes import SITE_INDEX_BITS, STAMP_COUNTER_BITS, Flag, Kind
+from cerise.protocol.records import Records
+from cerise.reservations.kernels.scanning import ANY, Selection
+from cerise.reservations.leader.bulk_work import create_directives
+from cerise.reservations.leader.leader import RegionLeader
+from cerise.reservations.queries.scheduler import Caller, Job, Reply, Result
+from cerise.reservations.records import join_rows
+from cerise.reservations.state.batch import Directive
+from cerise.reservations.state.state_machine import StateMachine
+
+LEADER_CHANGED = "the leader changed; repeat the call with the same change_id"
+# A call commits directives for at most this many shifts, and is `pending` if more remain.
+_MAX_DIRECTIVE_KEY_COUNT = 2**17
+
+_Declaration = control.AcknowledgeSite | control.AttestStopped
+
+
+class _Unacknowledged(msgspec.Struct):
+    """How many revocations a declaration covers, and the first of those from selected sources."""
+
+    shift_count: int
+    rows: Records
+
+
+def acknowledge_for_site(
+    machine: StateMachine, leader: RegionLeader, change: control.AcknowledgeSite, reply: Reply
+) -> None:
+    """Record `change`, and release the site's revoked shifts that start with its direction."""
+
+    def submit_acknowledgement(found: _Unacknowledged) -> None:
+        rows = found.rows[:_MAX_DIRECTIVE_KEY_COUNT]
+        result = _create_result(found, is_complete=len(rows) == len(found.rows))
+        directives = create_directives(Kind.ACKNOWLEDGE_REVOCATION, machine.region, rows)
+        _commit_directives(leader, change, directives, lambda: reply(result), reply)
+
+    _search_shifts(machine, leader, change, 1 << machine.region, submit_acknowledgement, reply)
+
+
+def attest_for_site(
+    machine: StateMachine, leader: RegionLeader, change: control.AttestStopped, reply: Reply
+) -> None:
+    """Record `change`, and have the source of each covered shift free the direction."""
+
+    def submit_attestation(found: _Unacknowledged) -> None:
+        def report_status(remaining: _Unacknowledged) -> None:
+            reply(_create_result(found, is_complete=remaining.shift_count == 0))
+
+        def search_remaining() -> None:
+            _search_shifts(machine, leader, change, 0, report_status, reply)
+
+        rows, directives = found.rows[:_MAX_DIRECTIVE_KEY_COUNT], []
+        for source in np.unique(rows["source"]).tolist():
+            source_rows = rows.compress(rows["source"] == source)
+            directives += create_directives(Kind.ATTEST, source, source_rows)
+        _commit_directives(leader, change, directives, search_remaining, reply)
+
+    # Repetitions must not fill the outbox of an unreachable source, which has the first request.
+    is_repetition = change.change_id in machine.lines.records
+    source_mask = ~machine.get_register("unreachable_mask") if is_repetition else ANY
+    _search_shifts(machine, leader, change, source_mask, submit_attestation, reply)
+
+
+def _create_result(found: _Unacknowledged, *, is_complete: bool) -> control.ChangeResult:
+    return control.ChangeResult("applied" if is_complete else "pending", (), found.shift_count)
+
+
+def _commit_directives(
+    leader: RegionLeader,
+    change: _Declaration,
+    directives: list[Directive],
+    handle_commit: Callable[[], None],
+    reply: Reply,
+) -> None:
+    """Commit one directive at a time, so that prepares do not queue behind the releases."""
+
+    def finish_entry(result: control.ChangeResult | None) -> None:
+        if result is None:
+            reply(UnavailableError(LEADER_CHANGED))
+        elif len(directives) > 1:
+            _commit_directives(leader, change, directives[1:], handle_commit, reply)
+        else:
+            handle_commit()
+
+    leader.submit_change(change, finish_entry, directives[:1])
+
+
+def _search_shifts(
+    machine: StateMachine,
+    leader: RegionLeader,
+    change: _Declaration,
+    source_mask: int,
+    handle_shifts: Callable[[_Unacknowledged], None],
+    reply: Reply,
+) -> None:
+    """Pass the shifts that `change` covers to `handle_shifts`. Reply to an error or a preview."""
+
+    def finish_search(found: Result) -> None:
+        if not isinstance(found, _Unacknowledged):
+            reply(found)
+        elif change.preview:
+            reply(_create_result(found, is_complete=True))
+        else:
+            handle_shifts(found)
+
+    if isinstance(change, control.AcknowledgeSite):
+        caller = Caller((change.site_key >> SITE_INDEX_BITS, None))
+    else:
+        caller = Caller((None, change.direction))
+    leader.queries.add_query(
+        caller, lambda: _create_search(machine, change, source_mask), finish_search
+    )
+
+
+def _create_search(machine: StateMachine, change: _Declaration, source_mask: int) -> Job:
+    record = machine.lines.records.get(change.change_id)
+    # A repetition does not speak for later revocations.
+    last_stamp = record.stamp if record else machine.get_register("stamp")
+    last_stamp |= (1 << STAMP_COUNTER_BITS) - 1
+    selection = Selection(
+        direction=change.direction,
+        start_interval=machine.lines.current_interval,
+        include_settled=False,
+    )
+    tested_flags = Flag.UNACKNOWLEDGED
+    if isinstance(change, control.AcknowledgeSite):
+        selection = selection._replace(site_key=change.site_key)
+    else:
+        tested_flags |= Flag.ATTESTED
+        selection = selection._replace(operator_index=change.operator_index)
+        if change.site_index is not None:
+            site_key = change.operator_index << SITE_INDEX_BITS | change.site_index
+            selection = selection._replace(site_key=site_key)
+    view = machine.store.create_view(selection)
+
+    def find_unacknowledged() -> _Unacknowledged:
+        shift_count, found_rows = 0, join_rows([])
+        for page in view.iterate_pages():
+            is_covered = page["flags"] & tested_flags.value == Flag.UNACKNOWLEDGED.value
+            rows = page.compress(is_covered & (page["ended_stamp"] <= last_stamp))
+            shift_count += len(rows)
+            if len(found_rows) <= _MAX_DIRECTIVE_KEY_COUNT:
+                is_selected = source_mask >> rows["source"].astype(np.int64) & 1 == 1
+                found_rows = join_rows([found_rows, rows.compress(is_selected)])
+        return _Unacknowledged(shift_count, found_rows)
+
+    return find_unacknowledged

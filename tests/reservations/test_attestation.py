@@ -1,0 +1,262 @@
+"""An owner frees its own line of an unacknowledged shift, and settlement shows what was held."""
+
+import pytest
+
+from cerise.config.sharing import SharingSettings
+from cerise.errors import InputError
+from cerise.protocol.codes import INTERVAL_MS, Flag, Kind, Reason, Status
+from cerise.protocol.control import AttestStopped, ScanShifts, SetLimit
+from cerise.protocol.records import SHIFT_DTYPE
+from cerise.reservations.leader.bulk_work import create_directives
+from cerise.reservations.node import validation
+from cerise.reservations.queries.jobs import create_job
+from tests.reservations.exports import check_totals, read_attestations, read_totals
+from tests.reservations.recovery import force_recovery, resend_records
+from tests.reservations.scripted import START_INTERVAL, ScriptedGrid
+from tests.reservations.support import (
+    CENTRAL,
+    CENTRAL_TO_SOUTH,
+    NORTH,
+    NORTH_TO_CENTRAL,
+    SOUTH,
+    create_change,
+    shrink_store,
+)
+
+START = START_INTERVAL + 2
+DIRECTIONS = (NORTH_TO_CENTRAL, CENTRAL_TO_SOUTH)
+ENERGY_FIELDS = ("energy_mwh", "replaced_mwh", "held_mwh")
+
+
+@pytest.fixture
+def grid():
+    return ScriptedGrid()
+
+
+def set_minute(grid, minute):
+    grid.time_ms = START * INTERVAL_MS + 60_000 * minute
+
+
+def book_hour(grid):
+    north, _, south = grid.regions
+    return grid.book_shift(north, south, 60_000, interval_count=12)
+
+
+def curtail_line(grid):
+    central = grid.regions[CENTRAL]
+    central.commit(changes=[create_change(SetLimit, limit_kw=0, curtail=True)])
+    central.run_bulk_work()
+    grid.exchange_messages()
+
+
+def attest_line(grid, owner, request):
+    grid.regions[owner].commit(directives=create_directives(Kind.ATTEST, NORTH, request))
+    grid.exchange_messages()
+
+
+def get_reserved_kw(grid):
+    return [grid.regions[owner].get_reserved_kw(DIRECTIONS[owner], START + 11) for owner in (0, 1)]
+
+
+def check_energy(grid, expected_mwh):
+    for region in grid.regions:
+        actual = read_totals(region.machine, ENERGY_FIELDS, direction=CENTRAL_TO_SOUTH)
+        assert actual == {(0, DIRECTIONS): pytest.approx(expected_mwh, abs=1e-4)}
+        check_totals(region.machine)
+
+
+def restore_from_sealed_files(grid):
+    with shrink_store():
+        for region in grid.regions:
+            region.restore_snapshot(region.take_snapshot())
+
+
+@pytest.mark.parametrize(("owner", "expected_kw"), [(NORTH, [0, 60_000]), (CENTRAL, [60_000, 0])])
+def test_attestation_frees_only_the_owners_line_and_keeps_the_revocation(grid, owner, expected_kw):
+    north, request = grid.regions[NORTH], book_hour(grid)
+    curtail_line(grid)
+
+    for _ in range(2):
+        attest_line(grid, owner, request)
+
+    assert get_reserved_kw(grid) == expected_kw
+    expected_event = (*request[["id_high", "id_low"]].item(), DIRECTIONS[owner], grid.time_ms)
+    for region in grid.regions:
+        assert read_attestations(region.machine, CENTRAL_TO_SOUTH) == [expected_event]
+    assert len(create_job(north.machine, ScanShifts())().rows) == SHIFT_DTYPE.itemsize
+    answer = north.submit(request, Kind.LOOKUP)
+    assert answer[["status", "reason", "free_kw"]].item() == (Status.REVOKED, Reason.CURTAILED, 0)
+    assert answer["flags"] & north.revocations[-1]["flags"] & Flag.UNACKNOWLEDGED
+    grid.decide(north, request, Kind.ACKNOWLEDGE_REVOCATION)
+    assert (get_reserved_kw(grid), grid.count_open_shifts()) == ([0, 0], 0)
+
+
+def test_transit_line_is_held_until_the_source_commits_the_attestation(grid):
+    north, central, _ = grid.regions
+    request = book_hour(grid)
+    curtail_line(grid)
+
+    central.commit(directives=create_directives(Kind.ATTEST, NORTH, request))
+    grid.exchange_messages(excluded=[north])
+    assert get_reserved_kw(grid) == [60_000, 60_000]
+    grid.exchange_messages()
+    assert get_reserved_kw(grid) == [60_000, 0]
+
+
+def test_attestation_does_not_free_an_accepted_shift_or_a_line_of_another_region(grid):
+    request = book_hour(grid)
+
+    for owner in (NORTH, CENTRAL):
+        attest_line(grid, owner, request)
+    curtail_line(grid)
+    attest_line(grid, SOUTH, request)
+
+    assert get_reserved_kw(grid) == [60_000, 60_000]
+    assert read_attestations(grid.regions[NORTH].machine) == []
+
+
+@pytest.mark.parametrize("is_sealed", [False, True])
+def test_replaced_shift_is_settled_as_held_until_its_last_line_is_attested(grid, is_sealed):
+    north, _, south = grid.regions
+    old = book_hour(grid)
+    set_minute(grid, 10)
+    grid.book_shift(north, south, 1, start_interval=START + 11, replaces=old)
+    check_energy(grid, (10, 50, 50))
+
+    for owner, minute, expected_kw in ((CENTRAL, 20, [60_000, 1]), (NORTH, 40, [1, 1])):
+        if is_sealed:
+            restore_from_sealed_files(grid)
+        set_minute(grid, minute)
+        attest_line(grid, owner, old)
+        assert get_reserved_kw(grid) == expected_kw
+    if is_sealed:
+        restore_from_sealed_files(grid)
+    set_minute(grid, 50)
+    grid.decide(north, old, Kind.ACKNOWLEDGE_REVOCATION)
+
+    assert (get_reserved_kw(grid), grid.count_open_shifts()) == ([1, 1], 0)
+    assert [event[2] for event in read_attestations(north.machine)] == [*reversed(DIRECTIONS)]
+    check_energy(grid, (10, 50, 30))
+
+
+def test_curtailed_shift_is_settled_as_held_until_its_acknowledgement(grid):
+    request = book_hour(grid)
+    set_minute(grid, 10)
+    curtail_line(grid)
+    restore_from_sealed_files(grid)
+
+    set_minute(grid, 17)
+    grid.decide(grid.regions[NORTH], request, Kind.ACKNOWLEDGE_REVOCATION)
+
+    check_energy(grid, (10, 0, 7))
+
+
+def test_held_power_counts_toward_the_share_until_it_is_attested():
+    grid = ScriptedGrid(sharing=SharingSettings(operator_percent=50, beyond_hours=0))
+    north, central, _ = grid.regions
+    old = grid.book_shift(north, central, 200_000)
+    grid.book_shift(north, central, 1, replaces=old)
+
+    assert grid.decide(north, grid.create_request(CENTRAL, 1))["reason"] == Reason.QUOTA
+    attest_line(grid, NORTH, old)
+    grid.book_shift(north, central, 199_999)
+
+
+@pytest.mark.parametrize("lost_region", [NORTH, CENTRAL, SOUTH])
+@pytest.mark.parametrize("saved_step_count", range(4))
+def test_forced_recovery_restores_attestations_and_held_energy(grid, lost_region, saved_step_count):
+    region = grid.regions[lost_region]
+    backups = [region.take_snapshot()]
+    request = book_hour(grid)
+    backups.append(region.take_snapshot())
+    set_minute(grid, 10)
+    curtail_line(grid)
+    for owner, minute in ((CENTRAL, 20), (NORTH, 30)):
+        backups.append(region.take_snapshot())
+        set_minute(grid, minute)
+        attest_line(grid, owner, request)
+    expected_events = read_attestations(region.machine, CENTRAL_TO_SOUTH)
+
+    set_minute(grid, 40)
+    force_recovery(region, backups[saved_step_count])
+    resend_records(grid)
+
+    assert get_reserved_kw(grid) == [0, 0]
+    assert sorted(read_attestations(region.machine, CENTRAL_TO_SOUTH)) == sorted(expected_events)
+    assert grid.regions[NORTH].submit(request, Kind.LOOKUP)["flags"] & Flag.UNACKNOWLEDGED
+    check_energy(grid, (10, 0, 20))
+
+
+@pytest.mark.parametrize("is_sealed", [False, True])
+def test_earlier_release_from_another_region_replaces_a_counted_one(grid, is_sealed):
+    north, request = grid.regions[NORTH], book_hour(grid)
+    set_minute(grid, 10)
+    curtail_line(grid)
+    backup = north.take_snapshot()
+    set_minute(grid, 15)
+    grid.decide(north, request, Kind.ACKNOWLEDGE_REVOCATION)
+
+    force_recovery(north, backup)
+    set_minute(grid, 30)
+    north.submit(request, Kind.ACKNOWLEDGE_REVOCATION)
+    if is_sealed:
+        north.take_snapshot()
+    resend_records(grid)
+
+    check_energy(grid, (10, 0, 5))
+
+
+def test_transit_owner_attests_a_shift_that_a_forced_recovery_left_undecided(grid):
+    north, central, _ = grid.regions
+    request = grid.create_request(SOUTH, 60_000, interval_count=12)
+    north.submit(request)
+    backup = north.take_snapshot()
+    north.send_to(central)
+    force_recovery(north, backup)
+    resend_records(grid)
+
+    attest_line(grid, CENTRAL, request)
+
+    assert get_reserved_kw(grid) == [60_000, 0]
+
+
+def test_attestations_and_other_changes_have_separate_bounds(grid, monkeypatch):
+    monkeypatch.setattr(validation, "MAX_CHANGE_COUNT", 1)
+    monkeypatch.setattr(validation, "MAX_ATTESTATION_COUNT", 2)
+    central = grid.regions[CENTRAL]
+    attestations = [create_change(AttestStopped, operator_index=0, site_index=1) for _ in range(3)]
+
+    for change in (attestations[0], create_change(SetLimit, limit_kw=1), attestations[1]):
+        validation.check_change(change, central.machine.lines)
+        central.commit(changes=[change])
+    with pytest.raises(InputError, match="2 attestations"):
+        validation.check_change(attestations[2], central.machine.lines)
+
+
+def test_replacement_of_a_curtailed_shift_is_refused_and_not_invalid(grid):
+    north, old = grid.regions[NORTH], book_hour(grid)
+    curtail_line(grid)
+    request = grid.create_request(CENTRAL, 1, replaces=old)
+
+    for _ in range(2):
+        answer = north.submit(request)
+        assert answer[["status", "reason"]].item() == (
+            Status.REFUSED,
+            Reason.REPLACED_SHIFT_REVOKED,
+        )
+
+
+def test_only_the_change_that_decides_an_exceeded_interval_is_pending(grid):
+    central = grid.regions[CENTRAL]
+    superseded, raised = (create_change(SetLimit, limit_kw=each) for each in (10, 400_000))
+    central.commit(changes=[superseded, raised])
+    book_hour(grid)
+    first, second = (
+        create_change(SetLimit, limit_kw=20, curtail=True, start_interval=start)
+        for start in (START, START + 6)
+    )
+
+    central.commit(changes=[first, second])
+
+    actual_ids = central.machine.lines.list_pending_change_ids(CENTRAL_TO_SOUTH)
+    assert actual_ids == {first.change_id, second.change_id}
