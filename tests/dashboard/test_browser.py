@@ -1,25 +1,25 @@
 """The dashboard in a real browser, against a real cluster."""
 
-import json
-import os
 import re
-import shutil
 import signal
-import subprocess
-import sys
 import urllib.error
 import urllib.request
 from datetime import UTC, datetime, timedelta
 
 import pytest
-from selenium import webdriver
 from selenium.webdriver.common.actions.action_builder import ActionBuilder
 from selenium.webdriver.common.actions.pointer_input import PointerInput
 from selenium.webdriver.common.by import By
-from selenium.webdriver.common.keys import Keys
 
 from cerise.client import Client, ShiftRequest
 from cerise.identity.tokens import TokenRole
+from tests.dashboard.support import (
+    find_figure,
+    log_in,
+    start_chromium,
+    start_firefox,
+    wait_for_text,
+)
 from tests.support.clusters import (
     format_topology,
     issue_test_token,
@@ -48,59 +48,6 @@ def cluster(tmp_path_factory):
 
 
 @pytest.fixture(scope="module")
-def server(cluster):
-    arguments = ["dashboard", "--cluster", str(cluster.path), "--port", "0", "--format", "json"]
-    with subprocess.Popen(
-        [sys.executable, "-m", "cerise", *arguments], stdout=subprocess.PIPE
-    ) as process:
-        try:
-            yield process
-        finally:
-            process.kill()
-
-
-@pytest.fixture(scope="module")
-def url(server):
-    return json.loads(server.stdout.readline())["url"]
-
-
-def start_firefox():
-    browser_path = shutil.which("firefox-esr") or shutil.which("firefox")
-    driver_path = shutil.which("geckodriver")
-    if browser_path is None or driver_path is None:
-        pytest.skip("firefox and geckodriver are not on PATH")
-    options = webdriver.FirefoxOptions()
-    options.binary_location, options.enable_bidi = browser_path, True
-    options.add_argument("-headless")
-    return webdriver.Firefox(options, webdriver.FirefoxService(driver_path))
-
-
-def start_chromium():
-    browser_path, driver_path = shutil.which("chromium"), shutil.which("chromedriver")
-    if browser_path is None or driver_path is None:
-        pytest.skip("chromium and chromedriver are not on PATH")
-    options = webdriver.ChromeOptions()
-    options.binary_location, options.enable_bidi = browser_path, True
-    for name in (
-        "headless",
-        "disable-gpu",
-        "disable-quic",
-        "disable-background-networking",
-        "disable-component-update",
-    ):
-        options.add_argument(f"--{name}")
-    if os.geteuid() == 0:
-        options.add_argument("--no-sandbox")
-    return webdriver.Chrome(options, webdriver.ChromeService(driver_path))
-
-
-@pytest.fixture
-def browser(request):
-    with getattr(request, "param", start_chromium)() as driver:
-        yield driver
-
-
-@pytest.fixture(scope="module")
 def hour(cluster):
     """Book and limit the directions towards the north. Return the hour that times count from."""
     hour = datetime.now(UTC).replace(minute=0, second=0, microsecond=0)
@@ -126,15 +73,6 @@ def hour(cluster):
     book_shift("central", "north", 95, 4)
     book_shift("south", "central", 580, 30.25)
     return hour
-
-
-def wait_for_text(browser, element_id, text):
-    wait_until(lambda: text in browser.find_element(By.ID, element_id).text)
-
-
-def log_in(browser, token):
-    wait_until(browser.find_element(By.ID, "token").is_displayed)
-    browser.find_element(By.ID, "token").send_keys(token + Keys.ENTER)
 
 
 @pytest.mark.parametrize("headers", [{}, {"authorization": "Bearer a.b.c"}])
@@ -170,19 +108,18 @@ def test_figures_are_exact_and_usable_by_touch_on_a_phone(cluster, url, browser,
     )
     wait_for_text(browser, "lines", "95 of 100 MW, 95%")
 
-    def find_figure(title):
-        return browser.find_element(By.XPATH, f"//figure[contains(., '{title}')]")
-
     def format_period(start_hours, end_hours):
         times = (hour + timedelta(hours=n) for n in (start_hours, end_hours))
         return " to ".join(rf"(\w+ )?{time:%H:%M}" for time in times)
 
-    spare = find_figure("south → central (spare)")
+    spare = find_figure(browser, "south → central (spare)")
     wait_until(
         lambda: re.search("580 of 1,000 MW, 58%, " + format_period(30.25, 31.25), spare.text)
     )
     wait_until(lambda: re.search("closed " + format_period(5, 6), spare.text))
-    wait_until(lambda: "nothing fits" in find_figure("south → central (central-south)").text)
+    wait_until(
+        lambda: "nothing fits" in find_figure(browser, "south → central (central-south)").text
+    )
     wait_for_text(browser, "map", "spare")
 
     chart = spare.find_element(By.CLASS_NAME, "chart")
@@ -221,7 +158,8 @@ def test_page_is_marked_stale_and_tells_gateways_from_replicas(cluster, server, 
     server.send_signal(signal.SIGCONT)
 
     wait_for_text(browser, "health", "south-gateway-0 is down")
-    wait_for_text(browser, "regions", "south up up up down")
+    row = "south replica-0 up replica-1 up replica-2 up gateway-0 down"
+    wait_until(lambda: row in " ".join(browser.find_element(By.ID, "regions").text.split()))
     cluster.start_node("south-gateway-0")
     wait_for_text(browser, "health", "Healthy")
 

@@ -12,8 +12,10 @@ import msgspec
 
 from cerise.client import AsyncClient
 from cerise.config.alliance import Node, Role
+from cerise.config.sharing import SharingSettings
 from cerise.dashboard.nodes import NodeProber, NodeState
 from cerise.errors import UnavailableError
+from cerise.identity.principal import read_unverified_principal
 from cerise.identity.tls import create_site_context, get_server_name
 from cerise.protocol.codes import HORIZON_INTERVAL_COUNT, INTERVAL_MS
 from cerise.protocol.health import LATENCY_BOUNDS_SECONDS, RegionHealth
@@ -56,6 +58,7 @@ class DirectionView(msgspec.Struct, frozen=True):
     line: str
     source: str
     unconfirmed: bool
+    quota_kw_by_operator: dict[str, int]
     periods: list[Period]
 
 
@@ -75,13 +78,16 @@ class DashboardState(msgspec.Struct, frozen=True):
     operator_names: list[str]
     # [line name, first region, second region], also for lines whose regions do not answer.
     line_ends: list[tuple[str, str, str]]
+    sharing: SharingSettings
     latency_bounds_seconds: tuple[float, ...]
     directions: list[DirectionView]
     nodes: list[NodeView]
     health: list[RegionHealth | None]
     is_training_enabled: bool
     rounds: RoundReport | None
-    sites: list[SiteCounts | None]
+    # A token reads only the site counts of its own operator.
+    own_operator_name: str
+    sites: SiteCounts | None
 
 
 async def _await_if_available(result: Awaitable[Result]) -> Result | None:
@@ -100,7 +106,9 @@ def _describe_direction(status: LineStatus) -> DirectionView:
         intervals = list(group)
         start_ms = 1000 * int(intervals[0].start.timestamp())
         periods.append(Period(start_ms, start_ms + len(intervals) * INTERVAL_MS, *values))
-    return DirectionView(status.line, status.source, status.unconfirmed, periods)
+    return DirectionView(
+        status.line, status.source, status.unconfirmed, status.quota_kw_by_operator, periods
+    )
 
 
 class StateReader:
@@ -113,25 +121,28 @@ class StateReader:
         self._alliance = self._client.alliance
         self._tls_context = create_site_context(self._alliance)
         self._connections: dict[str, HttpsConnection] = {}
+        self._operator_index = read_unverified_principal(token).operator_index
         self._gateway_index = 0
-        self._lock = asyncio.Lock()
+        self._refresh: asyncio.Task[DashboardState] | None = None
 
     async def read_state(self) -> DashboardState:
-        """Return the current state, or raise AuthorizationError."""
+        """Return the current state, or raise AuthorizationError.
+
+        Concurrent callers share one refresh, so that its timeouts do not add up over browser tabs.
+        """
+        if self._refresh is None or self._refresh.done():
+            self._refresh = asyncio.create_task(self._fetch_state())
+        return await asyncio.shield(self._refresh)
+
+    async def _fetch_state(self) -> DashboardState:
         topology = self._alliance.topology
         names = [region.name for region in topology.regions]
-        operators = self._alliance.list_nodes(Role.OPERATOR)
-        async with self._lock:
-            lines, health, rounds, sites = await asyncio.gather(
-                _await_if_available(self._client.list_lines(interval_count=_SHOWN_INTERVAL_COUNT)),
-                asyncio.gather(
-                    *(_await_if_available(self._client.get_health(name)) for name in names)
-                ),
-                self._read_rounds(),
-                asyncio.gather(
-                    *(self._fetch_document(node, SITES_PATH, SiteCounts) for node in operators)
-                ),
-            )
+        lines, health, rounds, sites = await asyncio.gather(
+            _await_if_available(self._client.list_lines(interval_count=_SHOWN_INTERVAL_COUNT)),
+            asyncio.gather(*(_await_if_available(self._client.get_health(name)) for name in names)),
+            self._read_rounds(),
+            self._read_sites(),
+        )
         time_ms = time.time_ns() // 1_000_000
         nodes = await asyncio.gather(
             *(self._describe_node(node, health) for node in self._alliance.nodes)
@@ -144,16 +155,20 @@ class StateReader:
                 (line.name, names[line.region_indexes[0]], names[line.region_indexes[1]])
                 for line in topology.lines
             ],
+            sharing=topology.sharing,
             latency_bounds_seconds=LATENCY_BOUNDS_SECONDS,
             directions=list(map(_describe_direction, lines.lines if lines else ())),
             nodes=nodes,
             health=health,
             is_training_enabled=bool(topology.aggregators),
             rounds=rounds,
+            own_operator_name=topology.operators[self._operator_index].name,
             sites=sites,
         )
 
     async def close(self) -> None:
+        if self._refresh is not None:
+            await asyncio.wait([self._refresh])
         await self._client.close()
         for connection in self._connections.values():
             connection.close()
@@ -166,6 +181,12 @@ class StateReader:
         else:
             state = await self._prober.get_state(node)
         return NodeView(node.name, node.role, node.region_index, node.index, state)
+
+    async def _read_sites(self) -> SiteCounts | None:
+        for node in self._alliance.list_nodes(Role.OPERATOR):
+            if node.index == self._operator_index:
+                return await self._fetch_document(node, SITES_PATH, SiteCounts)
+        return None
 
     async def _read_rounds(self) -> RoundReport | None:
         if not self._alliance.topology.aggregators:

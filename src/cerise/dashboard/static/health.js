@@ -1,17 +1,25 @@
 // The state of each node, and one statement of the alliance's health.
 
-import { createLabel } from "./elements.js";
+import { createHtml } from "./elements.js";
+import { describePeak, getLeader, isStreamUsable, listDirections } from "./loads.js";
 
-const MAX_NAMED_NODE_COUNT = 8;
+const MAX_NAMED_COUNT = 8;
+const REJECTION_CAUSES = {
+  clock: "its clocks disagree",
+  disk_full: "its leader's disk is nearly full",
+  rebuilding: "it is rebuilding its bookings",
+};
 
-export function getLeader(health) {
-  return health?.replicas.find((replica) => replica?.is_leader);
+export function isDeciding(health) {
+  const leader = getLeader(health);
+  return Boolean(leader) && !leader.rejection_cause;
 }
 
 function getNodeState(node, state) {
   const replica = node.role === "replica" && state.health[node.region_index]?.replicas[node.index];
   if (node.state !== "up") return ["bad", node.state];
   if (!replica) return ["muted", "up"];
+  if (replica.rejection_cause === "disk_full") return ["warning", "low on disk"];
   if (replica.is_recovering) return ["warning", "recovering"];
   return replica.is_leader ? ["good", "leader"] : ["muted", "follower"];
 }
@@ -20,36 +28,77 @@ function listFaultyNodes(state) {
   return state.nodes.filter((node) => ["bad", "warning"].includes(getNodeState(node, state)[0]));
 }
 
+// In the row of a region, a name omits that region.
 export function describeNodes(state, role, regionIndex) {
   const nodes = state.nodes.filter((node) => node.role === role && (regionIndex ?? node.region_index) === node.region_index);
-  return nodes.map((node) => createLabel(...getNodeState(node, state)));
+  return nodes.map((node) => {
+    const [className, text] = getNodeState(node, state);
+    const name = regionIndex == null ? node.name : node.name.replace(`${state.region_names[regionIndex]}-`, "");
+    return createHtml("span", { class: `node ${className}`, title: node.name }, `${name} ${text}`);
+  });
 }
 
 export function getRegionClass(state, regionIndex) {
-  if (!getLeader(state.health[regionIndex])) return "bad";
+  if (!isDeciding(state.health[regionIndex])) return "bad";
   const isOwn = (node) => node.region_index === regionIndex && ["replica", "gateway"].includes(node.role);
   return listFaultyNodes(state).some(isOwn) ? "warning" : "good";
 }
 
-// Returns a class name and a sentence.
-export function describeHealth(state) {
-  const outages = state.region_names.flatMap((name, index) => {
+function limitCauses(causes, description) {
+  const omittedCount = causes.length - MAX_NAMED_COUNT;
+  return omittedCount > 1 ? [...causes.slice(0, MAX_NAMED_COUNT), `${omittedCount} more ${description}`] : causes;
+}
+
+function listOutages(state) {
+  return state.region_names.flatMap((name, index) => {
     const leader = getLeader(state.health[index]);
     if (!leader) return [`${name} has no ${state.health[index] ? "leader" : "gateway that answers"}`];
-    const peers = leader.streams.filter((stream) => !stream.reachable && getLeader(state.health[stream.peer_region]));
+    const peers = leader.streams.filter((stream) => !isStreamUsable(stream) && getLeader(state.health[stream.peer_region]));
     const hasUnconfirmedLine = state.directions.some((each) => each.source === name && each.unconfirmed);
+    const cause = REJECTION_CAUSES[leader.rejection_cause] ?? leader.rejection_cause;
     return [
+      ...(cause ? [`${name} rejects requests, because ${cause}`] : []),
       ...peers.map((stream) => `${name} cannot reach ${state.region_names[stream.peer_region]}`),
       ...(hasUnconfirmedLine ? [`${name} has unconfirmed lines`] : []),
     ];
   });
-  const faults = listFaultyNodes(state).map((node) => `${node.name} is ${getNodeState(node, state)[1]}`);
-  const omittedCount = faults.splice(MAX_NAMED_NODE_COUNT).length;
-  if (omittedCount) faults.push(`${omittedCount} more nodes have faults`);
-  const lastRound = state.rounds?.rounds.find((round) => round.finished_ms);
-  if (state.is_training_enabled && !state.rounds) faults.push("the training rounds cannot be read");
-  if (lastRound?.phase === "aborted") faults.push(`round ${lastRound.round_number} aborted`);
-  if (outages.length) return ["bad", `Outage: ${[...outages, ...faults].join("; ")}.`];
-  if (faults.length) return ["warning", `Degraded: every region decides, but ${faults.join("; ")}.`];
-  return ["good", "Healthy: every node is up, and every region decides."];
+}
+
+function listOverloadedLines(state) {
+  const causes = listDirections(state).flatMap(({ title, line }) => {
+    const peak = line && describePeak(line);
+    return peak?.isOverLimit ? [`${title} holds ${peak.power}, ${peak.period}, until its sites acknowledge`] : [];
+  });
+  return limitCauses(causes, "lines are over their limits");
+}
+
+function listRegionFaults(state, previous) {
+  const unreadSources = listDirections(state).flatMap(({ source, line }) => (line ? [] : [source]));
+  return state.region_names.flatMap((name, index) => {
+    const [health, previousHealth] = [state.health[index], previous?.health[index]];
+    if (!isDeciding(health)) return [];
+    const isShedding = health.gateway_name === previousHealth?.gateway_name && health.shed_count > previousHealth.shed_count;
+    return [
+      ...(isShedding ? [`${name} rejects some requests as overload`] : []),
+      ...(unreadSources.includes(name) ? [`the lines from ${name} cannot be read`] : []),
+    ];
+  });
+}
+
+function listTrainingFaults(state) {
+  if (!state.rounds) return state.is_training_enabled ? ["the training rounds cannot be read"] : [];
+  const lastRound = state.rounds.rounds.find((round) => round.finished_ms);
+  return lastRound?.phase === "aborted" ? [`round ${lastRound.round_number} aborted`] : [];
+}
+
+// Returns a class name and a sentence. `previous` is the state of the refresh before, or null.
+export function describeHealth(state, previous) {
+  const [outages, overloads] = [listOutages(state), listOverloadedLines(state)];
+  const nodeFaults = listFaultyNodes(state).map((node) => `${node.name} is ${getNodeState(node, state)[1]}`);
+  const faults = [...listRegionFaults(state, previous), ...limitCauses(nodeFaults, "nodes have faults"), ...listTrainingFaults(state)];
+  const causes = [...outages, ...overloads, ...faults].join("; ");
+  if (outages.length) return ["bad", `Outage: ${causes}.`];
+  if (overloads.length) return ["bad", `Over the limit: ${causes}.`];
+  if (faults.length) return ["warning", `Degraded: every region decides, but ${causes}.`];
+  return ["good", "Healthy: every node is up, every region decides, and every line is within its limit."];
 }

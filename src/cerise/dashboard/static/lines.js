@@ -1,11 +1,12 @@
 // Each line direction's coming hours, and its free capacity at a selected time.
 
-import { createChart, createHtml, createLabel, createSvg, formatNumber, formatTime, replaceContent } from "./elements.js";
-import { HOUR_MS, describeLoad, listDirections } from "./loads.js";
+import { createChart, createHtml, createLabel, createSvg, formatTime, replaceContent } from "./elements.js";
+import { HOUR_MS, describePeak, formatPeriod, formatPower, listDirections, mergePeriods } from "./loads.js";
 
 const INTERVAL_MS = 300_000;
 const PLOT_HEIGHT = 44;
-const [horizonInput, timeInput] = ["horizon", "time"].map((id) => document.getElementById(id));
+const MAX_NOTE_COUNT = 5;
+const [horizonInput, timeInput, dateInput] = ["horizon", "time", "date-time"].map((id) => document.getElementById(id));
 // Null follows the current interval.
 let selectedMs = null;
 let shownState = null;
@@ -16,45 +17,54 @@ function getRange() {
   return { startMs, endMs: lastMs + INTERVAL_MS, timeMs: Math.min(Math.max(selectedMs, startMs), lastMs) };
 }
 
-function formatPower(powerKw) {
-  return formatNumber(powerKw / 1000, 3);
+// Says what a request at timeMs can get.
+function describeFreeCapacity({ line, obstacle }, timeMs) {
+  if (obstacle) return createHtml("p", { class: "bad" }, `Takes no shifts: ${obstacle.cause}`);
+  const period = line.periods.find((each) => timeMs < each.end_ms) ?? line.periods.at(-1);
+  const { sharing, time_ms: nowMs } = shownState;
+  const hasShares = timeMs > nowMs + sharing.beyond_hours * HOUR_MS;
+  const shares = [["an operator", sharing.operator_percent], ["a site", sharing.site_percent]]
+    .filter(([, percent]) => hasShares && percent < 100)
+    .map(([holder, percent]) => `${holder}'s share is ${formatPower(Math.floor((period.limit_kw * percent) / 100))} MW`);
+  const quotas = Object.entries(line.quota_kw_by_operator).map(([name, quotaKw]) => `${name}'s quota is ${formatPower(quotaKw)} MW`);
+  const free = `${formatPower(period.free_kw)} MW free at ${formatTime(timeMs, nowMs)}`;
+  return createHtml("p", {}, [free, ...(period.free_kw ? [...shares, ...quotas] : [])].join("; "));
 }
 
-function formatPeriod(period, line) {
-  const start = formatTime(period.start_ms, shownState.time_ms);
-  const isOpenEnded = period.end_ms === line.periods.at(-1).end_ms;
-  return isOpenEnded ? `from ${start}` : `${start} to ${formatTime(period.end_ms, period.start_ms)}`;
+// Lists each closure, and each limit if it changes, in the order of time.
+function listNotes(line) {
+  const limits = mergePeriods(line, "limit_kw").map((period) => {
+    const text = `limit ${formatPower(period.limit_kw)} MW ${formatPeriod(period, line)}`;
+    return period.limit_kw ? ["muted", text] : ["bad", `${text}, nothing fits`];
+  });
+  const closures = mergePeriods(line, "closed")
+    .filter((period) => period.closed)
+    .map((period) => ["bad", `closed ${formatPeriod(period, line)}`]);
+  return [closures, limits.length > 1 ? limits : []].flatMap((notes) => {
+    const omittedCount = notes.splice(MAX_NOTE_COUNT).length;
+    if (omittedCount) notes.push(["muted", `and ${omittedCount} more; see cerise line show`]);
+    return notes.map(([className, text]) => createHtml("p", { class: className }, text));
+  });
 }
 
-function mergePeriods(periods) {
-  const merged = [];
-  for (const { start_ms, end_ms } of periods) {
-    if (merged.at(-1)?.end_ms === start_ms) merged.at(-1).end_ms = end_ms;
-    else merged.push({ start_ms, end_ms });
-  }
-  return merged;
-}
-
-function drawHours({ name, source, destination, line }, { startMs, endMs, timeMs }) {
-  const title = `${source} → ${destination} (${name})`;
-  const load = describeLoad(line, endMs);
-  if (!load.peak) return createChart(title, createLabel("bad", "region does not answer"), PLOT_HEIGHT);
+function drawHours(direction, { startMs, endMs, timeMs }) {
+  const { title, source, line } = direction;
+  if (!line) return createChart(title, createLabel("bad", `${source} does not answer`), PLOT_HEIGHT);
+  const peak = describePeak(line, endMs);
   const periods = line.periods.filter((period) => period.start_ms < endMs);
   const topKw = Math.max(1, ...periods.flatMap((each) => [each.limit_kw, each.reserved_kw]));
   const getX = (ms) => (100 * (Math.min(ms, endMs) - startMs)) / (endMs - startMs);
   const traceSteps = (field) =>
     periods.map((each) => `V${PLOT_HEIGHT - ((PLOT_HEIGHT - 2) * each[field]) / topKw}H${getX(each.end_ms)}`).join("");
-  const blocked = [["closed", (each) => each.closed], ["limit 0 MW", (each) => each.limit_kw === 0]].flatMap(
-    ([text, isBlocked]) => mergePeriods(line.periods.filter(isBlocked)).map((period) => ({ ...period, text })),
-  );
+  const blocked = periods.filter((each) => each.closed || each.limit_kw === 0 || direction.obstacle);
   const origin = `M0 ${PLOT_HEIGHT}`;
-  const note = `${formatPower(load.peak.reserved_kw)} of ${formatPower(load.peak.limit_kw)} MW, ${load.text}`;
+  const note = [peak.power, line.unconfirmed ? "unconfirmed" : peak.text, peak.period].join(", ");
   const figure = createChart(
     title,
-    createLabel(load.className, load.peak.reserved_kw ? `${note}, ${formatPeriod(load.peak, line)}` : note),
+    createLabel(direction.obstacle ? "bad" : peak.className, note),
     PLOT_HEIGHT,
     ...blocked.map((each) => createSvg("path", { class: "blocked", d: `M${getX(each.start_ms)} 0V${PLOT_HEIGHT}H${getX(each.end_ms)}V0Z` })),
-    createSvg("path", { class: `area ${load.className}`, d: `${origin}${traceSteps("reserved_kw")}V${PLOT_HEIGHT}Z` }),
+    createSvg("path", { class: `area ${peak.className}`, d: `${origin}${traceSteps("reserved_kw")}V${PLOT_HEIGHT}Z` }),
     createSvg("path", { class: "limit", d: traceSteps("limit_kw").replace("V", "M0 ") }),
     createSvg("path", { class: "cursor", d: `M${getX(timeMs + INTERVAL_MS / 2)} 0V${PLOT_HEIGHT}` }),
   );
@@ -63,14 +73,9 @@ function drawHours({ name, source, destination, line }, { startMs, endMs, timeMs
   for (let ms = Math.ceil(startMs / stepMs) * stepMs; ms < endMs; ms += stepMs) {
     const x = `${getX(ms)}%`;
     ticks.push(createSvg("line", { x1: x, x2: x, y1: 0, y2: 4 }));
-    if (Math.abs(getX(ms) - 50) < 43) ticks.push(createSvg("text", { x, y: 15 }, formatTime(ms, ms)));
+    if (Math.abs(getX(ms) - 50) < 41) ticks.push(createSvg("text", { x, y: 15 }, formatTime(ms, 0)));
   }
-  const selected = line.periods.find((period) => timeMs < period.end_ms) ?? line.periods.at(-1);
-  figure.append(
-    createSvg("svg", { class: "ticks", height: 17 }, ...ticks),
-    createHtml("p", {}, `${formatPower(selected.free_kw)} MW free at ${formatTime(timeMs, shownState.time_ms)}`),
-    ...blocked.map((each) => createHtml("p", { class: "bad" }, `${each.text} ${formatPeriod(each, line)}`)),
-  );
+  figure.append(createSvg("svg", { class: "ticks", height: 17 }, ...ticks), describeFreeCapacity(direction, timeMs), ...listNotes(line));
   return figure;
 }
 
@@ -79,7 +84,11 @@ export function renderLines(state = shownState) {
   const range = getRange();
   timeInput.max = (range.endMs - range.startMs) / INTERVAL_MS - 1;
   timeInput.value = (range.timeMs - range.startMs) / INTERVAL_MS;
-  replaceContent("selected-time", formatTime(range.timeMs, state.time_ms));
+  // Changing the field would discard what is being typed or picked.
+  if (document.activeElement !== dateInput) {
+    const formatField = (timeMs) => new Date(timeMs).toISOString().slice(0, 16);
+    Object.assign(dateInput, { min: formatField(range.startMs), max: formatField(range.startMs + 48 * HOUR_MS), value: formatField(range.timeMs) });
+  }
   replaceContent("lines", ...listDirections(state).map((direction) => drawHours(direction, range)));
 }
 
@@ -90,6 +99,13 @@ function selectInterval(index) {
 
 horizonInput.addEventListener("change", () => renderLines());
 timeInput.addEventListener("input", () => selectInterval(Number(timeInput.value)));
+dateInput.addEventListener("input", () => {
+  // The number of a datetime-local field reads its text as UTC.
+  const timeMs = dateInput.valueAsNumber;
+  if (Number.isNaN(timeMs)) return;
+  if (timeMs >= getRange().endMs) horizonInput.value = "48";
+  selectInterval(Math.floor((timeMs - getRange().startMs) / INTERVAL_MS));
+});
 document.getElementById("lines").addEventListener("click", (event) => {
   const box = event.target.closest(".chart")?.getBoundingClientRect();
   if (box) selectInterval(Math.floor(((event.clientX - box.left) / box.width) * (Number(timeInput.max) + 1)));

@@ -1,16 +1,17 @@
 // Login and the refresh loop.
 
-import { addValues, createHtml, createLabel, formatNumber, replaceContent } from "./elements.js";
-import { describeHealth, getLeader } from "./health.js";
+import { createHtml, createLabel, formatNumber, replaceContent } from "./elements.js";
+import { describeHealth, isDeciding } from "./health.js";
 import { renderLines } from "./lines.js";
 import { renderMap } from "./map.js";
-import { renderService } from "./service.js";
+import { formatAnswerTime, renderService } from "./service.js";
 import { renderTraining } from "./training.js";
 
 const REFRESH_MS = 1000;
 // Above the time of a refresh in which nodes time out.
 const STALE_MS = 5000;
 const REQUEST_TIMEOUT_MS = 15_000;
+const NO_ANSWER = "the dashboard's server does not answer";
 const TOKEN_KEY = "cerise-token";
 let previousState = null;
 let refreshTimer = null;
@@ -42,19 +43,17 @@ function logOut(message) {
 }
 
 function renderSummary(state, totals) {
-  const regionCount = state.health.filter(getLeader).length;
+  const regionCount = state.health.filter(isDeciding).length;
   const figures = [
     ["Accepted a second", formatNumber(totals.acceptedRate)],
     ["Refused a second", formatNumber(totals.refusedRate)],
-    ["Answer time, p99", totals.p99Ms == null ? "–" : `≤ ${formatNumber(totals.p99Ms, 1)} ms`],
+    ["Answer time, p99", formatAnswerTime(totals.p99Ms, state)],
     ["Regions deciding", `${regionCount} of ${state.region_names.length}`],
     ["Nodes up", `${state.nodes.filter((node) => node.state === "up").length} of ${state.nodes.length}`],
   ];
   if (state.is_training_enabled) {
-    const fallbackCount = addValues(state.sites.map((counts) => counts?.fallback_site_count ?? 0));
-    const prefix = state.sites.includes(null) ? "≥ " : "";
     figures.push(["Latest model", formatNumber(state.rounds?.latest_model_round)]);
-    figures.push(["Sites on fallback", prefix + formatNumber(fallbackCount)]);
+    figures.push(["Your sites on fallback", formatNumber(state.sites?.fallback_site_count)]);
   }
   const createFigure = ([name, value]) => createHtml("div", {}, createLabel("muted", name), createHtml("strong", {}, value));
   replaceContent("summary", ...figures.map(createFigure));
@@ -62,34 +61,42 @@ function renderSummary(state, totals) {
 
 function renderState(state) {
   showLogin(false);
-  clearTimeout(staleTimer);
-  staleTimer = setTimeout(markStale, STALE_MS, "the dashboard's server does not answer");
-  document.querySelector("main").classList.remove("stale");
-  showHealth(...describeHealth(state));
   replaceContent("status", `Updated ${new Date(state.time_ms).toISOString().slice(11, 19)} UTC`);
   renderSummary(state, renderService(state, previousState));
   renderMap(state);
   renderLines(state);
   renderTraining(state);
+  // Last, so that the page goes out of date if a panel fails to render.
+  showHealth(...describeHealth(state, previousState));
+  document.querySelector("main").classList.remove("stale");
+  clearTimeout(staleTimer);
+  staleTimer = setTimeout(markStale, STALE_MS, NO_ANSWER);
   previousState = state;
+}
+
+export async function fetchState(token) {
+  try {
+    // Through its cache, a browser sends the requests of several tabs for one URL one at a time.
+    const options = { cache: "no-store", headers: { authorization: `Bearer ${token}` }, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) };
+    const response = await fetch("state", options);
+    return { status: response.status, body: await response.json() };
+  } catch {
+    return { status: 0, body: { detail: NO_ANSWER } };
+  }
 }
 
 async function refreshState() {
   const token = sessionStorage.getItem(TOKEN_KEY);
   if (!token) return showLogin(true);
   if (!/^[\w.-]+$/.test(token)) return logOut("This is not a token. Paste the whole output of the command.");
-  try {
-    const response = await fetch("state", { headers: { authorization: `Bearer ${token}` }, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-    const body = await response.json();
-    if (token !== sessionStorage.getItem(TOKEN_KEY)) return;
-    if ([401, 403].includes(response.status)) return logOut(body.detail);
-    if (!response.ok) throw new Error(body.detail);
-    renderState(body);
-  } catch (error) {
-    markStale(error.message);
-  }
+  const startMs = performance.now();
+  const { status, body } = await fetchState(token);
+  if (token !== sessionStorage.getItem(TOKEN_KEY)) return;
+  if ([401, 403].includes(status)) return logOut(body.detail);
   clearTimeout(refreshTimer);
-  refreshTimer = setTimeout(refreshState, REFRESH_MS);
+  refreshTimer = setTimeout(refreshState, startMs + REFRESH_MS - performance.now());
+  if (status === 200) renderState(body);
+  else markStale(body.detail);
 }
 
 function logIn(token) {
@@ -105,7 +112,13 @@ document.getElementById("login").addEventListener("submit", (event) => {
 document.getElementById("log-out").addEventListener("click", () => logOut());
 
 // A link may carry the token in its fragment, which a browser sends to no server.
-const linkedToken = new URLSearchParams(location.hash.slice(1)).get("token");
-history.replaceState(null, "", location.pathname);
-if (linkedToken) logIn(linkedToken);
-else refreshState();
+function followLink() {
+  const linkedToken = new URLSearchParams(location.hash.slice(1)).get("token");
+  history.replaceState(null, "", location.pathname);
+  if (linkedToken) logIn(linkedToken);
+  else refreshState();
+}
+
+// In a tab that shows this page, a link changes only the fragment and loads nothing.
+addEventListener("hashchange", followLink);
+followLink();

@@ -2,7 +2,7 @@
 
 import { createSvg, replaceContent } from "./elements.js";
 import { getRegionClass } from "./health.js";
-import { HOUR_MS, describeLoad, listDirections } from "./loads.js";
+import { describeNextHour, listDirections } from "./loads.js";
 
 const NODE_RADIUS = 28;
 const MARGIN = NODE_RADIUS + 4;
@@ -35,7 +35,9 @@ function placeRegions(state, width, height) {
 
 // Each direction is an arrow from its source to the middle of the line.
 function drawDirection(direction, state, positions) {
-  const { name, source, destination, parallelNames, isForward } = direction;
+  const { name, source, destination, parallelNames } = direction;
+  // Parallel lines must agree on this, in whichever order they declare their regions.
+  const isForward = source < destination;
   const [[startX, startY], [endX, endY]] = [positions.get(source), positions.get(destination)];
   const length = Math.hypot(endX - startX, endY - startY);
   const [unitX, unitY] = [(endX - startX) / length, (endY - startY) / length];
@@ -44,7 +46,7 @@ function drawDirection(direction, state, positions) {
     startX + unitX * along - unitY * (offset + across),
     startY + unitY * along + unitX * (offset + across),
   ];
-  const load = describeLoad(direction.line, state.time_ms + HOUR_MS);
+  const load = describeNextHour(direction);
   const tip = length / 2 - 1;
   const [[x, y], [nameX, nameY]] = [getPoint((tip - 9 + NODE_RADIUS) / 2), getPoint(tip)];
   const hasName = isForward && parallelNames.length > 1;

@@ -1,7 +1,8 @@
 // Decision rate, latency and replica health. Rates are differences between two refreshes.
 
 import { addValues, createChart, createLabel, createSvg, createTable, formatNumber, replaceContent } from "./elements.js";
-import { describeNodes, getLeader } from "./health.js";
+import { describeNodes } from "./health.js";
+import { getLeader, isStreamUsable } from "./loads.js";
 
 const HISTORY_LENGTH = 60;
 const samples = [];
@@ -12,6 +13,12 @@ function computeP99Ms(counts, boundsSeconds) {
   if (remaining === 0) return null;
   const index = counts.findIndex((count) => (remaining -= count) <= 0);
   return 1000 * (boundsSeconds[index] ?? Infinity);
+}
+
+export function formatAnswerTime(p99Ms, state) {
+  if (p99Ms == null) return "–";
+  const maxMs = 1000 * state.latency_bounds_seconds.at(-1);
+  return p99Ms > maxMs ? `> ${formatNumber(maxMs)} ms` : `≤ ${formatNumber(p99Ms, 1)} ms`;
 }
 
 function measureRegion(health, previous, elapsedSeconds) {
@@ -30,7 +37,7 @@ function measureRegion(health, previous, elapsedSeconds) {
 
 function describeStreams(health, names) {
   const problems = (getLeader(health)?.streams ?? [])
-    .filter((stream) => !stream.reachable)
+    .filter((stream) => !isStreamUsable(stream))
     .map((stream) => createLabel("bad", `${names[stream.peer_region]} ${stream.halted ? "halted" : "unreachable"}`));
   return problems.length || !getLeader(health) ? problems : "all";
 }
@@ -65,7 +72,7 @@ export function renderService(state, previous) {
   replaceContent(
     "history",
     drawHistory("Decisions a second", samples.map((each) => each.acceptedRate + each.refusedRate), ""),
-    drawHistory("Answer time, p99", samples.map((each) => each.p99Ms), " ms"),
+    drawHistory("Answer time, p99", samples.map((each) => each.p99Ms && Math.min(each.p99Ms, 1000 * bounds.at(-1))), " ms"),
   );
   const rows = state.region_names.map((name, index) => {
     const [health, region] = [state.health[index], regions[index]];
@@ -76,9 +83,9 @@ export function renderService(state, previous) {
       describeStreams(health, state.region_names),
       formatNumber(region.acceptedRate),
       formatNumber(region.refusedRate),
-      formatNumber(computeP99Ms(region.latencyCounts, bounds), 1),
+      formatAnswerTime(computeP99Ms(region.latencyCounts, bounds), state),
     ];
   });
-  replaceContent("regions", createTable(["Region", "Replicas", "Gateways", "Peers", "Accepted/s", "Refused/s", "p99 ms"], rows));
+  replaceContent("regions", createTable(["Region", "Replicas", "Gateways", "Peers", "Accepted/s", "Refused/s", "p99"], rows));
   return totals;
 }

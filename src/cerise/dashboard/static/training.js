@@ -5,19 +5,38 @@ import { describeNodes } from "./health.js";
 
 const PHASE_CLASSES = { published: "good", aborted: "bad" };
 
+// Names the operators that are not in the round's sum, or that made it fail.
+function describeOperators(round, absentIndexes, state) {
+  const getName = (index) => state.operator_names[index] ?? `operator${index}`;
+  const missingNames = round.sealed_ms || round.finished_ms ? absentIndexes.filter((index) => !(index in round.refusals)).map(getName) : [];
+  const faultyIndex = round.faulty_operator_index;
+  const labels = [
+    ...(faultyIndex == null ? [] : [createLabel("bad", `${getName(faultyIndex)} is the likely cause of the failed openings.`)]),
+    ...Object.entries(round.refusals).map(([index, reason]) => createLabel("warning", `Refused ${getName(index)}: ${reason}.`)),
+    ...(missingNames.length ? [`Missing: ${missingNames.join(", ")}.`] : []),
+  ];
+  return labels.length ? labels : null;
+}
+
 function describeRound(round, operators, state) {
-  const missing = operators.filter((node) => !round.contributor_indexes.includes(node.index));
+  const absentIndexes = operators.map((node) => node.index).filter((index) => !round.contributor_indexes.includes(index));
   const isPublished = round.phase === "published";
   return [
     String(round.round_number),
     formatTime(round.opened_ms, state.time_ms),
     createLabel(PHASE_CLASSES[round.phase] ?? "warning", [round.phase, round.abort_reason].filter(Boolean).join(": ")),
-    `${round.contributor_indexes.length} of ${round.contributor_indexes.length + missing.length}`,
-    missing.map((node) => state.operator_names[node.index]).join(", ") || null,
+    `${round.contributor_indexes.length} of ${round.contributor_indexes.length + absentIndexes.length}`,
+    describeOperators(round, absentIndexes, state),
     isPublished ? `${formatNumber((round.finished_ms - round.sealed_ms) / 1000, 2)} s` : null,
     round.precision_margin_bits == null ? null : `${formatNumber(round.precision_margin_bits, 1)} bits`,
     formatNumber(round.saturated_count),
   ];
+}
+
+function describeLearning({ rounds }) {
+  if (rounds.last_learned_ms == null) return "The model has not learned yet.";
+  const time = new Date(rounds.last_learned_ms).toISOString().slice(0, 16).replace("T", " ");
+  return `Last learned: ${time} UTC (round ${rounds.last_learned_round}).`;
 }
 
 function describeSites(counts, name) {
@@ -36,11 +55,10 @@ export function renderTraining(state) {
   for (const id of ["rounds-panel", "sites-panel"]) document.getElementById(id).hidden = !state.is_training_enabled;
   const operators = state.nodes.filter((node) => node.role === "operator");
   replaceContent("aggregators", "Aggregators: ", ...describeNodes(state, "aggregator").flatMap((label) => [label, " "]));
-  const header = ["Round", "Opened", "State", "Contributors", "Missing", "Seal to model", "Precision margin", "Saturated"];
+  replaceContent("last-learned", state.rounds ? describeLearning(state) : "");
+  const header = ["Round", "Opened", "State", "Contributors", "Notes", "Seal to model", "Precision margin", "Saturated"];
   const rounds = state.rounds?.rounds.map((round) => describeRound(round, operators, state));
   replaceContent("rounds", rounds ? createTable(header, rounds) : createLabel("bad", "No gateway can read the rounds."));
-  const rows = state.sites.map((counts, index) => describeSites(counts, state.operator_names[operators[index].index]));
-  const half = Math.ceil(rows.length / 2);
   const siteHeader = ["Operator", "Latest", "Older", "Fallback", "Silent"];
-  replaceContent("sites", ...[rows.slice(0, half), rows.slice(half)].map((part) => createTable(siteHeader, part)));
+  replaceContent("sites", createTable(siteHeader, [describeSites(state.sites, state.own_operator_name)]));
 }

@@ -1,0 +1,265 @@
+"""The banner and the captions say what applies when. Each test changes its own line direction."""
+
+import json
+from datetime import UTC, datetime, timedelta
+
+import pytest
+from selenium.webdriver.common.by import By
+
+from cerise.client import Client, ShiftRequest
+from cerise.identity.tokens import TokenRole
+from tests.dashboard.support import find_figure, wait_for_text
+from tests.support.clusters import (
+    format_topology,
+    issue_test_token,
+    run_cerise,
+    run_cluster,
+    wait_until,
+)
+
+SETTINGS = """
+[[line]]
+name = "reverse"
+regions = ["south", "central"]
+limit_mw = 1
+[sharing]
+operator_percent = 50
+[training]
+enabled = false
+"""
+# Renders one panel from the live state with `changes`, for states that need hours or a faulty node.
+RENDER_SCRIPT = """
+const [moduleName, functionName, changes, elementId, done] = arguments;
+const headers = { authorization: `Bearer ${sessionStorage.getItem("cerise-token")}` };
+Promise.all([import(`/${moduleName}.js`), fetch("state", { headers }).then((each) => each.json())])
+  .then(([module, state]) => {
+    const result = module[functionName]({ ...state, ...changes }, state);
+    done(elementId ? document.getElementById(elementId).textContent : result);
+  });
+"""
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    topology = format_topology(limit_mw=800, settings=SETTINGS)
+    with run_cluster(tmp_path_factory.mktemp("cluster"), topology) as each:
+        yield each
+
+
+@pytest.fixture
+def page(cluster, url, browser):
+    browser.get(f"{url}#token={issue_test_token(cluster, TokenRole.VIEWER)}")
+    wait_for_text(browser, "health", "Healthy")
+    return browser
+
+
+def compute_hour(hour_count):
+    return datetime.now(UTC).replace(minute=0, second=0, microsecond=0) + timedelta(
+        hours=hour_count
+    )
+
+
+def change_line(cluster, action, line, source, *options):
+    arguments = ["--cluster", cluster.path, "--from", source, "--reason", "test", *options]
+    run_cerise("line", action, line, *arguments)
+
+
+def book_shift(cluster, source, destination, power_mw, start):
+    request = ShiftRequest(
+        source=source,
+        destination=destination,
+        power_kw=1000 * power_mw,
+        start=start,
+        end=start + timedelta(hours=1),
+    )
+    with Client(cluster.path, issue_test_token(cluster)) as client:
+        assert client.request_shift(request).status == "accepted"
+
+
+def wait_for_figure(page, title, *texts):
+    """Return the text of the figure once it contains each of `texts`."""
+    figure = find_figure(page, title)
+    wait_until(lambda: all(text in figure.text for text in texts))
+    return figure.text
+
+
+def get_map_label(page, title):
+    path = f"//*[@id='map']//*[*[name()='title']='{title}']/*[name()='text']"
+    return page.find_element(By.XPATH, path)
+
+
+def test_later_limit_of_zero_is_listed_beside_the_bookings(cluster, page):
+    start = compute_hour(40)
+    book_shift(cluster, "north", "central", 200, compute_hour(30))
+    window = ["--start", start.isoformat(), "--duration", "1h"]
+    change_line(cluster, "set-limit", "north-central", "north", "--limit", "0MW", *window)
+
+    text = wait_for_figure(page, "north → central", f"limit 0 MW {start:%a %H:%M} to ")
+
+    assert "200 of 800 MW, 25%" in text and "0 of 0" not in text
+
+
+def test_lower_limit_is_in_the_caption_with_its_time(cluster, page):
+    start = compute_hour(25)
+    options = ["--limit", "100MW", "--start", start.isoformat()]
+    change_line(cluster, "set-limit", "central-south", "south", *options)
+
+    caption = f"0 of 100 MW, 0%, from {start:%a %H:%M}"
+    wait_for_figure(page, "south → central (central-south)", caption, "limit 800 MW now to ")
+
+
+def test_closed_line_has_one_closing_time(cluster, page):
+    start = compute_hour(26)
+    book_shift(cluster, "central", "south", 1, start)
+    for line in ("central-south", "reverse"):
+        change_line(cluster, "close", line, "central")
+
+    for line in ("central-south", "reverse"):
+        text = wait_for_figure(page, f"central → south ({line})", "closed from now")
+        assert text.count("closed") == 1
+    assert f"%, {start:%a %H:%M} to " in page.find_element(By.ID, "lines").text
+
+
+def test_parallel_lines_in_opposite_order_are_apart(page):
+    script = "return [...document.querySelectorAll('#map polygon')].map(e => e.outerHTML)"
+
+    assert len(set(page.execute_script(script))) == 6
+
+
+def test_next_hour_has_the_intervals_of_line_list(page):
+    script = """
+    const [startIndex, done] = arguments;
+    const createPeriod = (start, end, reserved_kw) =>
+      ({ start_ms: start * 300000, end_ms: end * 300000, reserved_kw, limit_kw: 8, closed: false });
+    const periods = [createPeriod(0, startIndex, 0), createPeriod(startIndex, 577, 8)];
+    import("/loads.js").then((loads) => done(loads.describeNextHour({ line: { periods } }).text));
+    """
+
+    assert [page.execute_async_script(script, index) for index in (11, 12)] == ["100%", "0%"]
+
+
+def test_time_field_selects_a_time_tomorrow_with_its_share(page):
+    start = compute_hour(28)
+    figure = find_figure(page, "central → north")
+    assert "share" not in figure.text
+
+    page.execute_script(
+        "arguments[0].value = arguments[1]; arguments[0].dispatchEvent(new Event('input'))",
+        page.find_element(By.ID, "date-time"),
+        f"{start:%Y-%m-%dT%H:%M}",
+    )
+
+    assert f"800 MW free at {start:%a %H:%M}; an operator's share is 400 MW" in figure.text
+    assert f"{compute_hour(24):%a} " in figure.find_element(By.CLASS_NAME, "ticks").text
+
+
+def test_link_logs_in_a_tab_that_shows_the_login_form(cluster, url, browser):
+    browser.get(url)
+    wait_until(browser.find_element(By.ID, "token").is_displayed)
+
+    browser.get(f"{url}#token={issue_test_token(cluster, TokenRole.VIEWER)}")
+
+    wait_for_text(browser, "summary", "3 of 3")
+    assert browser.current_url == url
+
+
+def test_failed_request_and_slow_answers_are_described_in_words(page):
+    script = """
+    const state = { latency_bounds_seconds: [0.1, 0.2] };
+    import("/service.js").then((each) => arguments[0](each.formatAnswerTime(Infinity, state)));
+    """
+    assert page.execute_async_script(script) == "> 200 ms"
+
+    page.execute_cdp_cmd("Network.enable", {})
+    page.execute_cdp_cmd("Network.setBlockedURLs", {"urls": ["*/state"]})
+
+    wait_for_text(page, "health", "Out of date")
+    assert "server does not answer" in page.find_element(By.ID, "health").text
+
+
+def test_rounds_name_refused_and_faulty_operators(page):
+    summary = {
+        "round_number": 7,
+        "phase": "aborted",
+        "opened_ms": 1000,
+        "sealed_ms": 2000,
+        "contributor_indexes": [0],
+        "refusals": {"1": "stale epoch"},
+        "faulty_operator_index": 0,
+    }
+    changes = {
+        "operator_names": ["alder", "birch", "cedar"],
+        "nodes": [{"role": "operator", "index": index} for index in range(3)],
+        "rounds": {"rounds": [summary], "last_learned_ms": 86_400_000, "last_learned_round": 5},
+    }
+
+    text = page.execute_async_script(
+        RENDER_SCRIPT, "training", "renderTraining", changes, "rounds-panel"
+    )
+
+    assert "alder is the likely cause" in text and "Refused birch: stale epoch." in text
+    assert "Missing: cedar." in text and "Last learned: 1970-01-02 00:00 UTC (round 5)" in text
+
+
+def test_banner_is_not_healthy_while_lines_are_unknown(page):
+    arguments = ("health", "describeHealth", {"directions": []}, None)
+
+    assert (
+        "lines from north cannot be read" in page.execute_async_script(RENDER_SCRIPT, *arguments)[1]
+    )
+
+
+def test_tabs_of_one_token_share_a_refresh(cluster, page):
+    script = """
+    const fetchTime = async () => {
+      const { fetchState } = await import("/main.js");
+      return (await fetchState(sessionStorage.getItem("cerise-token"))).body.time_ms;
+    };
+    Promise.all(Array.from({ length: 5 }, fetchTime)).then(arguments[0]);
+    """
+    cluster.pause_node("south-gateway-0")
+    try:
+        wait_for_text(page, "health", "south has no gateway that answers")
+        times_ms = page.execute_async_script(script)
+    finally:
+        cluster.resume_node("south-gateway-0")
+
+    # One refresh may end between two of the requests.
+    assert len(set(times_ms)) <= 2
+
+
+def test_region_without_free_disk_is_an_outage(cluster, page):
+    names = [f"south-replica-{index}" for index in range(3)]
+
+    def restart_replicas(min_free_disk_mib):
+        for name in names:
+            path = cluster.get_node_directory(name).settings_path
+            settings = json.loads(path.read_text()) | {"min_free_disk_mib": min_free_disk_mib}
+            path.write_text(json.dumps(settings))
+            cluster.restart_node(name)
+
+    restart_replicas(2**40)
+    try:
+        wait_for_text(page, "health", "Outage: south rejects requests, because its leader's disk")
+        wait_for_text(page, "summary", "2 of 3")
+        wait_for_figure(page, "south → central (reverse)", "Takes no shifts: south rejects")
+        wait_for_figure(page, "central → south (reverse)", "Takes no shifts")
+    finally:
+        restart_replicas(0)
+    wait_for_text(page, "health", "Healthy")
+
+
+def test_line_over_its_limit_and_lines_into_a_dead_region(cluster, page):
+    start = compute_hour(2)
+    book_shift(cluster, "central", "north", 600, start)
+    window = ["--start", start.isoformat(), "--duration", "1h", "--curtail"]
+    change_line(cluster, "set-limit", "north-central", "central", "--limit", "100MW", *window)
+
+    banner = "Over the limit: central → north (north-central) holds 600 of 100 MW"
+    wait_for_text(page, "health", banner)
+
+    cluster.kill_node(*(f"north-replica-{index}" for index in range(3)))
+
+    text = wait_for_figure(page, "central → north", "Takes no shifts: north is unreachable")
+    assert "free" not in text
+    assert get_map_label(page, "north-central: central to north").text == "no shifts"
