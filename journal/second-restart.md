@@ -19,7 +19,7 @@ recovery, which discards two disks.
 
 A fenced member that returns cannot replace another that has just failed. That costs nothing if its
 process ended, since it returns recovering anyway, so a connection reset fences it after 0.18 s. A silent
-one may only be cut off, and gets 30 s.
+one may only be cut off, and gets 30 s. [healthy-majority.md](healthy-majority.md) later narrowed the triggers.
 
 ## Rules, and the executions that need them
 `tests/raft/test_fencing.py` runs each execution with the real rules, and again without the rule, where
