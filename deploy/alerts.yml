@@ -96,6 +96,11 @@ groups:
         for: 30m
         labels: {severity: warning}
         annotations: {summary: "The model forecasts the sites of {{ $labels.instance }} badly."}
+      - alert: CeriseModelWorseThanCheckpoint
+        expr: cerise_model_loss_over_checkpoint > 1.05
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "An earlier model is better at the sites of {{ $labels.instance }}."}
       - alert: CerisePrivacyBudgetSpent
         expr: >-
           cerise_privacy_epsilon_spent > 0.9 * cerise_privacy_epsilon_limit

@@ -1,6 +1,7 @@
 """An operator's score of the published model, as a command and as a metric."""
 
 import asyncio
+from dataclasses import replace
 from pathlib import Path
 from unittest import mock
 
@@ -11,6 +12,7 @@ from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
 from cerise.learning.synthetic import generate_history
 from cerise.learning.training.optimizer import create_initial_state
 from cerise.rounds.operator import quality_monitor
+from cerise.rounds.operator.checkpoints import Checkpoint, CheckpointStore
 from cerise.rounds.operator.models import encode_model
 from tests.learning.builders import LAYOUT, START_SECONDS, create_random_state
 from tests.support.clusters import create_cluster, format_topology, run_cerise, run_cerise_json
@@ -44,6 +46,10 @@ async def test_metric_rises_when_a_ruined_model_is_published(tmp_path: Path, mon
     import_history(tmp_path)
     models, registry = mock.AsyncMock(model_round=1), CollectorRegistry()
     models.wait_for_latest.return_value = encode_model(create_initial_state(LAYOUT))
+    good = encode_model(replace(create_initial_state(LAYOUT), step_count=1))
+    CheckpointStore(tmp_path, LAYOUT).save_model(
+        Checkpoint(0, good.training_file.digest), good.training_data
+    )
     task = asyncio.create_task(
         quality_monitor.monitor_model_quality(models, tmp_path, registry, "site")
     )
@@ -52,6 +58,8 @@ async def test_metric_rises_when_a_ruined_model_is_published(tmp_path: Path, mon
         return registry.get_sample_value("cerise_model_loss_ratio") or 0
 
     await wait_until_true(lambda: 0.5 < get_ratio() < 1.1)
+    assert registry.get_sample_value("cerise_model_loss_over_checkpoint") == 1
     models.wait_for_latest.return_value, models.model_round = encode_model(create_random_state()), 2
     await wait_until_true(lambda: get_ratio() > 1.1)
+    assert registry.get_sample_value("cerise_model_loss_over_checkpoint") > 1.05
     task.cancel()

@@ -24,6 +24,7 @@ from cerise.rounds import protocol
 from cerise.rounds.certificates import compute_digest
 from cerise.rounds.log import commands
 from cerise.rounds.log.state import ActiveRound
+from cerise.rounds.operator.checkpoints import CheckpointStore
 from cerise.rounds.operator.mirror import LogMirror
 from cerise.rounds.operator.models import ModelCache, encode_model
 from cerise.rounds.operator.participation import participate_in_round
@@ -102,6 +103,7 @@ class ScriptedAggregator:
             record=SigningRecord(directory / "signed.json"),
             restart_rule=RestartRule(SIGNERS[operator_index], clock_round),
             models=ModelCache(links, mirror, self.parent.state.layout, directory / "model"),
+            checkpoints=CheckpointStore(directory, self.parent.state.layout),
             trainer=trainer or RegressionTrainer(operator_index),
             trainer_executor=self._executor,
             upload_path=directory / "upload",

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import shutil
 from pathlib import Path
 from typing import Any
 
@@ -16,10 +17,11 @@ from cerise.rounds import protocol
 from cerise.rounds.certificates import compute_digest
 from cerise.rounds.links import AggregatorLinks
 from cerise.rounds.log import commands
+from cerise.rounds.operator.checkpoints import CheckpointStore, Vote
 from cerise.rounds.protocol import Bucket
 from cerise.rounds.signing import Signed
 from tests.rounds.training_cluster import TrainingCluster
-from tests.support.clusters import create_cluster, run_cerise, run_cerise_json
+from tests.support.clusters import create_cluster, run_cerise, run_cerise_json, wait_until
 from tests.support.documentation import run_examples
 
 DIGEST = bytes(32)
@@ -48,6 +50,38 @@ def test_round_list_and_retry_report_published_and_aborted_rounds(
     assert retried["model_digest"] == compute_digest(cluster.fetch_model()).hex()
     assert retried["contributor_indexes"] == list(range(1, 14))
     assert "never opened" in unknown.stderr
+
+
+def test_ten_operators_restore_a_checkpoint_and_training_goes_on(
+    training_cluster: TrainingCluster,
+) -> None:
+    cluster, option = training_cluster, ("--cluster", training_cluster.path)
+    stores = [
+        CheckpointStore(
+            cluster.get_node_directory(name).data_directory, cluster.expected_state.layout
+        )
+        for name in cluster.operator_names
+    ]
+    checkpoint = wait_until(stores[0].list_checkpoints)[0]
+    previous, operator = cluster.run_round(), cluster.alliance.topology.operators[0]
+    own_options = (*option, "--operator", operator.name)
+
+    listed = run_cerise_json("model", "checkpoints", *own_options)["checkpoints"][0]
+    run_cerise("model", "restore", 10**9, *own_options, exit_code=2)
+    vote = run_cerise_json("model", "restore", listed["round_number"], *own_options)
+    for store in stores[1:10]:
+        store.set_vote(Vote(checkpoint.digest, vote["last_round"]))
+        # An earlier test may have stopped or wiped this operator when the checkpoint was due.
+        shutil.copy(stores[0]._get_path(checkpoint), store._get_path(checkpoint))
+    cluster.open_round()
+    restored = cluster.finish_round(stores[0].load_state(checkpoint.digest))
+    following = cluster.run_round()
+
+    assert previous.model_digest != restored.model_digest == listed["digest"]
+    assert (following.phase, following.restore_votes) == ("published", {})
+    text = run_cerise("round", "list", *option).stdout
+    assert f"Round {restored.round_number} has 10 votes to restore" in text
+    assert f"last learned in round {following.round_number}" in text
 
 
 def test_exported_model_is_safetensors_and_verifies_until_it_is_changed(

@@ -80,6 +80,17 @@ def test_manifest_does_not_change_after_the_seal(state: LogState) -> None:
     assert state.active.manifest_digest == digest
 
 
+def test_only_a_changed_model_counts_as_learning(state: LogState) -> None:
+    publish_round(state, 1)
+    parent_digest = state.models[-1].digest
+    arguments = (2, decrypt_round(state, 2, parent_digest), parent_digest, bytes([1]))
+
+    apply_commands(state, *(certify(i, *arguments) for i in range(10)), commands.PublishModel(2))
+
+    report = state.create_report(0)
+    assert (report.latest_model_round, report.last_learned_round) == (2, 1)
+
+
 def test_steps_need_ten_signatures_of_the_previous_step(state: LogState) -> None:
     digest = seal_round(state, 1)
     apply_commands(state, *(endorse(index % 9, 1, digest) for index in range(20)))

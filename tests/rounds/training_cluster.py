@@ -21,7 +21,7 @@ from cerise.config.topology_file import load_topology
 from cerise.config.training import TrainingSettings
 from cerise.identity.tls import create_admin_context
 from cerise.learning.model.layout import ModelLayout
-from cerise.learning.training.optimizer import create_initial_state, encode_state
+from cerise.learning.training.optimizer import ModelState, create_initial_state, encode_state
 from cerise.rounds.client import RoundClient
 from cerise.rounds.records import RoundReport, RoundSummary
 from cerise.rounds.schedule import create_schedule
@@ -122,7 +122,7 @@ class TrainingCluster(LocalCluster):
         for name in read_scenario(self.path).signals:
             wait_until((self.get_node_directory(name).path / "signalled").exists)
 
-    def finish_round(self) -> RoundSummary:
+    def finish_round(self, restored_state: ModelState | None = None) -> RoundSummary:
         """Wait for the open round's outcome. A published model must have the expected bytes."""
         wait_until(lambda: self.get_latest_round().finished_ms, 120)
         report = self.get_report()
@@ -131,7 +131,7 @@ class TrainingCluster(LocalCluster):
             self._expected_round = summary.round_number
             assert len(set(summary.contributor_indexes)) >= 10
             epoch = next(item for item in report.epochs if item.epoch == summary.epoch)
-            self.expected_state = compute_expected_state(
+            self.expected_state = restored_state or compute_expected_state(
                 self.expected_state,
                 summary.round_number,
                 summary.contributor_indexes,

@@ -73,10 +73,12 @@ async def test_waiting_site_gets_each_model_and_reports_its_state(
     async with serve_models(idle_cluster) as server:
         await wait_until_true(lambda: server.get_status()["fallback_site_count"] == 1)
         assert select_version(follower) == "unconfirmed"
+        server.last_learned_round = 72
         for version in (99, 100):
             await publish_model(idle_cluster, server, version)
             await wait_until_true(lambda: server.get_status()["current_site_count"] == 1)
             assert select_version(follower) == version
+            assert follower.last_learned_round == 72
     task.cancel()
 
 

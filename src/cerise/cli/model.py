@@ -5,6 +5,7 @@ from pathlib import Path
 import click
 
 from cerise.cli.common import cluster_option, format_option, print_result
+from cerise.cli.model_recovery import list_checkpoints, vote_for_checkpoint
 from cerise.config.alliance import load_alliance
 from cerise.errors import InputError
 from cerise.files import write_file_atomically
@@ -33,7 +34,11 @@ round_option = click.option(
 
 @click.group("model")
 def command() -> None:
-    """Verify and export published models."""
+    """Verify, export and restore published models."""
+
+
+command.add_command(list_checkpoints)
+command.add_command(vote_for_checkpoint)
 
 
 @command.command("export")

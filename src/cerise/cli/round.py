@@ -13,6 +13,7 @@ from cerise.rounds.blocking import call_aggregators
 from cerise.rounds.client import MAX_LIST_LIMIT
 from cerise.rounds.records import KeySummary, RoundReport, RoundSummary
 from cerise.rounds.refusals import RefusedError
+from cerise.rounds.signing import THRESHOLD
 
 _COLUMNS = (
     "ROUND",
@@ -92,6 +93,13 @@ def _format_report(report: RoundReport, cluster_directory: Path) -> str:
     if not report.epochs:
         return "No round yet: key generation has not finished. It needs 10 running operators."
     lines = [_format_rounds(report.rounds, cluster_directory), *map(_format_epoch, report.epochs)]
+    if report.last_learned_ms is None:
+        lines.append("No round is known to have changed the model.")
+    else:
+        learned_time = format_time(report.last_learned_ms // 1000)
+        lines.append(
+            f"The model last learned in round {report.last_learned_round}, {learned_time}."
+        )
     settings = load_alliance(cluster_directory).topology.training
     if not settings.is_secure:
         lines.append(f"Warning: parameter_set={settings.parameter_set} gives updates no privacy.")
@@ -131,6 +139,16 @@ def _format_rounds(summaries: Sequence[RoundSummary], cluster_directory: Path) -
         if (index := summary.faulty_operator_index) is not None:
             name = name_by_index.get(index, index)
             notes.append(f"{prefix} identified {name} as the likely cause of the failed openings.")
+        for digest in sorted(set(summary.restore_votes.values())):
+            voters = [
+                str(name_by_index.get(index, index))
+                for index, voted_digest in summary.restore_votes.items()
+                if voted_digest == digest
+            ]
+            notes.append(
+                f"{prefix} has {len(voters)} votes to restore {digest[:12]} ({THRESHOLD} are "
+                f"needed): {', '.join(voters)}."
+            )
         notes += [
             f"{prefix} refused {name_by_index.get(index, index)}: {reason}."
             for index, reason in summary.refusals.items()

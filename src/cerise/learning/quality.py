@@ -5,6 +5,7 @@ The result depends on their readings and has no noise, so it must stay with thei
 
 import math
 import statistics
+from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
@@ -35,24 +36,27 @@ class ModelQuality(msgspec.Struct, frozen=True):
     sites: list[SiteQuality]
 
 
-def measure_quality(
-    data_directory: Path,
-    policy: Policy,
-    max_site_count: int | None = None,
-    history_hours: int = TUNING_HOURS,
-) -> ModelQuality | None:
-    """Score `policy`. Returns None if no site has 8 days of readings."""
+def iterate_fits(
+    data_directory: Path, max_site_count: int | None = None, history_hours: int = TUNING_HOURS
+) -> Iterator[tuple[str, SiteFit]]:
+    """Yield the name and fit of each site that has 8 days of varying readings."""
     store = HistoryStore(data_directory / DIRECTORY_NAME)
     summaries = store.list_series(SeriesKind.LOAD)
     if summaries and max_site_count:
         summaries = summaries[:: math.ceil(len(summaries) / max_site_count)]
-    sites = []
     for summary in summaries:
         start = max(summary.first_start, summary.end - 3600 * (history_hours + CONTEXT_HOURS))
         fit = SiteFit(convert_to_hourly(store.read_series(summary.name, start=start)))
         if fit.rule_loss > 0:
-            losses = (fit.compute_loss(policy.meter), fit.regression_loss)
-            sites.append(SiteQuality(summary.name, *(loss / fit.rule_loss for loss in losses)))
+            yield summary.name, fit
+
+
+def measure_quality(data_directory: Path, policy: Policy) -> ModelQuality | None:
+    """Score `policy`. Returns None if no site has 8 days of readings."""
+    sites = []
+    for name, fit in iterate_fits(data_directory):
+        losses = (fit.compute_loss(policy.meter), fit.regression_loss)
+        sites.append(SiteQuality(name, *(loss / fit.rule_loss for loss in losses)))
     if not sites:
         return None
     return ModelQuality(

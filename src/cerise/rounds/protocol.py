@@ -43,6 +43,7 @@ class View(msgspec.Struct, frozen=True):
     latest_certificate: Certificate | None = None
     challenges: dict[int, bytes] = {}
     attestations: dict[int, Signed] = {}
+    last_learned_round: Count | None = None
 
 
 class _Call(msgspec.Struct, frozen=True, tag=True):

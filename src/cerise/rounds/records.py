@@ -34,6 +34,8 @@ class RoundSummary(msgspec.Struct, frozen=True, kw_only=True):
     saturated_count: int | None = None
     # Hexadecimal BLAKE3 digest of the published training file.
     model_digest: str | None = None
+    # The hexadecimal digest of the checkpoint that a contributor voted for, by operator index.
+    restore_votes: dict[int, str] = {}
 
 
 class KeySummary(msgspec.Struct, frozen=True):
@@ -50,3 +52,6 @@ class RoundReport(msgspec.Struct, frozen=True):
     rounds: list[RoundSummary]
     latest_model_round: int | None
     epochs: list[KeySummary]
+    # The latest round whose model differs from its parent, and when it was published.
+    last_learned_round: int | None = None
+    last_learned_ms: int | None = None

@@ -27,6 +27,8 @@ class Header(Statement, frozen=True, kw_only=True, omit_defaults=True):
     activity: Activity = 1.0
     # Over the LedgerRound of this round. Empty without a site ledger.
     ledger_signature: Signature = b""
+    # The training file of the checkpoint that this operator votes to continue from, if any.
+    restore_digest: Annotated[bytes, msgspec.Meta(max_length=32)] = b""
 
 
 class LedgerRound(Statement, frozen=True, kw_only=True):

@@ -50,6 +50,8 @@ class ModelFollower:
         self._schedule = create_schedule(view.alliance)
         self.guard = FreshnessGuard(self._schedule, self._operator_index, clocks or Clocks())
         self.downloaded_bytes = 0
+        # The latest round that changed the model, as the operator last reported it.
+        self.last_learned_round: int | None = None
         self._model_path = model_path
         self._on_model = on_model
         self._polled = asyncio.Event()
@@ -130,6 +132,7 @@ class ModelFollower:
         if document.certificate is not None:
             async with self._view.download_locks[self._operator_index]:
                 await self._install_model(document.certificate)
+        self.last_learned_round = document.last_learned_round
 
     async def _get_connection(self) -> HttpsConnection:
         if self._connection is None or self._connection.is_closed:

@@ -110,6 +110,7 @@ class CallDispatcher:
             latest_certificate=None if model is None else model.certificate,
             challenges=state.challenges,
             attestations=state.attestations,
+            last_learned_round=state.last_learned_round,
         )
 
     async def _submit_command(self, command: ClientCommand) -> str | None:
@@ -129,11 +130,19 @@ def _expose_status(context: NodeContext, replica: LogReplica, chunks: ChunkServi
         model = replica.state.find_model()
         return -1 if model is None else model.round_number
 
+    def get_last_learned_round() -> int:
+        return -1 if (number := replica.state.last_learned_round) is None else number
+
     def get_key_epoch() -> int:
         return replica.state.epochs[-1].summary.epoch if replica.state.epochs else 0
 
     for name, description, get_value in (
         ("latest_model_round", "Round of the latest model, or -1.", get_latest_model_round),
+        (
+            "last_learned_round",
+            "Latest round that changed the model, or -1.",
+            get_last_learned_round,
+        ),
         ("last_opened_round", "Latest round opened.", lambda: replica.state.last_opened_round),
         ("key_epoch", "Latest activated key epoch, or 0.", get_key_epoch),
     ):

@@ -50,3 +50,5 @@ class AnnouncementDocument(msgspec.Struct, frozen=True):
     format_version: int
     announcement: Signed
     certificate: Certificate | None
+    # The latest round that changed the model, as the aggregators report it. It is not signed.
+    last_learned_round: Count | None = None

@@ -70,6 +70,7 @@ class ModelServer:
         self._start_round = self._get_clock_round()
         # Whether the latest model is known to be at least any that an earlier process served.
         self._is_latest_confirmed = False
+        self.last_learned_round: int | None = None
         self._reports: dict[int, _SiteReport] = {}
         self._sent_bytes = Counter(
             "cerise_model_sent_bytes", "Model bytes sent to sites.", registry=context.registry
@@ -198,6 +199,7 @@ class ModelServer:
             protocol.FORMAT_VERSION,
             self._signer.sign_statement(announcement),
             None if model is None else model.certificate,
+            self.last_learned_round,
         )
         return Response(msgspec.json.encode(document), headers=(("cache-control", "no-store"),))
 

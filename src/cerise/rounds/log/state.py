@@ -81,6 +81,9 @@ class LogState(msgspec.Struct):
     # Each operator's encrypted site ledger.
     ledgers: dict[int, bytes] = {}
     fault_search: FaultSearch = msgspec.field(default_factory=FaultSearch)
+    # The latest round whose model differs from its parent, and when it was published.
+    last_learned_round: int | None = None
+    last_learned_ms: int | None = None
 
     def find_epoch(self, round_number: int) -> StoredEpoch | None:
         """Return the highest epoch whose first round is at most `round_number`."""
@@ -113,4 +116,6 @@ class LogState(msgspec.Struct):
             rounds=summaries[::-1][:limit],
             latest_model_round=self.models[-1].round_number if self.models else None,
             epochs=[item.summary for item in self.epochs],
+            last_learned_round=self.last_learned_round,
+            last_learned_ms=self.last_learned_ms,
         )

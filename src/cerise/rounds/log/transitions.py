@@ -217,7 +217,12 @@ def _seal_round(state: LogState, active: ActiveRound, time_ms: int) -> None:
     active.headers = headers
     active.manifest_digest = compute_manifest_digest(headers)
     active.resumed_ms = time_ms
-    _update_summary(active, phase="endorsing", sealed_ms=time_ms)
+    votes = {
+        operator_index: digest.hex()
+        for operator_index, signed in headers.items()
+        if (digest := decode_statement(signed.payload, Header).restore_digest)
+    }
+    _update_summary(active, phase="endorsing", sealed_ms=time_ms, restore_votes=votes)
 
 
 def _add_endorsement(state: LogState, signed: Signed, time_ms: int) -> None:
@@ -294,6 +299,8 @@ def _publish_model(state: LogState, active: ActiveRound, time_ms: int) -> None:
     digest = statement.training_file.digest
     model = PublishedModel(round_number, digest, certificate)
     state.models = [*state.models, model][-RETAINED_MODEL_COUNT:]
+    if digest != statement.parent_digest:
+        state.last_learned_round, state.last_learned_ms = round_number, time_ms
     faulty_index = state.fault_search.record_success(round_number, active.headers)
     _update_summary(active, faulty_operator_index=faulty_index)
     _finish_round(state, active, time_ms, phase="published", model_digest=digest.hex())

@@ -20,9 +20,10 @@ from cerise.rounds.chunk_client import (
     upload_shared_chunks,
 )
 from cerise.rounds.log.commands import MAX_MARGIN_BITS, AddCertification, AddOpeningFailure
+from cerise.rounds.operator.checkpoints import find_elected_digest
 from cerise.rounds.operator.checks import select_holder_statements
 from cerise.rounds.operator.holder import VerifiedManifest
-from cerise.rounds.operator.models import Model, compute_next_model, convert_sum
+from cerise.rounds.operator.models import Model, compute_next_model, convert_sum, encode_model
 from cerise.rounds.operator.services import RoundSession
 from cerise.rounds.refusals import RefusedError
 from cerise.rounds.signing import THRESHOLD, encode_statement
@@ -164,10 +165,14 @@ async def compute_candidate(
 ) -> Candidate:
     """Open the sum and take the model step, which continues if the round finishes meanwhile."""
     opened = await open_sum(session, manifest, body_sums)
-    activities = [header.activity for header in manifest.headers]
-    step = asyncio.get_running_loop().run_in_executor(
-        None, compute_next_model, session.parent, opened, activities
-    )
+    loop = asyncio.get_running_loop()
+    if (digest := find_elected_digest(manifest.headers)) is not None:
+        # The gradients were computed on the rejected model, so the checkpoint takes no step.
+        state = await asyncio.to_thread(session.services.checkpoints.load_state, digest)
+        step = loop.run_in_executor(None, encode_model, state)
+    else:
+        activities = [header.activity for header in manifest.headers]
+        step = loop.run_in_executor(None, compute_next_model, session.parent, opened, activities)
     session.services.models.offer_candidate(step)
     model = await asyncio.shield(step)
     return Candidate(model, opened.precision_margin_bits, opened.saturated_count)

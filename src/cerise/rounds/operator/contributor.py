@@ -94,11 +94,22 @@ def create_upload(session: RoundSession) -> Upload | None:
         chunk_digests=tuple(map(compute_digest, chunks)),
         activity=update.activity,
         ledger_signature=ledger_signature,
+        restore_digest=_prepare_vote(session),
     )
     upload = Upload(services.signer.sign_statement(header), chunks, ledger=ledger)
     # The signing record is durable, so a power loss costs only this round's contribution.
     write_file_atomically(services.upload_path, msgspec.msgpack.encode(upload), is_durable=False)
     return upload
+
+
+def _prepare_vote(session: RoundSession) -> bytes:
+    try:
+        return session.services.checkpoints.prepare_vote(
+            session.round_number, session.parent_digest
+        )
+    except (CeriseError, OSError) as error:
+        _logger.error("cannot vote for the checkpoint", reason=str(error))
+        return b""
 
 
 async def send_upload(session: RoundSession, upload: Upload) -> None:

@@ -104,9 +104,9 @@ class ModelCache:
         return self._model
 
     async def follow_models(
-        self, serve_model: Callable[[Certificate, bytes], Awaitable[None]]
+        self, serve_model: Callable[[Certificate, Model], Awaitable[None]]
     ) -> None:
-        """For ever: keep the latest model, and pass its inference file to `serve_model`."""
+        """For ever: keep the latest model, and pass it to `serve_model`."""
         await self._mirror.changes.wait_until(lambda: self._mirror.view.version >= 0)
         if self._mirror.latest_model is None:
             self._model = await asyncio.to_thread(
@@ -124,7 +124,7 @@ class ModelCache:
                 if self._model is None or statement != self._statement:
                     self._model, self._statement = await self._obtain_model(statement), statement
                     self._changes.notify_waiters()
-                await serve_model(certificate, self._model.inference_data)
+                await serve_model(certificate, self._model)
                 previous, served_statement = served_statement, statement
                 if previous is not None and previous.training_file == statement.training_file:
                     await self._save_model(self._model)

@@ -15,13 +15,15 @@ from cerise.errors import CeriseError
 from cerise.learning.model.layout import ModelLayout
 from cerise.learning.privacy.ledger import LedgerConfirmation
 from cerise.rounds import protocol
+from cerise.rounds.certificates import ModelStatement
 from cerise.rounds.distribution.server import ModelServer
 from cerise.rounds.keys import KeyManager
 from cerise.rounds.links import AggregatorLinks
 from cerise.rounds.operator import participation
+from cerise.rounds.operator.checkpoints import Checkpoint, CheckpointStore
 from cerise.rounds.operator.ledger_backup import LedgerBackup
 from cerise.rounds.operator.mirror import LogMirror
-from cerise.rounds.operator.models import ModelCache
+from cerise.rounds.operator.models import Model, ModelCache
 from cerise.rounds.operator.privacy_monitor import MonitoredTrainer
 from cerise.rounds.operator.quality_monitor import monitor_model_quality
 from cerise.rounds.operator.restart_rule import RestartRule
@@ -30,7 +32,7 @@ from cerise.rounds.operator.signing_record import SigningRecord
 from cerise.rounds.operator.trainers import create_privacy_schedule, create_trainer
 from cerise.rounds.roster import create_roster, create_signer
 from cerise.rounds.schedule import create_schedule
-from cerise.rounds.signing import Signer
+from cerise.rounds.signing import Certificate, Signer, decode_statement
 from cerise.rounds.update_format import create_update_format
 from cerise.runtime.context import NodeContext
 
@@ -79,6 +81,7 @@ class Operator:
             record=SigningRecord(directory / "signed.json"),
             restart_rule=RestartRule(signer, self._get_clock_round()),
             models=ModelCache(links, mirror, layout, directory / "model.safetensors"),
+            checkpoints=CheckpointStore(context.data_directory, layout),
             trainer=self._trainer,
             trainer_executor=ThreadPoolExecutor(1, "trainer"),
             upload_path=directory / "upload",
@@ -99,7 +102,7 @@ class Operator:
                 self._context.stop_event.wait(),
                 self._model_server.run(),
                 services.mirror.follow_log(),
-                services.models.follow_models(self._model_server.publish_model),
+                services.models.follow_models(self._serve_model),
                 monitor_model_quality(
                     services.models,
                     self._context.data_directory,
@@ -113,6 +116,19 @@ class Operator:
         finally:
             services.links.close()
             services.trainer_executor.shutdown(wait=False, cancel_futures=True)
+
+    async def _serve_model(self, certificate: Certificate, model: Model) -> None:
+        services = self._services
+        self._model_server.last_learned_round = services.mirror.view.last_learned_round
+        await self._model_server.publish_model(certificate, model.inference_data)
+        round_number = decode_statement(certificate.payload, ModelStatement).round_number
+        checkpoint = Checkpoint(round_number, model.training_file.digest)
+        try:
+            await asyncio.to_thread(
+                services.checkpoints.save_model, checkpoint, model.training_data
+            )
+        except (CeriseError, OSError) as error:
+            self._context.logger.warning("cannot keep a checkpoint", reason=str(error))
 
     def _get_clock_round(self) -> int:
         return self._schedule.get_round_number(time.time())

@@ -14,6 +14,7 @@ from cerise.errors import CeriseError
 from cerise.rounds.links import AggregatorLinks
 from cerise.rounds.log.state import ActiveRound
 from cerise.rounds.operator.backoff import DecryptionBackoff
+from cerise.rounds.operator.checkpoints import CheckpointStore
 from cerise.rounds.operator.ledger_backup import LedgerBackup
 from cerise.rounds.operator.mirror import LogMirror
 from cerise.rounds.operator.models import Model, ModelCache
@@ -39,6 +40,7 @@ class OperatorServices:
     record: SigningRecord
     restart_rule: RestartRule
     models: ModelCache
+    checkpoints: CheckpointStore
     trainer: Trainer
     # One thread, because a trainer's call can outlive the round that made it.
     trainer_executor: Executor

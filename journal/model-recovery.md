@@ -1,0 +1,31 @@
+# Recovering from a bad model
+
+## Problem
+One operator can add a constant to the output layer of its updates and stay within the holders' norm check.
+In a simulation of release 0.2.0 that raised the loss from 0.68 of the rule's to 0.90-1.00, for good. The
+aggregators keep one hour of models, every model must descend from the latest, and the only alert fired
+above 1.1.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| Checkpoints at the aggregators, and a new log command (considered) | Needs chunk retention and repair for more models, a new log version, and a quorum certificate that holders verify anyway |
+| The authority names the checkpoint in the manifest (considered) | One key would choose the model |
+| Holders reject a candidate that scores badly (considered) | The score has no noise, so a refusal would leak it |
+| **Each operator keeps checkpoints, and votes in its signed header** | Built |
+
+The headers are already verified by every holder, so the vote needs no message of its own, and the parent
+of the restored model is still the latest one: no rule of the log, the signing record or the sites changes.
+The 10 voters each check their file first, so enough holders can certify it. The round opens its sum as
+usual but takes no step, because the gradients belong to the rejected model.
+
+Each operator keeps the first new model of each 288 rounds. That rule gives all of them the same files
+without coordination, unless one was down at the time. Seven days are too few for slow damage, so the first
+checkpoint of six months stays too.
+
+The alert compares the model with the best checkpoint on the same 32 sites. A fixed limit cannot work:
+0.9 is a good score at some operators and a ruined one at others.
+
+Nothing identifies the operator that biased a sum which opens; encryption is meant to prevent that. The
+members have to check their trainers, or the damage returns.

@@ -1,0 +1,3 @@
+# A schedule that keeps the model learning
+
+In progress.
