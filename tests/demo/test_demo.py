@@ -1,6 +1,7 @@
 """The demonstration from start to end, and that its checks can fail."""
 
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -16,7 +17,9 @@ from cerise.demo.provisioning import Scale
 from cerise.demo.scenario import run_demo
 from tests.support.clusters import format_topology, wait_until
 
-SETTINGS = """[raft]
+SETTINGS = """[sharing]
+operator_percent = 50
+[raft]
 heartbeat_ms = 100
 election_timeout_ms = 1000
 [training]
@@ -42,9 +45,13 @@ def list_command_lines() -> list[bytes]:
 def test_demo_keeps_the_promises_and_leaves_nothing() -> None:
     narration: list[str] = []
     report = run_demo(8, SCALE, narration.append)
-    assert any("refused, line north-south has 100 MW free" in line for line in narration)
-    assert any("as much as fits: accepted, 100 MW" in line for line in narration)
-    assert any("within two hours: accepted, 300 MW" in line for line in narration)
+    assert any("refused, line north-south has 80 MW free" in line for line in narration)
+    assert any("as much as fits: accepted, 80 MW" in line for line in narration)
+    first_start, later_start = (
+        re.search(rf"south{terms}: accepted, 160 MW at (\S+)", "\n".join(narration))[1]
+        for terms in ("", ", within two hours")
+    )
+    assert later_start != first_start
     assert [check.status for check in report.promises] == ["held"] * 5
     assert "replica" in report.killed_leader
     assert sum(line.startswith("FAULT") for line in narration) == 2

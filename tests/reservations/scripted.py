@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from cerise.config.topology import MAX_OPERATOR_COUNT
 from cerise.protocol.codes import INTERVAL_MS, Kind, Status
 from cerise.protocol.records import (
     REQUEST_DTYPE,
@@ -10,6 +11,7 @@ from cerise.protocol.records import (
 )
 from cerise.reservations.leader.bulk_work import BulkWork, create_directives
 from cerise.reservations.state.batch import FORMAT_VERSION, Batch, Chunk, create_configuration
+from cerise.reservations.state.hints import encode_hints
 from cerise.reservations.state.snapshots import restore_machine
 from cerise.reservations.state.snapshotter import Snapshotter
 from cerise.reservations.state.state_machine import StateMachine
@@ -181,14 +183,13 @@ class ScriptedGrid:
                         sender.send_to(receiver)
 
     def log_hints(self, receiver):
-        """Commit the current free capacity of all lines in the log of `receiver`."""
+        """Commit the current hints of all lines in the log of `receiver`."""
         hints = {}
         for region in self.regions:
-            lines = region.machine.lines
-            for direction, free_kw in zip(
-                lines.initial_limits_kw, lines.compute_free_kw(), strict=True
-            ):
-                hints[direction] = free_kw.astype("<i4").tobytes()
+            machine = region.machine
+            hints |= encode_hints(
+                machine.arrays, machine.lines.initial_limits_kw, MAX_OPERATOR_COUNT
+            )
         receiver.commit(hints=hints)
 
     def decide(self, source, request, kind=Kind.RESERVE):

@@ -6,8 +6,9 @@ from collections import Counter
 
 import pytest
 
-from cerise.protocol.codes import Defect, Kind, Reason, Status
+from cerise.protocol.codes import INTERVAL_MS, Defect, Kind, Reason, Status
 from cerise.protocol.control import SetClosed, SetLimit, SetQuota
+from cerise.reservations.kernels.layout import RING_MASK
 from tests.reservations.recovery import force_recovery, resend_records
 from tests.reservations.scripted import START_INTERVAL, ScriptedGrid
 from tests.reservations.support import (
@@ -192,18 +193,22 @@ def test_invalid_option_is_named_and_changes_nothing(grid, fields, expected_defe
     assert north.submit(request, Kind.LOOKUP)["reason"] == Reason.NOT_FOUND
 
 
-@pytest.mark.parametrize("seed", range(6))
-def test_grants_equal_those_of_an_exhaustive_search(seed):
+@pytest.mark.parametrize(("seed", "scale"), [*((seed, 1) for seed in range(6)), (6, 4), (7, 12)])
+def test_grants_equal_those_of_an_exhaustive_search(seed, scale):
+    """With a larger `scale`, the windows are longer and cross the end of the ring."""
+    earliest_start = START if scale == 1 else (START | RING_MASK) - 5 * scale
     generator, grid = random.Random(seed), ScriptedGrid(limit_kw=100, lines=(*TRIANGLE, (SOUTH, 3)))
+    grid.time_ms += (earliest_start - START) * INTERVAL_MS
+    grid.exchange_messages()
     load_kw, statuses = Counter(), set()
     for _ in range(150):
         source, *destinations = generator.sample(range(4), generator.randint(2, 4))
         power_kw = generator.randint(1, 140)
         min_power_kw = generator.randint(1, power_kw)
         first, delay, count = (
-            START + generator.randrange(8),
-            generator.randint(1, 9),
-            generator.randint(1, 6),
+            earliest_start + generator.randrange(8 * scale),
+            generator.randint(1, 9 * scale),
+            generator.randint(1, 6 * scale),
         )
         region, choices = grid.regions[source], []
         for destination, start in itertools.product(destinations, range(first, first + delay + 1)):
@@ -254,3 +259,22 @@ def test_starts_back_off_only_while_refusals_contradict_the_hints(grid, is_hint_
     assert (request_start() == START + 4) == is_hint_current
     grid.time_ms += 1000
     assert request_start() == START + 4
+
+
+def test_acceptances_lower_the_backoff_so_that_rare_collisions_delay_no_start(grid):
+    north, central, south = grid.regions
+    grid.book_shift(central, south, 100)
+    for _ in range(8):
+        grid.log_hints(north)
+        rival = grid.book_shift(central, south, 100, start_interval=START + 1)
+        collision = grid.decide(north, grid.create_request(SOUTH, 1, max_delay_intervals=50))
+        assert collision["reason"] == Reason.CONTENDED
+        grid.decide(central, rival, Kind.CANCEL)
+        requests = [grid.create_request(SOUTH, 1, max_delay_intervals=50) for _ in range(80)]
+
+        north.commit(requests)
+        grid.exchange_messages()
+
+        assert {north.get_last_answer(each)["start_interval"] for each in requests} == {START + 1}
+        north.commit([change_fields(each, kind=Kind.CANCEL) for each in requests])
+        grid.exchange_messages()

@@ -14,7 +14,7 @@ from tests.reservations.recovery import (
     recover_without_loss,
     resend_records,
 )
-from tests.reservations.scripted import ScriptedGrid
+from tests.reservations.scripted import START_INTERVAL, ScriptedGrid
 from tests.reservations.support import (
     CENTRAL,
     CENTRAL_TO_SOUTH,
@@ -255,7 +255,9 @@ def test_each_direction_from_the_recovered_region_refuses_until_it_is_confirmed(
         answer = request_shift(grid, source, SOUTH)[["status", "reason", "limiting_direction"]]
         assert answer.item() == (Status.REFUSED, Reason.LINE_UNCONFIRMED, CENTRAL_TO_SOUTH)
     assert request_shift(grid, NORTH, CENTRAL)["status"] == Status.ACCEPTED
-    assert not central.machine.lines.compute_free_kw().any()
+    grid.log_hints(grid.regions[NORTH])
+    hinted_kw = grid.regions[NORTH].machine.routing.hints.free_kw[CENTRAL_TO_SOUTH]
+    assert not hinted_kw.take(range(START_INTERVAL, START_INTERVAL + 577), mode="wrap").any()
 
     confirm_direction(central, CENTRAL_TO_SOUTH)
     assert request_shift(grid, NORTH, SOUTH)["status"] == Status.ACCEPTED

@@ -147,6 +147,24 @@ def test_replacement_does_not_escape_curtailment(grid, north, old):
     )
 
 
+@pytest.mark.parametrize(("power_kw", "expected_status"), [(70, "ACCEPTED"), (71, "REFUSED")])
+def test_shift_that_a_curtailment_spares_is_replaceable_up_to_its_own_power(
+    grid, north, power_kw, expected_status
+):
+    _, central, south = grid.regions
+    spared, victim = (grid.book_shift(north, south, each_kw) for each_kw in (70, 20))
+    change = create_change(SetLimit, limit_kw=75, curtail=True)
+    central.commit(changes=[change])
+    central.run_bulk_work()
+    grid.exchange_messages()
+
+    answer = grid.decide(north, grid.create_request(SOUTH, power_kw, replaces=spared))
+
+    assert (Status(answer["status"]).name, get_reserved_kw(grid)) == (expected_status, 90)
+    grid.decide(north, victim, Kind.ACKNOWLEDGE_REVOCATION)
+    assert central.commit(changes=[change])[0].status == "applied"
+
+
 def test_limit_is_pending_until_both_curtailed_partners_are_acknowledged(grid, north, old):
     central = grid.regions[CENTRAL]
     new = grid.create_request(SOUTH, 20, replaces=old)

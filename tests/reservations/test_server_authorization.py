@@ -32,7 +32,7 @@ from cerise.protocol.records import (
 from cerise.protocol.replica_wire import CONTROL_CALL_METHOD, FrameKind
 from cerise.protocol.shifts import create_shift_id, parse_shift_id
 from cerise.raft.core import messages
-from cerise.reservations.kernels.layout import RING_LENGTH
+from cerise.reservations.kernels.hints import RUN_DTYPE
 from cerise.reservations.state.batch import STREAM_FRAME_KIND, Chunk, StreamFrame, encode_message
 from cerise.runtime.gossip import Update, publish_update
 from cerise.transport import Connection, Router, open_connection
@@ -143,9 +143,9 @@ def encode_request() -> bytes:
     return request.tobytes()
 
 
-def encode_stream_frame(sender: int, free_kw: dict[int, bytes] | None = None) -> bytes:
+def encode_stream_frame(sender: int, hints: dict[int, bytes] | None = None) -> bytes:
     chunk = Chunk(sender, (0, 0), 0, 0, 0, 0, memoryview(b""))
-    return encode_message(StreamFrame(1, chunk, free_kw))
+    return encode_message(StreamFrame(1, chunk, hints))
 
 
 def encode_limit(limit_kw: int, direction: int = 0) -> bytes:
@@ -234,7 +234,7 @@ def test_only_a_regions_replicas_speak_for_it(
 def test_region_reports_free_capacity_only_for_its_own_lines(
     cluster: LocalCluster, direction: int, is_expected: bool
 ) -> None:
-    frame = encode_stream_frame(CENTRAL, {direction: bytes(4 * RING_LENGTH)})
+    frame = encode_stream_frame(CENTRAL, {direction: bytes(RUN_DTYPE.itemsize)})
 
     assert is_frame_accepted(cluster, "central-replica-0", STREAM_FRAME_KIND, frame) == is_expected
 

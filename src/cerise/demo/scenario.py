@@ -224,17 +224,19 @@ class _Scenario:
             )
 
     async def _compete_for_line(self) -> None:
-        """Let four sites ask for three quarters of one line. Two accept less, or a later start."""
+        """Let five operators' sites ask for 40% of one line each. Two of them are flexible."""
         topology = self._alliance.topology
         direction = topology.get_direction(0)
         source, destination = (
             topology.regions[i].name for i in (direction.source, direction.destination)
         )
-        power_kw = 3 * direction.limit_kw // 4
+        # Two fit. Each is within the default share, and no detour has room for it.
+        power_kw = 2 * direction.limit_kw // 5
         start = get_interval_start(int(time.time()) // INTERVAL_SECONDS + _COMPETITION_INTERVAL)
         variants = {
             "": (None, None),
             ", too": (None, None),
+            ", as the third": (None, None),
             ", or as much as fits": (1, None),
             ", within two hours": (None, start + timedelta(hours=2)),
         }

@@ -6,6 +6,7 @@ A replica also loads every kernel before it joins its group, so that no request 
 import gc
 
 import numpy as np
+from numba import int64, typeof
 
 from cerise.protocol.codes import Kind
 from cerise.protocol.records import (
@@ -15,8 +16,10 @@ from cerise.protocol.records import (
 from cerise.reservations.kernels import planning, scanning
 from cerise.reservations.kernels.clock import advance_log_time, compute_first_unfinished_interval
 from cerise.reservations.kernels.directives import apply_directives
+from cerise.reservations.kernels.hints import RUN_DTYPE, encode_runs
 from cerise.reservations.kernels.messages import apply_messages
 from cerise.reservations.kernels.rebuilding import resend_totals, revoke_undecided_shifts
+from cerise.reservations.kernels.reference import create_reference
 from cerise.reservations.kernels.requests import apply_requests
 from cerise.reservations.kernels.source_times import move_times_to_stamps
 from cerise.reservations.records import (
@@ -24,6 +27,8 @@ from cerise.reservations.records import (
     MESSAGE_DTYPE,
     VICTIM_DTYPE,
 )
+from cerise.reservations.state.batch import FORMAT_VERSION
+from cerise.reservations.state.hints import create_hints, load_hints
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.store.view import select_rows, sort_current_rows
 
@@ -42,7 +47,13 @@ def load_kernels() -> None:
     rows = sort_current_rows(select_rows(machine.store.live_rows, scanning.Selection()))
     revoke_undecided_shifts(machine.arrays, rows)
     move_times_to_stamps(rows)
-    planning.add_route_hints(machine.routing.routes, np.empty((0, 0), np.int32), keys)
+    hints = create_hints(1)
+    load_hints(hints, {0: b""}, FORMAT_VERSION)
+    # The machine owns no direction to encode.
+    runs = np.empty(0, RUN_DTYPE)
+    encode_runs.compile((typeof(machine.arrays), int64, int64, typeof(runs)))  # type: ignore[attr-defined]
+    planning.add_route_hints(machine.routing.routes, create_reference(hints), keys)
+    planning.estimate_work(machine.routing.routes, keys, np.empty(0, np.int64))
     planning.find_awaited_regions(
         machine.table,
         machine.routing.importers,

@@ -129,7 +129,7 @@ class SimulatedGrid:
         digest = (
             machine.register_array.tobytes(),
             machine.streams.outboxes.streams.tobytes(),
-            machine.routing.remote_free_kw[:, (START_INTERVAL + 1) % 1024].tobytes(),
+            machine.routing.hints.free_kw[:, (START_INTERVAL + 1) % 1024].tobytes(),
             machine.lines.ledger.cells[:, START_INTERVAL % 1024 :][
                 :, :_CHECKED_INTERVAL_COUNT
             ].tobytes(),

@@ -45,11 +45,11 @@ def record_success(state: State, shift: Record) -> None:
 
 
 @compile_subroutine
-def draw_delay(state: State, shift: Record, route: Any, max_interval_count: int) -> Any:
+def draw_delay(state: State, shift: Record, lines: Any, max_interval_count: int) -> Any:
     """Return how many intervals to skip after the earliest start. The shift's ID is the seed."""
     level = 0
-    for hop in range(1, count_hops(route)):
-        level = max(level, _get_level(state, route[hop] + 0) - _TOLERATED_LEVEL)
+    for hop in range(1, len(lines)):
+        level = max(level, _get_level(state, lines[hop] + 0) - _TOLERATED_LEVEL)
     interval_count = min(level // _LEVELS_PER_INTERVAL, max_interval_count)
     draw = np.int64(mix_word(shift.id_high, shift.id_low) >> np.uint64(32))
     return interval_count - draw % (interval_count // 2 + 1)

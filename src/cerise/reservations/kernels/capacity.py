@@ -25,6 +25,8 @@ from cerise.reservations.kernels.shifts import (
 from cerise.reservations.kernels.site_usage import find_site_row
 from cerise.reservations.kernels.table import view_as_booking
 
+_UNREACHED_INTERVAL = 2**62
+
 
 class Credit(NamedTuple):
     """The capacity of one direction that a replacement takes over from the shift it replaces."""
@@ -35,11 +37,18 @@ class Credit(NamedTuple):
 
 
 class Account(NamedTuple):
-    """Where the ledger has the usage of one site on one direction."""
+    """What limits one site on one direction, and its usage there by ring position."""
 
-    owned_index: Any
-    operator_index: Any
-    site_row: Any
+    cells: Any
+    operator_kw: Any
+    # Undefined if `has_site_row` is False.
+    site_kw: Any
+    has_site_row: Any
+    quota_kw: Any
+    # Without a quota, the shares apply from this interval on.
+    first_shared_interval: Any
+    operator_percent: Any
+    site_percent: Any
     credit: Credit
 
 
@@ -69,11 +78,29 @@ def get_credit_kw(credit: Credit, interval: int) -> Any:
 
 @compile_subroutine
 def find_account(state: State, direction: int, shift: Record, base_index: int) -> Account:
+    site_row = find_site_row(state.ledger, shift, direction)
+    credit = find_credit(state, base_index, direction)
+    return create_account(state, direction, get_operator_index(shift), site_row, credit)
+
+
+@compile_subroutine
+def create_account(
+    state: State, direction: int, operator_index: Any, site_row: Any, credit: Credit
+) -> Account:
+    """`site_row` is -1 for a site that holds nothing."""
+    ledger, registers = state.ledger, state.registers[0]
+    owned_index = ledger.owned_indexes[direction]
+    quota_kw = ledger.quota_kw[owned_index, operator_index]
     return Account(
-        state.ledger.owned_indexes[direction],
-        get_operator_index(shift),
-        find_site_row(state.ledger, shift, direction),
-        find_credit(state, base_index, direction),
+        ledger.cells[owned_index],
+        ledger.operator_kw[owned_index, operator_index],
+        ledger.site_kw[max(site_row, 0)],
+        site_row >= 0,
+        quota_kw,
+        registers.first_shared_interval if quota_kw == NO_QUOTA_KW else _UNREACHED_INTERVAL,
+        registers.operator_share_percent,
+        registers.site_share_percent,
+        credit,
     )
 
 
@@ -84,37 +111,59 @@ def _has_excess(cell: Record) -> Any:
 
 
 @compile_subroutine
-def _measure_allowance(state: State, account: Account, interval: int, limit_kw: int) -> Any:
+def _measure_allowance(account: Account, interval: int, limit_kw: int) -> Any:
     """Return what is left of the operator's quota or, without one, of the default shares."""
-    ledger, registers, position = state.ledger, state.registers[0], interval & RING_MASK
-    operator_kw = ledger.operator_kw[account.owned_index, account.operator_index, position]
-    quota_kw = ledger.quota_kw[account.owned_index, account.operator_index]
-    if quota_kw != NO_QUOTA_KW or interval < registers.first_shared_interval:
-        return quota_kw - operator_kw
+    position = interval & RING_MASK
+    operator_kw = account.operator_kw[position]
+    if interval < account.first_shared_interval:
+        return account.quota_kw - operator_kw
     allowed_kw = NO_QUOTA_KW
-    if registers.operator_share_percent < UNLIMITED_PERCENT:
-        allowed_kw = limit_kw * registers.operator_share_percent // 100 - operator_kw
-    if registers.site_share_percent < UNLIMITED_PERCENT:
-        site_kw = ledger.site_kw[account.site_row, position] if account.site_row >= 0 else 0
-        allowed_kw = min(allowed_kw, limit_kw * registers.site_share_percent // 100 - site_kw)
+    if account.operator_percent < UNLIMITED_PERCENT:
+        allowed_kw = limit_kw * account.operator_percent // 100 - operator_kw
+    if account.site_percent < UNLIMITED_PERCENT:
+        site_kw = account.site_kw[position] if account.has_site_row else 0
+        allowed_kw = min(allowed_kw, limit_kw * account.site_percent // 100 - site_kw)
     return allowed_kw
 
 
 @compile_subroutine
-def measure_room(state: State, account: Account, interval: int) -> tuple[Any, Any, Any]:
+def measure_room(account: Account, interval: int) -> tuple[Any, Any, Any]:
     """Return the kW that are (free, free but for holds, permitted by closures and quotas)."""
-    cell = state.ledger.cells[account.owned_index, interval & RING_MASK]
+    cell = account.cells[interval & RING_MASK]
     credit_kw = get_credit_kw(account.credit, interval)
     if credit_kw > 0 and _has_excess(cell):
         # Otherwise a site could escape curtailment by replacing its shift again and again.
         credit_kw = 0
     unbooked_kw = cell.limit_kw - cell.booked_kw
-    allowed_kw = 0 if cell.closed else _measure_allowance(state, account, interval, cell.limit_kw)
+    allowed_kw = 0 if cell.closed else _measure_allowance(account, interval, cell.limit_kw)
     return (
         credit_kw + max(unbooked_kw - cell.held_kw, 0),
         credit_kw + max(unbooked_kw, 0),
         credit_kw + max(allowed_kw, 0),
     )
+
+
+@compile_subroutine
+def skip_full_intervals(
+    account: Account, intervals: tuple[Any, Any, Any], required_kw: Any, is_booked_only: Any
+) -> Any:
+    """Return the first of `range(*intervals)` that may have `required_kw`, or one past its end.
+
+    It is a filter for `measure_room`, with a fraction of the instructions for each interval.
+    """
+    interval, end, step = intervals
+    required_kw -= account.credit.power_kw
+    while interval < end and required_kw > 0:
+        cell = account.cells[interval & RING_MASK]
+        unbooked_kw = cell.limit_kw - cell.booked_kw
+        if unbooked_kw >= required_kw:
+            if is_booked_only:
+                break
+            is_free = unbooked_kw - cell.held_kw >= required_kw and not cell.closed
+            if is_free and _measure_allowance(account, interval, cell.limit_kw) >= required_kw:
+                break
+        interval += step
+    return interval
 
 
 @compile_subroutine
@@ -165,11 +214,11 @@ def _check_intervals(
     granted_kw = np.int64(shift.power_kw)
     contended_interval = contended_kw = -1
     for interval in range(start, end):
-        free_kw, unbooked_kw, allowed_kw = measure_room(state, account, interval)
+        free_kw, unbooked_kw, allowed_kw = measure_room(account, interval)
         granted_kw = min(granted_kw, free_kw, allowed_kw)
         if granted_kw >= required_kw:
             continue
-        closed_bits = state.ledger.cells[account.owned_index, interval & RING_MASK].closed
+        closed_bits = account.cells[interval & RING_MASK].closed
         if closed_bits & CLOSED_BIT and required_kw > allowed_kw:
             return Verdict(Reason.LINE_CLOSED.value, interval, 0, 0)
         if closed_bits and required_kw > allowed_kw:

@@ -6,30 +6,31 @@ The source knows the first line of each route exactly, and the other lines from 
 from enum import IntEnum
 from typing import Any, NamedTuple
 
-import numpy as np
-
 from cerise.config.routes import MAX_ROUTE_LENGTH
 from cerise.jit import compile_cold_subroutine, compile_subroutine
 from cerise.protocol.codes import MAX_DESTINATION_COUNT, NO_DIRECTION, Reason
 from cerise.reservations.kernels.backoff import draw_delay
-from cerise.reservations.kernels.capacity import (
-    Account,
-    Verdict,
-    check_capacity,
-    find_account,
-    find_credit,
-    get_credit_kw,
-    measure_room,
-)
-from cerise.reservations.kernels.layout import RING_MASK, State
+from cerise.reservations.kernels.capacity import Verdict, check_capacity
+from cerise.reservations.kernels.hints import subtract_hold
+from cerise.reservations.kernels.layout import State
 from cerise.reservations.kernels.memory import Record
 from cerise.reservations.kernels.shifts import (
     HINTED_START_FLAG,
     count_hops,
-    get_end_interval,
     has_direction,
     set_limiting_line,
 )
+from cerise.reservations.kernels.windows import (
+    Measure,
+    Windows,
+    clear_cache,
+    find_route_power,
+    find_start,
+)
+
+_PREFIX_START_COUNTS = (1, 32)
+# The backoff leads beyond the searched prefix. It compares as earlier than any start.
+_UNDETERMINED_START = -1
 
 
 class _Search(IntEnum):
@@ -99,22 +100,39 @@ def choose_grant(state: State, shift: Record, base_index: int) -> tuple[int, int
 
     It holds all that its first line offers, so that an outdated hint does not reduce the grant.
     """
-    choice = _search_choices(state, shift, base_index, _Search.HINTED.value)
+    start_count = shift.latest_start_interval + 1 - shift.earliest_start_interval
+    windows = Windows(shift, base_index, start_count)
+    choice = _search_hinted_choices(state, windows)
     expected_kw = choice.power_kw
-    has_later_start = shift.latest_start_interval > shift.earliest_start_interval
-    flags = HINTED_START_FLAG if expected_kw > 0 and has_later_start else 0
+    flags = HINTED_START_FLAG if expected_kw > 0 and start_count > 1 else 0
     if choice.power_kw == 0:
-        choice = _search_choices(state, shift, base_index, _Search.SHORTEST.value)
+        choice = _search_choices(state, windows, _Search.SHORTEST.value)
     if choice.power_kw == 0:
-        return _explain_refusal(state, shift, base_index), 0
+        return _explain_refusal(state, windows), 0
     shift.power_kw = _try_choice(state, shift, base_index, choice).granted_kw
-    # Until the next hint, later requests must not count on the same remote capacity.
-    for hop in range(1, count_hops(shift.route)):
-        credit = find_credit(state, base_index, shift.route[hop] + 0)
-        for interval in range(shift.start_interval, get_end_interval(shift)):
-            added_kw = max(expected_kw - get_credit_kw(credit, interval), 0)
-            state.routing.remote_free_kw[shift.route[hop], interval & RING_MASK] -= added_kw
+    subtract_hold(state, shift, base_index, expected_kw)
     return Reason.NONE.value, flags
+
+
+@compile_subroutine
+def _search_hinted_choices(state: State, windows: Windows) -> _Choice:
+    """Search the first few starts before all, because most requests get their full power there."""
+    shift = windows.shift
+    for prefix_count in _PREFIX_START_COUNTS:
+        if 2 * (prefix_count + shift.interval_count) <= windows.start_count:
+            clear_cache(state)
+            prefix = Windows(shift, windows.base_index, prefix_count)
+            choice = _search_choices(state, prefix, _Search.HINTED.value)
+            if choice.power_kw == shift.power_kw and choice.start_interval != _UNDETERMINED_START:
+                return choice
+    clear_cache(state)
+    return _search_choices(state, windows, _Search.HINTED.value)
+
+
+@compile_subroutine
+def _is_prefix(windows: Windows) -> Any:
+    shift = windows.shift
+    return shift.earliest_start_interval + windows.start_count <= shift.latest_start_interval
 
 
 @compile_subroutine
@@ -155,9 +173,10 @@ def _find_preferred_choice(state: State, shift: Record) -> _Choice:
 
 
 @compile_subroutine
-def _explain_refusal(state: State, shift: Record, base_index: int) -> int:
+def _explain_refusal(state: State, windows: Windows) -> int:
     """Name a choice and its limiting line. The reason is CAPACITY only if it is for all choices."""
-    unbooked = _search_choices(state, shift, base_index, _Search.UNBOOKED.value)
+    shift, base_index = windows.shift, windows.base_index
+    unbooked = _search_choices(state, windows, _Search.UNBOOKED.value)
     verdict = Verdict(Reason.NONE.value, 0, 0, 0)
     if unbooked.power_kw > 0:
         verdict = _try_choice(state, shift, base_index, unbooked)
@@ -172,94 +191,47 @@ def _explain_refusal(state: State, shift: Record, base_index: int) -> int:
 
 
 @compile_cold_subroutine
-def _search_choices(state: State, shift: Record, base_index: int, search: int) -> _Choice:
+def _search_choices(state: State, windows: Windows, search: int) -> _Choice:
     """Prefer the most power, then the destination order, the earliest start and the route order."""
-    best = _Choice(0, 0, 0, 0)
+    shift, best = windows.shift, _Choice(0, 0, 0, 0)
+    measure = Measure.UNBOOKED.value if search == _Search.UNBOOKED else Measure.AVAILABLE.value
     for rank in range(_count_destinations(state, shift)):
         destination = shift.destinations[rank] + 0
         for route_index, route in enumerate(state.routing.routes[destination]):
             is_considered = search == _Search.UNBOOKED or _is_reachable(state, route)
             if route[0] == NO_DIRECTION or not is_considered:
                 continue
-            last_start = shift.latest_start_interval + 0
-            if best.power_kw == shift.power_kw:
-                last_start = best.start_interval - 1
-            power_kw, start = _search_route(state, shift, base_index, search, route, last_start)
-            is_earlier = destination == best.destination and start < best.start_interval
-            if power_kw > best.power_kw or (power_kw == best.power_kw and is_earlier):
-                best = _Choice(power_kw, destination, route_index, start)
-            if search == _Search.SHORTEST:
+            # Only a route to the same destination can win with the same power.
+            required_kw = max(shift.min_power_kw, best.power_kw + (destination != best.destination))
+            lines = route[: count_hops(route) if search == _Search.HINTED else 1]
+            offered_kw = find_route_power(state, windows, lines, measure, required_kw)
+            if offered_kw > 0:
+                power_kw = min(offered_kw, shift.power_kw)
+                start = _choose_start(state, windows, lines, power_kw)
+                if power_kw > best.power_kw or start < best.start_interval:
+                    best = _Choice(power_kw, destination, route_index, start)
+            is_unbeatable = (
+                best.power_kw == shift.power_kw
+                and best.start_interval == shift.earliest_start_interval
+            )
+            if search == _Search.SHORTEST or is_unbeatable:
                 break
-        if best.power_kw == shift.power_kw:
+        # A prefix cannot show that the first destination never has the full power.
+        if best.power_kw == shift.power_kw or _is_prefix(windows):
             break
     return best
 
 
 @compile_subroutine
-def _search_route(
-    state: State, shift: Record, base_index: int, search: int, route: Any, last_start: int
-) -> tuple[Any, Any]:
-    """Return the route's most power and its start, which is after the backoff if it can be."""
-    starts = (shift.earliest_start_interval + 0, last_start)
-    power_kw, start = _search_starts(state, shift, base_index, search, route, starts)
+def _choose_start(state: State, windows: Windows, lines: Any, power_kw: Any) -> Any:
+    """Return the first start with `power_kw` on `lines`, after the backoff if there is one."""
+    shift, index = windows.shift, find_start(state, windows, power_kw, 0)
+    start = shift.earliest_start_interval + index
     # Only requests that a full interval has displaced aim at the same start.
-    if power_kw > 0 and search == _Search.HINTED and start > shift.earliest_start_interval:
-        delay = draw_delay(state, shift, route, shift.latest_start_interval - start)
-        if delay > 0:
-            starts = (start + delay, shift.latest_start_interval + 0)
-            later_kw, later_start = _search_starts(state, shift, base_index, search, route, starts)
-            start = later_start if later_kw == power_kw else start
-    return power_kw, start
-
-
-@compile_cold_subroutine
-def _search_starts(
-    state: State, shift: Record, base_index: int, search: int, route: Any, starts: tuple[Any, Any]
-) -> tuple[Any, Any]:
-    """Return the most power that `route` offers for the whole duration, and its earliest start.
-
-    A sliding-window minimum: the queue holds the window's intervals that have less room than every
-    later one. If the first or last interval of a window has too little, its others are not read.
-    """
-    account = find_account(state, route[0] + 0, shift, base_index)
-    hop_count = count_hops(route) if search == _Search.HINTED else 1
-    queue = state.routing.search_queue
-    duration = np.int64(shift.interval_count)
-    required_kw = np.int64(shift.min_power_kw)
-    best_kw = best_start = head = tail = 0
-    start, last_start = starts
-    interval = start
-    while start <= last_start and best_kw < shift.power_kw:
-        last = start + duration - 1
-        if head == tail and required_kw > _measure_route(
-            state, account, base_index, search, route[:hop_count], last
-        ):
-            start = interval = last + 1
-            continue
-        room_kw = _measure_route(state, account, base_index, search, route[:hop_count], interval)
-        room_kw = min(room_kw, np.int64(shift.power_kw))
-        while head < tail and queue[tail - 1].room_kw >= room_kw:
-            tail -= 1
-        queue[tail].interval, queue[tail].room_kw = interval, room_kw
-        tail += 1
-        if interval == last and queue[head].room_kw >= required_kw:
-            best_kw, best_start = queue[head].room_kw, start
-            required_kw = np.int64(best_kw + 1)
-        if queue[head].room_kw < required_kw:
-            start = queue[head].interval + 1
-            head += 1
-        interval += 1
-    return best_kw, best_start
-
-
-@compile_subroutine
-def _measure_route(
-    state: State, account: Account, base_index: int, search: int, route: Any, interval: Any
-) -> Any:
-    free_kw, unbooked_kw, allowed_kw = measure_room(state, account, interval)
-    room_kw = unbooked_kw if search == _Search.UNBOOKED else min(free_kw, allowed_kw)
-    for hop in range(1, len(route)):
-        remote_kw = max(state.routing.remote_free_kw[route[hop], interval & RING_MASK], 0)
-        credit_kw = get_credit_kw(find_credit(state, base_index, route[hop] + 0), interval)
-        room_kw = min(room_kw, remote_kw + credit_kw)
-    return room_kw
+    if index == 0 or len(lines) == 1:
+        return start
+    delay = draw_delay(state, shift, lines, shift.latest_start_interval - start)
+    later_index = find_start(state, windows, power_kw, index + delay)
+    if later_index >= 0:
+        return shift.earliest_start_interval + later_index
+    return _UNDETERMINED_START if _is_prefix(windows) else start

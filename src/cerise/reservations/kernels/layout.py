@@ -116,7 +116,6 @@ SEGMENT_DTYPE = np.dtype(
 SLOT_DTYPE = np.dtype([("row_number", "<u4"), ("fingerprint", "<u4")])
 
 BACKOFF_DTYPE = np.dtype([("level", "<i8"), ("collision_time_ms", "<i8")])
-SEARCH_QUEUE_DTYPE = np.dtype([("interval", "<i8"), ("room_kw", "<i8")])
 OUTPUT_COUNTS_DTYPE = np.dtype([("revocation_count", "<i8"), ("hold_count", "<i8")])
 
 
@@ -150,16 +149,32 @@ class CapacityLedger(NamedTuple):
     site_kw: NDArray[np.int32]  # [site row, ring position]
 
 
+class Hints(NamedTuple):
+    """What the other regions have reported of their line directions. See `hints.py`."""
+
+    free_kw: NDArray[np.int32]  # [direction, ring position]
+    # Where this is False, the row of `allowed_kw` is undefined.
+    has_allowance: NDArray[np.bool_]  # [direction, operator]
+    allowed_kw: NDArray[np.int32]  # [direction, operator, ring position]
+
+
+class SearchCache(NamedTuple):
+    """Scratch space of `windows.py`: the power that each start of one flexible shift can have."""
+
+    line_kw: NDArray[np.int32]  # [measure, direction, start index]
+    max_kw: NDArray[np.int32]  # [measure, direction]
+    route_kw: NDArray[np.int32]  # [start index]
+
+
 class Routing(NamedTuple):
     """The region's view of the topology."""
 
     importers: NDArray[np.uint8]  # direction -> the region at its end
     routes: NDArray[np.uint8]  # [destination, route index, hop], padded with NO_DIRECTION
     # The hints that the log has carried, less what flexible shifts have taken since.
-    remote_free_kw: NDArray[np.int32]  # [direction, ring position]
+    hints: Hints
     backoffs: Records  # [direction]
-    # Scratch space.
-    search_queue: Records
+    search: SearchCache
 
 
 class Outboxes(NamedTuple):

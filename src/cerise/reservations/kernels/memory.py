@@ -123,3 +123,9 @@ def mix_word(digest: Any, word: Any) -> Any:
     """Fold `word` into `digest`. A bijection in each argument, so no single change is missed."""
     product = (np.uint64(digest) ^ np.uint64(word)) * np.uint64(0x9E3779B97F4A7C15)
     return product ^ (product >> np.uint64(32))
+
+
+@compile_subroutine
+def fill_slice(values: Any, value: Any) -> None:
+    for index in range(len(values)):
+        values[index] = value

@@ -34,12 +34,13 @@ def await_participants(shift: Record) -> None:
 @compile_subroutine
 def accept_shift(state: State, shift: Record) -> None:
     """Accept a PENDING shift, for which every participant has voted."""
+    # Before version 4, no acceptance lowered the backoff.
+    if shift.flags & HINTED_START_FLAG and state.registers[0].entry_version >= 4:
+        record_success(state, shift)
     set_status(state, shift, Status.ACCEPTED.value, 0)
     state.registers[0].accepted_count += 1
     send_to_participants(state, shift, Kind.COMMIT.value)
     answer_waiter(state, shift)
-    if shift.flags & HINTED_START_FLAG:
-        record_success(state, shift)
     if is_replacement(shift):
         _end_replaced_shift(state, shift)
 

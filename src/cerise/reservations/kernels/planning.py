@@ -1,35 +1,25 @@
 """What the leader computes before it proposes. None of it changes replicated state."""
 
-from typing import Any
-
 import numpy as np
 from numpy.typing import NDArray
 
 from cerise.jit import compile_kernel, compile_loop_kernel, compile_subroutine
-from cerise.protocol.codes import HORIZON_INTERVAL_COUNT, NO_DIRECTION, Kind, Status
+from cerise.protocol.codes import MAX_DESTINATION_COUNT, NO_DIRECTION, Kind, Status
 from cerise.protocol.records import Records
-from cerise.reservations.kernels.layout import RING_MASK, Table
+from cerise.reservations.kernels.hints import appears_to_fit
+from cerise.reservations.kernels.layout import RING_LENGTH, Hints, Table
 from cerise.reservations.kernels.memory import Record
 from cerise.reservations.kernels.shifts import count_hops, get_end_interval
 from cerise.reservations.kernels.table import find_live_row, prefetch_slot
-from cerise.reservations.kernels.terms import has_options
+from cerise.reservations.kernels.terms import get_destination, has_options
 
-
-@compile_subroutine
-def _appears_to_fit(route: Any, remote_free_kw: NDArray[np.int32], request: Record) -> bool:
-    start = np.int64(request.start_interval)
-    end = min(get_end_interval(request), start + HORIZON_INTERVAL_COUNT + 1)
-    for hop in range(1, count_hops(route)):
-        for interval in range(start, end):
-            if request.power_kw > remote_free_kw[route[hop], interval & RING_MASK]:
-                return False
-    return True
+# Rough CPU times for each interval: to search one route, and to check, hold and book a shift.
+_ROUTE_SEARCH_NS = 2
+_BOOKING_NS = 12
 
 
 @compile_loop_kernel
-def add_route_hints(
-    routes: NDArray[np.uint8], remote_free_kw: NDArray[np.int32], requests: Records
-) -> bool:
+def add_route_hints(routes: NDArray[np.uint8], hints: Hints, requests: Records) -> bool:
     """Set each request's `route_mask`. Return whether one is flexible, and needs whole hints."""
     needs_hints = False
     for request in requests:
@@ -38,9 +28,30 @@ def add_route_hints(
         if request.kind == Kind.RESERVE and request.destination < len(routes):
             for route_index in range(routes.shape[1]):
                 route = routes[request.destination, route_index]
-                if route[0] != NO_DIRECTION and _appears_to_fit(route, remote_free_kw, request):
+                if route[0] != NO_DIRECTION and appears_to_fit(hints, route, request):
                     request.route_mask |= 1 << route_index
     return needs_hints
+
+
+@compile_loop_kernel
+def estimate_work(routes: NDArray[np.uint8], requests: Records, work_ns: NDArray[np.int64]) -> int:
+    """Write the most CPU time that each request's intervals may cost, and return the sum.
+
+    The requests have not been validated.
+    """
+    total_ns = 0
+    for index, request in enumerate(requests):
+        route_count = 0
+        for rank in range(min(request.alternative_count + 1, MAX_DESTINATION_COUNT)):
+            destination = get_destination(request, rank)
+            if request.kind == Kind.RESERVE and destination < len(routes):
+                for route_index in range(routes.shape[1]):
+                    route_count += routes[destination, route_index, 0] != NO_DIRECTION
+        duration = min(request.interval_count, RING_LENGTH) if route_count > 0 else 0
+        searched_count = min(duration + max(request.max_delay_intervals, 0), RING_LENGTH)
+        work_ns[index] = _ROUTE_SEARCH_NS * route_count * searched_count + _BOOKING_NS * duration
+        total_ns += work_ns[index]
+    return total_ns
 
 
 @compile_loop_kernel

@@ -17,7 +17,7 @@ def _get_min_power_kw(request: Record) -> Any:
 
 
 @compile_subroutine
-def _get_destination(request: Record, rank: int) -> Any:
+def get_destination(request: Record, rank: int) -> Any:
     if rank > request.alternative_count:
         return NO_REGION
     return request.alternative_destinations[rank - 1] if rank > 0 else request.destination
@@ -43,7 +43,7 @@ def find_choice_defect(state: State, request: Record) -> int:
     if request.alternative_count >= MAX_DESTINATION_COUNT:
         return Defect.DESTINATIONS.value
     for rank in range(request.alternative_count + 1):
-        destination = _get_destination(request, rank)
+        destination = get_destination(request, rank)
         if destination >= len(state.routing.routes):
             return Defect.UNKNOWN_REGION.value
         if destination == state.registers[0].region:
@@ -51,7 +51,7 @@ def find_choice_defect(state: State, request: Record) -> int:
         if state.routing.routes[destination, 0, 0] == NO_DIRECTION:
             return Defect.NO_ROUTE.value
         for earlier_rank in range(rank):
-            if _get_destination(request, earlier_rank) == destination:
+            if get_destination(request, earlier_rank) == destination:
                 return Defect.DESTINATIONS.value
     return Defect.NONE.value
 
@@ -65,7 +65,7 @@ def record_terms(shift: Record, request: Record) -> None:
     shift.earliest_start_interval = request.start_interval
     shift.latest_start_interval = request.start_interval + request.max_delay_intervals
     for rank in range(MAX_DESTINATION_COUNT):
-        shift.destinations[rank] = _get_destination(request, rank)
+        shift.destinations[rank] = get_destination(request, rank)
 
 
 @compile_subroutine
@@ -94,7 +94,7 @@ def is_retry(request: Record, shift: Record) -> Any:
             and request.destination == shift.destination
         )
     for rank in range(MAX_DESTINATION_COUNT):
-        if shift.destinations[rank] != _get_destination(request, rank):
+        if shift.destinations[rank] != get_destination(request, rank):
             return False
     delay = np.int64(shift.latest_start_interval) - shift.earliest_start_interval
     return (

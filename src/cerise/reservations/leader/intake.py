@@ -2,9 +2,9 @@
 
 from collections import deque
 
-from cerise.protocol.records import (
-    REQUEST_DTYPE,
-)
+from cerise.protocol.codes import Reason, Status
+from cerise.protocol.records import REQUEST_DTYPE, create_answers, view_bytes, view_records
+from cerise.protocol.replica_wire import FrameKind
 from cerise.reservations.node.host import ReplicaHost
 
 _RECORD_SIZE = REQUEST_DTYPE.itemsize
@@ -12,6 +12,15 @@ _GATEWAY_INDEX_OFFSET = REQUEST_DTYPE.fields["gateway_index"][1]  # type: ignore
 # Frames are not split, so a batch of one frame can be larger.
 _MAX_BATCH_BYTE_COUNT = 2**13 * _RECORD_SIZE
 _MAX_UNAPPLIED_BYTE_COUNT = 2**17 * _RECORD_SIZE
+
+
+def reject_requests(host: ReplicaHost, region: int, payload: bytes | memoryview) -> None:
+    """Answer requests, which may come from several gateways, with Reason.OVERLOADED."""
+    requests = view_records(payload, REQUEST_DTYPE)
+    for gateway_index in set(requests["gateway_index"].tolist()):
+        part = requests.compress(requests["gateway_index"] == gateway_index)
+        answers = create_answers(part, region, Status.REJECTED, Reason.OVERLOADED)
+        host.send_to_gateway(gateway_index, FrameKind.ANSWERS, view_bytes(answers))
 
 
 class Intake:

@@ -8,7 +8,7 @@ from operator import attrgetter
 import numpy as np
 
 from cerise.config.alliance import Alliance, Role
-from cerise.protocol.codes import MAX_POWER_KW, NO_DIRECTION, Kind, Reason, Status
+from cerise.protocol.codes import NO_DIRECTION, Kind, Reason, Status
 from cerise.protocol.control import ChangeResult, LineChange
 from cerise.protocol.records import (
     REQUEST_DTYPE,
@@ -20,14 +20,15 @@ from cerise.protocol.records import (
 from cerise.protocol.replica_wire import MAX_REQUESTS_PER_FRAME, FrameKind
 from cerise.raft.core.clock import UNUSABLE_CLOCK_STATES
 from cerise.raft.interface import RaftHandle
-from cerise.reservations.kernels.layout import RING_LENGTH
 from cerise.reservations.kernels.planning import add_route_hints
+from cerise.reservations.kernels.reference import create_reference
 from cerise.reservations.leader.bulk_work import BulkWork, create_directives
 from cerise.reservations.leader.cold_requests import ColdRequests
 from cerise.reservations.leader.intake import Intake
 from cerise.reservations.leader.peer_channel import FULL_CHUNK_BYTE_COUNT, PeerChannel, is_awaited
 from cerise.reservations.leader.peer_clocks import PeerClocks
 from cerise.reservations.leader.revocations import Revocations
+from cerise.reservations.leader.search_queues import SearchQueues
 from cerise.reservations.leader.stored_rows import ColdItems, RowReader
 from cerise.reservations.leader.timeouts import Timeouts
 from cerise.reservations.node.host import ReplicaHost
@@ -42,6 +43,7 @@ from cerise.reservations.state.batch import (
     create_configuration,
     encode_message,
 )
+from cerise.reservations.state.hints import create_hints, encode_hints, load_hints
 from cerise.reservations.state.state_machine import StateMachine
 
 TICK_SECONDS = 0.01
@@ -90,6 +92,7 @@ class RegionLeader:
             raft.request_proposal,
         )
         self._cold_requests = ColdRequests(machine, raft, host, reader, settings.max_wait_seconds)
+        self._searches = SearchQueues(machine, host, settings.max_wait_seconds)
         self.queries = QueryScheduler(host)
         self.curtailed_sites = CurtailedSites(machine, host)
         self._directives: list[Directive] = []
@@ -97,7 +100,8 @@ class RegionLeader:
         self.clock_state = raft.get_clock_state()
         self._changes: list[LineChange] = []
         self._change_callbacks: deque[ChangeCallback] = deque()
-        self._remote_free_kw = np.full((NO_DIRECTION, RING_LENGTH), MAX_POWER_KW, np.int32)
+        self._hints = create_hints(NO_DIRECTION)
+        self._hints_reference = create_reference(self._hints)
         self._unlogged_hints: dict[int, bytes] = {}
         self.channels: dict[int, PeerChannel] = {}
         self._unreachable_mask = 0
@@ -166,9 +170,9 @@ class RegionLeader:
         channel.handle_frame(frame.chunk, now)
         if self._unreachable_mask:
             self._update_reachability(now)
-        for direction, free_kw in (frame.free_kw or {}).items():
-            self._remote_free_kw[direction] = np.frombuffer(free_kw, "<i4")
-            self._unlogged_hints[direction] = free_kw
+        if frame.hints:
+            load_hints(self._hints, frame.hints, FORMAT_VERSION)
+            self._unlogged_hints |= frame.hints
         if is_awaited(frame.chunk.messages):
             self._raft.request_proposal()
         elif frame.chunk.messages:
@@ -191,6 +195,7 @@ class RegionLeader:
         directives, self._directives = self._cold_directives.exchange_items(self._directives), []
         now = self._host.get_monotonic_seconds()
         arrival_seconds, requests = self._intake.take_requests(now)
+        requests = self._searches.exchange_requests(requests, now)
         if requests := self._cold_requests.exchange_requests(requests):
             self._intake.record_proposal(len(requests), arrival_seconds, now)
         if self._intake.has_requests():
@@ -200,7 +205,7 @@ class RegionLeader:
         machine = self._machine
         hints: dict[int, bytes] = {}
         if requests and add_route_hints(
-            machine.routing.routes, self._remote_free_kw, np.frombuffer(requests, REQUEST_DTYPE)
+            machine.routing.routes, self._hints_reference, np.frombuffer(requests, REQUEST_DTYPE)
         ):
             hints, self._unlogged_hints = self._unlogged_hints, {}
         is_outdated = machine.configuration.revision < self._configuration.revision
@@ -269,6 +274,9 @@ class RegionLeader:
                 self._directives.append(directive)
         self._revocations.send_next_rows()
         self._cold_requests.handle_tick()
+        if self._searches.has_requests():
+            self._searches.reject_expired(now)
+            self._raft.request_proposal()
         self.peer_clocks.exchange_readings(self._alliance, now)
         self.clock_state = self._raft.get_clock_state()
         if now >= self._next_hint_seconds:
@@ -303,9 +311,8 @@ class RegionLeader:
         self._unreachable_mask = mask & ((1 << len(self._epochs)) - 1)
 
     def _send_hints(self) -> None:
-        lines = self._machine.lines
-        tables = (free_kw.astype("<i4").tobytes() for free_kw in lines.compute_free_kw())
-        hint = dict(zip(lines.initial_limits_kw, tables, strict=True))
+        machine, operator_count = self._machine, len(self._alliance.topology.operators)
+        hint = encode_hints(machine.arrays, machine.lines.initial_limits_kw, operator_count)
         for channel in self.channels.values():
             channel.send_hint(hint)
 

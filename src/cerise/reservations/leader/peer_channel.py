@@ -132,9 +132,9 @@ class PeerChannel:
         if self._next_sequence != previous_sequence and self._inbox.leader_slot >= 0:
             self._send_outbox(self._inbox.leader_slot, now, is_heartbeat_due=False)
 
-    def send_hint(self, free_kw: dict[int, bytes]) -> None:
+    def send_hint(self, hints: dict[int, bytes]) -> None:
         if self._inbox.leader_slot >= 0:
-            self._send_chunk(self._inbox.leader_slot, 0, _NO_MESSAGES, 0, free_kw)
+            self._send_chunk(self._inbox.leader_slot, 0, _NO_MESSAGES, 0, hints)
 
     def handle_tick(self, now: float) -> None:
         if self._next_sequence == self._acknowledged_sequence:
@@ -209,7 +209,7 @@ class PeerChannel:
         first_sequence: int,
         messages: memoryview,
         running_hash: int,
-        free_kw: dict[int, bytes] | None = None,
+        hints: dict[int, bytes] | None = None,
     ) -> bool:
         chunk = Chunk(
             self._region,
@@ -221,5 +221,5 @@ class PeerChannel:
             messages,
         )
         return self._host.send_to_peer(
-            self._peer, slot, encode_message(StreamFrame(self._term, chunk, free_kw))
+            self._peer, slot, encode_message(StreamFrame(self._term, chunk, hints))
         )

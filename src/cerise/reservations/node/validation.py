@@ -11,11 +11,11 @@ from cerise.protocol.control import (
     SetLimit,
     SetQuota,
 )
-from cerise.reservations.kernels.layout import RING_LENGTH
 from cerise.reservations.records import (
     MESSAGE_DTYPE,
 )
 from cerise.reservations.state.batch import StreamFrame
+from cerise.reservations.state.hints import is_valid_hint
 from cerise.reservations.state.lines import MAX_CHANGE_COUNT, OwnedLines
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.transport import ProtocolError
@@ -37,10 +37,10 @@ def check_stream_frame(frame: StreamFrame, peer: int, machine: StateMachine) -> 
     if chunk.running_hash < 0:
         raise ProtocolError(f"a stream chunk has running_hash={chunk.running_hash}")
     directions = machine.configuration.directions
-    for direction, free_kw in (frame.free_kw or {}).items():
+    for direction, hint in (frame.hints or {}).items():
         if (
             not 0 <= direction < NO_DIRECTION
-            or len(free_kw) != 4 * RING_LENGTH
+            or not is_valid_hint(hint)
             or (direction < len(directions) and directions[direction][0] != peer)
         ):
             raise ProtocolError(f"region {peer} sent an invalid hint for direction={direction}")

@@ -87,8 +87,8 @@ class StreamFrame(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     term: int
     chunk: Chunk
-    # A routing hint: by direction, the free kW in each ring position as little-endian int32.
-    free_kw: dict[int, bytes] | None = None
+    # By direction, the runs of `kernels/hints.py`.
+    hints: dict[int, bytes] | None = None
     # In a frame of its own (`leader/peer_clocks.py`).
     clock: ClockReading | None = None
 
@@ -116,7 +116,8 @@ class Batch(msgspec.Struct, frozen=True, array_like=True, gc=False):
     directives: list[Directive]
     changes: list[LineChange]
     requests: memoryview
-    # `StreamFrame.free_kw` of other regions, for this and later batches' flexible requests.
+    # `StreamFrame.hints` of other regions, for this and later batches' flexible requests. In
+    # version 3, each is the free kW in every ring position, as little-endian int32.
     hints: dict[int, bytes] = {}
     # Empty, or a stamp in 8 bytes and the sealed rows that the leader has read as of that stamp.
     stored_rows: bytes = b""

@@ -143,12 +143,6 @@ class OwnedLines:
         cell = self.ledger.cells[self.ledger.owned_indexes[direction], 0]
         return bool(cell["closed"] & UNCONFIRMED_BIT)
 
-    def compute_free_kw(self) -> NDArray[np.int64]:
-        """Return the capacity left for new shifts, as [owned index, ring position]."""
-        cells = self.ledger.cells
-        free_kw = cells["limit_kw"] - cells["booked_kw"] - cells["held_kw"]
-        return np.where(cells["closed"], 0, free_kw.clip(0))
-
     def compute_utilization(self, direction: int) -> float:
         """Return the next hour's highest ratio of reserved power to a limit of at least 1 kW."""
         start = self.current_interval

@@ -17,6 +17,7 @@ from cerise.reservations.state.batch import (
     Configuration,
     check_format_version,
 )
+from cerise.reservations.state.hints import dump_allowances, load_allowances
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.state.streams import StreamImage
 from cerise.reservations.store.file_set import FileSet
@@ -51,6 +52,7 @@ class Image(msgspec.Struct, frozen=True, array_like=True):
     first_total_interval: int = 0
     # By peer, the files of the messages that precede those in `streams`.
     outbox_files: list[list[FileInfo]] = []
+    remote_allowances: bytes = b""
 
 
 def create_image(machine: StateMachine) -> Image:
@@ -67,9 +69,10 @@ def create_image(machine: StateMachine) -> Image:
         machine.streams.create_images(),
         bytes(view_bytes(machine.store.live_rows)),
         msgspec.Raw(),
-        machine.routing.remote_free_kw.tobytes(),
+        machine.routing.hints.free_kw.tobytes(),
         machine.routing.backoffs.tobytes(),
         dump_site_rows(lines.ledger),
+        remote_allowances=dump_allowances(machine.routing.hints),
     )
 
 
@@ -111,8 +114,9 @@ def restore_machine(
     if image.format_version > 2:
         open_rows = np.frombuffer(bytearray(image.open_rows), ROW_DTYPE)
         view_bytes(lines.ledger.cells.reshape(-1))[:] = image.cells
-        view_bytes(machine.routing.remote_free_kw.reshape(-1))[:] = image.remote_free_kw
+        view_bytes(machine.routing.hints.free_kw.reshape(-1))[:] = image.remote_free_kw
         view_bytes(machine.routing.backoffs)[:] = image.backoffs
+        load_allowances(machine.routing.hints, image.remote_allowances)
     else:
         open_rows = version_2.convert_rows(image.open_rows)
         version_2.load_cells(lines.ledger, image.cells, open_rows, lines.current_interval)

@@ -9,7 +9,6 @@ from cerise.config.routes import MAX_ROUTE_LENGTH
 from cerise.config.sharing import UNLIMITED_PERCENT
 from cerise.protocol.codes import (
     INTERVAL_MS,
-    MAX_POWER_KW,
     NO_DIRECTION,
     STAMP_COUNTER_BITS,
     Kind,
@@ -31,9 +30,9 @@ from cerise.reservations.kernels.layout import (
     OUTPUT_COUNTS_DTYPE,
     REGISTERS_DTYPE,
     RING_LENGTH,
-    SEARCH_QUEUE_DTYPE,
     Outputs,
     Routing,
+    SearchCache,
     State,
     create_references,
 )
@@ -42,12 +41,14 @@ from cerise.reservations.kernels.rebuilding import resend_totals, revoke_undecid
 from cerise.reservations.kernels.requests import apply_requests
 from cerise.reservations.kernels.residency import load_stored_rows
 from cerise.reservations.kernels.scanning import Selection
+from cerise.reservations.kernels.windows import Measure
 from cerise.reservations.records import (
     KEY_DTYPE,
     MESSAGE_DTYPE,
     ROW_DTYPE,
 )
 from cerise.reservations.state.batch import Batch, Chunk, Configuration, Directive
+from cerise.reservations.state.hints import create_hints, load_hints
 from cerise.reservations.state.lines import OwnedLines
 from cerise.reservations.state.losses import close_loss, open_loss
 from cerise.reservations.state.streams import Streams
@@ -84,11 +85,14 @@ def _create_routing(configuration: Configuration) -> Routing:
     for destination, candidates in enumerate(configuration.routes):
         for route_index, route in enumerate(candidates):
             routes[destination, route_index, : len(route)] = route
-    remote_free_kw = np.full((len(configuration.directions), RING_LENGTH), MAX_POWER_KW, np.int32)
-    backoffs = np.zeros(len(importers), BACKOFF_DTYPE)
-    return Routing(
-        importers, routes, remote_free_kw, backoffs, np.empty(RING_LENGTH, SEARCH_QUEUE_DTYPE)
+    direction_count = len(configuration.directions)
+    search = SearchCache(
+        np.zeros((len(Measure), direction_count, RING_LENGTH), np.int32),
+        np.zeros((len(Measure), direction_count), np.int32),
+        np.zeros(RING_LENGTH, np.int32),
     )
+    backoffs = np.zeros(len(importers), BACKOFF_DTYPE)
+    return Routing(importers, routes, create_hints(direction_count), backoffs, search)
 
 
 class StateMachine:
@@ -201,9 +205,7 @@ class StateMachine:
         if has_new_epoch:
             self._start_rebuilding(batch.epoch, previous_interval)
         self._set_register("unreachable_mask", batch.unreachable_mask)
-        for direction, free_kw in batch.hints.items():
-            if direction < len(self.routing.remote_free_kw):
-                self.routing.remote_free_kw[direction] = np.frombuffer(free_kw, "<i4")
+        load_hints(self.routing.hints, batch.hints, batch.format_version)
         if batch.stored_rows:
             rows = np.frombuffer(batch.stored_rows, ROW_DTYPE, offset=8)
             load_stored_rows(
