@@ -40,6 +40,9 @@ class SimulatedConnection:
         self.peer: PeerIdentity = alliance.identity_by_name[self._client.name]
         self.is_closed = self._is_silent = False
 
+    def check_protocol(self) -> None:
+        """Every simulated node runs this release."""
+
     @property
     def is_reset(self) -> bool:
         """Whether the aggregator has restarted since the connection opened."""
