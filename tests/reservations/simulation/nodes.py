@@ -32,6 +32,10 @@ class SimulatedHost:
     def record_latency(self, stage, seconds):
         assert seconds >= 0, stage
 
+    def get_read_budget(self):
+        """Nothing, as with a cold cache; one row; or all."""
+        return self._generator.choice([0, 1, 10_000])
+
     def schedule_tick(self):
         self._tick_number = number = self._tick_number + 1
         self._node.call_later(

@@ -10,6 +10,7 @@ from cerise.protocol.codes import Kind, Reason, Status
 from cerise.protocol.records import ANSWER_DTYPE
 from cerise.protocol.replica_wire import FrameKind
 from tests.reservations.simulation.grid import SimulatedGrid
+from tests.reservations.simulation.nodes import SimulatedHost
 from tests.reservations.support import NORTH, SOUTH, change_fields, shrink_store
 
 
@@ -17,6 +18,12 @@ from tests.reservations.support import NORTH, SOUTH, change_fields, shrink_store
 def grid():
     with shrink_store():
         yield SimulatedGrid(0, snapshot_interval_seconds=0.4, admission_window_seconds=1)
+
+
+@pytest.fixture(autouse=True)
+def cold_cache(monkeypatch):
+    """No page is in memory, so that every sealed row is read in the background."""
+    monkeypatch.setattr(SimulatedHost, "get_read_budget", lambda _host: 0)
 
 
 @pytest.fixture
@@ -44,6 +51,18 @@ def test_new_shift_does_not_wait_for_the_read_of_an_old_one(grid, old_shift):
 
     assert (old_shift.statuses, new_shift.last_status) == ({Status.ACCEPTED}, Status.ACCEPTED)
     grid.simulation.run_until(lambda: Status.CANCELLING in old_shift.statuses)
+
+
+def test_row_in_memory_needs_no_thread(grid, old_shift, monkeypatch):
+    monkeypatch.setattr(SimulatedHost, "get_read_budget", lambda _host: 100)
+    nodes = [node for group in grid.groups for node in group.nodes]
+    stall_reads(nodes, 1.0)
+
+    grid.submit(old_shift, Kind.CANCEL)
+    grid.simulation.run_for(0.1)
+
+    assert old_shift.last_status == Status.CANCELLED
+    assert {node.application.machine.store.blocking_read_count for node in nodes} == {0}
 
 
 def test_participant_decides_its_own_shifts_while_it_reads_for_a_release(grid, old_shift):

@@ -1,6 +1,6 @@
 """Finds the rows that operations need from sealed files, and hands them to the live table.
 
-A key is cold if only a file may have its row. The leader reads such rows in the background, as of
+A key is cold if only a file may have its row. The leader reads such rows, as of
 some stamp, and puts them into an entry. Loading them changes no replicated state: it only spares
 `load_row` the disk. A row without a status stands for a key that no file has.
 """
@@ -59,15 +59,27 @@ def find_cold_keys(table: Table, warm_stamp: int, keys: Records, source: int, ro
 
 @compile_loop_kernel
 def find_cold_messages(
-    table: Table, warm_stamp: int, messages: Records, peer: int, region: int, rows: Records
+    table: Table,
+    warm_stamp: int,
+    messages: Records,
+    peer: int,
+    region: int,
+    rows: Records,
+    message_indexes: NDArray[np.int64],
 ) -> int:
-    """Like `find_cold_keys`, for the messages of `peer` to `region`."""
+    """Like `find_cold_requests`, for the messages of `peer` to `region`."""
     count = 0
-    for message in messages:
-        if message.kind < Kind.VOTE or (message.kind == Kind.TERMS and message.id_high != 0):
-            count = _add_if_cold(table, warm_stamp, message, peer, rows, count)
-        elif Kind.VOTE < message.kind < Kind.RESEND_FINISHED:
-            count = _add_if_cold(table, warm_stamp, message, region, rows, count)
+    for index, message in enumerate(messages):
+        if message.kind == Kind.VOTE or Kind.RESEND_FINISHED <= message.kind <= Kind.TOTAL:
+            continue
+        source = peer if message.kind < Kind.VOTE else region
+        message_indexes[count] = message_indexes[count + 1] = index
+        count = _add_if_cold(table, warm_stamp, message, source, rows, count)
+        # A replaced shift lends its line to a prepare, and is ended by a report.
+        terms = messages[max(index - 1, 0)]
+        is_transit = message.kind == Kind.PREPARE and message.destination != region
+        if terms.kind == Kind.TERMS and terms.id_high != 0 and (is_transit or source == region):
+            count = _add_if_cold(table, warm_stamp, terms, source, rows, count)
     return count
 
 

@@ -155,6 +155,12 @@ def _probe_filter(address: Any, slot_count: Any, seed: Any, key: Record) -> tupl
         slot_index = slot_index + 1 if slot_index + 1 < slot_count else 0
 
 
+@compile_subroutine
+def is_in_filter(address: Any, slot_count: Any, seed: Any, key: Record) -> Any:
+    """Return False if the key was never added."""
+    return load_uint32(address + 4 * _probe_filter(address, slot_count, seed, key)[0]) != 0
+
+
 @compile_kernel
 def add_to_filter(fingerprints: Any, seed: int, rows: Records) -> None:
     address = np.int64(fingerprints.ctypes.data)
@@ -173,11 +179,12 @@ def may_be_in_file(table: Table, key: Record, min_stamp: int) -> bool:
         if id_time_ms > segment.max_id_time_ms:
             break
         is_candidate = id_time_ms >= segment.min_id_time_ms and segment.sealed_stamp >= min_stamp
-        if is_candidate and segment.rows_address == 0:
-            address = segment.slots_address
-            slot_index, _ = _probe_filter(address, segment.slot_count, segment.hash_seed, key)
-            if load_uint32(address + 4 * slot_index) != 0:
-                return True
+        if (
+            is_candidate
+            and segment.rows_address == 0
+            and is_in_filter(segment.slots_address, segment.slot_count, segment.hash_seed, key)
+        ):
+            return True
     return False
 
 

@@ -1,7 +1,8 @@
 """Serves the requests that name sealed shifts.
 
-Their rows are read in the background, after a ReadIndex. A request that changes nothing is then
-answered without the log. Any other enters the log together with its rows.
+A request whose rows the event loop can read at once enters the log together with them. The rows of
+any other are read in the background, after a ReadIndex. If it changes nothing, it is then answered
+without the log.
 """
 
 from collections import defaultdict, deque
@@ -9,6 +10,7 @@ from collections.abc import Iterator
 from functools import partial
 
 import numpy as np
+from numpy.typing import NDArray
 
 from cerise.protocol.codes import Kind, Reason, Status
 from cerise.protocol.records import REQUEST_DTYPE, Records, create_answers, view_bytes, view_records
@@ -24,9 +26,9 @@ _MAX_WAITING_COUNT = 4096
 _MAX_WAITING_COUNT_PER_SITE = 2048
 _GROUP_SIZE = 256
 _MAX_GROUP_COUNT = 2
-# A participant reads its own rows, and the prepares behind them wait. So only this many
-# cancellations of sealed shifts may await a reachable region.
-_MAX_UNRELEASED_COUNT = 512
+# A participant reads its own rows, and defers a bounded number of messages meanwhile. So only this
+# many cancellations from the queues may await a reachable region.
+_MAX_UNRELEASED_COUNT = 2048
 _RELEASING_KINDS = (Kind.CANCEL, Kind.ACKNOWLEDGE_REVOCATION)
 
 
@@ -95,7 +97,6 @@ class ColdRequests:
         self._ready_requests = bytearray()
         self._max_wait_seconds = max_wait_seconds
         self._reads, self._releases = _SiteQueues(), _SiteQueues()
-        self._request_indexes = np.empty(0, np.int64)
         self._group_count = self._unreleased_count = 0
         # (timeout, rows) of the submitted requests that may still await a participant.
         self._unreleased: list[tuple[float, Records]] = []
@@ -109,10 +110,10 @@ class ColdRequests:
         """Take new requests. Return those, new or earlier, that can enter the log now."""
         if payload:
             requests = view_records(memoryview(payload), REQUEST_DTYPE)
-            rows, indexes = self._find_cold_rows(requests)
-            if len(rows) > 0 and not self._reader.attach_resident_rows(rows):
+            rows, indexes = self._reader.find_request_rows(requests)
+            if len(unread := self._reader.attach_rows_in_memory(rows)) > 0:
                 is_cold = np.zeros(len(requests), np.bool_)
-                is_cold[indexes] = True
+                is_cold[indexes[unread]] = True
                 payload = bytearray(view_bytes(requests.compress(~is_cold)))
                 self._queue_requests(requests.compress(is_cold))
         if self._ready_requests:
@@ -153,17 +154,6 @@ class ColdRequests:
                 self._await_releases(timeout_seconds, rows[:count])
         self._start_group()
 
-    def _find_cold_rows(self, requests: Records) -> tuple[Records, Records]:
-        """Return scratch rows with the cold keys, and the index of each one's request."""
-        machine, rows = self._machine, self._reader.get_scratch_rows(2 * len(requests))
-        if len(self._request_indexes) < len(rows):
-            self._request_indexes = np.empty(len(rows), np.int64)
-        indexes = self._request_indexes
-        count = residency.find_cold_requests(
-            machine.table, machine.warm_stamp, requests, machine.region, rows, indexes
-        )
-        return rows[:count], indexes[:count]
-
     def _await_releases(self, timeout_seconds: float, rows: Records) -> None:
         if len(rows) > 0:
             self._unreleased.append((timeout_seconds, rows))
@@ -184,23 +174,26 @@ class ColdRequests:
     def _read_group(self, requests: Records, release_count: int, is_current: bool) -> None:
         if self._is_closed:
             return
-        rows, indexes = (array.copy() for array in self._find_cold_rows(requests))
+        rows, indexes = (array.copy() for array in self._reader.find_request_rows(requests))
 
-        def finish_group(read_stamp: int | None) -> None:
+        def finish_group(read_stamp: int, is_read: NDArray[np.bool_]) -> None:
             self._group_count -= 1
             self._unreleased_count -= release_count
             if self._is_closed:
                 return
-            if read_stamp is None or not is_current:
-                self._reject_requests(view_bytes(requests))
-            else:
+            is_served = np.full(len(requests), is_current)
+            is_served[indexes[~is_read]] = False
+            if is_served.all():
                 self._serve_group(requests, rows, indexes, read_stamp)
+            else:
+                self._reject_requests(view_bytes(requests.compress(~is_served)))
+                is_kept = is_served[indexes]
+                new_indexes = (is_served.cumsum() - 1)[indexes[is_kept]]
+                served = view_records(view_bytes(requests.compress(is_served)), REQUEST_DTYPE)
+                self._serve_group(served, rows.compress(is_kept), new_indexes, read_stamp)
             self._start_group()
 
-        if len(rows) > 0:
-            self._reader.read_rows(rows, finish_group)
-        else:
-            finish_group(0)
+        self._reader.read_rows(rows, finish_group)
 
     def _serve_group(
         self, requests: Records, rows: Records, indexes: Records, read_stamp: int

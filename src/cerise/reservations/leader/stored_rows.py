@@ -1,4 +1,8 @@
-"""Reads the sealed rows that an entry will need, so that no replica's apply waits for a disk."""
+"""Reads the sealed rows that an entry will need, so that no replica's apply waits for a disk.
+
+The event loop reads a bounded number of rows whose pages are in memory. Threads read the others,
+and only the requests, messages and directives that need those wait.
+"""
 
 from collections import defaultdict, deque
 from collections.abc import Callable, Hashable
@@ -7,120 +11,143 @@ from functools import partial
 from typing import Generic, TypeVar
 
 import numpy as np
+from numpy.typing import NDArray
 
 from cerise.protocol.codes import Kind
 from cerise.protocol.records import Records, view_bytes, view_records
-from cerise.reservations.kernels.residency import find_cold_keys, find_cold_messages, refresh_rows
+from cerise.reservations.kernels import residency
+from cerise.reservations.kernels.reference import create_reference
 from cerise.reservations.node.host import ReplicaHost
 from cerise.reservations.records import KEY_DTYPE, MESSAGE_DTYPE, ROW_DTYPE
 from cerise.reservations.state.batch import Chunk, Directive
 from cerise.reservations.state.state_machine import StateMachine
-from cerise.reservations.store.file_set import Catalog
-from cerise.reservations.store.sealed_file import UnreadableFileError
+from cerise.reservations.store.kernels.lookup import create_searcher, search_memory
 
 ItemT = TypeVar("ItemT")
-
-_ROWS_PER_JOB = 64
+ROWS_PER_JOB = 64
 # An entry takes no further delayed item once it has this many rows.
 _MAX_ENTRY_ROW_COUNT = 2048
+# 64 MiB, which hold the index of about 15 million rows. Only used slots take memory.
+_CACHE_SLOT_COUNT = 2**14
+_NO_INDEXES = np.empty(0, np.int64)
 
-
-def _fill_rows(catalog: Catalog, rows: Records) -> bool:
-    try:
-        catalog.fill_rows(rows)
-    except UnreadableFileError:
-        return False
-    return True
+# Called with the stamp at which the read began, and which of the rows could be read.
+ReadCallback = Callable[[int, NDArray[np.bool_]], None]
 
 
 class RowReader:
-    """Collects the rows for the leader's next entry."""
+    """Collects the rows for the leader's next entry.
+
+    The `find` methods return scratch rows with the cold keys, which the next call overwrites.
+    """
 
     def __init__(self, machine: StateMachine, host: ReplicaHost) -> None:
         self._machine = machine
         self._host = host
-        self._scratch_rows = np.empty(0, ROW_DTYPE)
-        self._parts: list[Records] = []
+        self._searcher = create_reference(create_searcher(_CACHE_SLOT_COUNT, False))
+        self._allocate_scratch(0)
+        self._parts: list[bytes] = []
         self._read_stamp = 0
-        self.attached_count = 0
+        self._attached_count = 0
 
-    def get_scratch_rows(self, row_count: int) -> Records:
-        """Return at least `row_count` rows, which the next caller overwrites."""
-        if len(self._scratch_rows) < row_count:
-            self._scratch_rows = np.empty(2 * row_count, ROW_DTYPE)
-        return self._scratch_rows
+    @property
+    def is_entry_full(self) -> bool:
+        return self._attached_count >= _MAX_ENTRY_ROW_COUNT
+
+    def find_request_rows(self, requests: Records) -> tuple[Records, Records]:
+        """Also return the index of each row's request."""
+        machine, rows = self._machine, self._get_scratch_rows(2 * len(requests))
+        count = residency.find_cold_requests(
+            machine.table, machine.warm_stamp, requests, machine.region, rows, self._indexes
+        )
+        return rows[:count], self._indexes[:count]
+
+    def find_message_rows(self, peer: int, messages: Records) -> tuple[Records, Records]:
+        """Also return the index of each row's message."""
+        machine, rows = self._machine, self._get_scratch_rows(2 * len(messages))
+        count = residency.find_cold_messages(
+            machine.table, machine.warm_stamp, messages, peer, machine.region, rows, self._indexes
+        )
+        return rows[:count], self._indexes[:count]
 
     def find_chunk_rows(self, chunk: Chunk) -> Records:
-        """Return scratch rows with the chunk's cold keys."""
-        machine, messages = self._machine, view_records(chunk.messages, MESSAGE_DTYPE)
-        rows = self.get_scratch_rows(len(messages))
-        table = machine.table
-        return rows[
-            : find_cold_messages(
-                table, machine.warm_stamp, messages, chunk.sender, machine.region, rows
-            )
-        ]
+        return self.find_message_rows(chunk.sender, view_records(chunk.messages, MESSAGE_DTYPE))[0]
 
     def find_directive_rows(self, directive: Directive) -> Records:
         if directive.kind in (Kind.RESEND_TOTALS, Kind.FINISH_RESEND):
             return self._scratch_rows[:0]
         machine, keys = self._machine, view_records(directive.keys, KEY_DTYPE)
         source = machine.region if directive.kind == Kind.RESEND_AS_SOURCE else directive.region
-        rows = self.get_scratch_rows(len(keys))
-        return rows[: find_cold_keys(machine.table, machine.warm_stamp, keys, source, rows)]
+        rows = self._get_scratch_rows(len(keys))
+        count = residency.find_cold_keys(machine.table, machine.warm_stamp, keys, source, rows)
+        return rows[:count]
 
-    def read_rows(self, rows: Records, callback: Callable[[int | None], None]) -> None:
-        """Fill `rows`, which are cold now. Call back with the current stamp, or None for damage."""
-        stamp: int | None = self._machine.get_register("stamp")
-        starts = range(0, len(rows), _ROWS_PER_JOB)
+    def attach_rows_in_memory(self, rows: Records) -> NDArray[np.int64]:
+        """Fill and attach the cold `rows` that need no disk. Return the indexes of the others."""
+        if len(rows) == 0:
+            return _NO_INDEXES
+        machine, is_read = self._machine, self._is_read[: len(rows)]
+        files, max_cost = machine.store.file_set.rows.records, self._host.get_read_budget()
+        count = search_memory(self._searcher, machine.table, files, rows, max_cost, is_read)
+        is_complete = count == len(rows)
+        self.attach_rows(
+            rows if is_complete else rows.compress(is_read), machine.get_register("stamp")
+        )
+        return _NO_INDEXES if is_complete else np.flatnonzero(~is_read)
+
+    def read_rows(self, rows: Records, callback: ReadCallback) -> None:
+        """Fill `rows`, which are cold now, in the background. Without rows, call back at once."""
+        stamp, is_read = self._machine.get_register("stamp"), np.ones(len(rows), np.bool_)
+        starts = range(0, len(rows), ROWS_PER_JOB)
         remaining_count = len(starts)
 
-        def finish_job(is_read: bool) -> None:
-            nonlocal stamp, remaining_count
-            stamp, remaining_count = stamp if is_read else None, remaining_count - 1
+        def finish_job(start: int, is_part_read: NDArray[np.bool_]) -> None:
+            nonlocal remaining_count
+            is_read[start : start + ROWS_PER_JOB] = is_part_read
+            remaining_count -= 1
             if remaining_count == 0:
-                callback(stamp)
+                callback(stamp, is_read)
 
         catalog = self._machine.store.file_set.rows
         for start in starts:
-            job = partial(_fill_rows, catalog, rows[start : start + _ROWS_PER_JOB])
-            self._host.run_job("rows", job, finish_job)
+            job = partial(catalog.fill_readable_rows, rows[start : start + ROWS_PER_JOB])
+            self._host.run_job("rows", job, partial(finish_job, start))
+        if not starts:
+            callback(stamp, is_read)
 
     def attach_rows(self, rows: Records, read_stamp: int) -> None:
-        self._read_stamp = min(self._read_stamp, read_stamp) if self._parts else read_stamp
-        self._parts.append(rows)
-        self.attached_count += len(rows)
-
-    def attach_resident_rows(self, rows: Records) -> bool:
-        """Fill and attach cold `rows` now, or return False if one is not in the last sealed table.
-
-        That table has the shifts of the last moments, which are the ones most often named again.
-        """
-        if self.attached_count + len(rows) > _MAX_ENTRY_ROW_COUNT:
-            return False
-        rows = np.frombuffer(bytearray(view_bytes(rows)), ROW_DTYPE)
-        if is_resident := refresh_rows(self._machine.table, rows, 0):
-            self.attach_rows(rows, self._machine.get_register("stamp"))
-        return is_resident
+        if len(rows) > 0:
+            self._read_stamp = min(self._read_stamp, read_stamp) if self._parts else read_stamp
+            self._parts.append(bytes(view_bytes(rows)))
+            self._attached_count += len(rows)
 
     def take_rows(self) -> bytes:
         """Return the `stored_rows` of the next entry."""
         if not self._parts:
             return b""
-        parts, self._parts, self.attached_count = self._parts, [], 0
-        return b"".join([self._read_stamp.to_bytes(8, "little"), *map(view_bytes, parts)])
+        parts, self._parts, self._attached_count = self._parts, [], 0
+        return b"".join([self._read_stamp.to_bytes(8, "little"), *parts])
+
+    def _allocate_scratch(self, row_count: int) -> None:
+        self._scratch_rows = np.empty(row_count, ROW_DTYPE)
+        self._indexes, self._is_read = np.empty(row_count, np.int64), np.empty(row_count, np.bool_)
+
+    def _get_scratch_rows(self, row_count: int) -> Records:
+        if len(self._scratch_rows) < row_count:
+            self._allocate_scratch(2 * row_count)
+        return self._scratch_rows
 
 
 @dataclass(slots=True)
-class _DelayedItem(Generic[ItemT]):
-    item: ItemT
-    rows: Records | None = None
+class _DelayedDirective(Generic[ItemT]):
+    directive: ItemT
     is_reading: bool = False
-    read_stamp: int | None = None
+    # The rows and the stamp of a complete read.
+    result: tuple[Records, int] | None = None
 
 
 class ColdItems(Generic[ItemT]):
-    """Delays chunks or directives until their rows are read. Each queue keeps its order."""
+    """Delays directives until their rows are read. Only those of a resend keep their order."""
 
     def __init__(
         self,
@@ -129,50 +156,49 @@ class ColdItems(Generic[ItemT]):
         find_cold_rows: Callable[[ItemT], Records],
         wake: Callable[[], None],
     ) -> None:
-        self._reader = reader
         self._get_queue_key = get_queue_key
         self._find_cold_rows = find_cold_rows
+        self._reader = reader
         self._wake = wake
         # No queue is empty.
-        self.queues: dict[Hashable, deque[_DelayedItem[ItemT]]] = defaultdict(deque)
+        self.queues: dict[Hashable, deque[_DelayedDirective[ItemT]]] = defaultdict(deque)
 
-    def exchange_items(self, items: list[ItemT]) -> list[ItemT]:
-        """Take new `items`. Return those that can enter the log now, with their rows attached."""
+    def exchange_items(self, directives: list[ItemT]) -> list[ItemT]:
+        """Take new `directives`. Return those that can enter the log now, and attach their rows."""
         ready = []
         for key, queue in list(self.queues.items()) if self.queues else ():
-            while queue and self._release_item(queue[0]):
-                ready.append(queue.popleft().item)
+            while queue and self._release_directive(queue[0]):
+                ready.append(queue.popleft().directive)
             if not queue:
                 del self.queues[key]
-        for item in items:
-            rows = self._find_cold_rows(item)
-            is_next = not (self.queues and self._get_queue_key(item) in self.queues)
-            if is_next and (len(rows) == 0 or self._reader.attach_resident_rows(rows)):
-                ready.append(item)
+        for directive in directives:
+            key = self._get_queue_key(directive)
+            rows = self._find_cold_rows(directive)
+            if key not in self.queues and len(self._reader.attach_rows_in_memory(rows)) == 0:
+                ready.append(directive)
             else:
-                self.queues[self._get_queue_key(item)].append(delayed := _DelayedItem(item))
-                self._start_read(delayed, rows)
+                self.queues[key].append(delayed := _DelayedDirective(directive))
+                self._start_read(delayed)
         return ready
 
-    def _start_read(self, delayed: _DelayedItem[ItemT], rows: Records) -> None:
-        def finish_read(read_stamp: int | None) -> None:
-            delayed.is_reading, delayed.read_stamp = False, read_stamp
-            if read_stamp is not None:
+    def _start_read(self, delayed: _DelayedDirective[ItemT]) -> None:
+        def finish_read(read_stamp: int, is_read: NDArray[np.bool_]) -> None:
+            delayed.is_reading = False
+            if is_read.all():
+                delayed.result = rows, read_stamp
                 self._wake()
 
-        delayed.rows = rows.copy() if len(rows) > 0 else None
-        if delayed.rows is not None:
-            delayed.is_reading = True
-            self._reader.read_rows(delayed.rows, finish_read)
+        rows = self._find_cold_rows(delayed.directive).copy()
+        delayed.is_reading = True
+        self._reader.read_rows(rows, finish_read)
 
-    def _release_item(self, delayed: _DelayedItem[ItemT]) -> bool:
-        if delayed.rows is None or delayed.is_reading:
-            return not delayed.is_reading
-        if delayed.read_stamp is None:
-            self._start_read(delayed, self._find_cold_rows(delayed.item))
-            return delayed.rows is None
-        if self._reader.attached_count >= _MAX_ENTRY_ROW_COUNT:
+    def _release_directive(self, delayed: _DelayedDirective[ItemT]) -> bool:
+        if delayed.result is None:
+            if not delayed.is_reading:
+                self._start_read(delayed)
+            return False
+        if self._reader.is_entry_full:
             self._wake()
             return False
-        self._reader.attach_rows(delayed.rows, delayed.read_stamp)
+        self._reader.attach_rows(*delayed.result)
         return True

@@ -47,6 +47,9 @@ class ReplicaHost(Protocol):
 
     def record_latency(self, stage: Stage, seconds: float) -> None: ...
 
+    def get_read_budget(self) -> int:
+        """Return the `PageCache` cost up to which the event loop reads one frame's sealed rows."""
+
     def schedule_tick(self) -> None:
         """Call `Replica.handle_tick` once after TICK_SECONDS, in place of any earlier request."""
 

@@ -42,6 +42,8 @@ _MAX_CALL_BYTE_COUNT = 64 << 10
 _MAX_CONCURRENT_CALL_COUNT = 1024
 # A step releases the GIL about 40 times, and by default a thread may keep it for 5 ms each time.
 _GIL_SWITCH_SECONDS = 0.0002
+# About a millisecond, or a hundred rows.
+_READ_BUDGET = 2500
 _FETCH_METHOD = 49
 _FETCH_TIMEOUT_SECONDS = 10.0
 
@@ -119,6 +121,9 @@ class ReplicaServer:
 
     def record_latency(self, stage: Stage, seconds: float) -> None:
         self._stage_histograms[stage].observe(seconds)
+
+    def get_read_budget(self) -> int:
+        return _READ_BUDGET
 
     def schedule_tick(self) -> None:
         if self._tick_timer is not None:

@@ -1,5 +1,6 @@
 """The sealed files of a replica at one moment. The layout is local: no decision depends on it."""
 
+import contextlib
 import heapq
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from itertools import starmap
@@ -12,13 +13,14 @@ from cerise.config.topology import MAX_OPERATOR_COUNT
 from cerise.protocol.records import Records
 from cerise.reservations.kernels.layout import SEGMENT_DTYPE
 from cerise.reservations.kernels.scanning import Selection
-from cerise.reservations.store.kernels.groups import FILE_DTYPE, search_files
+from cerise.reservations.store.kernels.groups import FILE_DTYPE
+from cerise.reservations.store.kernels.lookup import NO_FILE, search_files
 from cerise.reservations.store.kernels.zones import (
     Zone,
     create_empty_zones,
     find_matching_zones,
 )
-from cerise.reservations.store.sealed_file import RowCategory, SealedFile
+from cerise.reservations.store.sealed_file import RowCategory, SealedFile, UnreadableFileError
 
 
 class FileChange(NamedTuple):
@@ -33,10 +35,20 @@ class FileChange(NamedTuple):
 class Catalog:
     """Files of one record type, with an array of their zones."""
 
-    def __init__(self, files: Iterable[SealedFile] = ()) -> None:
+    def __init__(
+        self,
+        files: Iterable[SealedFile] = (),
+        filters: Mapping[SealedFile, NDArray[np.uint32]] | None = None,
+    ) -> None:
         self.files = list(files)
         descriptors = bytearray().join([file.descriptor for file in self.files])
-        self._records = np.frombuffer(descriptors, FILE_DTYPE)
+        self.records = np.frombuffer(descriptors, FILE_DTYPE)
+        # The records hold their addresses.
+        self._filters = filters or {}
+        for file, fingerprints in self._filters.items():
+            record = self.records[self.files.index(file)]
+            record["filter_address"] = fingerprints.ctypes.data
+            record["filter_size"] = len(fingerprints)
 
     def iterate_groups(
         self, selection: Selection, get_priorities: Callable[[Records], NDArray[Any]]
@@ -45,8 +57,8 @@ class Catalog:
 
         `get_priorities` takes the records of files or groups. No group may rank before its file.
         """
-        indexes = find_matching_zones(self._records, selection)
-        priorities = get_priorities(self._records.take(indexes)).tolist()
+        indexes = find_matching_zones(self.records, selection)
+        priorities = get_priorities(self.records.take(indexes)).tolist()
         heap = [(*pair, -1) for pair in zip(priorities, indexes.tolist(), strict=True)]
         heapq.heapify(heap)
         while heap:
@@ -60,11 +72,22 @@ class Catalog:
             for priority, group_index in zip(priorities, indexes.tolist(), strict=True):
                 heapq.heappush(heap, (priority, file_index, group_index))
 
+    def fill_readable_rows(self, rows: Records) -> NDArray[np.bool_]:
+        """Replace each of `rows`, which has a key and no status, by its newest copy, if any.
+
+        Return which of them could be read. The files that the others need are repaired.
+        """
+        failed_indexes = search_files(self.records, rows)
+        for index in set(failed_indexes.tolist()) - {NO_FILE}:
+            with contextlib.suppress(UnreadableFileError):
+                self.files[index].report_damage()
+        is_read: NDArray[np.bool_] = failed_indexes == NO_FILE
+        return is_read
+
     def fill_rows(self, rows: Records) -> None:
-        """Replace each of `rows`, which has a key and no status, by its newest copy, if any."""
-        is_damaged = search_files(self._records, rows)
-        if is_damaged.any():
-            self.files[is_damaged.argmax()].report_damage()
+        """Like `fill_readable_rows`, but raise UnreadableFileError unless all can be read."""
+        if (index := search_files(self.records, rows).max(initial=NO_FILE)) != NO_FILE:
+            self.files[index].report_damage()
 
 
 def _describe_filter(file: SealedFile, fingerprints: NDArray[np.uint32]) -> tuple[int, ...]:
@@ -104,7 +127,7 @@ class FileSet:
         )
         # The totals of earlier intervals lack shifts that were deleted before totals were kept.
         self.first_total_interval = first_total_interval
-        self.rows = Catalog(self.list_files(*get_args(RowCategory)))
+        self.rows = Catalog(self.list_files(*get_args(RowCategory)), self.filters)
         self.totals = Catalog(self.list_files("totals"))
         unfiltered = [file.info for file in self.rows.files if file not in self.filters]
         self.max_unfiltered_id_time_ms = max([-1, *(x.zone.max_id_time_ms for x in unfiltered)])

@@ -9,7 +9,7 @@ from cerise.reservations.kernels import residency, table
 from cerise.reservations.kernels.reference import create_reference
 from cerise.reservations.kernels.scanning import Selection
 from cerise.reservations.records import KEY_DTYPE, MESSAGE_DTYPE, ROW_DTYPE
-from cerise.reservations.store.kernels import groups, pages, totals, zones
+from cerise.reservations.store.kernels import groups, lookup, pages, totals, zones
 from cerise.reservations.store.shift_store import create_table
 
 
@@ -21,7 +21,7 @@ def load_store_kernels() -> None:
     table.add_to_filter(np.empty(0, np.uint32), 0, rows)
     reference = create_reference(live)
     residency.find_cold_keys(reference, 0, view_records(b"", KEY_DTYPE), 0, rows)
-    residency.find_cold_messages(reference, 0, view_records(b"", MESSAGE_DTYPE), 0, 0, rows)
+    residency.find_cold_messages(reference, 0, view_records(b"", MESSAGE_DTYPE), 0, 0, rows, words)
     residency.find_cold_requests(reference, 0, requests, 0, rows, words)
     residency.mark_reads(requests, rows, words, 0, np.empty(0, np.bool_))
     residency.load_stored_rows(live, view_records(b"", ROW_DTYPE), 0)
@@ -37,7 +37,9 @@ def load_store_kernels() -> None:
     groups.index_rows(rows, no_pages, words, no_zones)
     groups.get_first_entries(no_pages)
     groups.scan_groups((no_path.ctypes.data, 0), group, np.ones(1, np.bool_), Selection(), rows)
-    groups.search_files(files, rows)
+    lookup.search_files(files, rows)
+    searcher = create_reference(lookup.create_searcher(1, False))
+    lookup.search_memory(searcher, reference, files, rows, 0, np.empty(0, np.bool_))
     for records in (no_zones, group, files):
         zones.find_matching_zones(records, Selection())
 

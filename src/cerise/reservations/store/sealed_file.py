@@ -121,7 +121,7 @@ class SealedFile:
         first_key = (min(info.zone.min_id_time_ms, info.zone.max_id_time_ms) << 16, *MIN_KEY[1:])
         addresses = (self._path_address, self._groups.ctypes.data)
         group_count = info.group_count if self._has_footer else -1
-        fields = (*info.zone, first_key, info.file_id, *addresses, group_count)
+        fields = (*info.zone, first_key, info.file_id, *addresses, group_count, 0, 0)
         self.descriptor = np.array([fields], groups.FILE_DTYPE).tobytes()
 
     @property

@@ -15,10 +15,10 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from cerise.jit import compile_kernel, compile_subroutine
+from cerise.jit import compile_cold_subroutine, compile_kernel, compile_subroutine
 from cerise.protocol.codes import SITE_INDEX_BITS, STAMP_COUNTER_BITS
 from cerise.protocol.records import Records
-from cerise.reservations.kernels.memory import Record, get_record_at, mix_word
+from cerise.reservations.kernels.memory import Record, mix_word
 from cerise.reservations.kernels.scanning import (
     ANY,
     GATHER_DISTANCE,
@@ -26,9 +26,14 @@ from cerise.reservations.kernels.scanning import (
     is_selected,
     prefetch_row,
 )
-from cerise.reservations.kernels.shifts import get_id_time_ms
-from cerise.reservations.kernels.table import compare_key, get_last_stamp, is_newer
+from cerise.reservations.kernels.table import get_last_stamp
 from cerise.reservations.records import ROW_DTYPE
+from cerise.reservations.store.kernels.page_cache import (
+    PageCache,
+    close_open_file,
+    create_page_cache,
+    load_page,
+)
 from cerise.reservations.store.kernels.pages import (
     PAGE_WORD_COUNT,
     Words,
@@ -48,8 +53,6 @@ _INDEX_BITS = 16
 MAX_GROUP_ROW_COUNT = 1 << _INDEX_BITS
 _DIGEST_BITS = 15
 _MAX_SCAN_PAGE_COUNT = 1024
-# Even a site that fills a group has two IDs for each digest on average, each from every region.
-_MAX_CANDIDATE_COUNT = 512
 
 GROUP_DTYPE = np.dtype(
     [
@@ -75,6 +78,9 @@ FILE_DTYPE = np.dtype(
         ("path_address", "<i8"),
         ("groups_address", "<i8"),
         ("group_count", "<i8"),
+        # The key filter of a recent file, or 0.
+        ("filter_address", "<i8"),
+        ("filter_size", "<i8"),
     ]
 )
 ENTRY_DTYPE = np.dtype([("digest", "<i8"), ("page_index", "<u4"), ("row_index", "<u4")])
@@ -94,7 +100,7 @@ ENTRY_COLUMNS = create_columns(ENTRY_DTYPE, {"digest": _DIGEST_BITS})
 
 
 @compile_subroutine
-def _compute_digest(seed: int, key: Record) -> Any:
+def compute_digest(seed: int, key: Record) -> Any:
     """A secret seed keeps a site from choosing IDs with one digest."""
     id_hash = mix_word(mix_word(seed, key.id_high), key.id_low)
     return np.int64(key.site_key) << _DIGEST_BITS | np.int64(
@@ -127,7 +133,7 @@ def gather_rows(rows: Records, keys: Words, digest_seed: int) -> Records:
         row = output[index]
         # The request that awaited the row has long been repeated, so no gateway is answered.
         row.tag, row.gateway_index = 0, 255
-        keys[index] = _compute_digest(digest_seed, row) << _INDEX_BITS | index
+        keys[index] = compute_digest(digest_seed, row) << _INDEX_BITS | index
     return output
 
 
@@ -171,33 +177,37 @@ def _bisect_page(page: Words, digest: Any, entry: Records) -> Any:
     return low
 
 
-@compile_kernel
-def _read_indexed_rows(
-    descriptor: int, file_id: int, group: Record, digests: tuple[int, int], output: Records
+@compile_cold_subroutine
+def read_indexed_rows(
+    cache: PageCache,
+    file: tuple[int, int],
+    group: Record,
+    digests: tuple[int, int],
+    entry: Records,
+    output: Records,
 ) -> int:
-    """Read the rows in a half-open range of digests. Return their count, or -1 for damage."""
-    index_page = np.empty((1, PAGE_WORD_COUNT), np.int64)
-    row_page = np.empty((1, PAGE_WORD_COUNT), np.int64)
-    entry = np.empty(1, ENTRY_DTYPE)
-    if not read_pages(descriptor, file_id, group.end_page - 1, index_page):
+    """Read the rows in a half-open range of digests. Return their count, or -1 if a read fails."""
+    slot = load_page(cache, file, group.end_page - 1, True)
+    if slot < 0:
         return -1
-    first_page = group.index_page + max(_bisect_page(index_page[0], digests[0], entry) - 1, 0)
-    end_page = group.index_page + _bisect_page(index_page[0], digests[1], entry)
+    page = cache.pages[slot]
+    first_page = group.index_page + max(_bisect_page(page, digests[0], entry) - 1, 0)
+    end_page = group.index_page + _bisect_page(page, digests[1], entry)
     count = 0
     for page_index in range(first_page, end_page):
-        if not read_pages(descriptor, file_id, page_index, index_page):
+        slot = load_page(cache, file, page_index, True)
+        if slot < 0:
             return -1
-        start = _bisect_page(index_page[0], digests[0], entry)
-        for entry_index in range(start, _bisect_page(index_page[0], digests[1], entry)):
-            if count == len(output):
+        page = cache.pages[slot]
+        for entry_index in range(_bisect_page(page, digests[0], entry), get_record_count(page)):
+            unpack_records(page, ENTRY_COLUMNS, entry_index, entry.view(np.int64))
+            if entry[0].digest >= digests[1] or count == len(output):
                 return count
-            unpack_records(index_page[0], ENTRY_COLUMNS, entry_index, entry.view(np.int64))
-            if not read_pages(
-                descriptor, file_id, group.first_page + entry[0].page_index, row_page
-            ):
+            row_slot = load_page(cache, file, group.first_page + entry[0].page_index, False)
+            if row_slot < 0:
                 return -1
             row = output[count : count + 1].view(np.int64)
-            unpack_records(row_page[0], ROW_COLUMNS, entry[0].row_index + 0, row)
+            unpack_records(cache.pages[row_slot], ROW_COLUMNS, entry[0].row_index + 0, row)
             count += 1
     return count
 
@@ -246,18 +256,20 @@ def _scan_pages(
 
 @compile_kernel
 def _scan_group(
-    descriptor: int, file_id: int, group: Record, selection: Selection, output: Records
+    descriptor: int, file: tuple[int, int], group: Record, selection: Selection, output: Records
 ) -> tuple[int, int]:
     # A site with more rows than this is cheaper to scan for.
     max_count = count = (group.zone_page - group.first_page) // 4
     if selection.site_key != ANY and max_count > 0:
         digests = (selection.site_key << _DIGEST_BITS, (selection.site_key + 1) << _DIGEST_BITS)
-        count = _read_indexed_rows(descriptor, file_id, group, digests, output[:max_count])
+        cache, entry = create_page_cache(1, True), np.empty(1, ENTRY_DTYPE)
+        count = read_indexed_rows(cache, file, group, digests, entry, output[:max_count])
+        close_open_file(cache)
     if count < 0:
         return -1, 0
     if count < max_count:
         return _keep_selected(output[:count], selection), count + 2
-    return _scan_pages(descriptor, file_id, group, selection, output)
+    return _scan_pages(descriptor, file[1], group, selection, output)
 
 
 @compile_kernel
@@ -280,7 +292,7 @@ def scan_groups(
         if row_count + group.record_count > len(output) or not is_sparse:
             break
         if not is_read[index] and may_match(group, selection):
-            counts = _scan_group(descriptor, file[1], group, selection, output[row_count:])
+            counts = _scan_group(descriptor, file, group, selection, output[row_count:])
             if counts[0] < 0:
                 row_count = -1
                 break
@@ -289,56 +301,3 @@ def scan_groups(
         is_read[index] = True
     close_file(descriptor)
     return row_count, page_count
-
-
-@compile_kernel
-def _search_file(file: Record, rows: Records, candidates: Records) -> bool:
-    """Replace each of `rows` by the file's copy, if that is newer. Return False for damage."""
-    like = np.empty(0, GROUP_DTYPE)
-    descriptor, is_intact = np.int32(-1), True
-    for row_index, row in enumerate(rows):
-        if not file.min_id_time_ms <= get_id_time_ms(row) <= file.max_id_time_ms:
-            continue
-        is_intact &= file.group_count >= 0
-        low, high = 0, file.group_count
-        while low < high:
-            middle = (low + high) >> 1
-            last_key = get_record_at(like, file.groups_address, middle).last_key
-            if (last_key[0], last_key[1]) < (row.id_high, row.id_low):
-                low = middle + 1
-            else:
-                high = middle
-        for group_index in range(low, file.group_count):
-            group = get_record_at(like, file.groups_address, group_index)
-            if (group.first_key[0], group.first_key[1]) > (row.id_high, row.id_low):
-                break
-            if descriptor < 0:
-                descriptor = open_file(file.path_address)
-            digest = _compute_digest(group.digest_seed, row)
-            count = _read_indexed_rows(
-                descriptor,  # type: ignore[arg-type]
-                file.file_id,
-                group,
-                (digest, digest + 1),
-                candidates,
-            )
-            is_intact &= count >= 0
-            for candidate in candidates[: max(count, 0)]:
-                if compare_key(candidate, row, row.source) == 0 and is_newer(candidate, row):
-                    rows[row_index] = candidate
-    if descriptor >= 0:
-        close_file(descriptor)
-    return is_intact
-
-
-@compile_kernel
-def search_files(files: Records, rows: Records) -> NDArray[np.bool_]:
-    """Replace each of `rows` by its newest stored copy. Return which files could not be read."""
-    candidates = np.empty(_MAX_CANDIDATE_COUNT, ROW_DTYPE)
-    is_damaged = np.zeros(len(files), np.bool_)
-    for index in range(len(files)):
-        for row in rows:
-            if files[index].min_id_time_ms <= get_id_time_ms(row) <= files[index].max_id_time_ms:
-                is_damaged[index] = not _search_file(files[index], rows, candidates)
-                break
-    return is_damaged

@@ -202,6 +202,11 @@ def _compute_checksum(page: Words, file_id: Any, page_index: int) -> Any:
     return np.int64(digest)
 
 
+@compile_subroutine
+def is_page_intact(page: Words, file_id: Any, page_index: int) -> Any:
+    return page[-1] == _compute_checksum(page, file_id, page_index)
+
+
 @compile_kernel
 def write_checksums(pages: Words, file_id: int, first_page_index: int) -> None:
     for index in range(len(pages)):
@@ -229,7 +234,7 @@ def read_pages(descriptor: int, file_id: int, first_page_index: int, pages: Word
     if _pread(descriptor, pages.ctypes.data, size, first_page_index * PAGE_SIZE) != size:
         return False
     for index in range(len(pages)):
-        if pages[index, -1] != _compute_checksum(pages[index], file_id, first_page_index + index):
+        if not is_page_intact(pages[index], file_id, first_page_index + index):
             return False
     return True
 

@@ -1,0 +1,137 @@
+"""Finds the newest stored copy of a shift, in the tables in memory and in the sealed files."""
+
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from cerise.jit import compile_cold_subroutine, compile_kernel, compile_loop_kernel
+from cerise.protocol.records import Records
+from cerise.reservations.kernels.layout import Table
+from cerise.reservations.kernels.memory import Record, get_record_at, mix_word
+from cerise.reservations.kernels.shifts import get_id_time_ms
+from cerise.reservations.kernels.table import compare_key, find_frozen_row, is_in_filter, is_newer
+from cerise.reservations.records import ROW_DTYPE
+from cerise.reservations.store.kernels.groups import (
+    ENTRY_DTYPE,
+    GROUP_DTYPE,
+    compute_digest,
+    read_indexed_rows,
+)
+from cerise.reservations.store.kernels.page_cache import (
+    PageCache,
+    close_open_file,
+    create_page_cache,
+)
+
+NO_FILE = -1
+# Even a site that fills a group has two IDs for each digest on average, each from every region.
+_MAX_CANDIDATE_COUNT = 512
+_THREAD_SLOT_COUNT = 64
+# A site that names more sealed shifts at once must not use up the event loop's budget.
+_MAX_SITE_ROW_COUNT = 8
+_SITE_COUNTER_COUNT = 1024
+
+
+class Searcher(NamedTuple):
+    """A page cache, and the scratch space of a search."""
+
+    cache: PageCache
+    candidates: Records
+    entry: Records
+    # Empty. It gives kernels the type.
+    groups: Records
+    site_counts: NDArray[np.uint8]
+
+
+@compile_kernel
+def create_searcher(slot_count: int, may_block: bool) -> Searcher:
+    return Searcher(
+        create_page_cache(slot_count, may_block),
+        np.empty(_MAX_CANDIDATE_COUNT, ROW_DTYPE),
+        np.empty(1, ENTRY_DTYPE),
+        np.empty(0, GROUP_DTYPE),
+        np.zeros(_SITE_COUNTER_COUNT, np.uint8),
+    )
+
+
+@compile_cold_subroutine
+def _search_file(searcher: Searcher, file: Record, rows: Records, row_index: int) -> bool:
+    """Replace the row by the file's copy, if that is newer. Return False if a read fails."""
+    row, low, high = rows[row_index], 0, file.group_count
+    while low < high:
+        middle = (low + high) >> 1
+        last_key = get_record_at(searcher.groups, file.groups_address, middle).last_key
+        if (last_key[0], last_key[1]) < (row.id_high, row.id_low):
+            low = middle + 1
+        else:
+            high = middle
+    for group_index in range(low, file.group_count):
+        group = get_record_at(searcher.groups, file.groups_address, group_index)
+        if (group.first_key[0], group.first_key[1]) > (row.id_high, row.id_low):
+            break
+        digest = compute_digest(group.digest_seed, row)
+        count = read_indexed_rows(
+            searcher.cache,
+            (file.path_address, file.file_id),
+            group,
+            (digest, digest + 1),
+            searcher.entry,
+            searcher.candidates,
+        )
+        if count < 0:
+            return False
+        for candidate in searcher.candidates[:count]:
+            if compare_key(candidate, row, row.source) == 0 and is_newer(candidate, row):
+                rows[row_index] = candidate
+    return bool(file.group_count >= 0)
+
+
+@compile_cold_subroutine
+def _search_row(searcher: Searcher, files: Records, rows: Records, row_index: int) -> int:
+    """Replace the row by its newest copy. Return the index of an unreadable file, or NO_FILE."""
+    row = rows[row_index]
+    for file_index, file in enumerate(files):
+        if (
+            file.min_id_time_ms <= get_id_time_ms(row) <= file.max_id_time_ms
+            and (
+                file.filter_size == 0
+                or is_in_filter(file.filter_address, file.filter_size, file.file_id, row)
+            )
+            and not _search_file(searcher, file, rows, row_index)
+        ):
+            return file_index
+    return NO_FILE
+
+
+@compile_kernel
+def search_files(files: Records, rows: Records) -> NDArray[np.int64]:
+    """Fill `rows`, waiting for the disk. Return each one's unreadable file, or NO_FILE."""
+    searcher = create_searcher(np.int64(_THREAD_SLOT_COUNT), np.bool_(True))  # type: ignore[arg-type]
+    failed_indexes = np.empty(len(rows), np.int64)
+    for row_index in range(len(rows)):
+        failed_indexes[row_index] = _search_row(searcher, files, rows, row_index)
+    close_open_file(searcher.cache)
+    return failed_indexes
+
+
+@compile_loop_kernel
+def search_memory(
+    searcher: Searcher, table: Table, files: Records, rows: Records, max_cost: int, is_read: Any
+) -> int:
+    """Fill the cold `rows` that need no disk, up to `max_cost`. Mark them, and count them."""
+    state, read_count = searcher.cache.state[0], 0
+    state.cost = 0
+    searcher.site_counts[:] = 0
+    for row_index, row in enumerate(rows):
+        address = find_frozen_row(table, row, np.int64(row.source), True)
+        counter_index = np.int64(mix_word(row.site_key, 0)) & (_SITE_COUNTER_COUNT - 1)
+        is_read[row_index] = address != 0
+        if address != 0:
+            rows[row_index] = get_record_at(table.rows, address, 0)
+        elif state.cost < max_cost and searcher.site_counts[counter_index] < _MAX_SITE_ROW_COUNT:
+            searcher.site_counts[counter_index] += 1
+            is_read[row_index] = _search_row(searcher, files, rows, row_index) == NO_FILE
+        read_count += is_read[row_index]
+    close_open_file(searcher.cache)
+    return read_count
