@@ -132,6 +132,23 @@ class SiteSession:
         else:
             self._send_frame(link, frame)
 
+    def get_direct_link(self) -> Link | None:
+        """Return the link to which `submit_requests` would write a new frame at once, if healthy.
+
+        Until the session next runs, a driver may write frames there itself, and take their
+        decisions. It must pass every other such request to `adopt_frames`: before any other
+        answer to it, after the link's receipt timeout, and when this method returns another link.
+        """
+        link = self.pool.primary
+        return link if link is not None and link.is_healthy else None
+
+    def adopt_frames(self, link: Link, frames: Iterable[SentFrame], now: float) -> None:
+        """Take over the unanswered requests that the driver has written to `link`."""
+        for frame in frames:
+            self._await_answers(link, frame)
+        if link.state is not _RESPONSIVE:
+            self._handle_link_change(link, now)
+
     def discard_requests(self, tags: Iterable[int]) -> None:
         """Stop repeating these requests, and ignore their answers."""
         for tag in tags:
@@ -188,6 +205,10 @@ class SiteSession:
                 self.pool.handle_welcome(link, msgspec.json.decode(payload, type=wire.Welcome), now)
 
     def _send_frame(self, link: Link, frame: SentFrame) -> None:
+        self._await_answers(link, frame)
+        link.transport.write(encode_frame(frame.kind, frame.records))
+
+    def _await_answers(self, link: Link, frame: SentFrame) -> None:
         if not link.pending:
             link.wait_start_time = frame.send_time
             if not link.has_silence_timer:
@@ -196,7 +217,6 @@ class SiteSession:
             link.pending[_unpack_tag(frame.records, 4 * REQUEST_TAG_WORD)[0]] = frame
         else:
             link.pending.update(dict.fromkeys(frame.list_tags(), frame))
-        link.transport.write(encode_frame(frame.kind, frame.records))
 
     def _handle_answers(self, link: Link, answers: bytes, now: float) -> None:
         pending = link.pending

@@ -31,7 +31,7 @@ class ExchangeLog:
     def append_requests(self, rows: Rows) -> None:
         """Assign the tags of `rows`, and keep a copy."""
         rows["tag"] = len(self._requests) // rows.itemsize + np.arange(len(rows))
-        self._requests += get_row_bytes(rows).tobytes()
+        self._requests += rows.view(np.uint8).data
 
     def append_messages(self, rows: Rows, starts: Rows) -> None:
         """Log `rows`, of which each of `starts` begins a message. Senders append the lags."""

@@ -45,9 +45,9 @@ _KIND_BY_ACTION = np.full(len(Action), Kind.RESERVE, np.uint8)
 _KIND_BY_ACTION[Action.CANCEL] = Kind.CANCEL
 _KIND_BY_ACTION[[Action.LOOKUP, Action.TIMED_LOOKUP]] = Kind.LOOKUP
 _OPTION_BYTES = slice(38, 64)
-# Requests are prepared in chunks that take about 0.1 ms, so that no send is delayed by more.
-_CHUNK_MESSAGE_COUNT = 128
-_MAX_CHUNK_ROW_COUNT = 2048
+# Requests are prepared in chunks that take under 1 ms, so that no send is delayed by more.
+_CHUNK_MESSAGE_COUNT = 256
+_MAX_CHUNK_ROW_COUNT = 4096
 _STORM_COPY_COUNT = 5
 _LOOKUP_SAMPLE_SIZE = 10_000
 _LOOKUP_SECONDS = 1.0
@@ -106,6 +106,12 @@ def view_options(rows: Rows) -> Rows:
     return rows.view(np.uint8).reshape(-1, rows.itemsize)[:, _OPTION_BYTES]
 
 
+def has_options(rows: Rows) -> Rows:
+    """Return which of `rows` need a flexible record. The bytes before the options are zero."""
+    words = rows.view(np.uint64).reshape(len(rows), -1)
+    return np.asarray((words[:, 4] | words[:, 5] | words[:, 6] | words[:, 7]) != 0)
+
+
 def find_message_starts(rows: Rows, batch_size: int) -> Rows:
     """Return the first row of each message, and `len(rows)`.
 
@@ -148,6 +154,9 @@ class Generator:
             generate_rows = generate_flood if plan.partition.is_flood else generate_schedule
             rows = generate_rows(workload, topology, plan.partition)
             self._schedules = np.split(rows, [np.count_nonzero(rows["action"] == Action.STORE)])
+        prepared = map(_assign_kinds, self._schedules)
+        # A finite schedule is prepared before the run.
+        self._schedules = list(prepared) if isinstance(self._schedules, list) else prepared
         self.tokens = issue_site_tokens(Path(plan.cluster_directory), keys.tolist())
         self.status = GeneratorStatus(
             plan.partition.is_flood, len(keys), disconnected_count=len(keys)
@@ -208,8 +217,7 @@ class Generator:
                 rows["id_high"] += id_offset
                 rows["replaced_id_high"] += id_offset * rows["replaced_marker"]
                 rows["replaced_marker"] *= np.uint32(start.marker)
-                rows["marker"], rows["kind"] = start.marker, _KIND_BY_ACTION[rows["action"]]
-                view_options(rows)[rows["kind"] != Kind.RESERVE.value] = 0
+                rows["marker"] = start.marker
                 yield _repeat_requests(rows) if self.phase == "storm" else (rows, starts)
 
     def _create_lookups(self) -> Rows:
@@ -220,6 +228,12 @@ class Generator:
         rows["time"] = time.monotonic() + _LOOKUP_SECONDS * ranks / max(len(keys), 1)
         rows["kind"], rows["action"], view_options(rows)[:] = Kind.LOOKUP, Action.LOOKUP, 0
         return select_rows(rows, np.argsort(ranks))
+
+
+def _assign_kinds(rows: Rows) -> Rows:
+    rows["kind"] = _KIND_BY_ACTION[rows["action"]]
+    view_options(rows)[rows["kind"] != Kind.RESERVE.value] = 0
+    return rows
 
 
 def _split_schedule(rows: Rows, batch_size: int) -> Iterator[tuple[Rows, Rows]]:

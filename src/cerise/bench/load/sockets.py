@@ -2,49 +2,66 @@
 
 import contextlib
 import heapq
-import itertools
+import math
 import select
 import socket
 import ssl
 import time
 from collections.abc import Callable
 
-from cerise.bench.polling import PrecisePoller
 from cerise.config.alliance import Node
 from cerise.identity.tls import get_server_name
 from cerise.transport.sockets import configure_tcp_socket
 
 _RECEIVE_SIZE = 65_536
+_READABLE = select.EPOLLIN
 _RECORD_SIZE = 16_384
-# Timers that are this close share a wake-up.
-_TIMER_SLACK_SECONDS = 0.001
+# Waking up costs more than a message, so each iteration handles what this period has gathered.
+# It delays a send and an answer by half of it each, on average, which counts as latency.
+_ITERATION_SECONDS = 0.0005
+_TIMER_SLOTS_PER_SECOND = 1000
+_MAX_EVENT_COUNT = 4096
 
 
 class SocketLoop:
     """Calls `handlers[descriptor](event_mask)`, and then the timers that are due."""
 
     def __init__(self) -> None:
-        self.poller = PrecisePoller(max_event_count=4096)
+        self.epoll = select.epoll()
         self.handlers: dict[int, Callable[[int], None]] = {}
-        self._timers: list[tuple[float, int, Callable[[float], None]]] = []
-        self._timer_numbers = itertools.count()
+        # By the end of a slot, in slots. `_timer_slots` is a heap of the keys.
+        self._timers: dict[int, list[Callable[[float], None]]] = {}
+        self._timer_slots: list[int] = []
+        self.poll_time = 0.0
 
     def call_at(self, due_time: float, callback: Callable[[float], None]) -> None:
-        heapq.heappush(self._timers, (due_time, next(self._timer_numbers), callback))
+        """Call `callback(now)` at most one slot after `due_time`, or never if that is infinite."""
+        if due_time == math.inf:
+            return
+        slot = int(due_time * _TIMER_SLOTS_PER_SECOND) + 1
+        if (callbacks := self._timers.get(slot)) is None:
+            callbacks = self._timers[slot] = []
+            heapq.heappush(self._timer_slots, slot)
+        callbacks.append(callback)
 
     def run_iteration(self, deadline: float) -> None:
-        """Handle what is ready, waiting at most until the monotonic time `deadline`."""
-        timers, handlers, now = self._timers, self.handlers, time.monotonic()
-        if timers:
-            deadline = min(deadline, timers[0][0] + _TIMER_SLACK_SECONDS)
-        # A handler may close a socket and reuse its descriptor, so all are looked up first.
-        events = [(handlers[key], mask) for key, mask in self.poller.poll_events(deadline - now)]
+        """Handle what is ready, waiting at most one iteration past the monotonic `deadline`."""
+        slots, handlers, now = self._timer_slots, self.handlers, time.monotonic()
+        if slots:
+            deadline = min(deadline, slots[0] / _TIMER_SLOTS_PER_SECOND)
+        if (pause_seconds := self.poll_time + _ITERATION_SECONDS - now) > 0:
+            time.sleep(pause_seconds)
+            now += pause_seconds
+        # epoll rounds its timeout up to a millisecond.
+        ready = self.epoll.poll(max(deadline - now - 0.001, 0), _MAX_EVENT_COUNT)
         # A timer must not find a connection silent whose data arrived before it was due.
-        now = time.monotonic()
-        for handle_event, mask in events:
+        self.poll_time = now = time.monotonic()
+        # A handler may close a socket and reuse its descriptor, so all are looked up first.
+        for handle_event, mask in [(handlers[key], mask) for key, mask in ready]:
             handle_event(mask)
-        while timers and timers[0][0] <= now:
-            heapq.heappop(timers)[2](now)
+        while slots and slots[0] <= now * _TIMER_SLOTS_PER_SECOND:
+            for callback in self._timers.pop(heapq.heappop(slots)):
+                callback(now)
 
 
 class TlsSocket:
@@ -65,7 +82,7 @@ class TlsSocket:
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         self._socket.connect_ex((gateway.host, gateway.port))
         loop.handlers[self._socket.fileno()] = self._handle_event
-        loop.poller.epoll.register(self._socket, select.EPOLLOUT)
+        loop.epoll.register(self._socket, select.EPOLLOUT)
 
     def on_open(self) -> None:
         raise NotImplementedError
@@ -89,7 +106,7 @@ class TlsSocket:
         if not self._unsent:
             if not (data := data[self._send_data(data) :]):
                 return
-            self._loop.poller.epoll.modify(self._socket, select.EPOLLIN | select.EPOLLOUT)
+            self._loop.epoll.modify(self._socket, select.EPOLLIN | select.EPOLLOUT)
         self._unsent += data
 
     def _send_data(self, data: bytes | bytearray) -> int:
@@ -105,12 +122,13 @@ class TlsSocket:
         plaintext = b""
         try:
             if (
-                mask & (select.EPOLLOUT | select.EPOLLERR) == select.EPOLLOUT
+                mask != _READABLE
+                and mask & (select.EPOLLOUT | select.EPOLLERR) == select.EPOLLOUT
                 and self._socket.fileno() >= 0
             ):
                 del self._unsent[: self._send_data(self._unsent)]
                 if not self._unsent:
-                    self._loop.poller.epoll.modify(self._socket, select.EPOLLIN)
+                    self._loop.epoll.modify(self._socket, select.EPOLLIN)
                 if not self._is_open:
                     self._continue_handshake()
             if not self._incoming.write(self._socket.recv(_RECEIVE_SIZE)):

@@ -1,0 +1,255 @@
+"""Connects the client's session of a generated site to the socket loop and the exchange log."""
+
+import math
+import random
+import struct
+import time
+from array import array
+from collections.abc import Callable
+from functools import partial
+from typing import cast
+
+import numpy as np
+
+from cerise.bench.load.direct_requests import DirectRequests, Message, encode_messages
+from cerise.bench.load.exchange_log import ANSWER_SIZE, PUSHED, create_answer
+from cerise.bench.load.generator import Generator, GeneratorPlan
+from cerise.bench.load.record import NO_GATEWAY, Origin, Rows
+from cerise.bench.load.sockets import SocketLoop, TlsSocket
+from cerise.client.async_client import DEFAULT_TIMEOUT_SECONDS
+from cerise.client.link import Link, SentFrame
+from cerise.client.session import SiteSession
+from cerise.config.alliance import Role
+from cerise.errors import CeriseError, UnavailableError
+from cerise.identity.tls import create_site_context
+from cerise.protocol.codes import Status
+from cerise.protocol.frames import SiteFrameParser
+from cerise.protocol.outcomes import DECISIONS, is_final
+from cerise.protocol.wire import (
+    ANSWER_STATUS_OFFSET,
+    ANSWER_TAG_WORD,
+    ANSWER_VERDICT,
+    FRAME_HEADER,
+    MAX_RECORDS_PER_FRAME,
+    SiteFrame,
+    encode_frame,
+)
+
+_RESUBMIT_SECONDS = 0.2
+_ANSWERS, _RECEIPT = SiteFrame.ANSWERS.value, SiteFrame.RECEIPT.value
+_GATEWAY, _RESULT = Origin.GATEWAY.value, Origin.RESULT.value
+_HEADER_SIZE = FRAME_HEADER.size
+_LONE_ANSWER_SIZE = _HEADER_SIZE + ANSWER_SIZE
+_LONE_ANSWER_HEADER = encode_frame(SiteFrame.ANSWERS, bytes(ANSWER_SIZE))[:_HEADER_SIZE]
+_unpack_tag = struct.Struct(f"<{_HEADER_SIZE + 4 * ANSWER_TAG_WORD}xI").unpack_from
+
+
+class SiteGroup(Generator):
+    """What the sites of one process share. Sequences are by site index."""
+
+    def __init__(self, plan: GeneratorPlan) -> None:
+        super().__init__(plan)
+        self.loop = SocketLoop()
+        self.tls_context = create_site_context(self.alliance)
+        self.random = random.Random()
+        regions = range(len(self.alliance.topology.regions))
+        self.gateways = [self.alliance.list_nodes(Role.GATEWAY, region) for region in regions]
+        self.revoked_ids: set[bytes] = set()
+        self.uncertain_tags: set[int] = set()
+        self.direct_requests = DirectRequests()
+        # The connection of `SiteSession.get_direct_link`, and when it last had a frame that the
+        # session did not see.
+        self.direct_sockets: list[TlsSocket | None] = [None] * len(self.tokens)
+        self.receive_times = array("d", bytes(8 * len(self.tokens)))
+
+    def handle_welcome(self, site: "SiteDriver", now: float) -> None:
+        raise NotImplementedError
+
+
+class _RecordedSocket(TlsSocket):
+    """Logs the requests and answers of one connection, and takes the direct requests' decisions."""
+
+    __slots__ = ("_group", "_is_mid_frame", "_link", "_parser", "_site", "_site_index")
+
+    def __init__(self, group: SiteGroup, site: "SiteDriver", link: Link) -> None:
+        super().__init__(group.loop, group.tls_context, link.gateway)
+        self._group, self._site, self._site_index, self._link = group, site, site.index, link
+        self._parser, self._is_mid_frame = SiteFrameParser(), False
+
+    def write(self, data: bytes) -> None:
+        if (written := self._group.log.written.get(data[4])) is not None:
+            written += data[_HEADER_SIZE:]
+        TlsSocket.write(self, data)
+
+    def on_open(self) -> None:
+        self._site.session.handle_connected(self._link, time.monotonic())
+
+    def on_data(self, data: bytes) -> None:
+        now, group = time.monotonic(), self._group
+        open_flags = group.direct_requests.open_flags
+        if (
+            len(data) == _LONE_ANSWER_SIZE
+            and data.startswith(_LONE_ANSWER_HEADER)
+            and data[_HEADER_SIZE + ANSWER_STATUS_OFFSET] in DECISIONS
+            and not self._is_mid_frame
+            and (tag := _unpack_tag(data)[0]) < len(open_flags)
+            and open_flags[tag]
+        ):
+            open_flags[tag] = 0
+            self._log_decisions(data[_HEADER_SIZE:], now)
+            return
+        for kind, payload in self._parser.parse_frames(data):
+            if kind == _ANSWERS and not len(payload) % ANSWER_SIZE:
+                self._handle_answers(payload, now)
+            elif kind == _RECEIPT and group.direct_sockets[self._site_index] is self:
+                group.receive_times[self._site_index] = now
+            else:
+                self._site.receive_frame(self._link, kind, payload, now)
+        self._is_mid_frame = bool(self._parser.partial_frame)
+
+    def on_error(self, error: OSError) -> None:
+        failure = UnavailableError(f"{self._link.gateway.name}: {error}")
+        self._site.handle_close(self._link, failure, time.monotonic())
+
+    def _handle_answers(self, answers: bytes, now: float) -> None:
+        group, site, direct = self._group, self._site, self._group.direct_requests
+        tags = np.frombuffer(answers, "<u4")[ANSWER_TAG_WORD :: ANSWER_SIZE // 4].astype(np.intp)
+        are_decisions = not answers[ANSWER_STATUS_OFFSET::ANSWER_SIZE].translate(None, DECISIONS)
+        if are_decisions and direct.close_requests(tags):
+            self._log_decisions(answers, now)
+            return
+        if direct.has_open_request(tags):
+            site.hand_over_frames(direct.take_site_frames(site.index), now)
+        site.last_answers, site.last_log_index = answers, len(group.log.origins)
+        group.log.append_answers(answers, now, _GATEWAY)
+        site.receive_frame(self._link, _ANSWERS, answers, now)
+        site.last_answers = b""
+
+    def _log_decisions(self, answers: bytes, now: float) -> None:
+        group = self._group
+        group.receive_times[self._site_index] = now
+        group.status.unresolved_count -= len(answers) // ANSWER_SIZE
+        group.log.append_answers(answers, now, _GATEWAY | _RESULT)
+
+
+class SiteDriver:
+    """The driver of one session. It submits a request again until the outcome is certain."""
+
+    def __init__(self, group: SiteGroup, index: int, connection_key: int) -> None:
+        self.index = index
+        # The ANSWERS frame that the session is processing, which it usually delivers unchanged.
+        self.last_answers, self.last_log_index = b"", 0
+        self._group = group
+        self._connection_key = connection_key
+        self._direct_link: Link | None = None
+        self.session = SiteSession(
+            self,
+            group.gateways[connection_key & 255],
+            group.tokens[connection_key],
+            group.alliance.topology.reservations.deadline_ms / 1000,
+            group.random,
+            group.plan.retries_overload,
+        )
+
+    def submit_message(
+        self, message: Message, now: float, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
+    ) -> None:
+        _, _, kind, frame = message
+        submit = partial(self.session.submit_requests, frame[_HEADER_SIZE:])
+        self._run_session(lambda now: submit(now, timeout_seconds, kind), now)
+
+    def receive_frame(self, link: Link, kind: int, payload: bytes, now: float) -> None:
+        self._run_session(partial(self.session.handle_data, link, encode_frame(kind, payload)), now)
+
+    def handle_close(self, link: Link, error: CeriseError, now: float) -> None:
+        self._run_session(partial(self.session.handle_close, link, error), now)
+
+    def hand_over_frames(self, frames: list[SentFrame], now: float) -> None:
+        """Make the session responsible for these direct requests."""
+        if self._direct_link is not None:
+            self._run_session(partial(self.session.adopt_frames, self._direct_link, frames), now)
+
+    def call_at(self, due_time: float, callback: Callable[[float], None]) -> None:
+        self._group.loop.call_at(due_time, partial(self._run_session, callback))
+
+    def _run_session(self, step: Callable[[float], None], now: float) -> None:
+        """Tell the session what it has missed, call `step(now)`, and follow the direct link."""
+        group, old_link = self._group, self._direct_link
+        if old_link is not None:
+            old_link.receive_time = max(old_link.receive_time, group.receive_times[self.index])
+        step(now)
+        if (link := self.session.get_direct_link()) is (old_link := self._direct_link):
+            return
+        if old_link is not None:
+            old_link.call_count -= 1
+            self.session.adopt_frames(
+                old_link, group.direct_requests.take_site_frames(self.index), now
+            )
+            link = self.session.get_direct_link()
+        self._direct_link, group.receive_times[self.index] = link, 0.0
+        group.direct_sockets[self.index] = None if link is None else cast(TlsSocket, link.transport)
+        if link is not None:
+            # This keeps the pool from closing a connection that only direct requests still use.
+            link.call_count += 1
+            direct = group.direct_requests
+            direct.max_age_seconds = min(
+                direct.max_age_seconds, link.receipt_timeout_seconds, self.session.attempt_seconds
+            )
+
+    def open_connection(self, link: Link) -> TlsSocket:
+        return _RecordedSocket(self._group, self, link)
+
+    def deliver_answers(self, records: bytes) -> None:
+        group = self._group
+        if records[ANSWER_STATUS_OFFSET::ANSWER_SIZE].translate(None, DECISIONS):
+            records = b"".join(
+                each for each in _split_answers(records) if self._resubmit_unless_final(each)
+            )
+        group.status.unresolved_count -= len(records) // ANSWER_SIZE
+        if records and records == self.last_answers:
+            group.log.origins[self.last_log_index] |= _RESULT
+        else:
+            group.log.append_answers(records, time.monotonic(), _RESULT)
+
+    def abandon_request(self, tag: int, is_uncertain: bool) -> None:
+        request = self._group.log.copy_requests(tag, 1)
+        status = Status.UNKNOWN if is_uncertain else Status.REJECTED
+        self.deliver_answers(create_answer(request, status=status, reason=NO_GATEWAY))
+
+    def handle_frame(self, _link: Link, kind: int, payload: bytes) -> None:
+        group, now = self._group, time.monotonic()
+        if kind == SiteFrame.WELCOME:
+            self.call_at(now, lambda now: group.handle_welcome(self, now))
+        elif kind == SiteFrame.REVOCATIONS:
+            marker = group.start.marker.to_bytes(4, "little")
+            answers = [answer for answer in _split_answers(payload) if answer[12:16] == marker]
+            group.log.append_answers(b"".join(answers), now, PUSHED)
+            if shift_ids := {answer[:16] for answer in answers} - group.revoked_ids:
+                group.revoked_ids |= shift_ids
+                stop_time = now + group.max_stop_seconds * group.random.random()
+                self.call_at(stop_time, lambda now: self._acknowledge_shifts(list(shift_ids), now))
+
+    def _acknowledge_shifts(self, shift_ids: list[bytes], now: float) -> None:
+        rows = self._group.log_acknowledgements(self._connection_key, shift_ids)
+        self._group.status.unresolved_count += len(rows)
+        for offset in range(0, len(rows), MAX_RECORDS_PER_FRAME):
+            self._submit_without_timeout(rows[offset : offset + MAX_RECORDS_PER_FRAME], now)
+
+    def _submit_without_timeout(self, rows: Rows, now: float) -> None:
+        (message,) = encode_messages(rows, np.array([0, len(rows)]), [self.index])
+        self.submit_message(message, now, math.inf)
+
+    def _resubmit_unless_final(self, answer: bytes) -> bool:
+        """Return whether `answer` is final."""
+        tag, reason, status, _, defect = ANSWER_VERDICT.unpack(answer)
+        if is_final(status, reason, defect, tag in self._group.uncertain_tags):
+            return True
+        self._group.uncertain_tags.add(tag)
+        rows = self._group.log.copy_requests(tag, 1)
+        due_time = time.monotonic() + _RESUBMIT_SECONDS
+        self.call_at(due_time, lambda now: self._submit_without_timeout(rows, now))
+        return False
+
+
+def _split_answers(records: bytes) -> list[bytes]:
+    return [records[start : start + ANSWER_SIZE] for start in range(0, len(records), ANSWER_SIZE)]
