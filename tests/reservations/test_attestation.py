@@ -10,6 +10,7 @@ from cerise.protocol.records import SHIFT_DTYPE
 from cerise.reservations.leader.bulk_work import create_directives
 from cerise.reservations.node import validation
 from cerise.reservations.queries.jobs import create_job
+from cerise.reservations.queries.stopped_loads import _create_search
 from tests.reservations.exports import check_totals, read_attestations, read_totals
 from tests.reservations.recovery import force_recovery, resend_records
 from tests.reservations.scripted import START_INTERVAL, ScriptedGrid
@@ -218,6 +219,20 @@ def test_transit_owner_attests_a_shift_that_a_forced_recovery_left_undecided(gri
     attest_line(grid, CENTRAL, request)
 
     assert get_reserved_kw(grid) == [60_000, 0]
+
+
+def test_revocation_that_has_passed_only_by_a_clock_step_is_pending_and_can_be_attested(grid):
+    central, request = grid.regions[CENTRAL], book_hour(grid)
+    curtail_line(grid)
+    grid.has_time_steps = True
+    set_minute(grid, 360)
+    central.commit()
+    attestation = create_change(AttestStopped, operator_index=0, site_index=None)
+
+    assert len(central.machine.lines.list_pending_change_ids(CENTRAL_TO_SOUTH)) == 1
+    assert _create_search(central.machine, attestation, 0)().shift_count == 1
+    attest_line(grid, CENTRAL, request)
+    assert central.machine.lines.list_pending_change_ids(CENTRAL_TO_SOUTH) == set()
 
 
 def test_attestations_and_other_changes_have_separate_bounds(grid, monkeypatch):

@@ -129,10 +129,9 @@ def _create_search(machine: StateMachine, change: _Declaration, source_mask: int
     # A repetition does not speak for later revocations.
     last_stamp = record.stamp if record else machine.get_register("stamp")
     last_stamp |= (1 << STAMP_COUNTER_BITS) - 1
+    start_interval = min(machine.lines.current_interval, machine.lines.first_unfinished_interval)
     selection = Selection(
-        direction=change.direction,
-        start_interval=machine.lines.current_interval,
-        include_settled=False,
+        direction=change.direction, start_interval=start_interval, include_settled=False
     )
     tested_flags = Flag.UNACKNOWLEDGED
     if isinstance(change, control.AcknowledgeSite):

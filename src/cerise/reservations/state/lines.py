@@ -161,34 +161,36 @@ class OwnedLines:
         reserved_kw: NDArray[np.int64] = cells["booked_kw"] + cells["held_kw"]
         return reserved_kw - cells["curtailing_kw"] - cells["limit_kw"]  # type: ignore[no-any-return]
 
+    def _read_loads(self, direction: int, start: int, end: int) -> tuple[int, Records, Records]:
+        """Return the range's first unfinished interval, and the reserved kW and limits from it."""
+        start = max(
+            start, self.first_unfinished_interval, self.current_interval - PAST_INTERVAL_COUNT
+        )
+        end = min(end, self.current_interval + FUTURE_INTERVAL_COUNT)
+        cells = self.read_cells(direction, start, end)
+        # A past interval keeps a change pending only while it has unacknowledged revocations.
+        is_relevant = (np.arange(start, end) >= self.current_interval) | (
+            cells["curtailing_kw"] > 0
+        )
+        return start, is_relevant * (cells["booked_kw"] + cells["held_kw"]), cells["limit_kw"]
+
     def find_excess(self, record: ChangeRecord) -> tuple[Excess, ...]:
         """Return the coming intervals in which reservations exceed the limit that `record` sets."""
         change = record.change
         if not isinstance(change, SetLimit):
             return ()
-        start, end = _get_range(record)
-        start = max(
-            start, self.first_unfinished_interval, self.current_interval - PAST_INTERVAL_COUNT
-        )
-        end = min(end, self.current_interval + FUTURE_INTERVAL_COUNT)
-        cells = self.read_cells(change.direction, start, end)
-        reserved_kw = cells["booked_kw"] + cells["held_kw"]
-        # A past interval keeps the change pending only while it has unacknowledged revocations.
-        is_relevant = (np.arange(start, end) >= self.current_interval) | (
-            cells["curtailing_kw"] > 0
-        )
-        is_over = is_relevant & (reserved_kw > change.limit_kw)
+        start, reserved_kw, limit_kw = self._read_loads(change.direction, *_get_range(record))
+        is_over = reserved_kw > change.limit_kw
         if change.change_id in self.records:
             # A later change may have raised the limit again.
-            is_over &= reserved_kw > cells["limit_kw"]
+            is_over &= reserved_kw > limit_kw
         offsets = np.flatnonzero(is_over).tolist()
         return tuple(Excess(start + offset, int(reserved_kw[offset])) for offset in offsets)
 
     def list_pending_change_ids(self, direction: int) -> set[str]:
         """Return the IDs of the changes whose limit is the latest of an overbooked interval."""
-        first = self.current_interval
-        cells = self.read_cells(direction, first, first + FUTURE_INTERVAL_COUNT)
-        is_over = cells["booked_kw"] + cells["held_kw"] > cells["limit_kw"]
+        first, reserved_kw, limit_kw = self._read_loads(direction, 0, _UNBOUNDED_INTERVAL)
+        is_over = reserved_kw > limit_kw
         change_ids = set()
         for record in reversed(self.records.values()) if is_over.any() else ():
             if isinstance(record.change, SetLimit) and record.change.direction == direction:
