@@ -134,3 +134,5 @@ The zone table and the File Library layout come from descriptions in public repo
 Variants of eleven of these files and of two real exports found one silent error: a missing reading of one tariff register counted as 0. It is now a gap. They also found that hour numbers written as `7.0` were refused. Writing the hour rule showed that `01:00` to `24:00` had been read as interval starts, an hour late.
 
 Not solved: a day of 25 hours whose extra hour is numbered 25 but lies after hour 2.
+
+One variant ended with SIGABRT instead of exit code 2. After a malformed row, Arrow releases the Python stream on its own thread, which aborts if the interpreter is finalizing. On the busy machine 4 of 60 runs of `cerise data inspect` aborted. With an exit handler that waits for the release, 0 of 200 did. No test covers it, because a run takes a second and fails only by chance.

@@ -1,5 +1,6 @@
 """Chooses the columns of a table that state each row's interval."""
 
+import itertools
 import re
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -15,6 +16,8 @@ from cerise.learning.history.formats.timestamps import (
     UNIX_TIME_PATTERN,
 )
 
+# Of each sort of time column, only so many are ranked, because ranking is quadratic.
+_MAX_COLUMN_COUNT = 8
 _END_WORDS = {"end", "ending", "to", "until", "bis", "ende", "settlementdate", "he"}
 _START_WORDS = {"from", "von"}
 _TIME_WORD = re.compile(r"time|timestamp|datetime|date|start|end|utc|unix|epoch|ts")
@@ -124,8 +127,10 @@ def _list_candidates(
                 date_indices.append(index)
         elif is_time_cell(header, cells[0]):
             clock_indices.append(index)
-    pairs = [(date, clock) for date in date_indices for clock in clock_indices or number_indices]
-    return [*zip(timestamp_indices), *pairs] or list(zip(date_indices[:1]))
+    pairs = itertools.product(
+        date_indices[:_MAX_COLUMN_COUNT], (clock_indices or number_indices)[:_MAX_COLUMN_COUNT]
+    )
+    return [*zip(timestamp_indices[:_MAX_COLUMN_COUNT]), *pairs] or list(zip(date_indices[:1]))
 
 
 def has_clock_numbers(header: str, cells: Sequence[str]) -> bool:
