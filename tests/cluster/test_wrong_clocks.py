@@ -8,8 +8,12 @@ from unittest import mock
 import pytest
 
 from cerise.bench.faults.hooks import STARTUP_DIRECTORY, Switch, map_switches
+from cerise.client import Client, LimitChange
 from cerise.cluster import local
 from cerise.config.units import format_time
+from cerise.errors import UnavailableError
+from cerise.identity.credentials import load_default_token
+from cerise.identity.principal import TokenRole
 from tests.cluster.shifts import TWO_REGIONS, create_client, request_shift
 from tests.support.clusters import create_cluster, format_topology, run_cerise, wait_until
 
@@ -76,6 +80,17 @@ def test_region_is_rebuilt_after_an_operator_confirmed_a_wrong_time(cluster, mon
     wrong_seconds = time.time() + 10 * DAY_SECONDS
     run_cerise("node", "confirm-time", node_path, format_time(wrong_seconds))
     wait_until(lambda: cluster.get_node_status(REPLICAS[0])["log_time_ms"] > 1000 * wrong_seconds)
+    line_options = ("north-south", "--cluster", cluster.path, "--from", "north", "--timeout", "2s")
+    result = run_cerise("line", "set-limit", *line_options, "--limit", "0MW", exit_code=4)
+    assert "ahead of the caller's clock" in result.stderr
+    # A client of 0.2.0 sends no time, so the gateway's is checked.
+    token = load_default_token(cluster.path, cluster.alliance, TokenRole.CONTROL)
+    with (
+        mock.patch("cerise.protocol.changes.time", time_ns=lambda: 0),
+        Client(cluster.alliance, token, timeout_seconds=2) as client,
+        pytest.raises(UnavailableError, match="ahead of the caller's clock"),
+    ):
+        client.change_line("north-south", "north", LimitChange(limit_kw=0))
     set_clocks(cluster, REPLICAS, 0)
     assert "--discard-log" in wait_for_action(cluster, "ahead")
     assert not cluster.get_node_status(REPLICAS[0])["ready"]
