@@ -17,7 +17,7 @@ from cerise.reservations.kernels import planning, scanning
 from cerise.reservations.kernels.clock import advance_log_time, compute_first_unfinished_interval
 from cerise.reservations.kernels.directives import apply_directives
 from cerise.reservations.kernels.hints import RUN_DTYPE, encode_runs
-from cerise.reservations.kernels.messages import apply_messages
+from cerise.reservations.kernels.messages import apply_messages, receive_messages
 from cerise.reservations.kernels.rebuilding import resend_totals, revoke_undecided_shifts
 from cerise.reservations.kernels.reference import create_reference
 from cerise.reservations.kernels.requests import apply_requests
@@ -42,7 +42,8 @@ def load_kernels() -> None:
     advance_log_time(machine.register_array, 0, 0, 0, 0)
     compute_first_unfinished_interval(machine.register_array)
     apply_requests(machine.arrays, operations)
-    apply_messages(machine.arrays, 0, view_records(b"", MESSAGE_DTYPE), np.uint64(0))
+    receive_messages(machine.arrays, 0, view_records(b"", MESSAGE_DTYPE), np.uint64(0))
+    apply_messages(machine.arrays, 0, view_records(b"", MESSAGE_DTYPE))
     apply_directives(machine.arrays, int(Kind.TIME_OUT), 0, view_records(b"", KEY_DTYPE))
     rows = sort_current_rows(select_rows(machine.store.live_rows, scanning.Selection()))
     revoke_undecided_shifts(machine.arrays, rows)

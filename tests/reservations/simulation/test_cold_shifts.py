@@ -9,6 +9,7 @@ import pytest
 from cerise.protocol.codes import Kind, Reason, Status
 from cerise.protocol.records import ANSWER_DTYPE
 from cerise.protocol.replica_wire import FrameKind
+from cerise.reservations.store.kernels.pages import PAGE_SIZE
 from tests.reservations.simulation.grid import SimulatedGrid
 from tests.reservations.simulation.nodes import SimulatedHost
 from tests.reservations.support import NORTH, SOUTH, change_fields, shrink_store
@@ -75,6 +76,67 @@ def test_participant_decides_its_own_shifts_while_it_reads_for_a_release(grid, o
 
     assert old_shift.statuses == {Status.ACCEPTED, Status.CANCELLING}
     assert new_shift.last_status == Status.ACCEPTED
+    grid.check_final_state()
+    assert old_shift.last_status == Status.CANCELLED
+
+
+def test_prepare_passes_a_release_that_awaits_its_row(grid, old_shift):
+    stall_reads(grid.groups[SOUTH].nodes, 1.0)
+    grid.submit(old_shift, Kind.CANCEL)
+    grid.simulation.run_for(0.3)
+
+    new_shift = grid.request_shift(NORTH, SOUTH, 1)
+    grid.simulation.run_for(0.05)
+
+    assert (old_shift.last_status, new_shift.last_status) == (Status.CANCELLING, Status.ACCEPTED)
+    grid.check_final_state()
+    assert old_shift.last_status == Status.CANCELLED
+
+
+def test_deferred_release_survives_a_snapshot_and_a_restart_of_its_region(grid, old_shift):
+    nodes = grid.groups[SOUTH].nodes
+    for node in nodes:
+        host = node.application.host
+        host.run_job = partial(skip_row_jobs, host.run_job)
+    grid.submit(old_shift, Kind.CANCEL)
+    grid.simulation.run_for(2)
+    assert grid.groups[NORTH].get_leader().application.leader.channels[SOUTH].backlog_count == 0
+    assert old_shift.last_status == Status.CANCELLING
+
+    for node in nodes:
+        node.crash()
+        node.start()
+
+    grid.check_final_state()
+    assert old_shift.last_status == Status.CANCELLED
+
+
+def skip_row_jobs(run_job, queue, *arguments):
+    if queue != "rows":
+        run_job(queue, *arguments)
+
+
+def test_corrupt_page_delays_only_the_shifts_on_it(grid, old_shift):
+    other_shift = grid.request_shift(NORTH, SOUTH, 1)
+    grid.simulation.run_for(2.5)
+    host = grid.groups[SOUTH].get_leader().application.host
+    call_member, host.call_member = host.call_member, lambda _index, _request, reply: reply(None)
+    (file,) = (
+        file
+        for file in host.replica.machine.store.file_set.rows.files
+        if file.info.zone.max_id_time_ms == old_shift.request["id_high"][0] >> 16
+    )
+    host.files.flip_bit(file.name, PAGE_SIZE)
+
+    for shift in (old_shift, other_shift):
+        grid.submit(shift, Kind.CANCEL)
+    grid.simulation.run_for(0.6)
+    new_shift = grid.request_shift(NORTH, SOUTH, 1)
+    grid.simulation.run_for(0.05)
+
+    statuses = [shift.last_status for shift in (old_shift, other_shift, new_shift)]
+    assert statuses == [Status.CANCELLING, Status.CANCELLED, Status.ACCEPTED]
+    host.call_member = call_member
     grid.check_final_state()
     assert old_shift.last_status == Status.CANCELLED
 

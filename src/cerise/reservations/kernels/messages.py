@@ -47,8 +47,8 @@ from cerise.reservations.kernels.table import find_live_row, insert_row, load_ro
 
 
 @compile_loop_kernel
-def apply_messages(state: State, peer: int, messages: Records, expected_hash: Any) -> bool:
-    """Apply the next messages of `peer`. Apply none and return False if the hash differs."""
+def receive_messages(state: State, peer: int, messages: Records, expected_hash: Any) -> bool:
+    """Advance the stream of `peer` over its next messages, or return False if the hash differs."""
     stream = state.outboxes.streams[peer]
     running_hash = stream.received_hash
     for message in messages:
@@ -57,6 +57,11 @@ def apply_messages(state: State, peer: int, messages: Records, expected_hash: An
         return False
     stream.received_hash = running_hash
     stream.received_sequence += len(messages)
+    return True
+
+
+@compile_loop_kernel
+def apply_messages(state: State, peer: int, messages: Records) -> None:
     terms = state.outboxes.received_terms[peer]
     for message_index, message in enumerate(messages):
         prefetch_slot(state.table, messages, message_index)
@@ -85,7 +90,6 @@ def apply_messages(state: State, peer: int, messages: Records, expected_hash: An
         elif message.kind == Kind.RESEND_FINISHED:
             state.registers[0].rebuilding_mask &= ~(1 << peer)
         clear_record(terms)
-    return True
 
 
 @compile_subroutine

@@ -3,7 +3,6 @@
 import math
 from collections import deque
 from collections.abc import Callable, Mapping, Sequence
-from operator import attrgetter
 
 import numpy as np
 
@@ -23,13 +22,14 @@ from cerise.raft.interface import RaftHandle
 from cerise.reservations.kernels.planning import add_route_hints
 from cerise.reservations.kernels.reference import create_reference
 from cerise.reservations.leader.bulk_work import BulkWork, create_directives
+from cerise.reservations.leader.cold_messages import ColdMessages
 from cerise.reservations.leader.cold_requests import ColdRequests
 from cerise.reservations.leader.intake import Intake
 from cerise.reservations.leader.peer_channel import FULL_CHUNK_BYTE_COUNT, PeerChannel, is_awaited
 from cerise.reservations.leader.peer_clocks import PeerClocks
 from cerise.reservations.leader.revocations import Revocations
 from cerise.reservations.leader.search_queues import SearchQueues
-from cerise.reservations.leader.stored_rows import ColdItems, RowReader
+from cerise.reservations.leader.stored_rows import ColdDirectives, RowReader
 from cerise.reservations.leader.timeouts import Timeouts
 from cerise.reservations.node.host import ReplicaHost
 from cerise.reservations.node.inbox import Inbox
@@ -38,7 +38,9 @@ from cerise.reservations.queries.scheduler import QueryScheduler
 from cerise.reservations.state.batch import (
     FORMAT_VERSION,
     Batch,
+    Chunk,
     Directive,
+    Resumption,
     StreamFrame,
     create_configuration,
     encode_message,
@@ -81,16 +83,8 @@ class RegionLeader:
         self._bulk_work = BulkWork(machine, host)
         self._revocations = Revocations(machine, host)
         self._reader = reader = RowReader(machine, host)
-        self._cold_chunks = ColdItems(
-            reader, attrgetter("sender"), reader.find_chunk_rows, raft.request_proposal
-        )
-        # The directives of a resend keep their order. No timeout waits for another directive.
-        self._cold_directives = ColdItems[Directive](
-            reader,
-            lambda directive: directive.epochs is not None or id(directive),
-            reader.find_directive_rows,
-            raft.request_proposal,
-        )
+        self._cold_messages: dict[int, ColdMessages] = {}
+        self._cold_directives = ColdDirectives(reader, raft.request_proposal)
         self._cold_requests = ColdRequests(machine, raft, host, reader, settings.max_wait_seconds)
         self._searches = SearchQueues(machine, host, settings.max_wait_seconds)
         self.queries = QueryScheduler(host)
@@ -184,15 +178,9 @@ class RegionLeader:
             return None
         include_empty, self._is_periodic_entry_due = self._is_periodic_entry_due, False
         self._message_deadline_seconds = math.inf
-        # Without storage the streams stall, so the peers refuse the shifts that need this region.
-        chunks = []
-        for channel in self.channels.values() if self._has_storage() else ():
-            if (chunk := channel.take_chunk(include_empty)) is not None:
-                chunks.append(chunk)
-                if len(chunk.messages) >= FULL_CHUNK_BYTE_COUNT:
-                    self._raft.request_proposal()
-        chunks = self._cold_chunks.exchange_items(chunks)
-        directives, self._directives = self._cold_directives.exchange_items(self._directives), []
+        chunks, deferred_sequences, resumptions = self._take_messages(include_empty)
+        directives = self._cold_directives.exchange_directives(self._directives)
+        self._directives = []
         now = self._host.get_monotonic_seconds()
         arrival_seconds, requests = self._intake.take_requests(now)
         requests = self._searches.exchange_requests(requests, now)
@@ -200,7 +188,7 @@ class RegionLeader:
             self._intake.record_proposal(len(requests), arrival_seconds, now)
         if self._intake.has_requests():
             self._raft.request_proposal()
-        if not (requests or chunks or directives or self._changes or include_empty):
+        if not (requests or chunks or resumptions or directives or self._changes or include_empty):
             return None
         machine = self._machine
         hints: dict[int, bytes] = {}
@@ -221,6 +209,8 @@ class RegionLeader:
             memoryview(requests),
             hints,
             self._reader.take_rows(),
+            deferred_sequences,
+            resumptions,
         )
         self._changes = []
         return encode_message(batch)
@@ -274,6 +264,8 @@ class RegionLeader:
                 self._directives.append(directive)
         self._revocations.send_next_rows()
         self._cold_requests.handle_tick()
+        for cold_messages in self._cold_messages.values():
+            cold_messages.handle_tick(now)
         if self._searches.has_requests():
             self._searches.reject_expired(now)
             self._raft.request_proposal()
@@ -287,6 +279,25 @@ class RegionLeader:
             self._is_periodic_entry_due = True
         if self._directives or self._is_periodic_entry_due or now >= self._message_deadline_seconds:
             self._raft.request_proposal()
+
+    def _take_messages(
+        self, include_empty: bool
+    ) -> tuple[list[Chunk], dict[int, list[int]], list[Resumption]]:
+        """Return the next entry's `chunks`, `deferred_sequences` and `resumptions`."""
+        chunks, deferred_sequences, resumptions = [], {}, []
+        # Without storage the streams stall, so the peers refuse the shifts that need this region.
+        for peer, channel in self.channels.items() if self._has_storage() else ():
+            cold_messages = self._cold_messages[peer]
+            if sequences := cold_messages.take_ready_sequences():
+                resumptions.append(Resumption(peer, channel.epochs, sequences))
+            if cold_messages.is_full or (chunk := channel.take_chunk(include_empty)) is None:
+                continue
+            chunks.append(chunk)
+            if chunk.messages and (sequences := cold_messages.defer_messages(chunk)):
+                deferred_sequences[peer] = sequences
+            if len(chunk.messages) >= FULL_CHUNK_BYTE_COUNT:
+                self._raft.request_proposal()
+        return chunks, deferred_sequences, resumptions
 
     def _has_storage(self) -> bool:
         is_sealing_behind = self._machine.store.frozen_table_count > _MAX_FROZEN_TABLE_COUNT
@@ -325,6 +336,9 @@ class RegionLeader:
             if peer != machine.region and (
                 channel is None or channel.epochs != machine.streams.get_epochs(peer)
             ):
+                self._cold_messages[peer] = ColdMessages(
+                    machine.streams, peer, self._reader, self._raft.request_proposal
+                )
                 self.channels[peer] = PeerChannel(
                     machine,
                     self._host,

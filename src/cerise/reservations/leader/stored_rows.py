@@ -8,7 +8,6 @@ from collections import defaultdict, deque
 from collections.abc import Callable, Hashable
 from dataclasses import dataclass
 from functools import partial
-from typing import Generic, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -18,12 +17,11 @@ from cerise.protocol.records import Records, view_bytes, view_records
 from cerise.reservations.kernels import residency
 from cerise.reservations.kernels.reference import create_reference
 from cerise.reservations.node.host import ReplicaHost
-from cerise.reservations.records import KEY_DTYPE, MESSAGE_DTYPE, ROW_DTYPE
-from cerise.reservations.state.batch import Chunk, Directive
+from cerise.reservations.records import KEY_DTYPE, ROW_DTYPE
+from cerise.reservations.state.batch import Directive
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.store.kernels.lookup import create_searcher, search_memory
 
-ItemT = TypeVar("ItemT")
 ROWS_PER_JOB = 64
 # An entry takes no further delayed item once it has this many rows.
 _MAX_ENTRY_ROW_COUNT = 2048
@@ -69,9 +67,6 @@ class RowReader:
             machine.table, machine.warm_stamp, messages, peer, machine.region, rows, self._indexes
         )
         return rows[:count], self._indexes[:count]
-
-    def find_chunk_rows(self, chunk: Chunk) -> Records:
-        return self.find_message_rows(chunk.sender, view_records(chunk.messages, MESSAGE_DTYPE))[0]
 
     def find_directive_rows(self, directive: Directive) -> Records:
         if directive.kind in (Kind.RESEND_TOTALS, Kind.FINISH_RESEND):
@@ -139,31 +134,23 @@ class RowReader:
 
 
 @dataclass(slots=True)
-class _DelayedDirective(Generic[ItemT]):
-    directive: ItemT
+class _DelayedDirective:
+    directive: Directive
     is_reading: bool = False
     # The rows and the stamp of a complete read.
     result: tuple[Records, int] | None = None
 
 
-class ColdItems(Generic[ItemT]):
+class ColdDirectives:
     """Delays directives until their rows are read. Only those of a resend keep their order."""
 
-    def __init__(
-        self,
-        reader: RowReader,
-        get_queue_key: Callable[[ItemT], Hashable],
-        find_cold_rows: Callable[[ItemT], Records],
-        wake: Callable[[], None],
-    ) -> None:
-        self._get_queue_key = get_queue_key
-        self._find_cold_rows = find_cold_rows
+    def __init__(self, reader: RowReader, wake: Callable[[], None]) -> None:
         self._reader = reader
         self._wake = wake
         # No queue is empty.
-        self.queues: dict[Hashable, deque[_DelayedDirective[ItemT]]] = defaultdict(deque)
+        self.queues: dict[Hashable, deque[_DelayedDirective]] = defaultdict(deque)
 
-    def exchange_items(self, directives: list[ItemT]) -> list[ItemT]:
+    def exchange_directives(self, directives: list[Directive]) -> list[Directive]:
         """Take new `directives`. Return those that can enter the log now, and attach their rows."""
         ready = []
         for key, queue in list(self.queues.items()) if self.queues else ():
@@ -172,8 +159,8 @@ class ColdItems(Generic[ItemT]):
             if not queue:
                 del self.queues[key]
         for directive in directives:
-            key = self._get_queue_key(directive)
-            rows = self._find_cold_rows(directive)
+            key = directive.epochs is not None or id(directive)
+            rows = self._reader.find_directive_rows(directive)
             if key not in self.queues and len(self._reader.attach_rows_in_memory(rows)) == 0:
                 ready.append(directive)
             else:
@@ -181,18 +168,18 @@ class ColdItems(Generic[ItemT]):
                 self._start_read(delayed)
         return ready
 
-    def _start_read(self, delayed: _DelayedDirective[ItemT]) -> None:
+    def _start_read(self, delayed: _DelayedDirective) -> None:
         def finish_read(read_stamp: int, is_read: NDArray[np.bool_]) -> None:
             delayed.is_reading = False
             if is_read.all():
                 delayed.result = rows, read_stamp
                 self._wake()
 
-        rows = self._find_cold_rows(delayed.directive).copy()
+        rows = self._reader.find_directive_rows(delayed.directive).copy()
         delayed.is_reading = True
         self._reader.read_rows(rows, finish_read)
 
-    def _release_directive(self, delayed: _DelayedDirective[ItemT]) -> bool:
+    def _release_directive(self, delayed: _DelayedDirective) -> bool:
         if delayed.result is None:
             if not delayed.is_reading:
                 self._start_read(delayed)

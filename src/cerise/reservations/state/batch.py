@@ -104,6 +104,14 @@ class Directive(msgspec.Struct, frozen=True, array_like=True, gc=False):
     epochs: tuple[int, int] | None = None
 
 
+class Resumption(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Deferred messages of `peer`, in the order in which they are to be applied."""
+
+    peer: int
+    epochs: tuple[int, int]
+    sequences: list[int]
+
+
 class Batch(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """One log entry. Its fields are applied in order."""
 
@@ -121,12 +129,18 @@ class Batch(msgspec.Struct, frozen=True, array_like=True, gc=False):
     hints: dict[int, bytes] = {}
     # Empty, or a stamp in 8 bytes and the sealed rows that the leader has read as of that stamp.
     stored_rows: bytes = b""
+    # By peer, the sequences of the messages in its chunk that wait for their rows (`deferral.py`).
+    deferred_sequences: dict[int, list[int]] = {}
+    # Messages that earlier entries deferred. They are applied before `chunks`.
+    resumptions: list[Resumption] = []
 
     def count_operations(self) -> int:
         """Return a bound on the batch's new live rows, revocations and messages to one peer."""
         record_count = len(self.requests) // REQUEST_DTYPE.itemsize
         for chunk in self.chunks:
             record_count += len(chunk.messages) // MESSAGE_DTYPE.itemsize
+        for resumption in self.resumptions:
+            record_count += len(resumption.sequences)
         for directive in self.directives:
             record_count += len(directive.keys) // KEY_DTYPE.itemsize
         return _OPERATIONS_PER_RECORD * record_count + len(self.stored_rows) // ROW_DTYPE.itemsize

@@ -36,7 +36,7 @@ from cerise.reservations.kernels.layout import (
     State,
     create_references,
 )
-from cerise.reservations.kernels.messages import apply_messages
+from cerise.reservations.kernels.messages import apply_messages, receive_messages
 from cerise.reservations.kernels.rebuilding import resend_totals, revoke_undecided_shifts
 from cerise.reservations.kernels.requests import apply_requests
 from cerise.reservations.kernels.residency import load_stored_rows
@@ -47,7 +47,8 @@ from cerise.reservations.records import (
     MESSAGE_DTYPE,
     ROW_DTYPE,
 )
-from cerise.reservations.state.batch import Batch, Chunk, Configuration, Directive
+from cerise.reservations.state.batch import Batch, Chunk, Configuration, Directive, Resumption
+from cerise.reservations.state.deferral import MESSAGE_SIZE, split_units
 from cerise.reservations.state.hints import create_hints, load_hints
 from cerise.reservations.state.lines import OwnedLines
 from cerise.reservations.state.losses import close_loss, open_loss
@@ -212,8 +213,10 @@ class StateMachine:
                 self.store.table, rows, int.from_bytes(batch.stored_rows[:8], "little")
             )
         try:
+            for resumption in batch.resumptions:
+                self._resume_messages(resumption)
             for chunk in batch.chunks:
-                self._apply_chunk(chunk)
+                self._apply_chunk(chunk, batch.deferred_sequences.get(chunk.sender))
             if is_rebuilding and self.get_register("rebuilding_mask") == 0:
                 self._finish_rebuilding()
             for directive in batch.directives:
@@ -292,7 +295,17 @@ class StateMachine:
             keys = view_records(directive.keys, KEY_DTYPE)
             apply_directives(self.arrays, directive.kind, directive.region, keys)
 
-    def _apply_chunk(self, chunk: Chunk) -> None:
+    def _resume_messages(self, resumption: Resumption) -> None:
+        streams, peer = self.streams, resumption.peer
+        if resumption.epochs == streams.get_epochs(peer):
+            # A sequence is missing if its chunk has halted the stream.
+            units, terms = streams.deferred_units[peer], streams.get_received_terms(peer)
+            data = b"".join([units.pop(sequence, b"") for sequence in resumption.sequences])
+            streams.set_received_terms(peer, b"")
+            apply_messages(self.arrays, peer, view_records(data, MESSAGE_DTYPE))
+            streams.set_received_terms(peer, terms)
+
+    def _apply_chunk(self, chunk: Chunk, deferred_sequences: list[int] | None) -> None:
         streams, peer = self.streams, chunk.sender
         if chunk.epochs[0] > streams.epochs[peer]:
             streams.epochs[peer] = chunk.epochs[0]
@@ -307,6 +320,17 @@ class StateMachine:
         if chunk.received_sequence > acknowledged_sequence:
             streams.trim_outbox(peer, chunk.received_sequence)
         if chunk.first_sequence <= received_sequence < chunk.end_sequence:
-            messages = view_records(chunk.get_messages_from(received_sequence), MESSAGE_DTYPE)
-            if not apply_messages(self.arrays, peer, messages, np.uint64(chunk.running_hash)):
+            data = chunk.get_messages_from(received_sequence)
+            messages = view_records(data, MESSAGE_DTYPE)
+            if not receive_messages(self.arrays, peer, messages, np.uint64(chunk.running_hash)):
                 streams.halted_regions.add(peer)
+                return
+            if deferred_sequences:
+                terms = streams.get_received_terms(peer)
+                first_sequence = received_sequence - len(terms) // MESSAGE_SIZE
+                indexes = [sequence - first_sequence for sequence in deferred_sequences]
+                remainder, units = split_units(terms + data, indexes)
+                streams.set_received_terms(peer, b"")
+                streams.deferred_units[peer].update(zip(deferred_sequences, units, strict=True))
+                messages = view_records(remainder, MESSAGE_DTYPE)
+            apply_messages(self.arrays, peer, messages)

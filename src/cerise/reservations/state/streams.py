@@ -18,6 +18,7 @@ from cerise.reservations.records import (
     MESSAGE_DTYPE,
     TERMS_MESSAGE_DTYPE,
 )
+from cerise.reservations.state.deferral import MESSAGE_SIZE, get_trailing_terms
 from cerise.reservations.store.outbox_files import OutboxSegment
 from cerise.reservations.store.sealed_file import SealedFile
 
@@ -38,6 +39,7 @@ class StreamImage(msgspec.Struct, frozen=True, array_like=True):
     messages: bytes
     hashes: bytes
     received_terms: bytes = bytes(TERMS_MESSAGE_DTYPE.itemsize)
+    deferred_units: dict[int, bytes] = {}
 
 
 def _split_ring(ring: Records, start: int, end: int) -> tuple[memoryview, memoryview]:
@@ -56,6 +58,8 @@ class Streams:
         self.epochs: list[int] = []
         # A halted stream has lost or altered messages, and carries none until an epoch rises.
         self.halted_regions: set[int] = set()
+        # By peer and sequence, in order, the received messages that are not applied yet.
+        self.deferred_units: list[dict[int, bytes]] = []
         # By peer, the unacknowledged messages that precede those in the ring.
         self._segments: dict[int, deque[OutboxSegment]] = defaultdict(deque)
         self._unwritten_segments: list[tuple[int, OutboxSegment]] = []
@@ -89,6 +93,13 @@ class Streams:
         positions: tuple[int, int, int] = self.outboxes.streams.item(peer)[:3]
         return positions
 
+    def get_received_terms(self, peer: int) -> bytes:
+        """Return the TERMS message that belongs to the next message of `peer`, or nothing."""
+        return get_trailing_terms(self.outboxes.received_terms[peer].tobytes())
+
+    def set_received_terms(self, peer: int, terms: bytes) -> None:
+        view_bytes(self.outboxes.received_terms[peer : peer + 1])[:] = terms or bytes(MESSAGE_SIZE)
+
     def add_regions(self, region_count: int) -> None:
         new_streams = [StreamImage(0, False, (0, 0, 0, 0, 0), b"", b"")] * (
             region_count - len(self.epochs)
@@ -117,6 +128,8 @@ class Streams:
         self.outboxes.spilled_sequences[peer] = 0
         self.outboxes.streams[peer] = self.outboxes.received_terms[peer] = 0
         self.halted_regions.discard(peer)
+        # Like messages in flight, they have had no effect, and the rebuild replaces them.
+        self.deferred_units[peer] = {}
 
     def spill_outboxes(self) -> list[tuple[OutboxSegment, ...]]:
         """Move long backlogs out of the rings. Return each peer's segments."""
@@ -192,8 +205,9 @@ class Streams:
             )
             is_halted = peer in self.halted_regions
             terms = self.outboxes.received_terms[peer].tobytes()
+            units = self.deferred_units[peer].copy()
             images.append(
-                StreamImage(self.epochs[peer], is_halted, positions, messages, hashes, terms)
+                StreamImage(self.epochs[peer], is_halted, positions, messages, hashes, terms, units)
             )
         return images
 
@@ -203,10 +217,11 @@ class Streams:
         self._allocate_outboxes(len(images), capacity)
         self._spare_count = 0
         self.epochs = [image.epoch for image in images]
+        self.deferred_units = [image.deferred_units.copy() for image in images]
         self.halted_regions = {peer for peer, image in enumerate(images) if image.is_halted}
         for peer, image in enumerate(images):
             self.outboxes.streams[peer] = image.positions
-            view_bytes(self.outboxes.received_terms[peer : peer + 1])[:] = image.received_terms
+            self.set_received_terms(peer, image.received_terms)
             start, end = image.positions[1] - len(image.hashes) // 8, image.positions[1]
             self.outboxes.spilled_sequences[peer] = start if start > image.positions[0] else 0
             rings = (self.outboxes.messages, self.outboxes.hashes)

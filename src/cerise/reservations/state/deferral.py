@@ -1,0 +1,39 @@
+"""Takes messages out of a stream's order, so that one whose row is slow to read delays no other.
+
+A deferred message is replicated state. It counts as received, and has its effect in a later entry.
+"""
+
+from collections.abc import Sequence
+
+from cerise.protocol.codes import Kind
+from cerise.reservations.records import MESSAGE_DTYPE
+
+MESSAGE_SIZE = MESSAGE_DTYPE.itemsize
+_KIND_OFFSET = MESSAGE_DTYPE.fields["kind"][1]  # type: ignore[index]
+_TERMS = Kind.TERMS.value
+
+
+def get_last_kind(data: bytes | memoryview) -> int:
+    return data[_KIND_OFFSET - MESSAGE_SIZE]
+
+
+def get_trailing_terms(data: bytes | memoryview) -> bytes:
+    """Return the last message of `data` if it belongs to the one that follows, or else nothing."""
+    return bytes(data[-MESSAGE_SIZE:]) if get_last_kind(data) == _TERMS else b""
+
+
+def get_unit(data: bytes, index: int) -> bytes:
+    """Return the message at `index`, after its TERMS message if it has one."""
+    has_terms = index > 0 and data[(index - 1) * MESSAGE_SIZE + _KIND_OFFSET] == _TERMS
+    return data[(index - has_terms) * MESSAGE_SIZE : (index + 1) * MESSAGE_SIZE]
+
+
+def split_units(data: bytes, indexes: Sequence[int]) -> tuple[bytes, list[bytes]]:
+    """Return `data` without the units at the ascending `indexes`, and those units."""
+    units = [get_unit(data, index) for index in indexes]
+    parts, start = [], 0
+    for index, unit in zip(indexes, units, strict=True):
+        end = (index + 1) * MESSAGE_SIZE
+        parts.append(data[start : end - len(unit)])
+        start = end
+    return b"".join([*parts, data[start:]]), units
