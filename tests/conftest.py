@@ -34,6 +34,8 @@ _CLUSTER_TEST_PREFIXES = (
     "tests/rounds/test_commands",
     "tests/rounds/test_process_",
     "tests/site/test_api",
+    "tests/site/test_bookings",
+    "tests/site/test_proxy",
     "tests/site/test_rounds",
     "tests/site/test_shifts",
 )

@@ -231,6 +231,7 @@ async def test_unanswered_shift_runs_at_home_and_is_cancelled(harness: Harness) 
     cluster = harness.cluster
     names = [node.name for node in cluster.alliance.list_nodes(Role.REPLICA, 0)]
     async with harness.create_site() as site:
+        await site.reconcile_shifts()
         for name in names:
             cluster.pause_node(name)
         try:

@@ -1,5 +1,6 @@
 """Deadlines and power caps under arbitrary forecasts, replanning and downtime."""
 
+import itertools
 from datetime import UTC, datetime
 
 import numpy as np
@@ -34,8 +35,14 @@ def decide_hour(workload: HourlyWorkload, hour: int, prices: np.ndarray):
     start = START + 3600 * hour
     shortfalls = workload.remove_expired_jobs(start)
     schedule = workload.create_schedule(start, Outlook(3600, prices, prices), workload.tariff)
-    workload.state.commitments = [workload.commit_interval(start, schedule)]
-    return workload.state.commitments[0], sum_by_name(shortfalls + schedule.list_shortfalls())
+    commitments = schedule.list_commitments(start + 3600)
+    workload.accounts.replace_commitments(commitments)
+    workload.accounts.record_application(workload.state.commitments, start)
+    return commitments, sum_by_name(shortfalls + schedule.list_shortfalls())
+
+
+def compute_mean_kw(commitments) -> float:
+    return sum(each.power_kw * (each.end - each.start) for each in commitments) / 3600
 
 
 def run_jobs(workload: HourlyWorkload, jobs: list[Job], hours, prices: np.ndarray):
@@ -44,7 +51,7 @@ def run_jobs(workload: HourlyWorkload, jobs: list[Job], hours, prices: np.ndarra
     for hour in hours:
         workload.replace_jobs(jobs, START + 3600 * hour)
         results.append(decide_hour(workload, hour, prices))
-    return [commitment.power_kw for commitment, _ in results], [missed for _, missed in results]
+    return [compute_mean_kw(each) for each, _ in results], [missed for _, missed in results]
 
 
 def draw_prices(generator: np.random.Generator) -> np.ndarray:
@@ -76,16 +83,17 @@ def test_every_admitted_job_finishes_within_its_window_and_the_cap(kind: str, se
             if not workload.replace_jobs([*open_jobs, job], START + 3600 * hour):
                 admitted.append(job)
             workload.replace_jobs(admitted, START + 3600 * hour)
-        commitment, missed_kwh = decide_hour(workload, hour, draw_prices(generator))
+        commitments, missed_kwh = decide_hour(workload, hour, draw_prices(generator))
         assert not missed_kwh
-        assert sum(commitment.job_power_kw.values()) <= 100 + 1e-6
-        for job in admitted:
+        assert all(sum(each.job_power_kw.values()) <= 100 + 1e-6 for each in commitments)
+        for commitment, job in itertools.product(commitments, admitted):
             if power_kw := commitment.job_power_kw.get(job.name, 0):
                 assert power_kw <= job.max_power_kw + 1e-9
                 assert job.release.timestamp() <= commitment.start
                 assert commitment.end <= job.deadline.timestamp()
                 efficiency = 0.95 if kind == "charging_depot" else 1
-                delivered_kwh[job.name] = delivered_kwh.get(job.name, 0) + power_kw * efficiency
+                energy_kwh = power_kw * efficiency * (commitment.end - commitment.start) / 3600
+                delivered_kwh[job.name] = delivered_kwh.get(job.name, 0) + energy_kwh
     assert 4 < len(admitted) < 16
     assert delivered_kwh == pytest.approx({job.name: job.energy_kwh for job in admitted}, rel=1e-6)
 
@@ -97,7 +105,7 @@ def test_battery_stays_within_its_capacity_and_cap() -> None:
     )
     stored_kwh = [125.0]
     for hour in range(48):
-        power_kw = decide_hour(workload, hour, draw_prices(generator))[0].power_kw
+        power_kw = compute_mean_kw(decide_hour(workload, hour, draw_prices(generator))[0])
         assert abs(power_kw) <= 100
         stored_kwh.append(stored_kwh[-1] + power_kw * (0.95 if power_kw > 0 else 1 / 0.95))
     assert (min(stored_kwh), max(stored_kwh)) == pytest.approx((0, 250), abs=1e-4)
@@ -118,7 +126,7 @@ def test_job_that_is_withdrawn_and_added_again_keeps_its_progress() -> None:
     powers_kw = []
     for hour, jobs in enumerate([[job], [], [job], [job]]):
         workload.replace_jobs(jobs, START + 3600 * hour)
-        powers_kw.append(decide_hour(workload, hour, np.arange(24.0))[0].power_kw)
+        powers_kw.append(compute_mean_kw(decide_hour(workload, hour, np.arange(24.0))[0]))
     assert powers_kw == pytest.approx([100, 0, 50, 0])
 
 
@@ -126,7 +134,7 @@ def test_after_downtime_the_site_runs_at_its_cap_and_reports_the_shortfall() -> 
     workload = HourlyWorkload()
     workload.replace_jobs([create_job("a", 400, 100, 0, 4), create_job("b", 100, 100, 0, 5)], START)
     results = [decide_hour(workload, hour, FALLING_PRICES) for hour in (1, 2, 3, 4, 5)]
-    assert [commitment.power_kw for commitment, _ in results] == pytest.approx([100] * 4 + [0])
+    assert [compute_mean_kw(each) for each, _ in results] == pytest.approx([100] * 4 + [0])
     assert [missed for _, missed in results] == [{"a": pytest.approx(100)}] * 4 + [{}]
 
 
@@ -167,7 +175,6 @@ def test_change_that_no_longer_fits_replaces_the_admitted_job(energy_kwh, deadli
     assert results == ([pytest.approx(100)], [{"a": pytest.approx(100)}])
 
 
-@pytest.mark.parametrize("deadline", [-0.5, 0.5])
-def test_job_without_a_whole_interval_is_reported_once(deadline: float) -> None:
-    jobs = [create_job("short", 10, 100, -1, deadline), create_job("old", 10, 100, -9, -5)]
+def test_job_that_was_due_in_the_previous_interval_is_reported_once() -> None:
+    jobs = [create_job("short", 10, 100, -1, -0.5), create_job("old", 10, 100, -9, -5)]
     assert run_jobs(HourlyWorkload(), jobs, range(3), FALLING_PRICES)[1] == [{"short": 10}, {}, {}]

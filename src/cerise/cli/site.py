@@ -21,9 +21,10 @@ from cerise.runtime.lock import lock_node_directory
 from cerise.runtime.logs import configure_logging
 from cerise.runtime.process import raise_file_limit
 from cerise.site.api import serve_api
-from cerise.site.controller import Decision, get_home_region
+from cerise.site.controller import get_home_region
 from cerise.site.daemon import SiteDaemon
 from cerise.site.directory import DaemonSettings, SiteDirectory
+from cerise.site.setpoints import Decision
 from cerise.site.simulator import MAX_SITE_COUNT, SimulationReport, SiteSimulator
 
 _INTERVAL_MINUTES = click.Choice([5, 10, 15, 20, 30, 60])

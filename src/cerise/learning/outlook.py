@@ -115,6 +115,11 @@ def _forecast_intervals(
     first_hour = start_hour - CONTEXT_HOURS
     recent = convert_to_hourly(series.select_range(3600 * first_hour, 3600 * start_hour))
     window = recent.get_window(first_hour, start_hour)
+    if np.isnan(window).all():
+        # Without history the forecast would be 0. Later values are the only evidence of the level.
+        later = series.select_range(3600 * start_hour, start_seconds + 3600 * HORIZON_HOURS)
+        if later.count_values():
+            window = np.full_like(window, np.nanmean(later.values))
     hourly = forecaster.compute_quantiles([window], start_hour)[0].T
     # An hourly series, such as a day-ahead price, is constant within each hour.
     if series.interval_seconds < 3600:

@@ -12,7 +12,7 @@ import numpy as np
 from cerise.learning.history.series import Values
 from cerise.learning.model.dimensions import QUANTILE_COUNT
 from cerise.learning.planning.costs import HOME_SEGMENT_COUNT, Supply, create_supply
-from cerise.learning.planning.periods import create_periods
+from cerise.learning.planning.periods import Periods, create_periods
 from cerise.learning.planning.solver import maximize_energies, solve_battery, solve_jobs
 from cerise.learning.sites import (
     BatteryBank,
@@ -28,7 +28,7 @@ MAX_PRICE = 1e6
 _MAX_LOAD_KW = 1e8
 _ACCEPTED_COST = -4 * MAX_PRICE  # Below every price, so that accepted shifts are used first.
 _REQUEST_COST = 1e-5  # At equal prices the load stays at home.
-_ROUNDING_KW = 1e-6
+_ROUNDING_KW = 0.05  # A caller's slack must not turn the last 2,000 kW into a shift of 1,999.
 # An alternative region may lose this share of a shift's saving.
 _ALTERNATIVE_LOSS_SHARE = 0.1
 _MAX_ALTERNATIVE_COUNT = 3
@@ -42,11 +42,16 @@ class Plan:
     `home_kw` is that less the accepted shifts: what the site runs unless it gets another
     acceptance. `job_power_kw` has one row per job or vehicle. `shifts` are the requests that
     would lower the cost further, with the largest saving first.
+
+    These powers are means. Where a job's window starts or ends inside an interval, the power
+    changes there: `period_job_power_kw` has its constant values between `period_bounds`.
     """
 
     power_kw: Values
     home_kw: Values
     job_power_kw: Values
+    period_bounds: Values
+    period_job_power_kw: Values
     shifts: tuple[Shift, ...] = ()
 
 
@@ -72,7 +77,8 @@ def plan_site(
         hours = np.full(count, outlook.interval_hours)
         supply = create_supply(site.tariff, outlook.prices, loads_kw - cap_kw, hours, 2 * cap_kw)
         power_kw = solve_battery(site, supply)
-        return Plan(power_kw, power_kw, np.empty((0, count)))
+        no_jobs = np.empty((0, count))
+        return Plan(power_kw, power_kw, no_jobs, np.arange(count + 1.0), no_jobs)
 
     jobs = _list_grid_jobs(site)
     for job in jobs:
@@ -82,9 +88,8 @@ def plan_site(
     supply = create_supply(site.tariff, prices, loads_kw[periods.sources], hours, cap_kw)
     limits_kw = periods.compute_power_limits(jobs)
     if isinstance(site, DataCenterPark) and (site.movable_kw or accepted):
-        return _plan_with_shifts(site, outlook, supply, limits_kw, accepted, refused)
-    job_power_kw = solve_jobs(jobs, limits_kw, supply, cap_kw)[0][:, :count]
-    return Plan(job_power_kw.sum(axis=0), job_power_kw.sum(axis=0), job_power_kw)
+        return _plan_with_shifts(site, outlook, periods, supply, limits_kw, accepted, refused)
+    return _create_plan(periods, solve_jobs(jobs, limits_kw, supply, cap_kw)[0])
 
 
 def compute_feasible_shares(site: DataCenterPark | ChargingDepot, outlook: Outlook) -> Values:
@@ -112,24 +117,45 @@ def _bound_values(values: Values, limit: float) -> Values:
     return bounded
 
 
+def _create_plan(periods: Periods, job_power_kw: Values, accepted_kw: Values | float = 0) -> Plan:
+    """Return the plan of the power by (job, period), without new shifts."""
+    job_power_kw = job_power_kw[:, : periods.outlook_period_count]
+    power_kw, durations = job_power_kw.sum(axis=0), np.diff(periods.outlook_bounds)
+    return Plan(
+        periods.reduce_by_interval(np.add, durations * power_kw),
+        periods.reduce_by_interval(np.add, durations * np.maximum(power_kw - accepted_kw, 0)),
+        periods.reduce_by_interval(np.add, durations * job_power_kw),
+        periods.outlook_bounds,
+        job_power_kw,
+    )
+
+
+def _sum_shifts(shifts: Sequence[Shift], interval_count: int) -> Values:
+    power_kw = np.zeros(interval_count)
+    for shift in shifts:
+        power_kw[shift.intervals] += shift.power_kw
+    return power_kw
+
+
 def _plan_with_shifts(
     site: DataCenterPark,
     outlook: Outlook,
+    periods: Periods,
     home_supply: Supply,
     limits_kw: Values,
     accepted: Sequence[Shift],
     refused: Sequence[Shift],
 ) -> Plan:
-    count = len(outlook.prices)
-    accepted_kw = np.zeros(count)
-    for shift in accepted:
-        accepted_kw[shift.intervals] += shift.power_kw
+    count = periods.outlook_period_count
+    sources = periods.sources[:count]
+    accepted_kw = _sum_shifts(accepted, len(outlook.prices))[sources]
+    booked_kw = accepted_kw + _sum_shifts(site.unusable_shifts, len(outlook.prices))[sources]
     names, region_costs = _compute_region_costs(site, outlook, refused)
-    remote_costs = region_costs.min(axis=0)
-    remote_kw = np.where(remote_costs < np.inf, np.maximum(site.movable_kw - accepted_kw, 0), 0)
+    remote_costs = region_costs.min(axis=0)[sources]
+    remote_kw = np.where(remote_costs < np.inf, np.maximum(site.movable_kw - booked_kw, 0), 0)
     remote_costs = np.minimum(remote_costs, 2 * MAX_PRICE)
 
-    # Two more segments in each of the outlook's intervals: remote, and already accepted.
+    # Two more segments in each of the outlook's periods: remote, and already accepted.
     costs, capacities_kw = (
         np.pad(array, ((0, 0), (0, 2))) for array in (home_supply.costs, home_supply.capacities_kw)
     )
@@ -137,20 +163,23 @@ def _plan_with_shifts(
     costs[:count, -1], capacities_kw[:count, -1] = _ACCEPTED_COST, accepted_kw
     supply = replace(home_supply, costs=costs, capacities_kw=capacities_kw)
     job_power_kw, used_kw = solve_jobs(site.jobs, limits_kw, supply, site.power_cap_kw)
-    job_power_kw = job_power_kw[:, :count]
-    power_kw = job_power_kw.sum(axis=0)
 
-    home_kw = np.maximum(power_kw - accepted_kw, 0)
+    home_kw = np.maximum(job_power_kw[:, :count].sum(axis=0) - accepted_kw, 0)
     shift_kw = np.floor(used_kw[:count, HOME_SEGMENT_COUNT] + _ROUNDING_KW)
-    savings = outlook.interval_hours * (
-        site.tariff.compute_cost_rate(outlook.prices, outlook.base_load_kw, home_kw)
-        - site.tariff.compute_cost_rate(outlook.prices, outlook.base_load_kw, home_kw - shift_kw)
+    prices, base_load_kw = outlook.prices[sources], outlook.base_load_kw[sources]
+    savings = supply.hours[:count] * (
+        site.tariff.compute_cost_rate(prices, base_load_kw, home_kw)
+        - site.tariff.compute_cost_rate(prices, base_load_kw, home_kw - shift_kw)
         - remote_costs * shift_kw / 1000
     )
-    shifts = _merge_shifts([names[row] for row in region_costs.argmin(axis=0)], shift_kw, savings)
+    shifts = _merge_shifts(
+        [names[row] for row in region_costs.argmin(axis=0)],
+        periods.reduce_by_interval(np.maximum, shift_kw),
+        periods.reduce_by_interval(np.add, savings),
+    )
     costs_per_kw = region_costs * outlook.interval_hours / 1000
     shifts = tuple(_add_alternatives(shift, names, costs_per_kw) for shift in shifts)
-    return Plan(power_kw, home_kw, job_power_kw, shifts)
+    return replace(_create_plan(periods, job_power_kw, accepted_kw), shifts=shifts)
 
 
 def _compute_region_costs(

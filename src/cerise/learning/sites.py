@@ -69,12 +69,15 @@ class Tariff:
 
 @dataclass(frozen=True)
 class Job:
-    """A computation or a vehicle that needs `energy_kwh` in [release_index, deadline_index)."""
+    """A computation or a vehicle that needs `energy_kwh` in [release_index, deadline_index).
+
+    A fractional index is a time inside an interval.
+    """
 
     energy_kwh: float
     max_power_kw: float
-    release_index: int
-    deadline_index: int
+    release_index: float
+    deadline_index: float
 
     def __post_init__(self) -> None:
         _check_range(self, "energy_kwh max_power_kw release_index")
@@ -96,7 +99,8 @@ class DataCenterPark:
     """Jobs that share `power_cap_kw`. Up to `movable_kw` may run in another region instead.
 
     `power_cap_kw` limits the flexible load: the connection's rating less the peak base load.
-    `shift_price` is the extra cost of energy used in another region.
+    `shift_price` is the extra cost of energy used in another region. `unusable_shifts` count
+    against `movable_kw`, but carry none of these jobs.
     """
 
     jobs: Sequence[Job]
@@ -104,6 +108,7 @@ class DataCenterPark:
     tariff: Tariff = Tariff()
     movable_kw: float = 0.0
     shift_price: float = 0.0
+    unusable_shifts: Sequence["Shift"] = ()
 
     def __post_init__(self) -> None:
         _check_range(self, "power_cap_kw movable_kw")

@@ -18,9 +18,9 @@ from cerise.learning.history.options import MAX_YEAR, MIN_YEAR
 from cerise.learning.history.series import Series, SeriesKind
 from cerise.learning.history.store import AppendResult
 from cerise.learning.history.units import classify_unit, convert_to_rate, parse_unit
-from cerise.site.controller import Setpoint, SitePlan
 from cerise.site.daemon import SiteDaemon
 from cerise.site.readings import Reading, store_readings
+from cerise.site.setpoints import Setpoint, SitePlan
 from cerise.site.settings import Job
 from cerise.site.state import Progress
 from cerise.site.workload import MAX_JOB_COUNT
@@ -40,7 +40,6 @@ API_VERSION = 1
 _MAX_VALUE_COUNT = 50_000
 _MAX_BODY_BYTES = 8 << 20
 _KEEP_ALIVE_SECONDS = 15.0
-_Energy = Annotated[float, msgspec.Meta(ge=0)]
 _Price = Annotated[float, msgspec.Meta(ge=-1e6, le=1e6)]
 
 
@@ -73,11 +72,11 @@ class JobList(msgspec.Struct, frozen=True):
 
 
 class MeasuredProgress(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    delivered_kwh: _Energy
+    delivered_kwh: Annotated[float, msgspec.Meta(ge=0)]
 
 
 class StoredEnergy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    stored_kwh: _Energy
+    stored_kwh: float
 
 
 class SetpointList(msgspec.Struct, frozen=True):

@@ -3,7 +3,9 @@
 import asyncio
 import functools
 import math
+import random
 import sys
+import time
 from collections.abc import Callable, Collection, Mapping
 
 import msgspec
@@ -16,11 +18,12 @@ from cerise.errors import CeriseError, InputError
 from cerise.files import write_file_atomically
 from cerise.identity.manifests import install_manifest
 from cerise.learning.history.series import Series, SeriesKind
-from cerise.site.controller import DECISION_LEAD_SECONDS, Decision, Setpoint, Site, SitePlan
+from cerise.site.controller import DECISION_LEAD_SECONDS, Site
 from cerise.site.directory import Inputs, SiteDirectory
 from cerise.site.forecasts import ForecastSource
 from cerise.site.forwarding import ReadingForwarder
 from cerise.site.freshness import Clocks
+from cerise.site.setpoints import Decision, Setpoint, SitePlan
 from cerise.site.settings import Job
 from cerise.site.state import STATE_FILE_NAME
 from cerise.site.view import AllianceView
@@ -32,6 +35,8 @@ APPLY_TIMEOUT_SECONDS = 60.0
 _POLL_SECONDS = 0.25
 # Time for the operator to confirm a model before the first decision.
 _WARM_UP_SECONDS = 2.0
+# Bounds the revisions that make up for a late `apply_command`, since each of them is late too.
+_MAX_CATCH_UP_COUNT = 2
 _logger = structlog.get_logger(__name__)
 
 
@@ -75,13 +80,15 @@ class SiteDaemon:
             # Release 0.1.0 recorded no ID. It had read a file that is older than its state.
             state_time_ns = (directory.data_directory / STATE_FILE_NAME).stat().st_mtime_ns
             is_applied = self._get_inputs_time_ns() < state_time_ns
-            self.site.set_stored_energy(None, self._load_inputs()[1] if is_applied else "")
+            self.site.set_stored_energy(None, self._load_inputs()[1] if is_applied else "", 0)
 
     async def run(
         self, on_decision: Callable[[Decision], None], *, is_single: bool = False
     ) -> None:
         """Decide until cancelled. With `is_single`, decide the next interval now and return."""
         tasks = [self._decide_intervals(on_decision, is_single)]
+        if not is_single:
+            tasks += [self._watch_inputs(), self._maintain_shifts()]
         if self.settings.forward_readings and self.view.alliance.list_nodes(Role.AGGREGATOR):
             tasks.append(self.forwarder.run())
         await run_until_first(*tasks)
@@ -98,12 +105,11 @@ class SiteDaemon:
 
     def replace_posted_jobs(self, names: Collection[str], jobs: list[Job]) -> bool:
         """Durably replace the posted jobs of `names` by `jobs`. Return whether there were any."""
-        start = self._get_next_start()
+        start = self.site.get_revision_start()
         for job in jobs:
             if job.deadline.timestamp() <= start:
                 raise InputError(
-                    f"job {job.name!r}: deadline={job.deadline} is not after the start of the "
-                    f"next undecided interval, {format_time(start)}"
+                    f"job {job.name!r}: deadline={job.deadline} is not after {format_time(start)}"
                 )
         others = [job for job in self._posted_jobs if job.name not in names]
         has_replaced = len(others) < len(self._posted_jobs)
@@ -126,9 +132,9 @@ class SiteDaemon:
     async def _decide_intervals(
         self, on_decision: Callable[[Decision], None], is_single: bool
     ) -> None:
-        site = self.site
+        site, warm_up_end = self.site, time.monotonic() + _WARM_UP_SECONDS
+        catch_up_count = 0
         async with site:
-            await site.follower.wait_for_first_poll(_WARM_UP_SECONDS)
             while True:
                 now = site.follower.guard.get_time_seconds()
                 start, change_count = self._get_next_start(), self._change_count
@@ -137,19 +143,55 @@ class SiteDaemon:
                         f"the site has decided until {format_time(start)}, but the time is "
                         f"{format_time(now)}; correct the clock, or delete data/state.json"
                     )
-                if is_single or now >= start - DECISION_LEAD_SECONDS:
+                has_setpoint = is_single or now < site.decided_until
+                if has_setpoint and (is_single or now >= start - DECISION_LEAD_SECONDS):
+                    await site.follower.wait_for_first_poll(warm_up_end - time.monotonic())
+                    start, catch_up_count = self._get_next_start(), 0
                     self._update_inputs(start)
                     on_decision(await site.decide_interval(start))
                     if is_single:
                         return
-                elif change_count > self._planned_change_count:
-                    self._update_inputs(start)
-                    await site.update_plan(start)
+                    continue
+                if not has_setpoint or change_count > self._planned_change_count:
+                    catch_up_count = 0
+                elif site.is_behind_plan and catch_up_count < _MAX_CATCH_UP_COUNT:
+                    catch_up_count += 1
                 else:
                     await asyncio.sleep(_POLL_SECONDS)
                     continue
+                start = site.get_revision_start()
+                self._update_inputs(start)
+                await site.revise_setpoints(start)
                 self._planned_change_count = change_count
                 site.changes.notify_waiters()
+
+    async def _watch_inputs(self) -> None:
+        """Request a plan once a changed `jobs.toml` has stayed the same for one poll."""
+        planned_time_ns = previous_time_ns = self._get_inputs_time_ns()
+        while True:
+            await asyncio.sleep(_POLL_SECONDS)
+            time_ns = self._get_inputs_time_ns()
+            if planned_time_ns != time_ns == previous_time_ns:
+                planned_time_ns = time_ns
+                self.request_plan()
+            previous_time_ns = time_ns
+
+    async def _maintain_shifts(self) -> None:
+        """Release capacity whenever a setpoint ends, and list the shifts once in each interval.
+
+        The listing has a random phase, so that the sites of a region do not all list at once.
+        """
+        site, step = self.site, self.settings.interval_seconds
+        phase_seconds = random.uniform(0.1, 0.8) * step
+        previous = site.follower.guard.get_time_seconds()
+        while True:
+            await asyncio.sleep(_POLL_SECONDS)
+            now = site.follower.guard.get_time_seconds()
+            if (now - phase_seconds) // step > (previous - phase_seconds) // step:
+                await site.reconcile_shifts()
+            elif any(previous < each.end.timestamp() <= now for each in site.get_setpoints()):
+                site.start_synchronization()
+            previous = now
 
     def _get_inputs_time_ns(self) -> int:
         try:
@@ -169,7 +211,7 @@ class SiteDaemon:
         try:
             inputs, measurement_id = self._load_inputs()
             if measurement_id != self.site.measurement_id:
-                self.site.set_stored_energy(inputs.stored_kwh, measurement_id)
+                self.site.set_stored_energy(inputs.stored_kwh, measurement_id, start)
             self.site.check_jobs(inputs.jobs + self._posted_jobs, start)
             self._file_jobs = inputs.jobs
         except InputError as error:

@@ -27,7 +27,7 @@ _Document = TypeVar("_Document")
 
 
 class Inputs(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """The contents of `jobs.toml`, which the daemon reads before each decision."""
+    """The contents of `jobs.toml`, which the daemon reads again whenever it changes."""
 
     jobs: list[Job] = msgspec.field(name="job", default_factory=list)
     # A battery bank's measured energy. It is applied once each time that the file is written.

@@ -50,24 +50,29 @@ class ForecastSource:
     def compute_forecasts(self, model: Model | None, start: int) -> Mapping[str, Values]:
         """Return 24 hours from `start` for each recent series. None selects the local policy.
 
-        A price forecast has one value per interval, and a meter forecast is (interval, quantile).
+        A price forecast has one value per interval, which is NaN before the series' first price.
+        A meter forecast is (interval, quantile).
         """
         model = model if self._is_meter else None
         key = (start, None if model is None else model.version)
         if key != self._forecast_key:
             parent = RuleForecaster() if model is None else model.policy.meter
+            end = start + (1 if self._is_meter else 3600 * HORIZON_HOURS)
             self._forecasts = {
                 name: self._forecast_series(name, series, parent, start)
                 for name, series in self.read_history(start).items()
-                if series.select_range(start - MAX_SILENCE_SECONDS, start + 1).count_values()
+                if series.select_range(start - MAX_SILENCE_SECONDS, end).count_values()
             }
             self._forecast_key = key
         return self._forecasts
 
     def _forecast_series(self, name: str, series: Series, parent: Forecaster, start: int) -> Values:
         blend = self._update_fit(name, series, start // 3600).create_blend(parent)
-        forecast = forecast_quantiles if self._is_meter else forecast_prices
-        return forecast(blend, series, start, self._interval_seconds)
+        if self._is_meter:
+            return forecast_quantiles(blend, series, start, self._interval_seconds)
+        prices = forecast_prices(blend, series, start, self._interval_seconds)
+        ends = start + self._interval_seconds * np.arange(1, len(prices) + 1)
+        return np.where(ends > series.trim_missing().first_start, prices, np.nan)
 
     def _update_fit(self, name: str, series: Series, hour: int) -> SiteFit:
         """Fit again daily, after an import of more than a day, and when the delay changes."""

@@ -16,7 +16,7 @@ _Time = Annotated[datetime, msgspec.Meta(tz=True)]
 class Job(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     """A computation or a vehicle that needs `energy_kwh` between `release` and `deadline`.
 
-    `name` and `deadline` identify it: energy delivered under them is not delivered again.
+    A changed job keeps its progress. docs/sites.md says when a name starts a new job instead.
     """
 
     name: str
@@ -46,6 +46,9 @@ class SiteSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_o
     billing_timezone: str = "UTC"
     movable_kw: float = 0.0
     shift_price: float = 0.0
+    # Off, because other programs with the site's token may run those shifts. Turn it on to take
+    # over the shifts of a lost 0.2.0 site directory (journal/site-bookings.md).
+    adopt_unmarked_shifts: bool = False
     capacity_kwh: float = 0.0
     efficiency: float = 0.95
 

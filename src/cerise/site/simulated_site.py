@@ -15,8 +15,9 @@ from cerise.learning.history.series import Series, Values
 from cerise.learning.synthetic import generate_meter, generate_prices
 from cerise.rounds.distribution.protocol import MAX_MODEL_AGE_ROUNDS
 from cerise.rounds.schedule import create_schedule
-from cerise.site.controller import Decision, Setpoint, Site
+from cerise.site.controller import Site
 from cerise.site.forecasts import ForecastSource
+from cerise.site.setpoints import Decision, Setpoint
 from cerise.site.settings import Job, SiteSettings
 from cerise.site.view import AllianceView
 from cerise.site.workload import ENERGY_TOLERANCE

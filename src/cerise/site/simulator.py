@@ -22,7 +22,7 @@ from cerise.errors import InputError
 from cerise.identity.credentials import find_signing_key_path
 from cerise.identity.keys import load_signing_key
 from cerise.identity.tokens import TokenRole, issue_token
-from cerise.site.controller import Decision
+from cerise.site.setpoints import Decision
 from cerise.site.simulated_site import DAY_SECONDS, Audit, Market, SimulatedSite, create_settings
 from cerise.site.view import AllianceView
 

@@ -9,7 +9,7 @@ from cerise.files import write_file_atomically
 from cerise.site.settings import Job
 from cerise.versioning import decode_versioned_json
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 STATE_FILE_NAME = "state.json"
 
 
@@ -21,28 +21,34 @@ class Progress(msgspec.Struct):
     is_active: bool = True
     # A job that is not admitted gets the capacity that the admitted ones leave.
     is_admitted: bool = True
+    # Unique in the site's state, and unchanged when the job changes.
+    job_id: int = 0
 
 
 class Commitment(msgspec.Struct, frozen=True):
-    """The power decided for one interval, wherever it runs."""
+    """The constant power of an interval or a part of one, wherever it runs."""
 
     start: int
     end: int
     power_kw: float
     job_power_kw: dict[str, float]
+    power_kw_by_job_id: dict[int, float] = {}
+    # The part of `power_kw` under shifts, when the commitment was decided or applied.
+    remote_kw: float = 0.0
 
 
 class Booking(msgspec.Struct):
     """A shift that the site has requested. Only `accepted` lets load leave the site.
 
-    `unconfirmed` may be accepted and is looked up. `abandoned` is cancelled.
+    `unconfirmed` may be accepted and is looked up. `abandoned` is cancelled. `revoked` is kept so
+    that a repeated revocation is recognized.
     """
 
     region: str
     start: int
     end: int
     power_kw: int
-    status: Literal["accepted", "unconfirmed", "abandoned"] = "abandoned"
+    status: Literal["accepted", "unconfirmed", "abandoned", "revoked"] = "abandoned"
 
 
 class SiteState(msgspec.Struct):
@@ -50,27 +56,58 @@ class SiteState(msgspec.Struct):
 
     format_version: int
     jobs: list[Progress] = []
+    next_job_id: int = 0
     # A battery bank's energy at the end of the last commitment. None stands for half full.
     stored_kwh: float | None = None
     # Identifies the latest correction of `stored_kwh`. None in a file of release 0.1.0.
     measurement_id: str | None = None
     # The flexible energy at home by hour since the Unix epoch, kept under a demand charge.
     home_kwh_by_hour: dict[int, float] = {}
-    # The last two: the running interval, and the next one if it is decided.
+    # Those of the last two decided intervals.
     commitments: list[Commitment] = []
+    # The commitments that the equipment last confirmed.
+    applied: list[Commitment] = []
+    # The energies above count what was applied until this time, and `commitments` after it.
+    accounted_until: int = 0
     bookings: dict[str, Booking] = {}
+
+    @property
+    def decided_until(self) -> int:
+        """The time at which the last decided interval ends, or 0."""
+        return self.commitments[-1].end if self.commitments else 0
 
 
 def load_state(path: Path | None) -> SiteState:
     """Return the state in `path`, or an empty one."""
     if path is None or not path.exists():
         return SiteState(FORMAT_VERSION, measurement_id="")
-    state = decode_versioned_json(path.read_bytes(), path, SiteState, FORMAT_VERSION)
+    state = decode_versioned_json(path.read_bytes(), path, SiteState, FORMAT_VERSION, (1,))
+    if state.format_version == 1:
+        _migrate_version_1(state)
     # The file may predate a revocation that the site has already acknowledged.
     for booking in state.bookings.values():
         if booking.status == "accepted":
             booking.status = "unconfirmed"
     return state
+
+
+def _migrate_version_1(state: SiteState) -> None:
+    """Number the jobs. Version 1 counted every commitment as applied."""
+    for job_id, progress in enumerate(state.jobs):
+        progress.job_id = job_id
+    latest_first = sorted(state.jobs, key=lambda each: each.job.deadline, reverse=True)
+    for index, commitment in enumerate(state.commitments):
+        job_ids = {
+            each.job.name: each.job_id
+            for each in latest_first
+            if each.job.deadline.timestamp() >= commitment.end
+        }
+        powers = {
+            job_ids[name]: kw for name, kw in commitment.job_power_kw.items() if name in job_ids
+        }
+        state.commitments[index] = msgspec.structs.replace(commitment, power_kw_by_job_id=powers)
+    state.applied = list(state.commitments)
+    state.next_job_id, state.format_version = len(state.jobs), FORMAT_VERSION
 
 
 def save_state(path: Path | None, state: SiteState) -> None:

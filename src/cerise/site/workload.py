@@ -1,10 +1,10 @@
-"""A site's jobs or battery: admission, planning and the accounting of decided intervals."""
+"""A site's jobs or battery: admission and planning. Times are Unix seconds."""
 
+import itertools
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, replace
-from datetime import datetime
 
 import numpy as np
 
@@ -12,6 +12,8 @@ from cerise.errors import InputError
 from cerise.learning import sites
 from cerise.learning.model.dimensions import HORIZON_HOURS
 from cerise.learning.planner import Plan, compute_feasible_shares, plan_site
+from cerise.site.accounts import Accounts
+from cerise.site.job_identity import match_jobs
 from cerise.site.settings import Job, SiteSettings
 from cerise.site.state import Commitment, Progress, SiteState
 
@@ -23,15 +25,47 @@ _ADMISSION_PASS_COUNT = 4
 ENERGY_TOLERANCE = 1e-6
 # Without slack, rounding could make a plan with no spare time infeasible one step later.
 _SLACK = ENERGY_TOLERANCE / 1000
+# A lower power is the solver's rounding.
+_MIN_POWER_KW = 1e-9
 
 
 @dataclass(frozen=True)
 class Schedule:
-    """A plan, and the energy that each job of `plan.job_power_kw` will lack at its deadline."""
+    """A plan from `start`, whose first interval contains that time.
 
+    The lists have one item for each job of `plan`, with the energy that it lacks at its deadline.
+    """
+
+    start: int
+    settings: SiteSettings
     plan: Plan
     jobs: list[Job]
+    job_ids: list[int]
     shortfalls_kwh: list[float]
+
+    def list_commitments(self, end: float) -> list[Commitment]:
+        """Return the periods of constant power that start before `end`."""
+        plan, step, cap_kw = self.plan, self.settings.interval_seconds, self.settings.power_cap_kw
+        bounds, job_powers_kw = plan.period_bounds, plan.period_job_power_kw
+        powers_kw = job_powers_kw.sum(axis=0) if self.jobs else plan.power_kw
+        times = (self.start - self.start % step + np.round(step * bounds)).astype(int).tolist()
+        commitments = []
+        for index, (first, last) in enumerate(itertools.pairwise(times)):
+            if first >= end:
+                break
+            if last > self.start:
+                column_kw = job_powers_kw[:, index]
+                powers = {i: float(column_kw[i]) for i in np.flatnonzero(column_kw > _MIN_POWER_KW)}
+                commitments.append(
+                    Commitment(
+                        max(first, self.start),
+                        last,
+                        min(max(float(powers_kw[index]), -cap_kw), cap_kw),
+                        sum_by_name((self.jobs[i], kw) for i, kw in powers.items()),
+                        {self.job_ids[i]: kw for i, kw in powers.items()},
+                    )
+                )
+        return commitments
 
     def list_shortfalls(self) -> list[tuple[Job, float]]:
         pairs = zip(self.jobs, self.shortfalls_kwh, strict=True)
@@ -47,27 +81,25 @@ def sum_by_name(amounts: Iterable[tuple[Job, float]]) -> dict[str, float]:
     return dict(totals)
 
 
-def _get_key(job: Job) -> tuple[str, datetime]:
-    return job.name, job.deadline
-
-
 def _compute_latest_start(job: Job) -> float:
     return job.deadline.timestamp() - 3600 * job.energy_kwh / max(job.max_power_kw, 1e-9)
 
 
+def _is_expired(progress: Progress, start: int) -> bool:
+    return progress.job.deadline.timestamp() <= start
+
+
+def _is_complete(job: Job, delivered_kwh: float) -> bool:
+    return delivered_kwh >= job.energy_kwh * (1 - ENERGY_TOLERANCE)
+
+
 class Workload:
-    """Changes the jobs and stored energy in `state`. `start` is the first undecided interval."""
+    """Changes the jobs in `state`. A plan from `start` replaces the commitments after it."""
 
     def __init__(self, settings: SiteSettings, state: SiteState) -> None:
         self._settings = settings
         self._state = state
-        self._interval_hours = settings.interval_seconds / 3600
-
-    @property
-    def stored_kwh(self) -> float:
-        """A battery bank's energy at the end of the last decided interval."""
-        capacity_kwh, stored_kwh = self._settings.capacity_kwh, self._state.stored_kwh
-        return capacity_kwh / 2 if stored_kwh is None else min(max(stored_kwh, 0), capacity_kwh)
+        self.accounts = Accounts(settings, state)
 
     def replace_jobs(self, jobs: Sequence[Job], start: int) -> dict[str, str]:
         """Make `jobs` the workload, and return by name why a job was not admitted.
@@ -75,36 +107,44 @@ class Workload:
         A job is admitted only if every admitted job can still finish at home. Any other job runs
         as far as they allow.
         """
-        jobs = self.select_open_jobs(jobs, start)
-        records = {_get_key(progress.job): progress for progress in self._state.jobs}
-        listed_jobs = set(jobs)
-        for progress in records.values():
+        state, open_jobs = self._state, self.select_open_jobs(jobs, start)
+        listed_jobs = set(open_jobs)
+        # A listed job that is past or deferred keeps its own record.
+        closed_jobs = set(jobs) - listed_jobs
+        records = [progress for progress in state.jobs if progress.job not in closed_jobs]
+        matches = match_jobs(open_jobs, records, start, self._is_finished)
+        for progress in state.jobs:
             progress.is_admitted &= progress.is_active and progress.job in listed_jobs
             # An expired job stays until `remove_expired_jobs` has reported it.
-            progress.is_active &= self._is_expired(progress, start)
+            progress.is_active &= _is_expired(progress, start)
         candidates = []
-        for job in jobs:
-            progress = records.setdefault(_get_key(job), Progress(job, is_admitted=False))
+        for job in open_jobs:
+            if job not in matches:
+                matches[job] = Progress(job, is_admitted=False, job_id=state.next_job_id)
+                state.jobs.append(matches[job])
+                state.next_job_id += 1
+            progress = matches[job]
             progress.job = job
-            progress.is_active |= not self._is_expired(progress, start)
+            progress.is_active |= not _is_expired(progress, start)
             if progress.is_active and not progress.is_admitted:
                 candidates.append(progress)
-        self._state.jobs = list(records.values())
         return self._admit_jobs(candidates, start)
 
     def remove_expired_jobs(self, start: int) -> list[tuple[Job, float]]:
-        """End the jobs whose deadline is before the end of the interval at `start`.
-
-        Returns the energy that the unfinished ones lack.
-        """
+        """End the jobs that are due by `start`. Returns the energy that unfinished ones lack."""
         shortfalls = [
             (progress.job, progress.job.energy_kwh - progress.delivered_kwh)
-            for progress in self._list_unfinished()
-            if self._is_expired(progress, start)
+            for progress in self._state.jobs
+            if progress.is_active
+            and _is_expired(progress, start)
+            and not _is_complete(progress.job, progress.delivered_kwh)
         ]
-        self._state.jobs = [p for p in self._state.jobs if p.job.deadline.timestamp() > start]
         for progress in self._state.jobs:
-            progress.is_active &= not self._is_expired(progress, start)
+            progress.is_active &= not _is_expired(progress, start)
+        # A record outlives its deadline, which may still be extended.
+        self._state.jobs = [
+            each for each in self._state.jobs if not _is_expired(each, start - HORIZON_SECONDS)
+        ]
         return shortfalls
 
     def create_schedule(
@@ -114,14 +154,21 @@ class Workload:
         tariff: sites.Tariff,
         accepted: Sequence[sites.Shift] = (),
         refused: Sequence[sites.Shift] = (),
+        unusable: Sequence[sites.Shift] = (),
     ) -> Schedule:
         """Return the cheapest plan among those that deliver the most, to admitted jobs first."""
-        records = sorted(self._list_unfinished(), key=lambda p: (not p.is_admitted, p.job.deadline))
-        jobs = [self._convert_job(progress, start) for progress in records]
-        shortfalls_kwh = [0.0] * len(jobs)
+        remaining = self._convert_unfinished_jobs(start)
+        records = [progress for progress in self._state.jobs if progress.job_id in remaining]
+        records.sort(key=lambda progress: (not progress.is_admitted, progress.job.deadline))
+        job_ids = [progress.job_id for progress in records]
+        jobs, shortfalls_kwh = [remaining[job_id] for job_id in job_ids], [0.0] * len(records)
 
         def create_site() -> sites.Site:
-            return replace(self._settings.create_planner_site(jobs, self.stored_kwh), tariff=tariff)
+            stored_kwh = self.accounts.compute_stored_kwh(start)
+            site = replace(self._settings.create_planner_site(jobs, stored_kwh), tariff=tariff)
+            if isinstance(site, sites.DataCenterPark):
+                return replace(site, unusable_shifts=unusable)
+            return site
 
         site = create_site()
         try:
@@ -134,59 +181,28 @@ class Workload:
                 shortfalls_kwh[index] = job.energy_kwh * (1 - share)
                 jobs[index] = replace(job, energy_kwh=job.energy_kwh * share * (1 - _SLACK))
             plan = plan_site(create_site(), outlook, accepted, refused)
-        return Schedule(plan, [progress.job for progress in records], shortfalls_kwh)
-
-    def commit_interval(self, start: int, schedule: Schedule) -> Commitment:
-        """Account for the first interval of `schedule`."""
-        settings, cap_kw = self._settings, self._settings.power_cap_kw
-        power_kw = float(np.clip(schedule.plan.power_kw[0], -cap_kw, cap_kw))
-        powers = list(zip(schedule.jobs, schedule.plan.job_power_kw[:, 0].tolist(), strict=True))
-        records = {_get_key(progress.job): progress for progress in self._state.jobs}
-        for job, job_kw in powers:
-            delivered_kwh = job_kw * self._interval_hours * settings.job_efficiency
-            records[_get_key(job)].delivered_kwh += delivered_kwh
-        site = settings.create_planner_site([], self.stored_kwh)
-        if isinstance(site, sites.BatteryBank):
-            change_kwh = site.compute_stored_change(power_kw, self._interval_hours)
-            self._state.stored_kwh = self.stored_kwh + change_kwh
-        return Commitment(start, start + settings.interval_seconds, power_kw, sum_by_name(powers))
+        listed_jobs = [progress.job for progress in records]
+        return Schedule(start, self._settings, plan, listed_jobs, job_ids, shortfalls_kwh)
 
     def record_progress(self, name: str, delivered_kwh: float, now: float) -> None:
-        """Correct the energy that the next job of `name` has received until Unix time `now`."""
+        """Correct the energy that the next job of `name` has received until `now`."""
         records = [each for each in self._state.jobs if each.is_active and each.job.name == name]
         if not records:
             raise InputError(f"no open job is named {name!r}")
-        pending_kwh = sum(
-            hours * each.job_power_kw.get(name, 0) for each, hours in self._list_pending(now)
-        )
         progress = min(records, key=lambda each: each.job.deadline)
-        progress.delivered_kwh = delivered_kwh + pending_kwh * self._settings.job_efficiency
+        self.accounts.settle_energy(now)
+        pending_kwh = self.accounts.compute_pending_kwh(int(now))
+        progress.delivered_kwh = delivered_kwh + pending_kwh[progress.job_id]
         # A job that is behind may no longer fit beside the others.
         progress.is_admitted = False
-
-    def record_stored_energy(self, stored_kwh: float, now: float) -> None:
-        """Correct the energy that a battery bank holds at Unix time `now`."""
-        site = self._settings.create_planner_site([], stored_kwh)
-        if not isinstance(site, sites.BatteryBank):
-            raise InputError(f"a {self._settings.kind} stores no energy")
-        self._state.stored_kwh = stored_kwh + sum(
-            site.compute_stored_change(each.power_kw, hours)
-            for each, hours in self._list_pending(now)
-        )
-
-    def _list_pending(self, now: float) -> list[tuple[Commitment, float]]:
-        """Return the decided intervals with the hours of each that are still to run."""
-        commitments = (each for each in self._state.commitments if each.end > now)
-        return [(each, (each.end - max(each.start, now)) / 3600) for each in commitments]
 
     def select_open_jobs(self, jobs: Sequence[Job], start: int) -> list[Job]:
         """Drop the jobs that were due by the last decision, and the least urgent of too many."""
         if jobs and self._settings.kind == "battery_bank":
             raise InputError("a battery_bank has no jobs; remove them")
-        commitments = self._state.commitments
-        since = commitments[-1].start if commitments else start - self._settings.interval_seconds
+        since = min(self._state.decided_until or start, start) - self._settings.interval_seconds
         jobs = [job for job in jobs if job.deadline.timestamp() > since]
-        if len(set(map(_get_key, jobs))) < len(jobs):
+        if len({(job.name, job.deadline) for job in jobs}) < len(jobs):
             raise InputError("jobs with the same deadline need distinct names")
         later_jobs = [job for job in jobs if job.deadline.timestamp() > start + HORIZON_SECONDS]
         free_count = MAX_JOB_COUNT - (len(jobs) - len(later_jobs))
@@ -195,28 +211,41 @@ class Workload:
         deferred_jobs = set(sorted(later_jobs, key=_compute_latest_start)[free_count:])
         return [job for job in jobs if job not in deferred_jobs]
 
-    def _is_expired(self, progress: Progress, start: int) -> bool:
-        return progress.job.deadline.timestamp() < start + self._settings.interval_seconds
+    def _is_finished(self, progress: Progress, time: float) -> bool:
+        pending_kwh = self.accounts.compute_pending_kwh(time)[progress.job_id]
+        return _is_complete(progress.job, progress.delivered_kwh - pending_kwh)
 
-    def _list_unfinished(self) -> list[Progress]:
-        return [
-            progress
-            for progress in self._state.jobs
-            if progress.is_active
-            and progress.delivered_kwh < progress.job.energy_kwh * (1 - ENERGY_TOLERANCE)
-        ]
+    def _convert_unfinished_jobs(self, start: int) -> dict[int, sites.Job]:
+        """Return by job ID the work that remains at `start`, with windows of whole seconds."""
+        step, pending_kwh = (
+            self._settings.interval_seconds,
+            self.accounts.compute_pending_kwh(start),
+        )
+        origin, jobs = start - start % step, {}
+        for progress in self._state.jobs:
+            job, delivered_kwh = progress.job, progress.delivered_kwh - pending_kwh[progress.job_id]
+            if progress.is_active and not _is_complete(job, delivered_kwh):
+                release = max(math.ceil(job.release.timestamp()), start)
+                deadline = max(math.floor(job.deadline.timestamp()), release)
+                jobs[progress.job_id] = sites.Job(
+                    job.energy_kwh * (1 - _SLACK) - delivered_kwh,
+                    job.max_power_kw,
+                    (release - origin) / step,
+                    (deadline - origin) / step,
+                )
+        return jobs
 
     def _admit_jobs(self, candidates: Sequence[Progress], start: int) -> dict[str, str]:
         """Admit, in order, the `candidates` that fit. Returns why the others do not."""
         zeros = np.zeros(HORIZON_SECONDS // self._settings.interval_seconds)
         outlook = sites.Outlook(self._settings.interval_seconds, zeros, zeros)
-        unfinished = {each.job: each for each in self._list_unfinished()}
+        unfinished = self._convert_unfinished_jobs(start)
         reasons, pending = {}, []
         for progress in candidates:
-            if progress.job not in unfinished:
+            if progress.job_id not in unfinished:
                 continue
             try:
-                plan_site(self._create_home_site([progress], start), outlook)
+                plan_site(self._create_home_site([unfinished[progress.job_id]]), outlook)
                 pending.append(progress)
             except InputError as error:
                 reasons[progress.job.name] = str(error)
@@ -224,10 +253,11 @@ class Workload:
             # Each pass leaves out one more job that does not fit, which frees its capacity.
             if not (tried := pending[pass_index:]):
                 break
-            admitted = [each for each in unfinished.values() if each.is_admitted]
-            shares = compute_feasible_shares(
-                self._create_home_site(admitted + tried, start), outlook
-            )
+            admitted = [
+                each for each in self._state.jobs if each.is_admitted and each.job_id in unfinished
+            ]
+            jobs = [unfinished[each.job_id] for each in admitted + tried]
+            shares = compute_feasible_shares(self._create_home_site(jobs), outlook)
             for progress, share in zip(tried, shares[len(admitted) :].tolist(), strict=True):
                 progress.is_admitted = share >= 1 - _SLACK
             pending = [each for each in pending if not each.is_admitted]
@@ -237,19 +267,9 @@ class Workload:
         )
         return reasons | {progress.job.name: reason for progress in pending}
 
-    def _create_home_site(self, records: Sequence[Progress], start: int) -> sites.ChargingDepot:
-        """Return the constraints of running `records` at home, which a depot's can express."""
-        jobs, settings = [self._convert_job(each, start) for each in records], self._settings
+    def _create_home_site(self, jobs: Sequence[sites.Job]) -> sites.ChargingDepot:
+        """Return the constraints of running `jobs` at home, which a depot's can express."""
+        settings = self._settings
         return sites.ChargingDepot(
             jobs, settings.power_cap_kw, sites.Tariff(), settings.job_efficiency
-        )
-
-    def _convert_job(self, progress: Progress, start: int) -> sites.Job:
-        """Return the remaining work, with its window shrunk to whole intervals."""
-        job, interval_seconds = progress.job, self._settings.interval_seconds
-        release_index = max(math.ceil((job.release.timestamp() - start) / interval_seconds), 0)
-        deadline_index = math.floor((job.deadline.timestamp() - start) / interval_seconds)
-        remaining_kwh = job.energy_kwh * (1 - _SLACK) - progress.delivered_kwh
-        return sites.Job(
-            remaining_kwh, job.max_power_kw, release_index, max(deadline_index, release_index)
         )

@@ -74,7 +74,7 @@ class SiteDays:
         even_kw = np.zeros_like(power_kw)
         for job in self._list_jobs(1):
             hours = (job.deadline_index - job.release_index) * self._interval_seconds / 3600
-            even_kw[:, job.release_index : job.deadline_index] += job.energy_kwh / hours
+            even_kw[:, int(job.release_index) : int(job.deadline_index)] += job.energy_kwh / hours
         return self._compute_cost(even_kw) - self._compute_cost(power_kw)
 
     def plan_with_foresight(self) -> Values:

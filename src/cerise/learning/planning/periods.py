@@ -10,6 +10,8 @@ from cerise.learning.planning.program import Indexes
 from cerise.learning.sites import Job
 
 MAX_LATER_PERIOD_COUNT = 288
+# Splitting an interval adds a variable for each job that spans the split. This bounds their total.
+MAX_SPLIT_VARIABLE_COUNT = 30_000
 _PRICE_CLASS_COUNT = 8
 
 
@@ -17,34 +19,50 @@ _PRICE_CLASS_COUNT = 8
 class Periods:
     """Period `i` is `durations[i]` of the intervals in [starts[i], ends[i]).
 
-    It has the prices and the base load of the outlook's interval `sources[i]`.
+    It has the prices and the base load of the outlook's interval `sources[i]`. The first periods
+    partition the outlook at `outlook_bounds`.
     """
 
-    starts: Indexes
-    ends: Indexes
+    starts: Values
+    ends: Values
     durations: Values
     sources: Indexes
+    outlook_bounds: Values
+
+    @property
+    def outlook_period_count(self) -> int:
+        return len(self.outlook_bounds) - 1
 
     def compute_power_limits(self, jobs: Sequence[Job]) -> Values:
         """Return the highest mean power of each (job, period)."""
         fields = [(job.release_index, job.deadline_index, job.max_power_kw) for job in jobs]
         releases, deadlines, limits_kw = np.reshape(fields, (-1, 3)).T[..., None]
         overlaps = np.minimum(deadlines, self.ends) - np.maximum(releases, self.starts)
-        return np.asarray(limits_kw * np.maximum(overlaps, 0) / (self.ends - self.starts))
+        shares = np.maximum(overlaps, 0) / (self.ends - self.starts)
+        # Power is constant within a period of the outlook, so a job must span all of it.
+        shares[:, : self.outlook_period_count] //= 1
+        return np.asarray(limits_kw * shares)
+
+    def reduce_by_interval(self, operation: np.ufunc, values: Values) -> Values:
+        """Reduce the last axis of `values` from the outlook's periods to its intervals."""
+        first_indexes = np.flatnonzero(self.outlook_bounds[:-1] % 1 == 0)
+        return np.asarray(operation.reduceat(values, first_indexes, axis=-1))
 
 
 def create_periods(jobs: Sequence[Job], prices: Values) -> Periods:
-    """Return one period for each of `prices`, followed by those that later deadlines need.
+    """Return the periods of the intervals of `prices`, followed by those that later deadlines need.
 
     The time after the outlook is cut at every release and deadline, which keeps the constraints
     exact for up to MAX_LATER_PERIOD_COUNT distinct times. Each part is expected to have cheap and
     expensive intervals in the outlook's proportions.
     """
-    indexes = np.arange(len(prices))
-    times = [time for job in jobs for time in (job.release_index, job.deadline_index)]
-    if max(times, default=0) <= len(prices):
-        return Periods(indexes, indexes + 1, np.ones(len(prices)), indexes)
-    bounds = np.unique(np.maximum([0, *times], len(prices)))
+    windows = np.reshape([(job.release_index, job.deadline_index) for job in jobs], (-1, 2))
+    outlook_bounds = np.union1d(np.arange(len(prices) + 1.0), _select_splits(windows, len(prices)))
+    starts, ends = outlook_bounds[:-1], outlook_bounds[1:]
+    sources = starts.astype(np.int64)
+    if windows.max(initial=0) <= len(prices):
+        return Periods(starts, ends, ends - starts, sources, outlook_bounds)
+    bounds = np.unique(np.maximum(np.append(0, windows), len(prices)))
     if len(bounds) > MAX_LATER_PERIOD_COUNT + 1:
         # Distant parts are merged. They are separated again as they come closer.
         count = MAX_LATER_PERIOD_COUNT // 2
@@ -53,8 +71,24 @@ def create_periods(jobs: Sequence[Job], prices: Values) -> Periods:
     class_count = min(_PRICE_CLASS_COUNT, MAX_LATER_PERIOD_COUNT // (len(bounds) - 1))
     ranks = (2 * np.arange(class_count) + 1) * len(prices) // (2 * class_count)
     return Periods(
-        np.append(indexes, bounds[:-1].repeat(class_count)),
-        np.append(indexes + 1, bounds[1:].repeat(class_count)),
-        np.append(np.ones(len(prices)), np.diff(bounds).repeat(class_count) / class_count),
-        np.append(indexes, np.tile(np.argsort(prices, kind="stable")[ranks], len(bounds) - 1)),
+        np.append(starts, bounds[:-1].repeat(class_count)),
+        np.append(ends, bounds[1:].repeat(class_count)),
+        np.append(ends - starts, np.diff(bounds).repeat(class_count) / class_count),
+        np.append(sources, np.tile(np.argsort(prices, kind="stable")[ranks], len(bounds) - 1)),
+        outlook_bounds,
     )
+
+
+def _select_splits(windows: Values, interval_count: int) -> Values:
+    """Return the releases and deadlines inside the outlook's intervals, within the variable limit.
+
+    The earliest one comes first, because a plan may start there, and then those of the shortest
+    windows, which lose the largest share without them.
+    """
+    times = windows[np.argsort(windows[:, 1] - windows[:, 0], kind="stable")].ravel()
+    times = times[(times % 1 > 0) & (times < interval_count)]
+    if not len(times):
+        return times
+    times = np.array(list(dict.fromkeys([times.min(), *times])))
+    job_counts = ((windows[:, :1] < times) & (times < windows[:, 1:])).sum(axis=0)
+    return np.asarray(times[job_counts.cumsum() <= MAX_SPLIT_VARIABLE_COUNT])

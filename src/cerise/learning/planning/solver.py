@@ -12,6 +12,8 @@ from cerise.learning.sites import BatteryBank, Job
 
 # Per MWh and period of delay. At equal prices a job runs early, which leaves time to spare.
 _DELAY_COST = 1e-5
+# Per MWh charged or discharged. A bank stays idle unless cycling gains something.
+_CYCLING_COST = 1e-4
 
 
 def solve_jobs(
@@ -94,7 +96,7 @@ def solve_battery(bank: BatteryBank, supply: Supply) -> Values:
     """Return the bank's grid power per interval. `supply` starts at its full discharge."""
     program, hours, cap_kw = LinearProgram(), supply.hours, bank.power_cap_kw
     zeros = np.zeros(len(hours))
-    charges, discharges = program.add_variables([zeros, zeros], cap_kw)
+    charges, discharges = program.add_variables(_CYCLING_COST * np.stack([hours, hours]), cap_kw)
     balances = program.add_constraints(zeros + cap_kw, cap_kw)
     program.add_terms(balances[:, None], supply.add_segments(program))
     program.add_terms(balances, charges, -1)

@@ -1,0 +1,155 @@
+"""The energy that a site's jobs or battery have received. Times are Unix seconds.
+
+A commitment is credited when it is decided, so that plans can build on it. As its time passes, that
+credit is replaced by the energy of what the equipment had confirmed by then.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+
+import msgspec
+
+from cerise.errors import InputError
+from cerise.learning import sites
+from cerise.site.billing import record_home_energy
+from cerise.site.settings import SiteSettings
+from cerise.site.state import Commitment, SiteState
+
+# A measurement may be this share of the capacity above full or below empty. More is a wrong unit.
+_MEASUREMENT_TOLERANCE = 0.1
+# Two solutions of the same program differ by less.
+_POWER_TOLERANCE = 1e-7
+
+
+def _iterate_hours(
+    commitments: Iterable[Commitment], start: float, end: float = math.inf
+) -> Iterator[tuple[Commitment, float]]:
+    """Yield the commitments that overlap [start, end), with the hours of the overlap."""
+    for commitment in commitments:
+        if (seconds := min(commitment.end, end) - max(commitment.start, start)) > 0:
+            yield commitment, seconds / 3600
+
+
+def _have_equal_power(first: Commitment, second: Commitment) -> bool:
+    first_kw, second_kw = (
+        {None: each.power_kw, **each.power_kw_by_job_id} for each in (first, second)
+    )
+    return first_kw.keys() == second_kw.keys() and all(
+        math.isclose(value, second_kw[key], rel_tol=_POWER_TOLERANCE)
+        for key, value in first_kw.items()
+    )
+
+
+class Accounts:
+    """Changes the commitments in `state`, and the energies that follow from them."""
+
+    def __init__(self, settings: SiteSettings, state: SiteState) -> None:
+        self._settings = settings
+        self._state = state
+        site = settings.create_planner_site([], 0)
+        self._bank = site if isinstance(site, sites.BatteryBank) else None
+
+    def compute_pending_kwh(self, start: float) -> defaultdict[int, float]:
+        """Return by job ID the credit for the commitments after `start`."""
+        energies_kwh: defaultdict[int, float] = defaultdict(float)
+        for commitment, hours in self._iterate_pending(start):
+            for job_id, power_kw in commitment.power_kw_by_job_id.items():
+                energies_kwh[job_id] += hours * power_kw * self._settings.job_efficiency
+        return energies_kwh
+
+    def compute_stored_kwh(self, start: float) -> float:
+        """Return a battery bank's energy at `start`."""
+        return self._clip_energy(self._get_final_kwh() - self._compute_pending_charge(start))
+
+    def set_stored_energy(self, stored_kwh: float, start: float) -> None:
+        """Correct a battery bank's energy at `start`."""
+        if self._bank is None:
+            raise InputError(f"a {self._settings.kind} stores no energy")
+        capacity_kwh = self._bank.capacity_kwh
+        if not abs(stored_kwh - self._clip_energy(stored_kwh)) <= (
+            _MEASUREMENT_TOLERANCE * capacity_kwh
+        ):
+            raise InputError(
+                f"stored_kwh={stored_kwh:g} is far outside 0 to capacity_kwh={capacity_kwh:g}; "
+                "check its unit"
+            )
+        self._state.stored_kwh = self._clip_energy(stored_kwh) + self._compute_pending_charge(start)
+
+    def replace_commitments(self, commitments: list[Commitment]) -> None:
+        """Make `commitments` the load from the start of the first one."""
+        state, step = self._state, self._settings.interval_seconds
+        start, end = commitments[0].start, commitments[-1].end
+        # The commitments that leave the setpoints can no longer be applied.
+        oldest_start = end - 2 * step if start >= state.decided_until else start
+        self.settle_energy(oldest_start)
+        merged = [
+            msgspec.structs.replace(each, end=min(each.end, start))
+            for each in state.commitments
+            if each.start < start
+        ]
+        for each in commitments:
+            is_continuation = merged and merged[-1].end == each.start and each.start % step
+            if is_continuation and _have_equal_power(merged[-1], each):
+                merged[-1] = msgspec.structs.replace(merged[-1], end=each.end)
+            else:
+                merged.append(each)
+        self._add_credit(state.commitments, -1)
+        state.commitments = [each for each in merged if each.end > oldest_start]
+        self._add_credit(state.commitments, 1)
+
+    def record_application(self, applied: list[Commitment], now: float) -> None:
+        """Record that the equipment follows `applied` from `now`."""
+        self.settle_energy(now)
+        self._state.applied = applied
+
+    def settle_energy(self, now: float) -> None:
+        """Replace the credit for the commitments until `now` by that of what was applied."""
+        state = self._state
+        end = int(min(now, state.decided_until))
+        if end > state.accounted_until:
+            self._add_credit(state.commitments, -1, end)
+            self._add_credit(state.applied, 1, end)
+            state.accounted_until = end
+
+    def is_applied_as_decided(self, now: float) -> bool:
+        """Return whether `settle_energy(now)` would find the decided powers in the applied ones."""
+        decided_kwh, applied_kwh = (
+            sum(
+                hours * each.power_kw
+                for each, hours in _iterate_hours(timeline, self._state.accounted_until, int(now))
+            )
+            for timeline in (self._state.commitments, self._state.applied)
+        )
+        return math.isclose(decided_kwh, applied_kwh, rel_tol=_POWER_TOLERANCE)
+
+    def _add_credit(self, commitments: list[Commitment], sign: int, end: float = math.inf) -> None:
+        state = self._state
+        records = {progress.job_id: progress for progress in state.jobs}
+        for commitment, hours in _iterate_hours(commitments, state.accounted_until, end):
+            for job_id, power_kw in commitment.power_kw_by_job_id.items():
+                if progress := records.get(job_id):
+                    change_kwh = sign * hours * power_kw * self._settings.job_efficiency
+                    progress.delivered_kwh = max(progress.delivered_kwh + change_kwh, 0.0)
+            if self._bank is not None:
+                change_kwh = sign * self._bank.compute_stored_change(commitment.power_kw, hours)
+                state.stored_kwh = self._get_final_kwh() + change_kwh
+            if self._settings.demand_price:
+                home_kw = commitment.power_kw - commitment.remote_kw
+                record_home_energy(state, commitment.start, sign * hours * home_kw)
+
+    def _iterate_pending(self, start: float) -> Iterator[tuple[Commitment, float]]:
+        return _iterate_hours(self._state.commitments, max(start, self._state.accounted_until))
+
+    def _compute_pending_charge(self, start: float) -> float:
+        if (bank := self._bank) is None:
+            return 0.0
+        pending = self._iterate_pending(start)
+        return sum(bank.compute_stored_change(each.power_kw, hours) for each, hours in pending)
+
+    def _get_final_kwh(self) -> float:
+        stored_kwh = self._state.stored_kwh
+        return self._settings.capacity_kwh / 2 if stored_kwh is None else stored_kwh
+
+    def _clip_energy(self, stored_kwh: float) -> float:
+        return min(max(stored_kwh, 0.0), self._settings.capacity_kwh)

@@ -1,0 +1,143 @@
+"""What a site tells its equipment, and what it knows of the equipment's state."""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Awaitable, Callable
+from datetime import datetime
+
+import msgspec
+import structlog
+
+from cerise.site.freshness import FallbackReason
+from cerise.site.state import Booking, Commitment
+
+_RETRY_SECONDS = 1.0
+_logger = structlog.get_logger(__name__)
+
+
+class RemoteLoad(msgspec.Struct, frozen=True):
+    """Load that runs in `region` under an accepted shift."""
+
+    shift_id: str
+    region: str
+    power_kw: float
+
+
+class Setpoint(msgspec.Struct, frozen=True):
+    """What to run from `start` to `end`. `home_kw` is negative while a battery discharges."""
+
+    start: datetime
+    end: datetime
+    home_kw: float
+    remote_loads: list[RemoteLoad]
+    job_power_kw: dict[str, float]
+
+
+class Decision(msgspec.Struct, frozen=True):
+    """One decided interval's mean powers. Without `model_version`, the local policy decided it."""
+
+    setpoint: Setpoint
+    current_round: int
+    model_version: int | None
+    model_age_rounds: int | None
+    fallback_reason: FallbackReason | None
+    # The energy that each job will lack at its deadline, or lacked if that has just passed.
+    missed_kwh: dict[str, float]
+
+
+class SitePlan(msgspec.Struct, frozen=True):
+    """The mean powers of the undecided intervals, with the shifts that the site holds for them."""
+
+    intervals: list[Setpoint]
+    missed_kwh: dict[str, float]
+
+
+ApplySetpoints = Callable[[list[Setpoint]], Awaitable[None]]
+
+
+class Equipment:
+    """Applies the setpoints of `get_commitments`, and passes each success to `on_applied`.
+
+    Until the first success, the equipment may follow a former process until `unknown_until`.
+    """
+
+    def __init__(
+        self,
+        apply_setpoints: ApplySetpoints,
+        get_commitments: Callable[[], list[Commitment]],
+        create_setpoint: Callable[[Commitment], Setpoint],
+        on_applied: Callable[[list[Commitment]], None],
+        unknown_until: int,
+    ) -> None:
+        self._apply_setpoints = apply_setpoints
+        self._get_commitments = get_commitments
+        self._create_setpoint = create_setpoint
+        self._on_applied = on_applied
+        self._unknown_until = unknown_until
+        self._lock = asyncio.Lock()
+        self._applied: tuple[list[Commitment], list[Setpoint]] | None = None
+        # By shift ID, the end of its load in the last success and in any attempt since then.
+        self._load_ends: dict[str, int] = {}
+
+    @property
+    def is_current(self) -> bool:
+        """Whether the equipment has confirmed the present setpoints."""
+        return self._applied == self._create_update()
+
+    def may_run_shift(self, shift_id: str, booking: Booking, now: float) -> bool:
+        """Return whether the equipment may run load under this shift at or after `now`."""
+        is_unknown = max(booking.start, now) < min(booking.end, self._unknown_until)
+        return is_unknown or self._load_ends.get(shift_id, 0) > now
+
+    def record_replacement(self, replaced_id: str, shift_id: str) -> None:
+        """Record that the load of `replaced_id` now runs under `shift_id`."""
+        if replaced_id in self._load_ends:
+            self._load_ends[shift_id] = self._load_ends[replaced_id]
+
+    async def publish_setpoints(self) -> None:
+        """Return once `apply_setpoints` has succeeded with the present setpoints or later ones."""
+        async with self._lock:
+            while (update := self._create_update()) != self._applied:
+                commitments, setpoints = update
+                load_ends = {
+                    load.shift_id: commitment.end
+                    for commitment, setpoint in zip(commitments, setpoints, strict=True)
+                    for load in setpoint.remote_loads
+                }
+                for shift_id, end in load_ends.items():
+                    self._load_ends[shift_id] = max(end, self._load_ends.get(shift_id, 0))
+                self._applied = None
+                try:
+                    await self._apply_setpoints(setpoints)
+                except Exception as error:
+                    _logger.error("setpoints_not_applied", reason=repr(error))
+                    await asyncio.sleep(_RETRY_SECONDS)
+                else:
+                    self._applied, self._load_ends, self._unknown_until = update, load_ends, 0
+                    self._on_applied(list(map(record_remote_power, commitments, setpoints)))
+
+    def _create_update(self) -> tuple[list[Commitment], list[Setpoint]]:
+        commitments = self._get_commitments()
+        return commitments, list(map(self._create_setpoint, commitments))
+
+
+def record_remote_power(commitment: Commitment, setpoint: Setpoint) -> Commitment:
+    """Return `commitment` with the remote power of its `setpoint`."""
+    return msgspec.structs.replace(commitment, remote_kw=commitment.power_kw - setpoint.home_kw)
+
+
+def compute_mean_setpoint(setpoints: list[Setpoint]) -> Setpoint:
+    """Return the time-weighted mean of consecutive `setpoints`."""
+    start, end = setpoints[0].start, setpoints[-1].end
+    home_kw = 0.0
+    remote_kw: defaultdict[tuple[str, str], float] = defaultdict(float)
+    job_kw: defaultdict[str, float] = defaultdict(float)
+    for setpoint in setpoints:
+        weight = (setpoint.end - setpoint.start) / (end - start)
+        home_kw += weight * setpoint.home_kw
+        for load in setpoint.remote_loads:
+            remote_kw[load.shift_id, load.region] += weight * load.power_kw
+        for name, power_kw in setpoint.job_power_kw.items():
+            job_kw[name] += weight * power_kw
+    remote_loads = [RemoteLoad(*key, power_kw) for key, power_kw in remote_kw.items()]
+    return Setpoint(start, end, home_kw, remote_loads, dict(job_kw))

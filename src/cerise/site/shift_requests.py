@@ -1,0 +1,179 @@
+"""Requests, lists, shrinks and cancels a site's shifts. Its calls must not overlap."""
+
+import asyncio
+import math
+from collections.abc import Callable, Iterable, Sequence
+from datetime import UTC, datetime
+
+import structlog
+
+from cerise.client import AsyncClient, Shift, ShiftRequest
+from cerise.errors import AuthorizationError, CeriseError
+from cerise.learning import sites
+from cerise.protocol.codes import INTERVAL_SECONDS
+from cerise.site.bookings import Bookings, create_marked_id
+from cerise.site.setpoints import Equipment
+from cerise.site.state import Booking, Commitment
+
+# The smallest grant, as a share of the request, that is worth moving equipment for.
+MIN_GRANT_SHARE = 0.02
+_logger = structlog.get_logger(__name__)
+
+
+def _convert_time(seconds: int) -> datetime:
+    return datetime.fromtimestamp(seconds, UTC)
+
+
+class ShiftRequester:
+    """Keeps the servers and `bookings` in agreement. `on_shift` gets each request's answer."""
+
+    def __init__(
+        self,
+        client: AsyncClient,
+        bookings: Bookings,
+        equipment: Equipment,
+        save_state: Callable[[], None],
+        on_shift: Callable[[Shift], None],
+    ) -> None:
+        self._client = client
+        self._bookings = bookings
+        self._equipment = equipment
+        self._save_state = save_state
+        self._on_shift = on_shift
+
+    async def reconcile_bookings(self) -> None:
+        """Adopt the servers' listing, and look up the stored shifts that it does not confirm."""
+        bookings = self._bookings
+        try:
+            listing = await self._client.list_shifts(bookings.region)
+        except CeriseError as error:
+            _logger.warning("shifts_not_listed", reason=str(error))
+            bookings.is_token_refused |= isinstance(error, AuthorizationError)
+            confirmed_ids = {
+                key for key, each in bookings.by_id.items() if each.status == "accepted"
+            }
+        else:
+            for shift in bookings.adopt_listing(listing.shifts):
+                self._on_shift(shift)
+            confirmed_ids = {shift.id for shift in listing.shifts if shift.status == "accepted"}
+        await self._resolve_bookings(
+            shift_id
+            for shift_id, booking in bookings.by_id.items()
+            if booking.status in ("accepted", "unconfirmed") and shift_id not in confirmed_ids
+        )
+
+    async def request_shifts(
+        self, origin: int, interval_seconds: int, shifts: Sequence[sites.Shift]
+    ) -> list[Shift]:
+        """Request as much of each of `shifts` as fits. Their indexes count from time `origin`."""
+        requests = []
+        for shift in shifts:
+            start = origin + shift.start_index * interval_seconds
+            end = start + shift.interval_count * interval_seconds
+            request = ShiftRequest(
+                id=create_marked_id(),
+                source=self._bookings.region,
+                destination=(shift.region, *shift.alternative_regions),
+                power_kw=shift.power_kw,
+                min_power_kw=math.ceil(MIN_GRANT_SHARE * shift.power_kw),
+                start=_convert_time(start),
+                end=_convert_time(end),
+            )
+            self._bookings.by_id[request.id] = Booking(shift.region, start, end, shift.power_kw)
+            requests.append(request)
+        return await self._send_requests(requests)
+
+    async def release_unused(self, commitments: list[Commitment], since: float, now: float) -> None:
+        """Give back the capacity after time `since` that `commitments` do not use.
+
+        An unused shift is marked for cancellation. A partly used one is replaced, which cannot
+        lose the part that is kept. The client acknowledges a replacement at once, so that of a
+        running load waits until the equipment has confirmed its setpoints.
+        """
+        bookings, equipment = self._bookings, self._equipment
+        parts, is_current = bookings.compute_used_parts(commitments, since), equipment.is_current
+        # A replacement must not start in an interval that ends while it is being requested.
+        earliest_start = (
+            int(now + self._client.timeout_seconds) // INTERVAL_SECONDS * INTERVAL_SECONDS
+        )
+        requests = []
+        for shift_id, booking in list(bookings.by_id.items()):
+            if booking.status != "accepted" or booking.end <= since or bookings.is_token_refused:
+                continue
+            if (part := parts.get(shift_id)) is None:
+                booking.status = "abandoned"
+            elif (
+                (part.start, part.end, part.power_kw)
+                != (booking.start, booking.end, booking.power_kw)
+                and earliest_start <= max(now, part.start)
+                and (is_current or not equipment.may_run_shift(shift_id, booking, now))
+            ):
+                request = ShiftRequest(
+                    id=create_marked_id(),
+                    source=bookings.region,
+                    destination=part.region,
+                    power_kw=part.power_kw,
+                    start=_convert_time(max(part.start, earliest_start)),
+                    end=_convert_time(part.end),
+                    replaces=shift_id,
+                )
+                # No setpoint may use the rest meanwhile. After a refusal, a listing restores it.
+                booking.start, booking.end, booking.power_kw = part.start, part.end, part.power_kw
+                bookings.by_id[request.id] = part
+                requests.append(request)
+        if requests:
+            await self._send_requests(requests)
+
+    async def cancel_abandoned(self, now: float) -> None:
+        """Cancel the abandoned shifts under which the equipment runs no load."""
+        await self._resolve_bookings(
+            shift_id
+            for shift_id, booking in self._bookings.by_id.items()
+            if booking.status == "abandoned"
+            and not self._equipment.may_run_shift(shift_id, booking, now)
+        )
+
+    async def _send_requests(self, requests: list[ShiftRequest]) -> list[Shift]:
+        by_id = self._bookings.by_id
+        # Saved as abandoned first, so that a crash or a lost answer leads to a cancellation.
+        self._save_state()
+        answers = await self._client.request_shifts(requests)
+        for request, answer in zip(requests, answers, strict=True):
+            booking = by_id[request.id]
+            self._on_shift(answer)
+            if request.replaces and answer.status in ("accepted", "revoked"):
+                by_id[request.replaces].status = "revoked"
+                self._equipment.record_replacement(request.replaces, request.id)
+                self._on_shift(Shift(request.replaces, "revoked", "replaced", source=answer.source))
+            if booking.status == "revoked" or answer.status == "unknown":
+                continue
+            if answer.status == "accepted":
+                booking.region, booking.power_kw = answer.destination or "", answer.power_kw or 0
+                booking.status = "accepted"
+            else:
+                del by_id[request.id]
+        self._save_state()
+        return answers
+
+    async def _resolve_bookings(self, shift_ids: Iterable[str]) -> None:
+        """Cancel the abandoned ones and look up the others. An outage defers both."""
+        if (shift_ids := list(shift_ids)) and not self._bookings.is_token_refused:
+            self._save_state()
+            await asyncio.gather(*map(self._resolve_booking, shift_ids))
+            self._save_state()
+
+    async def _resolve_booking(self, shift_id: str) -> None:
+        booking = self._bookings.by_id[shift_id]
+        is_lookup = booking.status != "abandoned"
+        try:
+            call = self._client.get_shift if is_lookup else self._client.cancel_shift
+            answer = await call(shift_id, self._bookings.region)
+        except AuthorizationError:
+            # The client reports the refusal of the token.
+            return
+        if "revoked" in (answer.status, booking.status):
+            booking.status = "revoked"
+        elif answer.status == "accepted" and is_lookup:
+            booking.status = "accepted"
+        elif answer.status not in ("unknown", "rejected") or answer.reason == "not_found":
+            del self._bookings.by_id[shift_id]
