@@ -44,7 +44,9 @@ def _format_decision(decision: Decision) -> str:
     if decision.model_version is None:
         parts.append(f"local policy ({decision.fallback_reason})")
     else:
-        parts.append(f"model {decision.model_version} (age {decision.model_age_rounds})")
+        learned_round = decision.model_learned_round
+        suffix = "" if learned_round is None else f", last learned in round {learned_round}"
+        parts.append(f"model {decision.model_version} (age {decision.model_age_rounds}{suffix})")
     parts += [f"job {name!r} misses {kwh:.1f} kWh" for name, kwh in decision.missed_kwh.items()]
     return ", ".join(parts)
 

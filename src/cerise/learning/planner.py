@@ -28,7 +28,8 @@ MAX_PRICE = 1e6
 _MAX_LOAD_KW = 1e8
 _ACCEPTED_COST = -4 * MAX_PRICE  # Below every price, so that accepted shifts are used first.
 _REQUEST_COST = 1e-5  # At equal prices the load stays at home.
-_ROUNDING_KW = 0.05  # A caller's slack must not turn the last 2,000 kW into a shift of 1,999.
+_ROUNDING_KW = 1e-6
+_ROUNDING_SHARE = 1e-7  # A caller's slack must not turn the last 2,000 kW into a shift of 1,999.
 # An alternative region may lose this share of a shift's saving.
 _ALTERNATIVE_LOSS_SHARE = 0.1
 _MAX_ALTERNATIVE_COUNT = 3
@@ -165,7 +166,7 @@ def _plan_with_shifts(
     job_power_kw, used_kw = solve_jobs(site.jobs, limits_kw, supply, site.power_cap_kw)
 
     home_kw = np.maximum(job_power_kw[:, :count].sum(axis=0) - accepted_kw, 0)
-    shift_kw = np.floor(used_kw[:count, HOME_SEGMENT_COUNT] + _ROUNDING_KW)
+    shift_kw = np.floor(used_kw[:count, HOME_SEGMENT_COUNT] * (1 + _ROUNDING_SHARE) + _ROUNDING_KW)
     prices, base_load_kw = outlook.prices[sources], outlook.base_load_kw[sources]
     savings = supply.hours[:count] * (
         site.tariff.compute_cost_rate(prices, base_load_kw, home_kw)

@@ -246,6 +246,7 @@ class Site:
             None if version is None else selection.current_round - version,
             selection.fallback_reason,
             sum_by_name(shortfalls + schedule.list_shortfalls()),
+            None if version is None else self.follower.last_learned_round,
         )
 
     def get_revision_start(self) -> int:

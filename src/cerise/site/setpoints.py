@@ -43,6 +43,8 @@ class Decision(msgspec.Struct, frozen=True):
     fallback_reason: FallbackReason | None
     # The energy that each job will lack at its deadline, or lacked if that has just passed.
     missed_kwh: dict[str, float]
+    # The last round that changed the model's parameters, if a model decided and that is known.
+    model_learned_round: int | None = None
 
 
 class SitePlan(msgspec.Struct, frozen=True):
