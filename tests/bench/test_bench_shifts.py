@@ -1,18 +1,25 @@
 """`cerise bench shifts` on real clusters."""
 
 import csv
+import json
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
+import msgspec
 import pyarrow.parquet
 import pytest
 
+from cerise.bench.shifts import probes
+from cerise.bench.shifts.checkout import encode_without_defaults
 from cerise.cluster.local import LocalCluster
+from cerise.config.topology import Topology
+from cerise.config.topology_file import parse_topology
 from cerise.config.units import format_time
-from tests.bench.histories import TRACE_HEADER
+from cerise.runtime.steal import read_steal_seconds
+from tests.bench.histories import TRACE_HEADER, create_observations
 from tests.support.clusters import format_topology, run_cerise, run_cerise_json
 
 OUTCOMES = (
@@ -85,6 +92,31 @@ def test_other_checkout_with_a_store_a_flood_and_a_slow_machine(tmp_path: Path) 
     assert list(report["steal_cores_by_machine"]) == ["load-1"]
     commands = marker_path.read_text()
     assert "replica" in commands and "cerise.bench" not in commands
+
+
+def test_other_checkout_gets_only_the_settings_that_differ_from_the_defaults() -> None:
+    topology = parse_topology(
+        format_topology(operator_count=0, settings="[reservations]\ndeadline_ms = 300")
+    )
+
+    document = json.loads(encode_without_defaults(topology))
+
+    assert (document["reservations"], document["raft"]) == ({"deadline_ms": 300}, {})
+    assert msgspec.convert(document, Topology) == topology
+
+
+def test_steal_time_of_a_separate_machine_comes_from_its_servers(
+    cluster: LocalCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    # The probe then takes this machine for another one.
+    monkeypatch.setattr(probes, "LOOPBACK_HOST", None)
+    observations = create_observations(cluster.alliance.topology)
+
+    probes.ServerProbe(cluster).record_results(observations)
+
+    (machine,) = observations.steal_times
+    assert machine.regions == {0, 1, 2}
+    assert (machine.cores is None) == (read_steal_seconds() is None)
 
 
 def test_trace_replays_on_a_running_cluster(cluster: LocalCluster, tmp_path: Path) -> None:

@@ -11,8 +11,8 @@ def create_direct_requests() -> DirectRequests:
     """Site 0 sends the tags 10 to 12 at 0 s and 14 at 2 s, and site 1 a flexible 13 at 1 s."""
     rows = np.zeros(5, REQUEST_DTYPE)
     rows["tag"], rows["max_delay"][3] = 10 + np.arange(5), 1
-    direct = DirectRequests()
-    direct.max_age_seconds = 5.0
+    direct = DirectRequests(2)
+    direct.silence_seconds = 5.0
     for now, message in enumerate(encode_messages(rows, np.array([0, 3, 4, 5]), [0, 1, 0])):
         direct.add_message(message, now)
     return direct
@@ -41,3 +41,18 @@ def test_request_that_was_handed_over_is_no_longer_open() -> None:
     assert not direct.close_requests(np.array([13, 2**31]))
     assert not direct.has_open_request(np.array([9, 10, 2**31]))
     assert [site for site, _ in direct.take_expired_frames(8.0)] == [1]
+
+
+def test_receipts_defer_the_handover_until_silence_or_the_maximum_age() -> None:
+    direct = create_direct_requests()
+    direct.silence_seconds = 0.08
+
+    def list_expired_sites(now: float) -> list[int]:
+        return [site for site, _ in direct.take_expired_frames(now)]
+
+    direct.receive_times[0] = 0.05
+    assert list_expired_sites(0.12) == []
+    assert list_expired_sites(0.131) == [0]
+    direct.receive_times[1] = 1.45
+    assert list_expired_sites(1.49) == []
+    assert list_expired_sites(1.501) == [1]

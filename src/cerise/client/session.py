@@ -137,7 +137,8 @@ class SiteSession:
 
         Until the session next runs, a driver may write frames there itself, and take their
         decisions. It must pass every other such request to `adopt_frames`: before any other
-        answer to it, after the link's receipt timeout, and when this method returns another link.
+        answer to it, once the link may be silent or the request overdue, and when this method
+        returns another link.
         """
         link = self.pool.primary
         return link if link is not None and link.is_healthy else None

@@ -4,7 +4,9 @@ Thousands of sessions do not fit in the processor's cache, and most requests nee
 one decision on a healthy connection. Any other request is handed over to its session.
 """
 
+import heapq
 import math
+from array import array
 from collections import deque
 from collections.abc import Iterable, Iterator
 from itertools import pairwise
@@ -20,6 +22,8 @@ from cerise.protocol.wire import FRAME_HEADER, PROTOCOL_VERSION, REQUEST_SIZES, 
 # The site's index, the requests' tags, the frame's kind, and the frame with its header.
 Message = tuple[int, range, int, bytes]
 _SentMessage = tuple[float, Message]
+# Below every session's `attempt_seconds`, after which a request is overdue despite receipts.
+_MAX_AGE_SECONDS = 0.5
 
 
 def encode_messages(rows: Rows, starts: Rows, site_indexes: Iterable[int]) -> list[Message]:
@@ -54,12 +58,16 @@ def encode_messages(rows: Rows, starts: Rows, site_indexes: Iterable[int]) -> li
 class DirectRequests:
     """`open_flags[tag]` is 1 from `add_message` until the decision, or until it is taken."""
 
-    def __init__(self) -> None:
+    def __init__(self, site_count: int) -> None:
         self.open_flags = bytearray()
         # A session must know of a request by the time that its connection can count as silent.
-        self.max_age_seconds = math.inf
-        # Both have the messages of the last `max_age_seconds`, oldest first.
+        self.silence_seconds = math.inf
+        # By site, when its connection last had a frame that the session did not see.
+        self.receive_times = array("d", bytes(8 * site_count))
+        # The messages that await their first check, oldest first.
         self._queue: deque[_SentMessage] = deque()
+        # A heap of the later checks, by time and first tag.
+        self._checks: list[tuple[float, int, _SentMessage]] = []
         self._queues_by_site: dict[int, list[_SentMessage]] = {}
 
     def add_message(self, message: Message, now: float) -> None:
@@ -82,7 +90,8 @@ class DirectRequests:
         return bool(flags[tags[tags < len(flags)]].any())
 
     def get_expiry_time(self) -> float:
-        return self._queue[0][0] + self.max_age_seconds if self._queue else math.inf
+        first_time = self._queue[0][0] + self.silence_seconds if self._queue else math.inf
+        return min(first_time, self._checks[0][0]) if self._checks else first_time
 
     def take_site_frames(self, site_index: int) -> list[SentFrame]:
         """Remove and return the site's open requests."""
@@ -93,18 +102,27 @@ class DirectRequests:
         ]
 
     def take_expired_frames(self, now: float) -> Iterator[tuple[int, SentFrame]]:
-        """Remove the open requests that are older than `max_age_seconds`, with their sites."""
-        queue, max_send_time = self._queue, now - self.max_age_seconds
-        while queue and queue[0][0] <= max_send_time:
-            entry = queue.popleft()
-            site_index, tags, _, _ = entry[1]
-            site_queue = self._queues_by_site.get(site_index)
-            if site_queue and site_queue[0] is entry:
-                del site_queue[0]
+        """Remove and yield the open requests that may be silent or overdue, with their sites."""
+        queue, checks, max_send_time = self._queue, self._checks, now - self.silence_seconds
+        while True:
+            if queue and queue[0][0] <= max_send_time:
+                entry = queue.popleft()
+            elif checks and checks[0][0] <= now:
+                entry = heapq.heappop(checks)[2]
+            else:
+                return
+            send_time, (site_index, tags, _, _) = entry
+            if is_open := self.open_flags.find(1, tags.start, tags.stop) >= 0:
+                silence_time = self.receive_times[site_index] + self.silence_seconds
+                if (check_time := min(silence_time, send_time + _MAX_AGE_SECONDS)) > now:
+                    heapq.heappush(checks, (check_time, tags.start, entry))
+                    continue
+            if entry in (site_queue := self._queues_by_site.get(site_index, [])):
+                site_queue.remove(entry)
                 if not site_queue:
                     del self._queues_by_site[site_index]
-                if self.open_flags.find(1, tags.start, tags.stop) >= 0:
-                    yield site_index, self._take_frame(*entry)
+            if is_open:
+                yield site_index, self._take_frame(*entry)
 
     def _take_frame(self, send_time: float, message: Message) -> SentFrame:
         _, tags, kind, frame = message

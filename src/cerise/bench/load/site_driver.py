@@ -4,7 +4,6 @@ import math
 import random
 import struct
 import time
-from array import array
 from collections.abc import Callable
 from functools import partial
 from typing import cast
@@ -56,11 +55,10 @@ class SiteGroup(Generator):
         self.gateways = [self.alliance.list_nodes(Role.GATEWAY, region) for region in regions]
         self.revoked_ids: set[bytes] = set()
         self.uncertain_tags: set[int] = set()
-        self.direct_requests = DirectRequests()
-        # The connection of `SiteSession.get_direct_link`, and when it last had a frame that the
-        # session did not see.
+        self.direct_requests = DirectRequests(len(self.tokens))
+        # The connection of `SiteSession.get_direct_link`.
         self.direct_sockets: list[TlsSocket | None] = [None] * len(self.tokens)
-        self.receive_times = array("d", bytes(8 * len(self.tokens)))
+        self.receive_times = self.direct_requests.receive_times
 
     def handle_welcome(self, site: "SiteDriver", now: float) -> None:
         raise NotImplementedError
@@ -192,8 +190,8 @@ class SiteDriver:
             # This keeps the pool from closing a connection that only direct requests still use.
             link.call_count += 1
             direct = group.direct_requests
-            direct.max_age_seconds = min(
-                direct.max_age_seconds, link.receipt_timeout_seconds, self.session.attempt_seconds
+            direct.silence_seconds = min(
+                direct.silence_seconds, link.receipt_timeout_seconds, self.session.attempt_seconds
             )
 
     def open_connection(self, link: Link) -> TlsSocket:

@@ -36,6 +36,18 @@ def use_checkout(checkout: Path | None) -> Iterator[None]:
         os.environ["PYTHONPATH"] = previous_path
 
 
+def encode_without_defaults(topology: Topology) -> bytes:
+    """Omit each setting that has its default. Another version may lack it, or have its own."""
+    document = msgspec.to_builtins(topology)
+    for name, table in msgspec.structs.asdict(topology).items():
+        if isinstance(table, msgspec.Struct):
+            defaults = msgspec.to_builtins(type(table)())
+            document[name] = {
+                key: value for key, value in document[name].items() if value != defaults.get(key)
+            }
+    return msgspec.json.encode(document)
+
+
 def create_cluster(path: Path, topology: Topology, checkout: Path | None) -> None:
     """Create the cluster directory `path` in the formats of `checkout`, or of this version."""
     if checkout is None:
@@ -44,7 +56,7 @@ def create_cluster(path: Path, topology: Topology, checkout: Path | None) -> Non
     with use_checkout(checkout):
         result = subprocess.run(
             [sys.executable, "-P", "-c", _INITIALIZATION_SCRIPT, path],
-            input=msgspec.json.encode(topology),
+            input=encode_without_defaults(topology),
             capture_output=True,
         )
     if result.returncode != 0:
