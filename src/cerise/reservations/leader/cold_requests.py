@@ -6,17 +6,17 @@ without the log.
 """
 
 from collections import defaultdict, deque
-from collections.abc import Iterator
 from functools import partial
 
 import numpy as np
 from numpy.typing import NDArray
 
-from cerise.protocol.codes import Kind, Reason, Status
-from cerise.protocol.records import REQUEST_DTYPE, Records, create_answers, view_bytes, view_records
+from cerise.protocol.codes import Kind
+from cerise.protocol.records import REQUEST_DTYPE, Records, view_bytes, view_records
 from cerise.protocol.replica_wire import FrameKind
 from cerise.raft.interface import RaftHandle
 from cerise.reservations.kernels import residency
+from cerise.reservations.leader.intake import reject_requests, split_by_gateway
 from cerise.reservations.leader.stored_rows import RowReader
 from cerise.reservations.node.host import ReplicaHost
 from cerise.reservations.state.state_machine import StateMachine
@@ -70,12 +70,6 @@ class _SiteQueues:
                 del self._queues[site_key]
         self.request_count -= len(requests)
         return requests
-
-
-def _split_by_gateway(requests: Records) -> Iterator[tuple[int, Records]]:
-    gateway_indexes = requests["gateway_index"]
-    for gateway_index in set(gateway_indexes.tolist()):
-        yield gateway_index, requests.compress(gateway_indexes == gateway_index)
 
 
 class ColdRequests:
@@ -134,7 +128,7 @@ class ColdRequests:
             queues = self._releases if kind in _RELEASING_KINDS else self._reads
             if not queues.add_request(site_key, expiry_seconds, request):
                 rejected.append(request)
-        self._reject_requests(b"".join(rejected))
+        reject_requests(self._host, self._machine.region, b"".join(rejected))
         self._start_group()
 
     def handle_tick(self) -> None:
@@ -142,8 +136,10 @@ class ColdRequests:
         if not (self._unreleased or self._reads.request_count or self._releases.request_count):
             return
         now, machine = self._host.get_monotonic_seconds(), self._machine
-        self._reject_requests(
-            b"".join(self._reads.take_expired(now) + self._releases.take_expired(now))
+        reject_requests(
+            self._host,
+            self._machine.region,
+            b"".join(self._reads.take_expired(now) + self._releases.take_expired(now)),
         )
         unreleased, self._unreleased = self._unreleased, []
         routing = machine.routing.importers, machine.get_register("unreachable_mask")
@@ -186,7 +182,9 @@ class ColdRequests:
             if is_served.all():
                 self._serve_group(requests, rows, indexes, read_stamp)
             else:
-                self._reject_requests(view_bytes(requests.compress(~is_served)))
+                reject_requests(
+                    self._host, self._machine.region, view_bytes(requests.compress(~is_served))
+                )
                 is_kept = is_served[indexes]
                 new_indexes = (is_served.cumsum() - 1)[indexes[is_kept]]
                 served = view_records(view_bytes(requests.compress(is_served)), REQUEST_DTYPE)
@@ -209,7 +207,7 @@ class ColdRequests:
             residency.mark_reads(requests, rows, indexes, floor_ms, is_read)
         if is_read.any():
             answers = machine.answer_reads(requests.compress(is_read), rows)
-            for gateway_index, part in _split_by_gateway(answers):
+            for gateway_index, part in split_by_gateway(answers):
                 self._host.send_to_gateway(gateway_index, FrameKind.ANSWERS, view_bytes(part))
         if not is_read.all():
             rows = rows.compress(~is_read[indexes])
@@ -218,9 +216,3 @@ class ColdRequests:
             self._await_releases(timeout_seconds, rows.copy())
             self._ready_requests += view_bytes(requests.compress(~is_read))
             self._raft.request_proposal()
-
-    def _reject_requests(self, payload: bytes | memoryview) -> None:
-        region = self._machine.region
-        for gateway_index, requests in _split_by_gateway(view_records(payload, REQUEST_DTYPE)):
-            answers = create_answers(requests, region, Status.REJECTED, Reason.OVERLOADED)
-            self._host.send_to_gateway(gateway_index, FrameKind.ANSWERS, view_bytes(answers))

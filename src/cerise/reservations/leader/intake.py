@@ -1,9 +1,10 @@
 """Collects the gateways' requests into the open batch, and sheds what it cannot answer in time."""
 
 from collections import deque
+from collections.abc import Iterator
 
 from cerise.protocol.codes import Reason, Status
-from cerise.protocol.records import REQUEST_DTYPE, create_answers, view_bytes, view_records
+from cerise.protocol.records import REQUEST_DTYPE, Records, create_answers, view_bytes, view_records
 from cerise.protocol.replica_wire import FrameKind
 from cerise.reservations.node.host import ReplicaHost
 
@@ -14,12 +15,16 @@ _MAX_BATCH_BYTE_COUNT = 2**13 * _RECORD_SIZE
 _MAX_UNAPPLIED_BYTE_COUNT = 2**17 * _RECORD_SIZE
 
 
+def split_by_gateway(requests: Records) -> Iterator[tuple[int, Records]]:
+    gateway_indexes = requests["gateway_index"]
+    for gateway_index in set(gateway_indexes.tolist()):
+        yield gateway_index, requests.compress(gateway_indexes == gateway_index)
+
+
 def reject_requests(host: ReplicaHost, region: int, payload: bytes | memoryview) -> None:
     """Answer requests, which may come from several gateways, with Reason.OVERLOADED."""
-    requests = view_records(payload, REQUEST_DTYPE)
-    for gateway_index in set(requests["gateway_index"].tolist()):
-        part = requests.compress(requests["gateway_index"] == gateway_index)
-        answers = create_answers(part, region, Status.REJECTED, Reason.OVERLOADED)
+    for gateway_index, requests in split_by_gateway(view_records(payload, REQUEST_DTYPE)):
+        answers = create_answers(requests, region, Status.REJECTED, Reason.OVERLOADED)
         host.send_to_gateway(gateway_index, FrameKind.ANSWERS, view_bytes(answers))
 
 

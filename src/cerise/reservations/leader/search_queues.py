@@ -53,7 +53,9 @@ class SearchQueues:
         if not (payload or self._queues):
             return payload
         refill_ns = (now - self._refill_seconds) * _WORK_NS_PER_SECOND
-        self._budget_ns, self._refill_seconds = min(self._budget_ns + refill_ns, MAX_WORK_NS), now
+        # A debt is forgiven, or many flooding operators could accumulate one that outlasts them.
+        self._budget_ns = min(max(self._budget_ns + refill_ns, 0), MAX_WORK_NS)
+        self._refill_seconds = now
         requests = np.frombuffer(payload, REQUEST_DTYPE)
         work_ns = np.empty(len(requests), np.int64)
         total_ns = estimate_work(self._machine.routing.routes, requests, work_ns)
@@ -88,7 +90,7 @@ class SearchQueues:
             self._queues.items(), key=lambda item: sum(len(group.requests) for group in item[1])
         )
         for served_count, (operator_index, queue) in enumerate(queues):
-            # An operator always gets one request, even while the bucket is in debt.
+            # An operator always gets one request, even from an empty bucket.
             share_ns = max(self._budget_ns / (len(queues) - served_count), 1)
             while queue and share_ns > 0:
                 expiry_seconds, requests, work_ns = queue.popleft()
