@@ -77,7 +77,10 @@ _DEFECT_DETAILS = {
 _REASON_DETAILS = {
     Reason.REGION_UNREACHABLE: "a region on every route is unreachable; try later with a new id",
     Reason.TIMEOUT: "a region on the route did not vote in time; try again with a new id",
-    Reason.EXPIRED: "the id's timestamp is too old; check the clock and use a new id",
+    Reason.EXPIRED: (
+        "the id's timestamp is too old, or the start has passed in a transit region; check the "
+        "clock and use a new id"
+    ),
     Reason.REPLACEMENT_PENDING: (
         "the shift to replace is undecided, or part of another replacement; acknowledge the shift "
         "that was replaced, and try again with a new id"
