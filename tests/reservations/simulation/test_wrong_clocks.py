@@ -7,8 +7,8 @@ import pytest
 from cerise.protocol.codes import INTERVAL_MS, Kind, Reason, Status
 from cerise.protocol.control import SetLimit
 from cerise.raft.core import clock
-from cerise.reservations.leader import leader
 from cerise.reservations.queries import control_service
+from cerise.reservations.state.state_machine import StateMachine
 from tests.reservations.scripted import START_INTERVAL, ScriptedGrid
 from tests.reservations.simulation.clock_scenario import (
     HOUR_MS,
@@ -310,13 +310,22 @@ def test_limits_hold_in_true_time_under_clock_steps():
     assert counts["ahead"] > 0 and counts["synchronized"] > 0 and counts["limit_changes"] > 0
 
 
-@pytest.mark.parametrize(
-    ("module", "name", "value"),
-    [(leader, "FORMAT_VERSION", 3), (control_service, "_check_caller_time", lambda *_: None)],
-    ids=["rules_of_version_3", "no_caller_time"],
-)
-def test_clock_steps_find_a_missing_rule(monkeypatch, module, name, value):
-    monkeypatch.setattr(module, name, value)
+def plant_rules_of_version_3(monkeypatch):
+    set_register = StateMachine._set_register
+
+    def set_old_version(machine, name, value):
+        set_register(machine, name, 3 if name == "entry_version" else value)
+
+    monkeypatch.setattr(StateMachine, "_set_register", set_old_version)
+
+
+def plant_unchecked_caller_time(monkeypatch):
+    monkeypatch.setattr(control_service, "_check_caller_time", lambda *_: None)
+
+
+@pytest.mark.parametrize("plant_bug", [plant_rules_of_version_3, plant_unchecked_caller_time])
+def test_clock_steps_find_a_missing_rule(monkeypatch, plant_bug):
+    plant_bug(monkeypatch)
 
     with pytest.raises(AssertionError, match=r"overloaded line|released while its site runs it"):
         for seed in CLOCK_SEEDS:
