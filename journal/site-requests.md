@@ -13,7 +13,7 @@ shift that had started was also never given back, even after its job was withdra
 | Alternative destinations | Only regions that keep nine tenths of the saving. The source prefers the most power to the order of the list, so naming every cheaper region (considered) could trade 39 MW in the best one for 40 MW in a poor one |
 | Replacement | To shrink a shift that the plan no longer fills. More power is a second shift, which risks nothing |
 | Flexible start | Not used. The source takes the earliest start that fits, whereas the planner knows each hour's price |
-| Listing | Not used. A site stores each ID before it sends it, and other shifts under its token may belong to its owner's scripts |
+| Listing | Not used at first, because other shifts under a site's token may belong to its owner's scripts. That left [orphans after a lost disk](site-bookings.md) |
 
 The first version treated any refusal as one of all the named regions. A test with a closed line two
 hops away then left all load at home: the source had not yet heard of the closure, and had tried only

@@ -210,6 +210,7 @@ async def test_setpoint_earns_energy_only_from_its_application(
     harness.site.replace_jobs([create_job(30, 120, 0, 3600)], START)
     harness.is_failing = True
     await harness.decide_intervals(1)
+    assert harness.site.list_jobs()[0].delivered_kwh == 0
 
     harness.now, harness.is_failing = START + failure_seconds, False
     await wait_until_true(lambda: harness.applied)

@@ -18,6 +18,7 @@ from cerise.identity.principal import TokenRole
 from cerise.learning.history.series import Series, SeriesKind
 from cerise.site.daemon import SiteDaemon
 from cerise.site.directory import DaemonSettings, SiteDirectory
+from cerise.site.follower import ModelFollower
 from cerise.site.settings import Job
 from tests.site.support import AdjustableClocks
 from tests.support.clusters import issue_test_token, run_cerise
@@ -296,6 +297,31 @@ async def test_restart_across_a_decision_leaves_no_interval_without_a_setpoint(h
         await harness.daemon.site.start_synchronization()
         assert harness.read_load_kw(599) == (0, 2000)
         assert harness.daemon.site.get_setpoints()[-1].start <= convert_time(harness.start + 320)
+
+
+@run_in_loop
+async def test_start_just_before_an_interval_does_not_skip_it(harness, monkeypatch):
+    async def wait_for_first_poll(_follower, _timeout_seconds):
+        harness.set_time(1)
+
+    monkeypatch.setattr(ModelFollower, "wait_for_first_poll", wait_for_first_poll)
+    harness.set_time(-14)
+    async with harness.run_daemon(jobs=[harness.create_job(0, 900)], movable_kw=0):
+        await harness.wait_for_load(299, 2000, 0)
+        assert harness.daemon.site.decided_until == harness.start + 300
+
+
+@run_in_loop
+async def test_job_makes_up_for_a_late_apply_command_before_its_deadline(harness):
+    async with harness.run_daemon(movable_kw=0):
+        harness.failure_path.touch()
+        await harness.post_jobs(replace(harness.create_job(-280, 0), energy_kwh=20))
+        harness.set_time(-140)
+        harness.failure_path.unlink()
+        await wait_until_true(
+            lambda: harness.daemon.site.list_jobs()[0].delivered_kwh == pytest.approx(20, rel=0.01)
+        )
+        assert harness.read_load_kw(-1)[0] >= 20 * 3600 // 140
 
 
 @run_in_loop

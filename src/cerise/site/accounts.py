@@ -14,7 +14,7 @@ from cerise.errors import InputError
 from cerise.learning import sites
 from cerise.site.billing import record_home_energy
 from cerise.site.settings import SiteSettings
-from cerise.site.state import Commitment, SiteState
+from cerise.site.state import Commitment, Progress, SiteState
 
 # A measurement may be this share of the capacity above full or below empty. More is a wrong unit.
 _MEASUREMENT_TOLERANCE = 0.1
@@ -52,11 +52,20 @@ class Accounts:
 
     def compute_pending_kwh(self, start: float) -> defaultdict[int, float]:
         """Return by job ID the credit for the commitments after `start`."""
-        energies_kwh: defaultdict[int, float] = defaultdict(float)
-        for commitment, hours in self._iterate_pending(start):
-            for job_id, power_kw in commitment.power_kw_by_job_id.items():
-                energies_kwh[job_id] += hours * power_kw * self._settings.job_efficiency
-        return energies_kwh
+        return self._sum_by_job(self._iterate_pending(start))
+
+    def list_applied_progress(self) -> list[Progress]:
+        """Return the active jobs, without the credit for commitments that are not applied."""
+        state = self._state
+        decided_kwh = self.compute_pending_kwh(state.accounted_until)
+        applied_kwh = self._sum_by_job(_iterate_hours(state.applied, state.accounted_until))
+        records = []
+        for progress in state.jobs:
+            if progress.is_active:
+                unapplied_kwh = decided_kwh[progress.job_id] - applied_kwh[progress.job_id]
+                delivered_kwh = max(round(progress.delivered_kwh - unapplied_kwh, 9), 0.0)
+                records.append(msgspec.structs.replace(progress, delivered_kwh=delivered_kwh))
+        return records
 
     def compute_stored_kwh(self, start: float) -> float:
         """Return a battery bank's energy at `start`."""
@@ -137,6 +146,13 @@ class Accounts:
             if self._settings.demand_price:
                 home_kw = commitment.power_kw - commitment.remote_kw
                 record_home_energy(state, commitment.start, sign * hours * home_kw)
+
+    def _sum_by_job(self, parts: Iterable[tuple[Commitment, float]]) -> defaultdict[int, float]:
+        energies_kwh: defaultdict[int, float] = defaultdict(float)
+        for commitment, hours in parts:
+            for job_id, power_kw in commitment.power_kw_by_job_id.items():
+                energies_kwh[job_id] += hours * power_kw * self._settings.job_efficiency
+        return energies_kwh
 
     def _iterate_pending(self, start: float) -> Iterator[tuple[Commitment, float]]:
         return _iterate_hours(self._state.commitments, max(start, self._state.accounted_until))

@@ -168,7 +168,7 @@ class _Endpoints:
         return await self.list_jobs(request)
 
     async def list_jobs(self, _request: Request[None]) -> Response:
-        """List the jobs, with the energy of all decided intervals and whether each is admitted."""
+        """List the jobs, with their applied energy and whether each is admitted."""
         await self._daemon.wait_for_plan()
         return _create_response(JobList(self._daemon.site.list_jobs()))
 

@@ -182,8 +182,8 @@ class Site:
         self._workload.select_open_jobs(jobs, start)
 
     def list_jobs(self) -> list[Progress]:
-        self._accounts.settle_energy(self._get_time())
-        return [progress for progress in self._state.jobs if progress.is_active]
+        """Return the open jobs, with the energy of the setpoints that were applied for them."""
+        return self._accounts.list_applied_progress()
 
     def record_progress(self, name: str, delivered_kwh: float) -> None:
         """Durably correct the energy that the job `name` has received until now."""
@@ -291,7 +291,7 @@ class Site:
         self, start: int, end: int
     ) -> tuple[Selection, Schedule, asyncio.Task[None]]:
         """Plan from `start`, and make that plan the setpoints until `end`."""
-        if self._is_listing_due:
+        if self._is_listing_due or not self._bookings.is_reconciled:
             await self._reconcile_bookings(finds_orphans=self._schedule is None)
         selection, schedule = await self._negotiator.negotiate_plan(start, [])
         self._schedule = schedule

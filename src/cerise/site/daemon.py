@@ -132,8 +132,8 @@ class SiteDaemon:
     async def _decide_intervals(
         self, on_decision: Callable[[Decision], None], is_single: bool
     ) -> None:
-        site, warm_up_end = self.site, time.monotonic() + _WARM_UP_SECONDS
-        catch_up_count = 0
+        site, is_warm, catch_up_count = self.site, False, 0
+        warm_up_end = time.monotonic() + _WARM_UP_SECONDS
         async with site:
             while True:
                 now = site.follower.guard.get_time_seconds()
@@ -145,8 +145,12 @@ class SiteDaemon:
                     )
                 has_setpoint = is_single or now < site.decided_until
                 if has_setpoint and (is_single or now >= start - DECISION_LEAD_SECONDS):
-                    await site.follower.wait_for_first_poll(warm_up_end - time.monotonic())
-                    start, catch_up_count = self._get_next_start(), 0
+                    if not is_warm:
+                        timeout_seconds = min(warm_up_end - time.monotonic(), start - now)
+                        await site.follower.wait_for_first_poll(timeout_seconds)
+                        is_warm = True
+                        continue
+                    catch_up_count = 0
                     self._update_inputs(start)
                     on_decision(await site.decide_interval(start))
                     if is_single:
