@@ -7,6 +7,7 @@ const MAX_NAMED_COUNT = 8;
 const REJECTION_CAUSES = {
   clock: "its clocks disagree",
   disk_full: "its leader's disk is nearly full",
+  overloaded: "its leader is overloaded",
   rebuilding: "it is rebuilding its bookings",
 };
 

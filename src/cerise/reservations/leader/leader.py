@@ -299,6 +299,11 @@ class RegionLeader:
                 self._raft.request_proposal()
         return chunks, deferred_sequences, resumptions
 
+    def is_overloaded(self) -> bool:
+        """Return whether new requests are rejected, because the log or the storage is behind."""
+        now = self._host.get_monotonic_seconds()
+        return self._intake.is_overloaded(now) or not self._has_storage()
+
     def _has_storage(self) -> bool:
         is_sealing_behind = self._machine.store.frozen_table_count > _MAX_FROZEN_TABLE_COUNT
         return self._host.has_free_disk and not is_sealing_behind

@@ -44,6 +44,8 @@ def _find_rejection_cause(replica: Replica) -> str:
         return "disk_full"
     if replica.leader is not None and replica.leader.clock_state in UNUSABLE_CLOCK_STATES:
         return "clock"
+    if replica.leader is not None and replica.leader.is_overloaded():
+        return "overloaded"
     return "rebuilding" if replica.machine.get_register("rebuilding_mask") != 0 else ""
 
 
