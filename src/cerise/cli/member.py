@@ -199,6 +199,12 @@ def apply_topology_file(cluster_directory: Path, topology_path: Path | None, pre
     current = load_alliance(cluster_directory)
     topology = parse_topology_file(content, source_path, current.topology)
     changes = check_topology_change(current.topology, topology)
+    if topology.training.enabled and len(topology.operators) > len(current.topology.operators):
+        click.echo(
+            "If an added operator has trained under another name, set active = false for that name "
+            "now, and copy its data/privacy/ledger.json to the new node before the first start.",
+            err=True,
+        )
     if preview:
         place_nodes(topology, current.nodes)
         print_result({"changes": changes}, lambda: "\n".join(changes) or "No changes.")
