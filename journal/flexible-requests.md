@@ -11,8 +11,7 @@ lost everything to a rival in 7 of 20 trials (a figure from the initial plan).
 | **The hints enter the log, and apply searches** | Exact on the first line. A hold subtracts itself from the hints, so requests between two hints spread out. Hints are logged only while flexible requests arrive |
 
 The source holds all that its own line offers, not what the hints promise, and a transit region trims
-it. An outdated hint therefore never lowers a grant. The search is a sliding-window minimum that
-skips a window whose last interval is too full. A test compares it with an exhaustive search.
+it. An outdated hint therefore never lowers a grant. A test compares the search with an exhaustive one.
 
 ## The earliest start collides
 **Wrong guess:** subtracting its own holds would keep a source's hints good enough. The earliest room
@@ -41,11 +40,95 @@ and 1.015 of the arbiter's (one run each, 1,000 sites, loaded machine).
 | More frequent hints | They cannot be fresher than a round trip |
 | Extrapolate the rate at which a line fills | One large booking in a quiet alliance would delay the next request |
 
+**The backoff never fell.** An acceptance cleared the shift's flags before it tested them, so one collision
+in 200 added up until starts were hours late. Entries of version 4 lower it. The ratios above had that
+fault. Afterwards, with `--flexible --mix refused --traffic young --sites 200 --gateways 1 --rate 3000
+--duration 8` on 32 cores with a load average of 70 to 80:
+
+| | Energy ratio, at most 59 late answers | In a run with timeouts |
+| --- | --- | --- |
+| 0.2.0, with its own generator | 0.996 | 0.982 |
+| Now | 0.999, 0.996, 0.995 | 0.982 |
+
+At 5,000 a second with the default traffic and a load average of 80 to 110, a quarter to half of the
+answers were late, and the ratio was 0.98 and 0.93. It has not been measured at 25,000 a second.
+
+## Hints with shares and quotas
+Hints had only the free capacity. With an operator's share of a transit line used up, a request with
+a later start or a second destination was refused with `quota`, or got 1 MW where 20 MW fitted later.
+
+| Option | Result |
+| --- | --- |
+| A full row for each operator (considered) | 60 KiB for each direction, ten times a second |
+| Only changed rows (considered) | Lost frames, new leaders and the source's own subtractions each need a resynchronization |
+| Rounded allowances (considered) | A request for exactly what is left gets the wrong choice |
+| **Run-length encoding, where an allowance above the free capacity needs no run** | Stateless, and exact up to 1,536 runs. Beyond that, only allowances below a ceiling are exact |
+
+| One direction, 14 operators, random usage | Bytes (4,096 before) | To encode, µs (10 before) | To load, µs |
+| --- | --- | --- | --- |
+| Idle | 90 | 70 | 5 |
+| Three hours booked | 312 | 70 | 5 |
+| 48 hours booked lightly, and fully | 3,468 and 5,370 | 92 and 95 | 6 and 9 |
+| 48 hours, every operator near a quota | 7,317 | 230 | 11 |
+
+A site's share is hinted as if the site held nothing. Its usage would mean scanning 4 KiB for each site
+and direction every 100 ms (considered), for a setting that is off by default.
+
+## A flood of searches
+The first search was a sliding-window minimum, repeated for each route and again to explain a refusal.
+One site that sent requests that did not fit caused elections, and starved the other operators.
+
+The minimum over a route's lines and that over a window commute. So each line's window minima are now
+computed once for a request, by vectorized doubling, and a route is an elementwise minimum.
+
+| Step, for four destinations, 47 hours and full lines | µs for a request |
+| --- | --- |
+| 0.2.0 | 185 |
+| Each line once | 30 |
+| Vectorizing the ledger's cells too | Dropped: 48-byte cells need gathers, and took 4 ns each |
+| Probing one interval in each window's length | 28, but a day-long shift fell from 32 to 1.4 |
+| **A separate short loop that skips full intervals** | 7 |
+
+`benchmarks/flexible_search.py`, CPU time in µs, alternating, on the same loaded machine:
+
+| Request | 0.2.0 | Now |
+| --- | --- | --- |
+| Plain | 0.19, 0.21, 0.26 | 0.21, 0.21, 0.23 |
+| The first start fits | 0.51, 0.52, 0.67 | 0.57, 0.62, 0.57 |
+| The 13th start fits | 0.67, 0.73, 0.88 | **1.4, 1.5, 1.4** |
+| The last start in 47 hours fits | 6.5, 5.9, 6.3 | 4.5, 4.1, 4.7 |
+| Nothing fits, two destinations | 116, 114, 112 | 3.8, 2.6, 4.2 |
+| Nothing fits, four destinations | 200, 193, 205 | 7.2, 6.4, 7.6 |
+| The same, for a quota | 111, 112, 108 | 12, 10, 12 |
+
+A displaced request costs twice as much, because every route is searched over all starts. Searching the
+first start, and then the first 32, keeps that independent of the window. The decisions did not change:
+28,800 random requests of version 3, with quotas, closures, replacements and backoff, gave the same answers.
+
+A frame of 16,384 such requests would still block the loop for 0.1 s. So the leader estimates each
+request's work, and a token bucket admits 3 ms of it to an entry and 30% of the time, in equal parts for
+the operators that wait. In the simulator, a batch's entry has 9 ms of estimated work without it.
+Deferring all of a flooding operator's requests (considered) would also hold up its cancellations.
+
+On real processes, one site sent 16 concurrent batches of 500, and another operator 500 requests in 10 s.
+The load average was 56 to 87, so the latencies are upper bounds. The bucket was not timed alone.
+
+| | Elections | Accepted of 500 | Their p50, ms | p50 without the flood |
+| --- | --- | --- | --- | --- |
+| 0.2.0 | 7 | 79 | Over 1,000 | 24 |
+| Now | 2, 0, 0 | 498, 499, 495 | 141, 90, 67 | 56, 24, 28 |
+
+The cause of the two elections and of the remaining delay was not traced.
+
 ## Replacement
 A shift and its replacement name each other while both hold capacity. The ledger counts five measures
 of a shift, and for a pair the larger of each, so one rule covers every order of cancellation,
 curtailment and release. After a forced recovery, restored shifts are not paired again: they count
 twice until the acknowledgement, which is safe.
+
+Above a lowered limit, the manual said that a shift lends nothing, but the code lends once enough other
+shifts are selected for revocation. The code stayed: a spared shift adds no load by replacing itself,
+and a refusal would keep it from reducing its power just when the line needs that.
 
 The old shift ends as an ordinary revocation with the reason `replaced`. A new status would crash
 clients of 0.1.0, and revocations already survive a site's crash and a forced recovery.
