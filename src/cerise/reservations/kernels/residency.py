@@ -15,13 +15,18 @@ from cerise.protocol.codes import Kind, Status
 from cerise.protocol.records import Records
 from cerise.reservations.kernels.layout import Key, Table
 from cerise.reservations.kernels.memory import Record, get_record_at
-from cerise.reservations.kernels.shifts import count_hops, get_id_time_ms, has_waiter, is_open
+from cerise.reservations.kernels.shifts import (
+    count_hops,
+    get_id_time_ms,
+    get_last_stamp,
+    has_waiter,
+    is_open,
+)
 from cerise.reservations.kernels.table import (
     allocate_row,
     clear_row,
     find_frozen_row,
     find_live_row,
-    get_last_stamp,
     may_be_in_file,
 )
 

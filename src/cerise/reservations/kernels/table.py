@@ -26,7 +26,7 @@ from cerise.reservations.kernels.memory import (
     mix_word,
     prefetch,
 )
-from cerise.reservations.kernels.shifts import get_id_time_ms, is_forgotten, is_open
+from cerise.reservations.kernels.shifts import get_id_time_ms, get_last_stamp, is_forgotten, is_open
 
 view_as_booking = create_record_cast(np.dtype(BOOKING_FIELDS))
 _PREFETCH_DISTANCE = 8
@@ -47,11 +47,6 @@ class StoreCall(IntEnum):
 def call_store(table: Table, call: int, argument: Any) -> None:
     if call_address(table.header[0].callback_address, call, argument) != 1:
         raise OSError("a sealed file cannot be read")
-
-
-@compile_subroutine
-def get_last_stamp(row: Record) -> Any:
-    return np.int64(max(row.decided_stamp, row.ended_stamp))
 
 
 @compile_subroutine

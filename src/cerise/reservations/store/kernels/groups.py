@@ -26,7 +26,7 @@ from cerise.reservations.kernels.scanning import (
     is_selected,
     prefetch_row,
 )
-from cerise.reservations.kernels.table import get_last_stamp
+from cerise.reservations.kernels.shifts import get_last_stamp
 from cerise.reservations.records import ROW_DTYPE
 from cerise.reservations.store.kernels.page_cache import (
     PageCache,
