@@ -34,7 +34,7 @@ from cerise.reservations.records import ATTESTATION_STATUS
 
 _VERSION_SHIFT = 12
 _VERSION_MASK = 0xF
-_SHIFT_VERSION = 7
+_SHIFT_VERSION_FIELD = 7
 
 
 @compile_cold_subroutine
@@ -94,8 +94,8 @@ def _attest_line(state: State, shift: Record, hop: Any) -> None:
 
 @compile_subroutine
 def _create_record(state: State, shift: Record, hop: int) -> None:
-    version = (_SHIFT_VERSION + 1 + hop) & _VERSION_MASK
-    id_high = shift.id_high ^ np.uint64((version ^ _SHIFT_VERSION) << _VERSION_SHIFT)
+    version = (_SHIFT_VERSION_FIELD + 1 + hop) & _VERSION_MASK
+    id_high = shift.id_high ^ np.uint64((version ^ _SHIFT_VERSION_FIELD) << _VERSION_SHIFT)
     key = Key(id_high, shift.id_low, shift.site_key)
     row_index = allocate_row(state.table, key, np.int64(shift.source))
     state.table.rows[row_index] = shift
@@ -122,7 +122,7 @@ def convert_records_to_revocations(rows: Records) -> Any:
     """
     indexes = np.flatnonzero(rows["status"] == ATTESTATION_STATUS)
     versions = rows["id_high"][indexes] >> _VERSION_SHIFT & _VERSION_MASK
-    rows["id_high"][indexes] ^= (versions ^ _SHIFT_VERSION) << _VERSION_SHIFT
+    rows["id_high"][indexes] ^= (versions ^ _SHIFT_VERSION_FIELD) << _VERSION_SHIFT
     rows["status"][indexes] = Status.REVOKED
-    hops = versions.astype(np.int64) - _SHIFT_VERSION - 1 & _VERSION_MASK
+    hops = versions.astype(np.int64) - _SHIFT_VERSION_FIELD - 1 & _VERSION_MASK
     return indexes, rows["route"][indexes, hops]

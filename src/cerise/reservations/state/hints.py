@@ -16,7 +16,7 @@ from cerise.reservations.kernels.hints import (
 )
 from cerise.reservations.kernels.layout import RING_LENGTH, Hints, State
 
-_FIRST_RUN_LENGTH_VERSION = 4
+_FIRST_RUN_LENGTH_FORMAT = 4
 
 
 def create_hints(direction_count: int) -> Hints:
@@ -48,7 +48,7 @@ def load_hints(hints: Hints, encoded: Mapping[int, bytes], format_version: int) 
     for direction, hint in encoded.items():
         if direction >= len(hints.free_kw):
             continue
-        if format_version >= _FIRST_RUN_LENGTH_VERSION:
+        if format_version >= _FIRST_RUN_LENGTH_FORMAT:
             free_kw, has_allowance, allowed_kw = (array[direction] for array in hints)
             load_runs(free_kw, has_allowance, allowed_kw, view_records(hint, RUN_DTYPE))
         else:
