@@ -1,6 +1,7 @@
 """How a session chooses gateways and repeats requests."""
 
 from collections import Counter
+from itertools import pairwise
 
 import pytest
 
@@ -188,6 +189,25 @@ def test_sites_of_a_failed_gateway_spread_over_the_others_and_return(is_killed):
     network.advance_time(50)
     assert [site.get_gateways() for site in sites] == initial_gateways
     assert sum(len(gateway.connections) for gateway in network.gateways) == 180
+
+
+def test_sites_return_gradually_to_a_gateway_that_was_silent():
+    network = Network("ab")
+    gateway = network.gateways[0]
+    sites = [site for site in network.connect_sites(100) if site.get_gateways()[0] is gateway]
+    gateway.is_silent = True
+    for site in sites:
+        site.submit_requests()
+    network.advance_time(2.5)
+
+    gateway.is_silent = False
+    returned_counts = [0]
+    for _ in range(12):
+        network.advance_time(1)
+        returned_counts.append(sum(site.get_gateways()[0] is gateway for site in sites))
+
+    assert returned_counts[1] == 0 and returned_counts[-1] == len(sites)
+    assert all(after - before < len(sites) / 3 for before, after in pairwise(returned_counts))
 
 
 def test_site_returns_only_to_a_gateway_with_a_leader_and_repeats_no_request():

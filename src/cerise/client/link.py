@@ -83,6 +83,7 @@ class Link:
         "check_time",
         "gateway",
         "has_silence_timer",
+        "hold_down_end_time",
         "is_leaving",
         "parser",
         "pending",
@@ -107,6 +108,8 @@ class Link:
         self.pending: dict[int, SentFrame] = {}
         self.wait_start_time = 0.0
         self.has_silence_timer = False
+        # After a silence, other responsive links are preferred until this time. Otherwise 0.
+        self.hold_down_end_time = 0.0
         # The driver's calls in progress, which keep a surplus connection open.
         self.call_count = 0
         # The connect deadline, and afterwards when the pool next considers a PING.

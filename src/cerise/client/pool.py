@@ -7,6 +7,7 @@ from random import Random
 
 from cerise.client.link import Driver, Link, LinkState
 from cerise.config.alliance import Node
+from cerise.config.failover import RECEIPT_TIMEOUT_FACTOR
 from cerise.errors import AuthorizationError, CeriseError, UnavailableError
 from cerise.protocol.wire import SiteFrame, Welcome, encode_frame
 
@@ -18,6 +19,8 @@ _MIN_RETRY_SECONDS = 0.005
 _MAX_RETRY_SECONDS = 0.5
 # While one connection works, the next is opened after 10% to 100% of this. That spreads the
 # handshakes of a failed gateway's sites. While two work, a better one is even less urgent.
+# A connection that was silent has a hold-down of the same length once it responds, so that its
+# gateway works off its backlog and gets its sites back gradually.
 _REPLACE_SECONDS = 10.0
 _RETURN_SECONDS = 40.0
 # An idle connection gets a PING after one to two times this.
@@ -26,8 +29,6 @@ _PING_TIMEOUT_SECONDS = 1.0
 _MAX_SILENCE_SECONDS = 10.0
 _ROUND_TRIP_SAMPLE_COUNT = 3
 _DRAIN_POLL_SECONDS = 0.05
-# A receipt is overdue after this many receipt intervals and a round trip.
-_RECEIPT_TIMEOUT_FACTOR = 1.6
 _MAX_LINK_COUNT = 3
 _PING_FRAME = encode_frame(SiteFrame.PING)
 
@@ -105,7 +106,7 @@ class GatewayPool:
     def handle_welcome(self, link: Link, welcome: Welcome, now: float) -> None:
         link.state, self._refusal_count = LinkState.UNVERIFIED, 0
         if interval_seconds := welcome.receipt_interval_ms / 1000:
-            link.receipt_timeout_seconds = _RECEIPT_TIMEOUT_FACTOR * interval_seconds
+            link.receipt_timeout_seconds = RECEIPT_TIMEOUT_FACTOR * interval_seconds
             # HELLO may have waited behind other handshakes, so this sample is capped.
             link.round_trip_seconds = min(now - link.ping_time, interval_seconds)
             link.transport.write(encode_frame(SiteFrame.RECEIPT))
@@ -126,6 +127,8 @@ class GatewayPool:
     def mark_responsive(self, link: Link, now: float) -> None:
         """Record a frame that a gateway sends only while it has a leader."""
         if link.state in (LinkState.UNVERIFIED, LinkState.SILENT):
+            if link.state is LinkState.SILENT:
+                link.hold_down_end_time = now + _REPLACE_SECONDS * self._random.uniform(0.1, 1.0)
             link.state = LinkState.RESPONSIVE
             self._failure_count = 0
             self._report_change(link, now)
@@ -157,10 +160,10 @@ class GatewayPool:
             self.close()
         self._report_change(link, now)
 
-    def _rank_link(self, link: Link) -> tuple[int, bool, float]:
+    def _rank_link(self, link: Link) -> tuple[int, bool, float, float]:
         if link.state is LinkState.SILENT:
-            return link.state, False, -link.receive_time
-        return link.state, link.is_leaving, self._ranks[link.gateway.name]
+            return link.state, False, -link.receive_time, 0.0
+        return link.state, link.is_leaving, link.hold_down_end_time, self._ranks[link.gateway.name]
 
     def _report_change(self, link: Link, now: float) -> None:
         self._maintain_links(now)
@@ -213,6 +216,11 @@ class GatewayPool:
             self._open_link(gateway, now)
         else:
             self._rebalance_time = math.inf
+        for link in self.links:
+            if link.hold_down_end_time > now:
+                next_time = min(next_time, link.hold_down_end_time)
+            else:
+                link.hold_down_end_time = 0.0
         self.primary = self.select_link()
         next_time = min([next_time, *(link.check_time for link in self.links)])
         if next_time < self._timer_time:
