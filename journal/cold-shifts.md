@@ -91,3 +91,41 @@ that changed in the last 3 s of log time now counts as being in memory, and each
 tables of a slightly longer time, at most eight. At usual rates that is still one table.
 
 The pacing of cancellations by the participants' releases stayed, with 512 in flight instead of 16.
+
+## Later: the loop reads, and slow messages are deferred
+The benchmark had cancelled only shifts under a second old. With cancellations of every age, most of them
+sealed, the design above missed the deadline without any fault: on 18 machines, 7,933 of a million decisions
+were late in 40 s, 6,582 of them while a participant read a row, and the acceptance p99 was 166 ms (one run,
+disturbed by 0.55 cores of steal time). A corrupt page was the extreme case: its stream stopped until the repair.
+
+Two things were wrong. Every read went through a thread, although the page was nearly always in memory, and
+each handover takes the GIL from the loop twice. And a message that waited held up every prepare behind it.
+
+| Option | Result |
+| --- | --- |
+| A release carries what its receiver needs | Considered only. The receiver also needs its own stamp of the acceptance, whether it counted the shift toward a site's share, and whether it is curtailing it. After a forced recovery, the source's view of these is wrong, and releasing twice would overload a line |
+| Keep every unfinished shift in memory | Considered only. At the peak rate that is billions of rows |
+| Read on the loop, and block on a miss | Considered only. A cold cache would cause elections again, as at the top of this entry |
+| Defer every sealed row to a thread | Considered only. It needs one mechanism, but adds an entry's time to each replacement, which the acceptance p99 would show |
+| Read on the loop with `RWF_NOWAIT`, and defer the rest | Chosen |
+
+**Reading on the loop.** A lookup searched every file whose ID range covered the key, with an `open`, three
+reads and a `close` for each. It now skips recent files by their key filters, and keeps verified index pages in
+a direct-mapped cache, so a typical row costs one `open` and one read. The budget counts pages and not rows,
+because the number of overlay files grows with the store. A site gets 8 rows of an entry; without that, a flood
+would push every other site onto the slow path.
+
+A lookup that is read on the loop goes through the log, unlike a slow one. The ReadIndex path costs a scratch
+table and a round of heartbeats for each group, which is more than a row in an entry.
+
+**Deferring.** The entry names the sequences that wait. They move from the stream into replicated state, so the
+sender may trim them and a new leader finds them. Order is kept by the low half of the ID, for a shift and for
+the one that it replaces. Ordering by site would have been simpler, but one corrupt page would then block all of
+that site's shifts. `RESEND_FINISHED` waits for everything before it.
+
+When a stream restarts after a forced recovery, its deferred messages are dropped. Applying them later would be
+wrong: the participant could report a shift as held and release it afterwards, while the source keeps it. A
+dropped message is the same as one in flight, since nothing was confirmed for it.
+
+A wrong guess: the page cache was first one for the process. File IDs are random in a server, but the simulator
+seeds them, so it now belongs to a leader's term.

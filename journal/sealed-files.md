@@ -64,3 +64,17 @@ also why a replica whose apply itself needs the page cannot repair it, and takes
 
 The simulator found a deadlock in 2 of 600 seeds: after a power loss, a leader with a damaged file needed a
 member that needed its snapshot, and a repair needs commits. Such a leader now resigns after 2 s without one.
+
+## Later: repairing pages, not groups
+With a different corrupt page on each replica, nothing was ever repaired. A replica dropped the whole group of
+up to 65,536 rows and asked one peer for all of it, and every peer failed on its own page. It now keeps the
+intact pages, and asks only for the zone of each lost one, from whichever peer can read that. A damaged index or
+zone page needs no peer's rows at all. The simulated case made no progress in 20 s before.
+
+A kernel reports a failed `open` and a wrong checksum alike, so a process without free descriptors set an intact
+file aside. Returning `errno` from every kernel was considered. Replacing a file needlessly loses nothing, so only
+the one destructive step, setting a file aside, now reads it again in Python and requires a wrong page.
+
+For a forced recovery from a disk with a corrupt page, dropping only that page was considered and is unsafe. If
+it held a cancellation, the older accepted copy would count again although the ledger has released it, and the
+rebuild would release it a second time. `--discard-log` now works on such a disk, and the error names it.
