@@ -10,6 +10,7 @@ from cerise.reservations.kernels.residency import refresh_rows
 from cerise.reservations.kernels.scanning import Selection
 from cerise.reservations.node.host import ReplicaHost
 from cerise.reservations.records import ROW_DTYPE, convert_to_public
+from cerise.reservations.state.losses import compute_unexpirable_id_time_ms
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.store.sealed_file import MIN_KEY, Key, UnreadableFileError
 from cerise.reservations.store.view import StoreView
@@ -107,7 +108,9 @@ class Revocations:
             if interval == self._checked_interval:
                 return _NO_ROWS
             self._checked_interval = interval
-            self._expiry = _Scan(self._machine, self._host, Selection(end_interval=interval))
+            min_id_time_ms = compute_unexpirable_id_time_ms(self._machine.registers) + 1
+            selection = Selection(min_id_time_ms, end_interval=interval)
+            self._expiry = _Scan(self._machine, self._host, selection)
         rows = self._expiry.take_rows()
         if self._expiry.is_finished:
             self._expiry = None

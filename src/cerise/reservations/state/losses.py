@@ -5,6 +5,10 @@ The register `losses` has one row for each recovery, newest first. Its columns a
 
 import numpy as np
 
+from cerise.protocol.codes import HORIZON_INTERVAL_COUNT, INTERVAL_MS
+
+_HORIZON_MS = (HORIZON_INTERVAL_COUNT + 2) * INTERVAL_MS
+
 
 def open_loss(registers: np.void, start_interval: int) -> None:
     """Add the loss of a recovery whose surviving log ends in `start_interval`."""
@@ -23,3 +27,18 @@ def open_loss(registers: np.void, start_interval: int) -> None:
 def close_loss(registers: np.void) -> None:
     """End the newest loss with the rebuild, during which the region decides no new shift."""
     registers["losses"][0, 2] = registers["stamp"]
+
+
+def compute_unexpirable_id_time_ms(registers: np.void) -> int:
+    """Return the ID time up to which no revocation may expire yet, or 0.
+
+    A discarded log has no earlier time to measure a clock step from. So the shifts that its rebuild
+    restores count as running until the booking horizon has passed on the monotonic clock.
+    """
+    time_ms = int(registers["log_time_ms"] - registers["deletion_lag_ms"])
+    ceilings_ms = [
+        ceiling_ms
+        for start_interval, ceiling_ms, _ in registers["losses"].tolist()
+        if start_interval == 0 and time_ms < ceiling_ms + _HORIZON_MS
+    ]
+    return max(ceilings_ms, default=0)
