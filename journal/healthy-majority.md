@@ -44,7 +44,7 @@ If the superseding entry is committed and the voter has it, that log has it too,
 `cerise init` now gives a disk the state `NEW`. It counts only in a unanimous election whose candidate has an empty log,
 so that every log is empty. It becomes established with a vote for an empty log, or by a recovery.
 
-**Safety.** A vote request follows a won pre-vote, and a recovering voter grants only one that names its nonce. So
+**Safety.** A recovering member requests votes only after a won pre-vote, and grants only a request that names its nonce. So
 a `NEW` disk that votes for an empty log has existed since a time at which nothing was committed, and has lost nothing.
 A later copy never sees such a request, and is treated like a wiped disk. If a majority is copied again and the
 remaining logs are empty too, the group starts anew: that is a loss of a majority which no member can see.

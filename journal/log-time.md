@@ -73,8 +73,8 @@ What it assumes, and so what can still go wrong:
   gateway's clock. A slow one blocks a limit without a start, with an error that names the way around it.
 - Errors of up to 30 s are tolerated, so a limit can be reported as applied that much early.
 - Drift is not a step. Wall clocks that all drift together lead log time by up to 1%, or 14 minutes a day.
-- A log that was discarded has no earlier time to measure a step from. If the rebuilt region is again given a
-  wrong time, it expires the revocations that it restores.
+- A log that was discarded has no earlier time to measure a step from, so the revocations that its rebuild
+  restores do not expire for two days. At first they did ([consensus-review.md](consensus-review.md)).
 - After a step of over 21 h the ledger has recycled the intervals, so `line show` no longer lists a change as
   pending. Its revocations stay, and repeating the change is still rejected by step 3.
 
@@ -93,7 +93,7 @@ entry. They now go to every replica in the manifest, ten times a second.
 ### Fewer rules
 Wall clocks alone no longer step a running region, which reverses the choice under "Who confirms". Following
 a wrong step costs a rebuild of every region, and ignoring a right one costs a `confirm-time`. Three rules
-remain for five. The four values of `clock` stay, because programs read them.
+remain for five. A suspended machine, which the kernel reports, counts as restarted. The four values of `clock` stay, because programs read them.
 
 Two tolerances were wrong. Two clocks that are each within 10 s of the true time can differ by 20 s, so regions at
 +6 s and -6 s never confirmed each other. And `confirm-time` took the first clock within 120 s, twice the admission window; it

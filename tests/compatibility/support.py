@@ -29,7 +29,7 @@ def replay_log(directory: NodeDirectory, application: Application, has_tail: boo
     """Restore the snapshot and, with `has_tail`, apply the entries after it."""
     member_directory = MemberDirectory(directory.raft_directory)
     log_store = SegmentedLog(member_directory, mock.Mock(), mock.Mock())
-    host = mock.Mock(get_monotonic_seconds=lambda: 0.0, get_wall_time_ms=lambda: 0)
+    host = mock.Mock(get_monotonic_seconds=float, get_wall_time_ms=int, get_suspended_seconds=float)
     member = RaftMember(0, 3, RaftOptions(), host, log_store, member_directory, random.Random(0))
     member.start(application)
     assert member.applied_index > 0 and not member_directory.quarantine_directory.exists()

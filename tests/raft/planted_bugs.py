@@ -239,3 +239,7 @@ def establish_new_disks(monkeypatch: pytest.MonkeyPatch) -> None:
         "else replace(hard_state, disk_state=DiskState.ESTABLISHED)"
     )
     mutate_function(monkeypatch, MemberState.__init__, old, new)
+
+
+def accept_transfer_while_recovering(monkeypatch: pytest.MonkeyPatch) -> None:
+    mutate_function(monkeypatch, RaftCore._may_accept_transfer, "self.state.is_recovering", "False")

@@ -9,7 +9,7 @@ import pytest
 
 from cerise.errors import UnavailableError
 from cerise.raft.core.fencing import find_fenced_slot
-from cerise.raft.core.messages import FENCED_NONCE, Append, AppendResponse, VoteResponse
+from cerise.raft.core.messages import FENCED_NONCE, Append, AppendResponse, TimeoutNow, VoteResponse
 from cerise.raft.core.resumption import vouch_for_members
 from tests.raft import planted_bugs
 from tests.raft.fencing_scenario import EAGER_FENCING_OPTIONS, run_random_scenario
@@ -270,6 +270,19 @@ def run_operator_vouches_for_initial_disk():
     finish_scenario(scenario)
 
 
+def run_initial_disk_receives_delayed_transfer():
+    """A gets a TimeoutNow that was meant for its previous process."""
+    scenario, a, b, _ = lose_power_while_b_lags()
+    a.restore_old_disk(a.initial_disk)
+    a.start()
+    a.receive_message(b.name, TimeoutNow(*b.raft.state.get_header()))
+    scenario.run_for(0.5)
+    with pytest.raises(UnavailableError, match="force-recover"):
+        vouch_for_members(b.raft.state)
+        scenario.run_for(2.0)
+    finish_scenario(scenario)
+
+
 def run_two_initial_disks_beside_lagging_one():
     scenario, _, b, _ = lose_power_while_b_lags()
     for node in scenario.nodes:
@@ -303,6 +316,7 @@ TRAPS = [
     (run_vouching_outlives_its_outage, planted_bugs.adopt_vouching_after_later_leader),
     (run_operator_vouches_for_initial_disk, planted_bugs.establish_new_disks),
     (run_two_initial_disks_beside_lagging_one, planted_bugs.establish_new_disks),
+    (run_initial_disk_receives_delayed_transfer, planted_bugs.accept_transfer_while_recovering),
     (run_fence_is_overwritten, planted_bugs.rely_on_uncommitted_fence),
     (run_old_disk_has_fence, planted_bugs.rely_on_fence_after_restart),
     (run_rejoin_commits_unnoticed, planted_bugs.keep_fence_until_rejoin_commits),
@@ -353,12 +367,13 @@ def test_second_member_restarts_beside_dead_one(dead_index, second_index, is_pow
     finish_scenario(scenario)
 
 
+@pytest.mark.parametrize("silence_seconds", [0.3, 1.0])
 @pytest.mark.parametrize("stopping_index", [0, 1])
-def test_planned_stop_first_fences_a_silent_member(stopping_index):
+def test_planned_stop_first_fences_a_silent_member(stopping_index, silence_seconds):
     scenario = Scenario()
     *running, silent = scenario.list_nodes_leader_first()
     silent.crash(is_power_loss=True)
-    scenario.run_for(scenario.group.options.fence_before_stop_seconds)
+    scenario.run_for(silence_seconds)
     stopping = running[stopping_index]
     stopping.raft.begin_stop()
     scenario.run_until(
@@ -366,7 +381,7 @@ def test_planned_stop_first_fences_a_silent_member(stopping_index):
             stopping.raft.leader_slot not in (stopping.slot, None)
             and not stopping.raft.core.is_stop_pending()
         ),
-        timeout_seconds=0.1,
+        timeout_seconds=scenario.group.options.fence_before_stop_seconds - silence_seconds + 0.1,
     )
     stopping.restart()
     scenario.run_until(lambda: not stopping.raft.is_recovering, timeout_seconds=0.5)

@@ -49,6 +49,7 @@ class SimulatedNode:
         self.is_running = False
         self.is_paused = False
         self.clock_offset_ms = 0
+        self.suspended_seconds = 0.0
         # The time that a log write takes is drawn between half and twice this.
         self.sync_seconds = 0.0007
         self.is_disk_stalled = False
@@ -75,6 +76,9 @@ class SimulatedNode:
 
     def get_wall_time_ms(self) -> int:
         return self.simulation.get_true_time_ms() + self.clock_offset_ms
+
+    def get_suspended_seconds(self) -> float:
+        return self.suspended_seconds
 
     def has_free_disk(self) -> bool:
         return not (self.is_disk_nearly_full or self.disk.is_full)

@@ -22,6 +22,9 @@ class MemberHost(Protocol):
 
     def get_wall_time_ms(self) -> int: ...
 
+    def get_suspended_seconds(self) -> float:
+        """Return how long the machine has been suspended, which the monotonic clock omits."""
+
     def has_free_disk(self) -> bool:
         """Return False while the disk is so nearly full that the application sheds new work."""
 

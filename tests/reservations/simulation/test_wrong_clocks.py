@@ -8,6 +8,7 @@ from cerise.protocol.codes import INTERVAL_MS, Kind, Reason, Status
 from cerise.protocol.control import SetLimit
 from cerise.raft.core import clock
 from cerise.reservations.queries import control_service
+from cerise.reservations.state.losses import compute_unexpirable_id_time_ms, open_loss
 from cerise.reservations.state.state_machine import StateMachine
 from tests.reservations.scripted import START_INTERVAL, ScriptedGrid
 from tests.reservations.simulation.clock_scenario import (
@@ -155,6 +156,33 @@ def test_alliance_catches_up_after_days_without_power(grid):
     book_shift(grid)
 
 
+def suspend_machines(nodes, duration_ms):
+    """Advance the wall clocks and the boot clocks, but not the monotonic ones."""
+    set_clocks(nodes, duration_ms)
+    for node in nodes:
+        node.suspended_seconds += duration_ms / 1000
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_alliance_catches_up_after_a_suspension(seed):
+    grid = SimulatedGrid(seed)
+    grid.simulation.run_for(grid.generator.random() / 10)
+    suspend_machines(grid.simulation.nodes, 3 * HOUR_MS)
+    grid.simulation.run_for(3.5)
+
+    for region in (NORTH, CENTRAL, SOUTH):
+        assert get_clock_state(grid, region) == "synchronized"
+        assert abs(get_time_error_ms(grid, region) - 3 * HOUR_MS) < 1000
+
+
+def test_wrong_suspension_of_a_leader_does_not_step_its_region(grid):
+    suspend_machines([grid.groups[NORTH].get_leader()], 3 * HOUR_MS)
+    grid.simulation.run_for(3.5)
+
+    assert abs(get_time_error_ms(grid)) < 1000
+    book_shift(grid)
+
+
 def test_one_running_region_confirms_another_while_the_third_is_down(grid, monkeypatch):
     monkeypatch.setattr(clock, "MAX_TIME_ERROR_MS", 1000)
     for node in grid.groups[SOUTH].nodes:
@@ -269,6 +297,45 @@ def test_revocation_expires_by_the_time_that_has_passed_without_steps(step_ms):
 
     end_seconds = (int(request["start_interval"][0]) + 1 - START_INTERVAL) * INTERVAL_MS // 1000
     assert elapsed_seconds == end_seconds + clock.MAX_TIME_ERROR_MS // 1000
+
+
+def test_region_that_is_rebuilt_at_a_wrong_time_keeps_its_revocations(grid):
+    shift = book_shift(grid)
+    grid.acknowledges_revocations = False
+    grid.control_room.set_limit(CENTRAL_TO_SOUTH, 0)
+    grid.simulation.run_for(0.5)
+    assert look_up_status(grid, shift) == Status.REVOKED
+    set_clocks(grid.simulation.nodes, 6 * HOUR_MS)
+    restart_nodes(grid, grid.simulation.nodes)
+
+    survivor = grid.groups[NORTH].nodes[0]
+    grid.force_recovery(NORTH, survivor, survivor.initial_disk)
+    grid.simulation.run_for(2.0)
+    # A new leader starts a pass over the ended revocations, as each interval does.
+    grid.groups[NORTH].get_leader().restart()
+    grid.simulation.run_for(1.0)
+
+    assert grid.get_machine(NORTH).get_register("rebuilding_mask") == 0
+    assert [grid.get_machine(x).get_register("open_count") for x in range(3)] == [1, 1, 1]
+
+
+@pytest.mark.parametrize("step_ms", [0, 10 * DAY_MS])
+def test_restored_revocations_are_kept_for_the_booking_horizon_without_steps(step_ms):
+    grid = ScriptedGrid()
+    north = grid.regions[NORTH]
+    open_loss(north.machine.registers, start_interval=0)
+    ceiling_ms = north.machine.get_register("admission_ceiling_ms")
+    grid.has_time_steps = True
+    grid.time_ms += step_ms
+
+    elapsed_seconds = 0
+    north.commit()
+    while compute_unexpirable_id_time_ms(north.machine.registers) == ceiling_ms:
+        grid.time_ms += 10_000
+        elapsed_seconds += 10
+        north.commit()
+
+    assert 48 * 60 + 10 <= elapsed_seconds // 60 <= 48 * 60 + 11
 
 
 def test_operator_confirms_the_closest_clock(grid):

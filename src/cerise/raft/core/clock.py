@@ -30,6 +30,8 @@ MAX_SLEW_MS_PER_SECOND = 10.0
 _SAMPLE_LIFETIME_SECONDS = 3.0
 # How long a restarted group listens for another group that knows a different time.
 _OBJECTION_WAIT_SECONDS = 1.0
+# After a suspension, queued messages and other groups' readings show the old time for this long.
+_STALE_INPUT_SECONDS = 2.0
 
 
 class ClockReading(NamedTuple):
@@ -86,6 +88,7 @@ class LogClock:
         self._adoption_time: float | None = None
         self._offset_ms: float | None = None
         self._adjustment_time = 0.0
+        self._stale_input_end_time = -math.inf
         # Tells followers a step backwards from a delayed message.
         self.step_count = 0
         # By slot: the offset of its wall clock, and when that was read.
@@ -105,9 +108,15 @@ class LogClock:
             return "ahead"
         return "synchronized" if _agrees(wall_time_ms, time_ms) else "provisional"
 
+    def handle_suspension(self, now: float) -> None:
+        """Discard the time, as a restart does, because the monotonic clock has stood still."""
+        self._start_time, self._stale_input_end_time = now, now + _STALE_INPUT_SECONDS
+        self._offset_ms = self._adoption_time = self._disagreement = None
+        self._wall_samples.clear()
+
     def follow_clock(self, now: float, time_ms: int, step_count: int) -> None:
         """Adopt another member's `get_time_ms`, which is too low by the message's delay."""
-        if time_ms == 0:
+        if time_ms == 0 or now < self._stale_input_end_time:
             return
         offset_ms = time_ms - 1000 * now
         max_slew_ms = self._take_slew_allowance_ms(now)
@@ -117,7 +126,8 @@ class LogClock:
         self._disagreement = None
 
     def record_wall_time(self, now: float, slot: int, wall_time_ms: int) -> None:
-        self._wall_samples[slot] = wall_time_ms - 1000 * now, now
+        if now >= self._stale_input_end_time:
+            self._wall_samples[slot] = wall_time_ms - 1000 * now, now
 
     def compare_wall_clocks(self, now: float, log_time_ms: int) -> None:
         """On the leader: slew toward the wall clocks that agree, and time those that do not."""

@@ -105,7 +105,7 @@ class RaftCore:
         elif type(message) is SnapshotOffer:
             if is_current:
                 self._follow_leader(message)
-        elif type(message) is TimeoutNow and is_current and self.is_eligible:
+        elif type(message) is TimeoutNow and is_current and self._may_accept_transfer():
             self._start_campaign(is_pre_vote=False, nonce_by_slot={})
         return is_current
 
@@ -202,6 +202,10 @@ class RaftCore:
         self._pending_vote = None
         state.hard_state = HardState(epoch=epoch)
         return True
+
+    def _may_accept_transfer(self) -> bool:
+        # A recovering member was not chosen, and a vote without a pre-vote establishes a new disk.
+        return self.is_eligible and not self.state.is_recovering
 
     def _abandon_role(self) -> None:
         if self.leader is not None:

@@ -174,6 +174,9 @@ class RaftDriver:
     def get_wall_time_ms(self) -> int:
         return time.time_ns() // 1_000_000
 
+    def get_suspended_seconds(self) -> float:
+        return time.clock_gettime(time.CLOCK_BOOTTIME) - time.monotonic()
+
     def send_message(self, slot: int, message: Message) -> None:
         connection = self._connections.get(slot)
         if connection is not None and connection.buffered_byte_count < _MAX_QUEUED_BYTES:
@@ -210,6 +213,8 @@ class RaftDriver:
         was_leader = member.core.leader is not None
         member.begin_stop()
         deadline = time.monotonic() + _STOP_TIMEOUT_FACTOR * self._options.election_timeout_seconds
+        if member.core.is_stop_pending():
+            deadline += self._options.fence_before_stop_seconds
         # The successor may need this member's vote. Without a connected majority there is none.
         while (
             (

@@ -35,6 +35,8 @@ from cerise.raft.storage.startup import StoredState, discard_state, load_state
 _MAX_APPLY_BYTES = 48 << 10
 # A member that is further behind, as after a restart, would delay its first decision as leader.
 _MAX_UNAPPLIED_ENTRY_COUNT = 100
+# Slewing corrects a shorter one.
+_MIN_SUSPENSION_SECONDS = 1.0
 _SNAPSHOT_MESSAGE_TYPES = (SnapshotOffer, ChunkRequest, ChunkResponse)
 
 
@@ -72,6 +74,7 @@ class RaftMember:
         self._is_disk_stalled = False
         self._is_proposal_requested = False
         self._write_start_time: float | None = None
+        self._suspended_seconds = host.get_suspended_seconds()
         self._write_count = 0
         self._write_seconds = 0.0
         self._reads = ReadQueue()
@@ -298,6 +301,10 @@ class RaftMember:
         state = self.state
         state.now = self._host.get_monotonic_seconds()
         state.wall_time_ms = self._host.get_wall_time_ms()
+        suspended_seconds = self._host.get_suspended_seconds()
+        if suspended_seconds - self._suspended_seconds > _MIN_SUSPENSION_SECONDS:
+            self._suspended_seconds = suspended_seconds
+            state.clock.handle_suspension(state.now)
         delay_seconds = state.now - self._timer_deadline
         if delay_seconds > self._options.heartbeat_seconds:
             self._timer_deadline = state.now
@@ -323,8 +330,14 @@ class RaftMember:
             and self._host.has_free_disk()
             and self.state.commit_index - self.applied_index <= _MAX_UNAPPLIED_ENTRY_COUNT
         )
-        if core.leader is not None and (not core.is_eligible or core.leader.has_better_successor()):
-            core.leader.resign()
+        leader = core.leader
+        if leader is None:
+            return
+        # A successor would measure the absent member's silence from its own election.
+        if self.state.is_stopping and leader.is_fence_pending and not self._is_disk_stalled:
+            return
+        if not core.is_eligible or leader.has_better_successor():
+            leader.resign()
 
     def _send_messages(self) -> None:
         outbox = self.state.outbox
