@@ -120,6 +120,6 @@ def check_totals(machine):
         }
         for total in resolve_imports(machine.store.create_totals_view(Selection()).read_totals())
         # An earlier ending with another reason leaves an empty total.
-        if total["event_count"] != 0
+        if any(total[name] for name in ("event_count", *names))
     }
     assert actual == expected, f"the totals of region {machine.region} differ from its shifts"

@@ -170,6 +170,7 @@ class SimulatedGrid:
                     for machine in machines
                     for name in ("open_count", "rebuilding_mask", "resending_mask")
                 )
+                and not any(any(machine.streams.deferred_units) for machine in machines)
                 and all(
                     first.streams.get_positions(second.region)[1]
                     == second.streams.get_positions(first.region)[2]

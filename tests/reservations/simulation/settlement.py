@@ -3,6 +3,7 @@
 import itertools
 
 from cerise.protocol.codes import Reason, Status
+from cerise.reservations.records import join_rows
 from tests.reservations.exports import read_attestations, read_export, read_release_times
 
 
@@ -68,14 +69,21 @@ def check_replacements(shifts, machines):
         else:
             # Only the old shift's route had heard of the decision when the source lost its log.
             assert old.ended_ms and old.reason == Reason.REPLACED, "settled beyond its replacement"
-            # The rebuild ends by revoking the replacement, unless its site has cancelled it.
-            assert shift.replacement.last_status == Status.CANCELLED or _is_revoked_by_recovery(
-                machines[shift.source], new_id
-            ), "a replacement is lost"
+            assert _is_ended_during_rebuild(machines[shift.source], shift.replacement), (
+                "a replacement is lost"
+            )
 
 
-def _is_revoked_by_recovery(machine, id_low):
-    pages = machine.store.create_view(machine.select_retained()).iterate_pages()
+def _is_ended_during_rebuild(machine, shift):
+    """The rebuild ends by revoking an undecided shift, unless its site has cancelled it before."""
+    rows = join_rows(list(machine.store.create_view(machine.select_retained()).iterate_pages()))
+    rebuild_end_stamp = machine.registers["losses"][0, 2]
     return any(
-        Reason.REGION_RECOVERED in rows["reason"][rows["id_low"] == id_low] for rows in pages
+        row["reason"] == Reason.REGION_RECOVERED
+        or (
+            shift.is_cancelled
+            and row["status"] == Status.CANCELLED
+            and row["ended_stamp"] <= rebuild_end_stamp
+        )
+        for row in rows[rows["id_low"] == shift.request["id_low"]]
     )
