@@ -6,7 +6,12 @@ from collections import Counter
 import numpy as np
 import pytest
 
-from cerise.gateway.admission import REGION_HEADROOM, SITE_REQUESTS_PER_SECOND, AdmissionControl
+from cerise.gateway.admission import (
+    REGION_HEADROOM,
+    SITE_REQUESTS_PER_SECOND,
+    AdmissionControl,
+    Priority,
+)
 from cerise.gateway.dispatcher import TICK_SECONDS, Dispatcher
 from cerise.gateway.request_frame import Sender
 from cerise.protocol.codes import Defect, Flag, Kind, Reason, Status
@@ -298,15 +303,15 @@ def test_slow_lookups_leave_room_for_reservations() -> None:
 
 
 def test_admission_limit_follows_the_throughput_and_bounds_the_total() -> None:
-    admission = AdmissionControl(target_seconds=0.08)
+    admission = AdmissionControl(deadline_seconds=0.2)
     for operator_index in list(range(32)) * 10:
-        admission.admit_requests(operator_index, 1000)
+        admission.admit_requests(operator_index, 1000, 0, Priority.RESERVATION)
     assert REGION_HEADROOM < admission.in_flight_count <= 2 * REGION_HEADROOM
 
-    admission.record_decisions(20_000, 0.1, now=1.0)
-    assert admission.admit_requests(0, 4096)
-    admission.record_decisions(1, 0.1, now=3.0)
-    assert not admission.admit_requests(0, 1)
+    admission.window.record_answers(20_000, 20_000, 0.1, now=1.0)
+    assert admission.admit_requests(0, 4096, 0, Priority.RESERVATION)
+    admission.window.record_answers(1, 1, 0.1, now=3.0)
+    assert not admission.admit_requests(0, 1, 0, Priority.RESERVATION)
 
 
 @pytest.mark.parametrize("seed", range(3))

@@ -36,7 +36,7 @@ def simulate_load(gateway_count, capacity, rates, duration_seconds=1.5):
 
     dispatchers = [Dispatcher(0, 0.2, lambda: None) for _ in range(gateway_count)]
     for each in dispatchers:
-        each.admission.set_gateway_count(gateway_count)
+        each.admission.window.set_gateway_count(gateway_count)
         each.set_leader(lambda payload, dispatcher=each: receive_requests(dispatcher, payload))
     frame_count = 0
     while (now := now + STEP_SECONDS) < duration_seconds + 0.2:

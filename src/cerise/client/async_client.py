@@ -338,7 +338,10 @@ class AsyncClient:
             channel = self._get_channel(region_index)
             for batch in batches:
                 fields = [requests[index][1] for index in batch]
-                results = await channel.resolve_requests(fields, self.timeout_seconds)
+                # A large call limits its own rate, so a pause must not reject all its batches.
+                results = await channel.resolve_requests(
+                    fields, self.timeout_seconds, is_persistent=len(requests) > _BATCH_SIZE
+                )
                 shifts.update(zip(batch, results, strict=True))
 
         workers = []

@@ -102,9 +102,12 @@ class RegionChannel:
             raise self._pool.error
 
     async def resolve_requests(
-        self, requests: Sequence[RequestFields], timeout_seconds: float
+        self, requests: Sequence[RequestFields], timeout_seconds: float, is_persistent: bool
     ) -> list[Shift]:
-        """Send one frame, and return each request's final answer or its state at the timeout."""
+        """Send one frame, and return each request's final answer or its state at the timeout.
+
+        With `is_persistent`, requests wait for the end of an overload, up to the timeout.
+        """
         if self._next_tag + len(requests) > _TAG_MASK:
             self._next_tag = 0
         tags = range(self._next_tag, self._next_tag + len(requests))
@@ -116,7 +119,11 @@ class RegionChannel:
             for tag in tags:
                 self.abandon_request(tag, is_uncertain=False)
         else:
-            self._session.submit_requests(records, time.monotonic(), timeout_seconds, kind)
+            now = time.monotonic()
+            self._session.submit_requests(records, now, timeout_seconds, kind, is_persistent)
+        if exchange.finished.done():
+            # A caller that repeats locally rejected requests must not block the event loop.
+            await asyncio.sleep(0)
         try:
             await exchange.finished
         except asyncio.CancelledError:

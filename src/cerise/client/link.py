@@ -59,6 +59,8 @@ class SentFrame(msgspec.Struct, gc=False):
     records: bytes
     send_time: float
     deadline: float
+    # The requests wait for the end of a pause, instead of ending as `overloaded`.
+    is_persistent: bool = False
     records_by_tag: dict[int, bytes] | None = None
 
     def list_tags(self) -> list[int]:

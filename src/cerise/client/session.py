@@ -5,6 +5,7 @@ code. docs/site-protocol.md states its rules, and journal/client-failover.md the
 """
 
 import functools
+import itertools
 import struct
 from collections.abc import Iterable, Sequence
 from random import Random
@@ -13,13 +14,16 @@ import msgspec
 
 from cerise.client.link import Driver, Link, LinkState, SentFrame
 from cerise.client.pool import GatewayPool, compute_backoff_seconds
+from cerise.client.throttle import Throttle
 from cerise.config.alliance import Node
 from cerise.errors import CeriseError, UnavailableError
 from cerise.protocol import wire
 from cerise.protocol.codes import Reason, Status
 from cerise.protocol.frames import FrameError
 from cerise.protocol.outcomes import DECISIONS, TRANSIENT_REASONS, is_final
+from cerise.protocol.overload import KIND_OFFSET, count_urgent_records, split_urgent_records
 from cerise.protocol.wire import (
+    ANSWER_REASON_OFFSET,
     ANSWER_STATUS_OFFSET,
     ANSWER_TAG_WORD,
     REQUEST_TAG_WORD,
@@ -35,11 +39,10 @@ _MAX_SILENT_ATTEMPT_COUNT = 4
 # A token bucket limits how often silence makes the session send its open requests a second time.
 _MAX_FAILOVER_BURST = 5.0
 _FAILOVERS_PER_SECOND = 0.5
-# `overloaded` multiplies the backoff by four, so a request is repeated after 10, 40 and 160 ms.
-_OVERLOAD_EXTRA_FAILURE_COUNT = 1
 _ANSWER_SIZE = wire.ANSWER_RECORD.size
 _REQUESTS = SiteFrame.REQUESTS.value
 _ANSWERS = SiteFrame.ANSWERS.value
+_OVERLOADED = Reason.OVERLOADED.value
 _RESPONSIVE = LinkState.RESPONSIVE
 _HEADER_SIZE = wire.FRAME_HEADER.size
 _LONE_REQUEST_SIZE = wire.REQUEST_RECORD.size
@@ -54,6 +57,7 @@ class _Retry(msgspec.Struct, gc=False):
     kind: int
     record: bytes
     deadline: float
+    is_persistent: bool
     failure_count: int = 0
     # A copy that no longer awaits an answer may be in the log.
     is_uncertain: bool = False
@@ -76,8 +80,8 @@ class SiteSession:
     """Sends on the pool's primary link, and also on another once that is silent.
 
     A request has at most one unanswered copy on each link. Each ends in exactly one
-    `deliver_answers` or `abandon_request`. Without `retries_overload`, `overloaded` is delivered
-    at once, unless another copy exists.
+    `deliver_answers` or `abandon_request`. Without `retries_overload`, `overloaded` starts no
+    pause and is delivered at once, unless another copy exists.
     """
 
     def __init__(
@@ -90,15 +94,14 @@ class SiteSession:
         retries_overload: bool = True,
     ) -> None:
         self.pool = GatewayPool(driver, gateways, random, self._handle_link_change)
+        self.throttle = Throttle(random)
         self.attempt_seconds = deadline_seconds + _NETWORK_MARGIN_SECONDS
         # Requests repeated because of silence, and links that closed with unanswered requests.
         self.repeat_count = self.disconnect_count = 0
         self._driver = driver
         self._token = token
         self._random = random
-        self._retried_reasons = (
-            TRANSIENT_REASONS if retries_overload else TRANSIENT_REASONS - {Reason.OVERLOADED}
-        )
+        self._retries_overload = retries_overload
         self._retries: dict[int, _Retry] = {}
         # The retries that wait for an open link.
         self._unsent: dict[int, _Retry] = {}
@@ -118,13 +121,28 @@ class SiteSession:
         self.pool.close()
 
     def submit_requests(
-        self, records: bytes, now: float, timeout_seconds: float, kind: int = _REQUESTS
+        self,
+        records: bytes,
+        now: float,
+        timeout_seconds: float,
+        kind: int = _REQUESTS,
+        is_persistent: bool = False,
     ) -> None:
         """Send one frame of records, whose tags the session has not seen.
 
         After `timeout_seconds` no further copy is sent, but those in flight are still awaited.
+        Under overload, a reservation or lookup ends as `overloaded` long before that, possibly
+        within this call, unless `is_persistent`.
         """
-        frame = SentFrame(kind, records, now, now + timeout_seconds)
+        frame = SentFrame(kind, records, now, now + timeout_seconds, is_persistent)
+        record_size = wire.REQUEST_SIZES[kind]
+        if now < self.throttle.get_pause_end_time(records[KIND_OFFSET::record_size]):
+            frame.records, withheld = split_urgent_records(records, record_size)
+            if withheld:
+                self._withhold_requests(msgspec.structs.replace(frame, records=withheld), now)
+            if not frame.records:
+                return
+        self.throttle.record_frames(1)
         link = self.pool.primary
         if link is None:
             self.pool.start(now)
@@ -132,16 +150,17 @@ class SiteSession:
         else:
             self._send_frame(link, frame)
 
-    def get_direct_link(self) -> Link | None:
+    def get_direct_link(self, now: float) -> Link | None:
         """Return the link to which `submit_requests` would write a new frame at once, if healthy.
 
         Until the session next runs, a driver may write frames there itself, and take their
         decisions. It must pass every other such request to `adopt_frames`: before any other
         answer to it, once the link may be silent or the request overdue, and when this method
-        returns another link.
+        returns another link. It must also report their number to `throttle.record_frames`.
         """
         link = self.pool.primary
-        return link if link is not None and link.is_healthy else None
+        is_paused = now < self.throttle.lookup_pause_end_time
+        return link if link is not None and link.is_healthy and not is_paused else None
 
     def adopt_frames(self, link: Link, frames: Iterable[SentFrame], now: float) -> None:
         """Take over the unanswered requests that the driver has written to `link`."""
@@ -205,6 +224,18 @@ class SiteSession:
             if kind == SiteFrame.WELCOME:
                 self.pool.handle_welcome(link, msgspec.json.decode(payload, type=wire.Welcome), now)
 
+    def _withhold_requests(self, frame: SentFrame, now: float) -> None:
+        """Reject the requests of `frame` without sending them, or send them after the pause."""
+        answers = self.throttle.create_rejections(frame.records, wire.REQUEST_SIZES[frame.kind])
+        kinds = answers[KIND_OFFSET::_ANSWER_SIZE]
+        if not (frame.is_persistent or self.throttle.is_pause_short(kinds, now)):
+            self._driver.deliver_answers(answers)
+            return
+        retries = [self._get_retry(tag, frame) for tag in frame.list_tags()]
+        for index, retry in enumerate(retries):
+            retry.answer = answers[index * _ANSWER_SIZE : (index + 1) * _ANSWER_SIZE]
+        self._resend_at(retries, now, now)
+
     def _send_frame(self, link: Link, frame: SentFrame) -> None:
         self._await_answers(link, frame)
         link.transport.write(encode_frame(frame.kind, frame.records))
@@ -224,12 +255,37 @@ class SiteSession:
         tags = memoryview(answers).cast("I")[ANSWER_TAG_WORD :: _ANSWER_SIZE // 4]
         frames = [pending.pop(tag, None) for tag in tags]
         are_decisions = not answers[ANSWER_STATUS_OFFSET::_ANSWER_SIZE].translate(None, DECISIONS)
-        if are_decisions and not self._retries and all(frames):
+        if (
+            (are_decisions or self._handle_overload(answers, frames, now))
+            and self._retries.keys().isdisjoint(tags)
+            and all(frames)
+        ):
             self._driver.deliver_answers(answers)
         else:
             self._resolve_answers(link, answers, frames, now)
         if are_decisions and link.state is not _RESPONSIVE:
             self.pool.mark_responsive(link, now)
+
+    def _handle_overload(self, answers: bytes, frames: list[SentFrame | None], now: float) -> bool:
+        """Start the pause that `answers` demand. Return whether all are rejections to deliver."""
+        reasons = answers[ANSWER_REASON_OFFSET::_ANSWER_SIZE]
+        if (index := reasons.rfind(_OVERLOADED)) < 0:
+            return False
+        if self._retries_overload:
+            rejection = answers[index * _ANSWER_SIZE : (index + 1) * _ANSWER_SIZE]
+            is_rejected = map(_OVERLOADED.__eq__, reasons)
+            kinds = bytes(itertools.compress(answers[KIND_OFFSET::_ANSWER_SIZE], is_rejected))
+            self.throttle.start_pause(rejection, kinds, now)
+        return reasons.count(_OVERLOADED) == len(reasons) and not self._is_overload_retried(
+            answers, any(frame.is_persistent for frame in frames if frame), now
+        )
+
+    def _is_overload_retried(self, answers: bytes, is_persistent: bool, now: float) -> bool:
+        return self._retries_overload and (
+            is_persistent
+            or self.throttle.can_retry(answers[KIND_OFFSET::_ANSWER_SIZE], now)
+            or count_urgent_records(answers, _ANSWER_SIZE) > 0
+        )
 
     def _resolve_answers(
         self, link: Link, answers: bytes, frames: list[SentFrame | None], now: float
@@ -244,13 +300,14 @@ class SiteSession:
             tag, reason, status, _, defect = wire.ANSWER_VERDICT.unpack(answer)
             retry = self._retries.get(tag)
             has_other_copy = retry is not None and (retry.is_uncertain or self._is_in_flight(tag))
-            if reason in self._retried_reasons or not is_final(
-                status, reason, defect, has_other_copy
-            ):
+            is_retried = (
+                self._is_overload_retried(answer, (retry or frame).is_persistent, now)
+                if reason == _OVERLOADED
+                else reason in TRANSIENT_REASONS
+            )
+            if is_retried or not is_final(status, reason, defect, has_other_copy):
                 failed.append(self._get_retry(tag, frame))
                 failed[-1].record_failure(answer)
-                if reason == Reason.OVERLOADED:
-                    failed[-1].failure_count += _OVERLOAD_EXTRA_FAILURE_COUNT
                 has_leader &= reason != Reason.NO_LEADER
             else:
                 final_answers.append(answer)
@@ -259,28 +316,43 @@ class SiteSession:
         if not has_leader:
             self.pool.mark_silent(link, now)
         if failed:
-            self._schedule_retries(failed, now)
+            # An election ends by itself, so only the retries of a slow region use the budget.
+            self._schedule_retries(failed, now, self.throttle.charge_retry() if has_leader else 0)
         if final_answers:
             self._driver.deliver_answers(b"".join(final_answers))
 
     def _get_retry(self, tag: int, frame: SentFrame) -> _Retry:
         if tag not in self._retries:
-            self._retries[tag] = _Retry(tag, frame.kind, frame.get_record(tag), frame.deadline)
+            self._retries[tag] = _Retry(
+                tag, frame.kind, frame.get_record(tag), frame.deadline, frame.is_persistent
+            )
         return self._retries[tag]
 
     def _is_in_flight(self, tag: int) -> bool:
         return any(tag in link.pending for link in self.pool.links)
 
-    def _schedule_retries(self, retries: list[_Retry], now: float) -> None:
+    def _schedule_retries(
+        self, retries: list[_Retry], now: float, min_delay_seconds: float = 0.0
+    ) -> None:
         failure_count = min(retry.failure_count for retry in retries)
-        retry_time = now + compute_backoff_seconds(failure_count, self._random)
+        delay_seconds = max(compute_backoff_seconds(failure_count, self._random), min_delay_seconds)
+        self._resend_at(retries, now + delay_seconds, now)
+
+    def _resend_at(self, retries: list[_Retry], retry_time: float, now: float) -> None:
+        """Send the requests at `retry_time` or after the pause, or end them if that is too late."""
+        retry_time = max(retry_time, self._get_pause_end_time(retries))
         self._expire_requests([retry for retry in retries if retry.deadline <= retry_time], now)
         if timely := [retry for retry in retries if retry.deadline > retry_time]:
             self._driver.call_at(retry_time, functools.partial(self._resend_requests, timely))
 
+    def _get_pause_end_time(self, retries: list[_Retry]) -> float:
+        return self.throttle.get_pause_end_time(bytes(each.record[KIND_OFFSET] for each in retries))
+
     def _resend_requests(self, retries: list[_Retry], now: float) -> None:
         retries = [retry for retry in retries if retry.tag in self._retries]
-        if (link := self.pool.primary) is not None:
+        if now < self._get_pause_end_time(retries):
+            self._resend_at(retries, now, now)
+        elif (link := self.pool.primary) is not None:
             self._send_copies(link, [each for each in retries if each.tag not in link.pending], now)
         elif not self.pool.is_running:
             self._expire_requests(retries, now)
@@ -369,7 +441,7 @@ class SiteSession:
         refill = (now - self._failover_time) * _FAILOVERS_PER_SECOND
         budget = min(self._failover_budget + refill, _MAX_FAILOVER_BURST)
         link = self.pool.select_link(excluded=silent_link)
-        if link is None or budget < 1:
+        if link is None or budget < 1 or now < self.throttle.pause_end_time:
             return
         retries = [
             retry

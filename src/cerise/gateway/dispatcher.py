@@ -15,18 +15,18 @@ from collections.abc import Callable, Sequence
 
 import numpy as np
 
-from cerise.gateway.admission import AdmissionControl, SiteBudgets
+from cerise.gateway.admission import AdmissionControl, Priority, SiteBudgets
 from cerise.gateway.metrics import AnswerStatistics
 from cerise.gateway.request_frame import (
     FORWARDED_SIZE,
     ID_SIZE,
-    KIND_OFFSET,
     RequestFrame,
     Sender,
     create_local_answers,
 )
 from cerise.protocol.codes import Flag, Kind, Reason, Status
 from cerise.protocol.outcomes import DECISIONS, is_final
+from cerise.protocol.overload import KIND_OFFSET, count_urgent_records, split_urgent_records
 from cerise.protocol.records import ANSWER_DTYPE
 from cerise.protocol.replica_wire import MAX_REQUESTS_PER_FRAME
 from cerise.protocol.wire import (
@@ -43,10 +43,6 @@ TICK_SECONDS = 0.005
 _DEADLINE_MARGIN_SECONDS = 0.015
 # Most decisions take less, so that they need no receipt.
 _RECEIPT_DEADLINE_SHARE = 0.25
-# Under overload, admitted requests take a little longer than this.
-_TARGET_DEADLINE_SHARE = 0.5
-# A slower decision does not count as throughput, or fast routes would hide a saturated one.
-_CONGESTED_DEADLINE_SHARE = 0.65
 # A `cancelling` answer is already durable, so it waits only this long for `cancelled`. A request
 # waits no longer for a leader, because the rest of the deadline is too short for a decision.
 _EARLY_DEADLINE_SHARE = 0.75
@@ -79,7 +75,7 @@ class Dispatcher:
         self, region_index: int, deadline_seconds: float, request_tick: Callable[[], None]
     ) -> None:
         """`request_tick` follows an answer that makes `get_tick_time` earlier."""
-        self.admission = AdmissionControl(deadline_seconds * _TARGET_DEADLINE_SHARE)
+        self.admission = AdmissionControl(deadline_seconds)
         self.statistics = AnswerStatistics()
         self.receipt_seconds = deadline_seconds * _RECEIPT_DEADLINE_SHARE
         # When the leader last sent anything. The owner sets it.
@@ -91,9 +87,9 @@ class Dispatcher:
         self._timeout_seconds = max(
             deadline_seconds - _DEADLINE_MARGIN_SECONDS, deadline_seconds / 2
         )
-        self._congested_seconds = deadline_seconds * _CONGESTED_DEADLINE_SHARE
-        self._congested_count = 0
-        self._latency_seconds = 0.0
+        # Of the answers in `_outputs`.
+        self._answer_count = self._congested_count = 0
+        self._latency_sum_seconds = 0.0
         self._early_seconds = min(deadline_seconds * _EARLY_DEADLINE_SHARE, self._timeout_seconds)
         self._budgets = SiteBudgets()
         self._send: Callable[[bytearray], object] | None = None
@@ -124,18 +120,32 @@ class Dispatcher:
     def submit_requests(
         self, sender: Sender, records: bytes, now: float, record_size: int = REQUEST_RECORD.size
     ) -> None:
-        """Queue whole records for `flush_requests`, or reject all of them at once."""
+        """Queue whole records for `flush_requests`, or reject them at once.
+
+        If not all are admitted, the urgent ones may be.
+        """
         count, tag = len(records) // record_size, self._next_tag
         if tag + count > _TAG_COUNT:
             tag = 0
         frame = RequestFrame(sender, records, record_size, tag, count, now)
+        urgent_count = count_urgent_records(records, record_size)
+        if urgent_count == count:
+            priority = Priority.URGENT
+        elif records[KIND_OFFSET::record_size].count(_LOOKUP) == count:
+            priority = Priority.LOOKUP
+        else:
+            priority = Priority.RESERVATION
         if (
-            self._budgets.blocked_site_keys and self._budgets.is_blocked(frame, now)
-        ) or not self.admission.admit_requests(
-            sender.operator_index, count, records[KIND_OFFSET] == _LOOKUP
+            (now < sender.pause_end_time and priority <= sender.pause_priority)
+            or (self._budgets.blocked_site_keys and self._budgets.is_blocked(frame, now))
+            or not self.admission.admit_requests(
+                sender.operator_index, count, urgent_count, priority
+            )
         ):
-            self.statistics.shed_count += count
-            sender.receive_answers(self._create_answers(frame, records, Reason.OVERLOADED))
+            if 0 < urgent_count < count:
+                urgent_records, records = split_urgent_records(records, record_size)
+                self.submit_requests(sender, urgent_records, now, record_size)
+            self._reject_requests(sender, records, record_size, priority, now)
             return
         if count == 1:
             self._frames_by_tag[tag] = frame
@@ -195,7 +205,10 @@ class Dispatcher:
             else:
                 self._handle_answer(frame, payload[start:end], now)
             start = end
-        self.admission.record_decisions(self._deliver_answers(now), self._latency_seconds, now)
+        if count := self._answer_count:
+            latency_seconds = self._latency_sum_seconds / count
+            decision_count = self._deliver_answers(now)
+            self.admission.window.record_answers(count, decision_count, latency_seconds, now)
 
     def handle_tick(self, now: float) -> None:
         """Send the receipts and repeats that are due, and answer requests at their deadline."""
@@ -211,6 +224,20 @@ class Dispatcher:
         self._send_receipts(now)
         if self._repeats:
             self._send_repeats(now)
+
+    def _reject_requests(
+        self, sender: Sender, records: bytes, record_size: int, priority: Priority, now: float
+    ) -> None:
+        self.statistics.shed_count += len(records) // record_size
+        answers = create_local_answers(
+            records,
+            sender.site_key,
+            self._region_index,
+            Reason.OVERLOADED,
+            record_size=record_size,
+            pause_seconds=self.admission.pause_sender(sender, priority, now),
+        )
+        sender.receive_answers(answers)
 
     def _handle_batch_answers(
         self, frame: RequestFrame, payload: bytes, start: int, now: float
@@ -283,15 +310,18 @@ class Dispatcher:
                 self._repeat_counts.pop(tag, None)
                 self._cancelling_answers.pop(tag, None)
         frame.open_count -= len(tags)
-        latency_seconds = self._latency_seconds = now - frame.arrival_time
+        latency_seconds = now - frame.arrival_time
+        self._answer_count += len(tags)
+        self._latency_sum_seconds += len(tags) * latency_seconds
         self.statistics.record_latency(latency_seconds, len(tags))
-        if latency_seconds > self._congested_seconds:
+        if latency_seconds > self.admission.window.congested_seconds:
             self._congested_count += len(tags)
         self._outputs.setdefault(frame.sender, []).append(answers)
 
     def _deliver_answers(self, now: float) -> int:
         """Give each sender its answers in one call, and return how many are timely decisions."""
         decision_count, self._congested_count = -self._congested_count, 0
+        self._answer_count, self._latency_sum_seconds = 0, 0.0
         outputs, self._outputs = self._outputs, {}
         for sender, parts in outputs.items():
             answers = b"".join(parts)
@@ -299,7 +329,8 @@ class Dispatcher:
             count = len(statuses)
             sender.open_count -= count
             sender.quiet_start_time = now
-            self.admission.release_requests(sender.operator_index, count)
+            urgent_count = count_urgent_records(answers, _ANSWER_SIZE)
+            self.admission.release_requests(sender.operator_index, count, urgent_count)
             if statuses.count(_ACCEPTED) == count:
                 self.statistics.status_counts[_ACCEPTED] += count
             else:

@@ -5,6 +5,7 @@ one NumPy call costs as much as its whole path. Batches are handled as arrays of
 """
 
 import functools
+import math
 import struct
 from collections.abc import Callable
 
@@ -13,12 +14,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cerise.protocol.codes import SITE_INDEX_BITS, Reason, Status
+from cerise.protocol.overload import KIND_OFFSET, PAUSE_FIELD, PAUSE_OFFSET, copy_answer
 from cerise.protocol.records import REQUEST_DTYPE, create_answers
 from cerise.protocol.wire import ANSWER_RECORD, ANSWER_TAG_WORD, REQUEST_RECORD, REQUEST_TAG_WORD
 
 FORWARDED_SIZE = REQUEST_DTYPE.itemsize
 ID_SIZE = 16
-KIND_OFFSET = 30
 # The start of a forwarded request: ID, site key, the plain fields and the gateway's tag. The
 # replica sets the two bytes after those, and the options of a flexible request follow.
 _FORWARDED_PREFIX = struct.Struct("<16sI12sI2x")
@@ -30,8 +31,6 @@ _FIELDS_OFFSET = 4 * REQUEST_TAG_WORD + 4
 _PLAIN_SIZE = REQUEST_RECORD.size
 _ANSWER_TAG_OFFSET = 4 * ANSWER_TAG_WORD
 _ANSWER_WORD_COUNT = ANSWER_RECORD.size // 4
-# Where each word of a plain request goes in its answer. Only the tag moves.
-_ANSWER_WORD_INDEXES = (0, 1, 2, 3, ANSWER_TAG_WORD, 5, 6, 7)
 
 
 class Sender:
@@ -40,10 +39,14 @@ class Sender:
     __slots__ = (
         "open_count",
         "operator_index",
+        "pause_end_time",
+        "pause_priority",
+        "pause_start_time",
         "quiet_start_time",
         "receive_answers",
         "send_receipt",
         "site_key",
+        "suspend_reading",
     )
 
     def __init__(self, site_key: int, receive_answers: Callable[[bytes], None]) -> None:
@@ -51,6 +54,11 @@ class Sender:
         self.operator_index = site_key >> SITE_INDEX_BITS
         self.receive_answers = receive_answers
         self.send_receipt: Callable[[], None] | None = None
+        # Stops reading from the connection for this many seconds.
+        self.suspend_reading: Callable[[float], None] | None = None
+        self.pause_start_time = self.pause_end_time = -math.inf
+        # The highest `admission.Priority` that the pause covers.
+        self.pause_priority = 0
         self.open_count = 0
         # When the sender last got an answer or a receipt, or had no unanswered request.
         self.quiet_start_time = 0.0
@@ -131,19 +139,15 @@ def create_local_answers(
     reason: Reason,
     status: Status = Status.REJECTED,
     record_size: int = _PLAIN_SIZE,
+    pause_seconds: float = 0.0,
 ) -> bytes:
     """Return the gateway's own answers to a client's `records`.
 
     It avoids NumPy's cost per call, because shedding one request must be cheaper than serving it.
     """
-    template = _get_answer_template(site_key, region_index, status, reason)
-    answers = bytearray(template * (len(records) // record_size))
-    answer_words, request_words = memoryview(answers).cast("I"), memoryview(records).cast("I")
-    for request_index, answer_index in enumerate(_ANSWER_WORD_INDEXES):
-        answer_words[answer_index::_ANSWER_WORD_COUNT] = request_words[
-            request_index :: record_size // 4
-        ]
-    return bytes(answers)
+    template = bytearray(_get_answer_template(site_key, region_index, status, reason))
+    PAUSE_FIELD.pack_into(template, PAUSE_OFFSET, math.ceil(1000 * pause_seconds))
+    return copy_answer(bytes(template), records, record_size)
 
 
 @functools.lru_cache(maxsize=65_536)

@@ -53,6 +53,7 @@ class Gateway:
             context.tls.public_server,
             lambda stream: SiteConnection(services, self._connections, stream),
             self._flush_requests,
+            services.dispatcher.admission.window.record_socket_delay,
         )
         self._rounds = RoundEndpoints(context)
         http_server = TlsServer(
@@ -184,6 +185,7 @@ class Gateway:
     def _collect_metrics(self) -> Iterator[Metric]:
         services = self._services
         admission = services.dispatcher.admission
+        window = admission.window
         yield from services.dispatcher.statistics.collect_metrics()
         unauthenticated_count = sum(len(server.accept_times) for server in self._servers)
         for name, description, value in (
@@ -191,7 +193,8 @@ class Gateway:
             ("site_connections", "Binary connections of sites.", services.site_connection_count),
             ("unauthenticated_connections", "Connections without a token.", unauthenticated_count),
             ("in_flight_requests", "Admitted and unanswered requests.", admission.in_flight_count),
-            ("admission_limit", "In-flight requests above which some are shed.", admission.limit),
+            ("admission_limit", "In-flight requests above which some are shed.", window.limit),
+            ("socket_delay_seconds", "The wait before a read.", window.socket_delay_seconds),
             (
                 "unacknowledged_revocations",
                 "Revoked shifts whose site has not acknowledged.",

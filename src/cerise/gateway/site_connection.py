@@ -193,6 +193,7 @@ class SiteConnection:
         if site_key is not None and not self._stream.is_closed:
             services.site_connection_count += 1
             self._sender = Sender(site_key, self._send_answers)
+            self._sender.suspend_reading = self._suspend_reading
             self._subscription = Subscription(site_key, self._send_revocations)
             services.revocations.add_subscription(self._subscription)
 
@@ -238,6 +239,10 @@ class SiteConnection:
 
     def _send_answers(self, records: bytes) -> None:
         self._stream.write(_pack_header(len(records), _ANSWERS, wire.PROTOCOL_VERSION) + records)
+
+    def _suspend_reading(self, seconds: float) -> None:
+        self._stream.set_reading_paused(True)
+        asyncio.get_running_loop().call_later(seconds, self._stream.set_reading_paused, False)
 
     def _send_receipt(self) -> None:
         self._stream.write(_RECEIPT_FRAME)

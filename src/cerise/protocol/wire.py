@@ -32,6 +32,7 @@ ROW_RECORD = struct.Struct(ANSWER_RECORD.format + "16x")
 ANSWER_VERDICT = struct.Struct("<32xIxB10xBxB11xBx")
 # The ID as bytes, the site key and the flags of an ANSWER_RECORD.
 REVOCATION_KEY = struct.Struct("<16sI30xB13x")
+ANSWER_REASON_OFFSET = 37
 ANSWER_STATUS_OFFSET = 48
 # The indexes of fields among a record's 32-bit words.
 REQUEST_TAG_WORD = 4

@@ -14,6 +14,7 @@ from collections.abc import Callable
 
 from cerise.errors import UnavailableError
 from cerise.transport.addresses import create_listening_socket
+from cerise.transport.socket_delay import SocketDelayProbe
 from cerise.transport.streams import StreamHandler
 from cerise.transport.tls_stream import TlsStream
 
@@ -203,7 +204,8 @@ class TlsServer:
     """Listens from its construction until `close`.
 
     `finish_poll` is called after each group of reads, so that the application can forward what
-    they produced as one batch.
+    they produced as one batch. `record_delay(seconds, now)` precedes each group, with the time that
+    authenticated clients' data waits to be read.
     """
 
     def __init__(
@@ -213,6 +215,7 @@ class TlsServer:
         tls_context: ssl.SSLContext,
         create_handler: Callable[[AcceptedStream], StreamHandler],
         finish_poll: Callable[[], None] = lambda: None,
+        record_delay: Callable[[float, float], None] = lambda _seconds, _now: None,
     ) -> None:
         try:
             self._listener = create_listening_socket(host, port, _LISTEN_BACKLOG)
@@ -235,6 +238,8 @@ class TlsServer:
         self.setup_poller = select.epoll()
         self.setup_poller.register(self._listener, select.EPOLLIN)
         self._finish_poll = finish_poll
+        self._record_delay = record_delay
+        self._delay_probe = SocketDelayProbe(self.poller)
         self._setup_end_time = time.monotonic()
         self._loop = asyncio.get_running_loop()
         self._loop.add_reader(self.poller.fileno(), self._serve_authenticated)
@@ -259,11 +264,14 @@ class TlsServer:
         self.stop_reading()
         for stream in list(self.streams.values()):
             stream.abort()
+        self._delay_probe.close()
         self.poller.close()
         self.setup_poller.close()
 
     def _serve_authenticated(self) -> None:
-        self._dispatch_events(self.poller.poll(0, _MAX_EVENTS_PER_POLL))
+        events, now = self.poller.poll(0, _MAX_EVENTS_PER_POLL), time.monotonic()
+        self._record_delay(self._delay_probe.measure_delay(events, now), now)
+        self._dispatch_events(events)
         self._finish_poll()
 
     def _serve_unauthenticated(self) -> None:

@@ -64,6 +64,8 @@ class DirectRequests:
         self.silence_seconds = math.inf
         # By site, when its connection last had a frame that the session did not see.
         self.receive_times = array("d", bytes(8 * site_count))
+        # By site, the messages that its session has not counted for its retry budget.
+        self.message_counts = [0] * site_count
         # The messages that await their first check, oldest first.
         self._queue: deque[_SentMessage] = deque()
         # A heap of the later checks, by time and first tag.
@@ -74,6 +76,7 @@ class DirectRequests:
         entry, tags, flags = (now, message), message[1], self.open_flags
         # Messages are added in the order of their tags.
         flags += b"\0" * (tags.start - len(flags)) + b"\1" * len(tags)
+        self.message_counts[message[0]] += 1
         self._queue.append(entry)
         self._queues_by_site.setdefault(message[0], []).append(entry)
 

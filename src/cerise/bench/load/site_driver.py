@@ -154,7 +154,8 @@ class SiteDriver:
     ) -> None:
         _, _, kind, frame = message
         submit = partial(self.session.submit_requests, frame[_HEADER_SIZE:])
-        self._run_session(lambda now: submit(now, timeout_seconds, kind), now)
+        is_persistent = timeout_seconds == math.inf
+        self._run_session(lambda now: submit(now, timeout_seconds, kind, is_persistent), now)
 
     def receive_frame(self, link: Link, kind: int, payload: bytes, now: float) -> None:
         self._run_session(partial(self.session.handle_data, link, encode_frame(kind, payload)), now)
@@ -175,15 +176,18 @@ class SiteDriver:
         group, old_link = self._group, self._direct_link
         if old_link is not None:
             old_link.receive_time = max(old_link.receive_time, group.receive_times[self.index])
+            message_counts = group.direct_requests.message_counts
+            self.session.throttle.record_frames(message_counts[self.index])
+            message_counts[self.index] = 0
         step(now)
-        if (link := self.session.get_direct_link()) is (old_link := self._direct_link):
+        if (link := self.session.get_direct_link(now)) is (old_link := self._direct_link):
             return
         if old_link is not None:
             old_link.call_count -= 1
             self.session.adopt_frames(
                 old_link, group.direct_requests.take_site_frames(self.index), now
             )
-            link = self.session.get_direct_link()
+            link = self.session.get_direct_link(now)
         self._direct_link, group.receive_times[self.index] = link, 0.0
         group.direct_sockets[self.index] = None if link is None else cast(TlsSocket, link.transport)
         if link is not None:
@@ -199,7 +203,13 @@ class SiteDriver:
 
     def deliver_answers(self, records: bytes) -> None:
         group = self._group
-        if records[ANSWER_STATUS_OFFSET::ANSWER_SIZE].translate(None, DECISIONS):
+        undecided = records[ANSWER_STATUS_OFFSET::ANSWER_SIZE].translate(None, DECISIONS)
+        if undecided and (
+            undecided.count(Status.REJECTED) < len(undecided)
+            or not group.uncertain_tags.isdisjoint(
+                memoryview(records).cast("I")[ANSWER_TAG_WORD :: ANSWER_SIZE // 4]
+            )
+        ):
             records = b"".join(
                 each for each in _split_answers(records) if self._resubmit_unless_final(each)
             )
