@@ -133,7 +133,7 @@ def test_only_the_operator_without_history_reports_it() -> None:
     settings = msgspec.structs.replace(SETTINGS, trainer="policy")
     with simulate_alliance(0, 3, 10, settings) as alliance:
         newcomer, *others = alliance.operators
-        history = generate_history("op", "north", alliance.manifest.start_time_seconds, 1, 20)
+        history = generate_history("op", "north", alliance.manifest.start_time_seconds, 1, 30)
         for operator in others:
             HistoryStore(operator.directory / "history").append_series(history)
 
