@@ -157,10 +157,11 @@ def is_in_filter(address: Any, slot_count: Any, seed: Any, key: Record) -> Any:
 
 
 @compile_kernel
-def add_to_filter(fingerprints: Any, seed: int, rows: Records) -> None:
+def add_to_filter(fingerprints: Any, seed: int, rows: Records, row_indexes: Any) -> None:
     address = np.int64(fingerprints.ctypes.data)
-    for row in rows:
-        slot_index, fingerprint = _probe_filter(address, len(fingerprints), seed, row)
+    for position, row_index in enumerate(row_indexes):
+        prefetch(rows[row_indexes[min(position + 2 * _PREFETCH_DISTANCE, len(row_indexes) - 1)]])
+        slot_index, fingerprint = _probe_filter(address, len(fingerprints), seed, rows[row_index])
         fingerprints[slot_index] = fingerprint
 
 

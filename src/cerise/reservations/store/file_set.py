@@ -13,14 +13,14 @@ from cerise.config.topology import MAX_OPERATOR_COUNT
 from cerise.protocol.records import Records
 from cerise.reservations.kernels.layout import SEGMENT_DTYPE
 from cerise.reservations.kernels.scanning import Selection
-from cerise.reservations.store.kernels.groups import FILE_DTYPE
+from cerise.reservations.store.kernels.groups import FILE_DTYPE, RowCategory
 from cerise.reservations.store.kernels.lookup import NO_FILE, search_files
 from cerise.reservations.store.kernels.zones import (
     Zone,
     create_empty_zones,
     find_matching_zones,
 )
-from cerise.reservations.store.sealed_file import RowCategory, SealedFile, UnreadableFileError
+from cerise.reservations.store.sealed_file import SealedFile, UnreadableFileError
 
 
 class FileChange(NamedTuple):

@@ -23,7 +23,7 @@ from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.store.file_set import Catalog, FileChange
 from cerise.reservations.store.kernels.totals import TOTAL_DTYPE, select_totals
 from cerise.reservations.store.kernels.zones import ZONE_DTYPE, Zone, merge_zones
-from cerise.reservations.store.row_files import encode_rows
+from cerise.reservations.store.row_files import encode_indexed_rows, encode_rows
 from cerise.reservations.store.sealed_file import (
     MIN_KEY,
     FileWriter,
@@ -236,8 +236,8 @@ class Repairer:
         def write_rows(page: RecordPage) -> None:
             rows = np.frombuffer(page.records, ROW_DTYPE)
             floor_ms = 0 if info.category == "accepted" else MAX_INTEGER
-            for category, part in split_rows(rows, floor_ms, len(rows)):
-                content = encode_rows([part], region, category)
+            for category, order in split_rows(rows, floor_ms, len(rows)):
+                content = encode_indexed_rows(rows, order, region, category)
                 writer.write_file(category, content, info.sealed_stamp, info.checked_stamp)
 
         deleted_zones: list[Zone] = []

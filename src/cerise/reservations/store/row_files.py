@@ -36,11 +36,11 @@ def _encode_records(records: Records, columns: Words) -> Words:
     return encode_pages(records.view(np.int64), columns)
 
 
-def _encode_group(sorted_rows: Records, region: int, category: Category) -> Group:
-    keys = groups.compute_cluster_keys(sorted_rows, region, category in ("overlay", "open"))
+def _encode_group(table_rows: Records, order: Words, region: int, category: Category) -> Group:
+    keys = groups.compute_cluster_keys(table_rows, order, region, category in ("overlay", "open"))
     keys.sort()
     digest_seed = int.from_bytes(os.urandom(7))
-    rows = groups.gather_rows(sorted_rows, keys, digest_seed)
+    rows = groups.gather_rows(table_rows, order, keys, digest_seed)
     keys.sort()
     row_pages = _encode_records(rows, groups.ROW_COLUMNS)
     zones = create_empty_zones(len(row_pages))
@@ -50,28 +50,35 @@ def _encode_group(sorted_rows: Records, region: int, category: Category) -> Grou
     (fence_page,) = _encode_records(first_entries, groups.ENTRY_COLUMNS)
     zone_pages = _encode_records(zones, groups.ZONE_COLUMNS)
     sections = (row_pages, zone_pages, np.vstack([index_pages, fence_page]))
-    first_key, last_key = get_key(sorted_rows[0]), get_key(sorted_rows[-1])
+    first_key, last_key = get_key(table_rows[order[0]]), get_key(table_rows[order[-1]])
     return Group(merge_zones(zones), len(rows), sections, first_key, last_key, digest_seed)
+
+
+def encode_indexed_rows(
+    rows: Records, order: Words, region: int, category: Category
+) -> Iterator[Group]:
+    """Yield the groups of `rows[order]`, which are in key order."""
+    group_row_count = GROUP_ROW_COUNTS[category]
+    for start in range(0, len(order), group_row_count):
+        yield _encode_group(rows, order[start : start + group_row_count], region, category)
 
 
 def encode_rows(blocks: Iterable[Records], region: int, category: Category) -> Iterator[Group]:
     """Yield the groups of `blocks`, which together are in key order."""
-    group_row_count = GROUP_ROW_COUNTS[category]
     rows = np.empty(0, ROW_DTYPE)
     for block in blocks:
         rows = join_records([rows, block], ROW_DTYPE) if len(rows) > 0 else block
-        while len(rows) >= group_row_count:
-            yield _encode_group(rows[:group_row_count], region, category)
-            rows = rows[group_row_count:]
-    if len(rows) > 0:
-        yield _encode_group(rows, region, category)
+        end = len(rows) - len(rows) % GROUP_ROW_COUNTS[category]
+        yield from encode_indexed_rows(rows, np.arange(end), region, category)
+        rows = rows[end:]
+    yield from encode_indexed_rows(rows, np.arange(len(rows)), region, category)
 
 
-def create_filter(file: SealedFile, blocks: Iterable[Records]) -> NDArray[np.uint32]:
-    """Return the key filter of `file`, whose rows `blocks` holds."""
+def create_filter(file: SealedFile, blocks: Iterable[tuple[Records, Words]]) -> NDArray[np.uint32]:
+    """Return the key filter of `file`, whose rows each (rows, indexes) of `blocks` selects."""
     fingerprints = np.zeros(3 * file.info.record_count // 2 + 1, np.uint32)
-    for rows in blocks:
-        add_to_filter(fingerprints, file.info.file_id, rows)
+    for rows, indexes in blocks:
+        add_to_filter(fingerprints, file.info.file_id, rows, indexes)
     return fingerprints
 
 
@@ -85,5 +92,5 @@ def read_filters(files: Iterable[SealedFile]) -> dict[SealedFile, NDArray[np.uin
                 file.scan_group(index, Selection())[0] for index in range(file.info.group_count)
             )
             with contextlib.suppress(UnreadableFileError):
-                filters[file] = create_filter(file, blocks)
+                filters[file] = create_filter(file, ((x, np.arange(len(x))) for x in blocks))
     return filters

@@ -24,6 +24,7 @@ from cerise.reservations.kernels.scanning import Selection
 from cerise.reservations.node.host import FileStorage, Payload, Result
 from cerise.reservations.records import ROW_DTYPE, join_rows
 from cerise.reservations.store.kernels import groups, pages
+from cerise.reservations.store.kernels.groups import RowCategory
 from cerise.reservations.store.kernels.pages import Words
 from cerise.reservations.store.kernels.zones import ZONE_DTYPE, Zone, merge_zones
 
@@ -35,10 +36,6 @@ HEADER = struct.Struct("<8sII")
 # (id_high, id_low, site_key, source)
 Key = tuple[int, int, int, int]
 MIN_KEY: Key = (0, 0, 0, 0)
-# `refused` files expire first. `overlay` files hold later transitions of old shifts, whose IDs
-# would otherwise stretch the key range of every `accepted` file over the whole booking horizon.
-# `open` files hold the open shifts for which the live table has no room.
-RowCategory = Literal["accepted", "refused", "overlay", "open"]
 Category = Literal[RowCategory, "totals", "outbox"]
 
 

@@ -3,53 +3,53 @@
 import bisect
 from collections.abc import Iterator, Sequence
 from itertools import chain
+from typing import get_args
 
 import numpy as np
 
-from cerise.protocol.codes import STAMP_COUNTER_BITS, Status
+from cerise.protocol.codes import STAMP_COUNTER_BITS
 from cerise.protocol.records import Records
-from cerise.reservations.kernels.scanning import REFUSED_MASK, Selection
 from cerise.reservations.node.host import FileStorage
 from cerise.reservations.store.file_set import FileChange, FileSet
+from cerise.reservations.store.kernels.groups import RowCategory, classify_rows
+from cerise.reservations.store.kernels.pages import Words
 from cerise.reservations.store.retention import (
     StoreTimes,
     add_deleted_zones,
     find_expired_files,
     list_unrestored_zones,
 )
-from cerise.reservations.store.row_files import create_filter, encode_rows
-from cerise.reservations.store.sealed_file import FileWriter, RowCategory, get_key
+from cerise.reservations.store.row_files import create_filter, encode_indexed_rows
+from cerise.reservations.store.sealed_file import FileWriter
 from cerise.reservations.store.shift_store import FrozenTable
-from cerise.reservations.store.totals import compute_table_totals, encode_totals
-from cerise.reservations.store.view import select_rows, sort_current_rows
+from cerise.reservations.store.totals import TableRecords, compute_table_totals, encode_totals
+from cerise.reservations.store.view import sort_by_key
 
 _USUAL_ID_AGE_MS = 500
 
 
 def split_rows(
     rows: Records, recent_floor_ms: int, carried_index: int
-) -> Iterator[tuple[RowCategory, Records]]:
-    """Yield each category's rows in key order, without open rows from `carried_index` on."""
-    settled = Selection(include_open=False, status_mask=~REFUSED_MASK)
-    selections: dict[RowCategory, Selection] = {
-        "accepted": settled._replace(min_id_time_ms=recent_floor_ms),
-        "refused": settled._replace(status_mask=REFUSED_MASK),
-        "overlay": settled._replace(max_id_time_ms=recent_floor_ms),
-        "open": Selection(include_settled=False, status_mask=~(1 << Status.PENDING)),
-    }
-    for category, selection in selections.items():
-        selected = select_rows(rows[:carried_index] if category == "open" else rows, selection)
-        if len(selected) > 0:
-            yield category, sort_current_rows(selected)
+) -> Iterator[tuple[RowCategory, Words]]:
+    """Yield the indexes of each category's `rows`, which have distinct keys, in key order.
+
+    Open rows from `carried_index` on are left out.
+    """
+    categories, id_highs = classify_rows(rows, recent_floor_ms, carried_index)
+    for category_index, category in enumerate(get_args(RowCategory)):
+        if len(indexes := np.flatnonzero(categories == category_index)) > 0:
+            yield category, sort_by_key(rows, indexes, id_highs[indexes])
 
 
-def _separate_old_rows(sorted_rows: Records, table_stamp: int) -> list[Records]:
+def _separate_old_rows(table: TableRecords, order: Words) -> list[Words]:
     """Split off the rows whose IDs are much older than their table.
 
     They would stretch a full group over the key ranges of many others, which are then read at once.
     """
-    start_key = ((table_stamp >> STAMP_COUNTER_BITS) - _USUAL_ID_AGE_MS << 16, 0, 0, 0)
-    return np.split(sorted_rows, [bisect.bisect_left(sorted_rows, start_key, key=get_key)])
+    start_id_high = (table.after_stamp >> STAMP_COUNTER_BITS) - _USUAL_ID_AGE_MS << 16
+    return np.split(
+        order, [bisect.bisect_left(order, start_id_high, key=table.rows["id_high"].item)]
+    )
 
 
 def seal_table(
@@ -64,11 +64,13 @@ def seal_table(
     filters = {file: each for file, each in previous.filters.items() if times.is_recent(file.info)}
     records = table.records
     with FileWriter(storage) as writer:
-        for category, rows in split_rows(records.rows, times.recent_floor_ms, table.carried_index):
-            parts = _separate_old_rows(rows, records.after_stamp)
-            groups = chain.from_iterable(encode_rows([part], region, category) for part in parts)
+        for category, order in split_rows(records.rows, times.recent_floor_ms, table.carried_index):
+            groups = chain.from_iterable(
+                encode_indexed_rows(records.rows, part, region, category)
+                for part in _separate_old_rows(records, order)
+            )
             if file := writer.write_file(category, groups, times.stamp):
-                filters[file] = create_filter(file, [rows])
+                filters[file] = create_filter(file, [(records.rows, order)])
         writer.write_file("totals", encode_totals(compute_table_totals(records)), times.stamp)
 
     expired = find_expired_files(previous, times)

@@ -17,6 +17,7 @@ from cerise.reservations.node.host import FileStorage
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.state.version_2 import convert_rows, verify_rows
 from cerise.reservations.store.file_set import Catalog, FileSet
+from cerise.reservations.store.kernels.groups import RowCategory
 from cerise.reservations.store.kernels.zones import Zone
 from cerise.reservations.store.retention import add_deleted_zones, create_past_zone
 from cerise.reservations.store.row_files import encode_rows
@@ -24,7 +25,6 @@ from cerise.reservations.store.sealed_file import (
     HEADER,
     FileWriter,
     Key,
-    RowCategory,
     format_file_name,
     read_version,
 )

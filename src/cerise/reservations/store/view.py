@@ -28,18 +28,24 @@ def select_rows(rows: Records, selection: Selection) -> Records:
     return output
 
 
-def sort_current_rows(rows: Records) -> Records:
-    """Return the newest copy of each shift, in key order."""
-    id_high = np.ascontiguousarray(rows["id_high"])
-    order = np.argsort(id_high)
+def sort_by_key(rows: Records, indexes: NDArray[np.int64], id_highs: Records) -> NDArray[np.int64]:
+    """Return `indexes` in the key order of their `rows`. `id_highs` has that field of each."""
+    positions = np.argsort(id_highs)
+    order = indexes[positions]
     # Sorting by the whole key is several times slower, so only equal `id_high` pay for it.
-    equals_next = np.diff(id_high[order]) == 0
-    is_tied = np.zeros(len(rows), np.bool_)
+    equals_next = np.diff(id_highs[positions]) == 0
+    is_tied = np.zeros(len(order), np.bool_)
     is_tied[1:] = equals_next
     is_tied[:-1] |= equals_next
     tied = order[is_tied]
     names = ("source", "site_key", "id_low", "id_high")
     order[is_tied] = tied[np.lexsort([rows[name][tied] for name in names])]
+    return order
+
+
+def sort_current_rows(rows: Records) -> Records:
+    """Return the newest copy of each shift, in key order."""
+    order = sort_by_key(rows, np.arange(len(rows)), np.ascontiguousarray(rows["id_high"]))
     output = np.empty(len(rows), ROW_DTYPE)
     return output[: scanning.gather_current_rows(rows, order, output)]
 

@@ -10,13 +10,13 @@ A group's pages are, in order:
 A lookup reads the last page, one index page and one row page.
 """
 
-from typing import Any
+from typing import Any, Literal
 
 import numpy as np
 from numpy.typing import NDArray
 
 from cerise.jit import compile_cold_subroutine, compile_kernel, compile_subroutine
-from cerise.protocol.codes import SITE_INDEX_BITS, STAMP_COUNTER_BITS
+from cerise.protocol.codes import SITE_INDEX_BITS, STAMP_COUNTER_BITS, Status
 from cerise.protocol.records import Records
 from cerise.reservations.kernels.memory import Record, mix_word
 from cerise.reservations.kernels.scanning import (
@@ -26,7 +26,7 @@ from cerise.reservations.kernels.scanning import (
     is_selected,
     prefetch_row,
 )
-from cerise.reservations.kernels.shifts import get_last_stamp
+from cerise.reservations.kernels.shifts import get_id_time_ms, get_last_stamp, is_open
 from cerise.reservations.records import ROW_DTYPE
 from cerise.reservations.store.kernels.page_cache import (
     PageCache,
@@ -53,6 +53,11 @@ _INDEX_BITS = 16
 MAX_GROUP_ROW_COUNT = 1 << _INDEX_BITS
 _DIGEST_BITS = 15
 _MAX_SCAN_PAGE_COUNT = 1024
+# `refused` files expire first. `overlay` files hold later transitions of old shifts, whose IDs
+# would otherwise stretch the key range of every `accepted` file over the whole booking horizon.
+# `open` files hold the open shifts for which the live table has no room.
+RowCategory = Literal["accepted", "refused", "overlay", "open"]
+_ACCEPTED, _REFUSED, _OVERLAY, _OPEN, _OMITTED = range(5)
 
 GROUP_DTYPE = np.dtype(
     [
@@ -109,10 +114,32 @@ def compute_digest(seed: int, key: Record) -> Any:
 
 
 @compile_kernel
-def compute_cluster_keys(rows: Records, region: int, is_by_stamp: bool) -> Words:
-    """Return sort keys: by the last stamp, or by the region's role, the operator and the start."""
-    keys = np.empty(len(rows), np.int64)
+def classify_rows(
+    rows: Records, recent_floor_ms: int, carried_index: int
+) -> tuple[NDArray[np.uint8], NDArray[np.uint64]]:
+    """Return each row's index in RowCategory, or a higher one to omit it, and its `id_high`."""
+    categories, id_highs = np.empty(len(rows), np.uint8), np.empty(len(rows), np.uint64)
     for index, row in enumerate(rows):
+        prefetch_row(rows, min(index + GATHER_DISTANCE, len(rows) - 1))
+        id_highs[index] = row.id_high
+        if row.status == 0 or row.status == Status.PENDING:
+            categories[index] = _OMITTED
+        elif is_open(row):
+            categories[index] = _OPEN if index < carried_index else _OMITTED
+        elif row.status == Status.REFUSED:
+            categories[index] = _REFUSED
+        else:
+            categories[index] = _ACCEPTED if get_id_time_ms(row) >= recent_floor_ms else _OVERLAY
+    return categories, id_highs
+
+
+@compile_kernel
+def compute_cluster_keys(rows: Records, order: Words, region: int, is_by_stamp: bool) -> Words:
+    """Return sort keys: by the last stamp, or by the region's role, the operator and the start."""
+    keys = np.empty(len(order), np.int64)
+    for index, row_index in enumerate(order):
+        prefetch_row(rows, order[min(index + GATHER_DISTANCE, len(order) - 1)])
+        row = rows[row_index]
         role = 0 if row.source == region else 1 + (row.destination == region)
         operator_index = np.int64(row.site_key) >> SITE_INDEX_BITS
         key = (role << 8 | operator_index) << 32 | np.int64(row.start_interval)
@@ -123,13 +150,14 @@ def compute_cluster_keys(rows: Records, region: int, is_by_stamp: bool) -> Words
 
 
 @compile_kernel
-def gather_rows(rows: Records, keys: Words, digest_seed: int) -> Records:
-    """Return `rows` in the order of the sorted `keys`, which become the sort keys of the index."""
-    output = np.empty(len(rows), ROW_DTYPE)
-    for index in range(len(rows)):
-        ahead = keys[min(index + GATHER_DISTANCE, len(rows) - 1)]
-        prefetch_row(rows, ahead & (MAX_GROUP_ROW_COUNT - 1))
-        output[index] = rows[keys[index] & (MAX_GROUP_ROW_COUNT - 1)]
+def gather_rows(rows: Records, order: Words, keys: Words, digest_seed: int) -> Records:
+    """Return `rows[order]` by the sorted `keys`, which become the sort keys of the index."""
+    output, row_indexes = np.empty(len(keys), ROW_DTYPE), np.empty(len(keys), np.int64)
+    for index in range(len(keys)):
+        row_indexes[index] = order[keys[index] & (MAX_GROUP_ROW_COUNT - 1)]
+    for index in range(len(keys)):
+        prefetch_row(rows, row_indexes[min(index + GATHER_DISTANCE, len(keys) - 1)])
+        output[index] = rows[row_indexes[index]]
         row = output[index]
         # The request that awaited the row has long been repeated, so no gateway is answered.
         row.tag, row.gateway_index = 0, 255

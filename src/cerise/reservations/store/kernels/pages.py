@@ -24,8 +24,8 @@ Words = NDArray[np.int64]
 PAGE_SIZE = 4096
 PAGE_WORD_COUNT = PAGE_SIZE // 8
 MAX_PAGE_RECORD_COUNT = 1024
-# A page grows by this many records at a time, and holds at least as many unless it is the last.
-MIN_PAGE_RECORD_COUNT = 8
+# A page grows by at most this many records at a time.
+_STEP_RECORD_COUNT = 64
 _COUNT_BITS = 16
 _WIDTH_BITS = 6
 _OPEN_FLAGS = os.O_RDONLY | os.O_CLOEXEC
@@ -72,92 +72,115 @@ def get_record_count(page: Words) -> Any:
 
 
 @compile_subroutine
-def _extend_range(words: Words, column: Words, bounds: Words) -> Any:
-    """Extend (lowest value but 0, highest value, whether one is 0). Return the top difference."""
-    word_index, shift, mask = column[0], column[1], (1 << column[2]) - 1
-    low, high, has_zero = bounds[0], bounds[1], bounds[2]
-    for index in range(len(words)):
-        value = words[index, word_index] >> shift & mask
-        low = min(low, value if value != 0 else low)
-        high = max(high, value)
-        has_zero |= value == 0
-    bounds[0], bounds[1], bounds[2] = low, high, has_zero
-    return high - low + has_zero if high != 0 else 0
+def _transpose_records(records: Words, start: int, end: int, block: Words) -> None:
+    for word_index in range(records.shape[1]):
+        source, target = records[start:end, word_index], block[word_index, start:end]
+        for index in range(len(target)):
+            target[index] = source[index]
 
 
 @compile_subroutine
-def _count_bits(value: Any, known_count: Any) -> Any:
-    while value >> known_count != 0:
-        known_count += 1
-    return known_count
+def _find_changed_bits(values: Words, first_value: Any) -> Any:
+    changed_bits = 0
+    for index in range(len(values)):
+        changed_bits |= values[index] ^ first_value
+    return changed_bits
 
 
 @compile_subroutine
-def _count_fitting_records(words: Words, columns: Words, ranges: Words) -> Any:
-    """`ranges` is scratch space for each column's bounds and width."""
-    # The checksum, and one word that `_write_bits` and `_read_bits` may touch, are not available.
-    free_bits = 64 * (PAGE_WORD_COUNT - 2) - _COUNT_BITS
+def _extend_range(values: Words, shift: Any, mask: Any, bounds: Words) -> None:
+    """Extend (lowest value but 0, less 1; lowest value; highest value; width)."""
+    low, lowest, high = bounds[0], bounds[1], bounds[2]
+    for index in range(len(values)):
+        value = values[index] >> shift & mask
+        low, lowest, high = min(low, value - 1 & mask), min(lowest, value), max(high, value)
+    bounds[0], bounds[1], bounds[2] = low, lowest, high
+    while (high - _get_base(bounds)) >> bounds[3] != 0:
+        bounds[3] += 1
+
+
+@compile_subroutine
+def _get_base(bounds: Words) -> Any:
+    return bounds[0] + (bounds[1] != 0) if bounds[2] != 0 else 0
+
+
+@compile_subroutine
+def _measure_records(block: Words, start: int, end: int, columns: Words, ranges: Words) -> Any:
+    """Extend each column's range over the records from `start` to `end`. Sum up the widths."""
+    record_bits = changed_bits = 0
     for index in range(len(columns)):
-        free_bits -= _WIDTH_BITS + 1 + columns[index, 2]
-        ranges[index, 0], ranges[index, 1], ranges[index, 2], ranges[index, 3] = 1 << 62, 0, 0, 0
-        _extend_range(words[:1], columns[index], ranges[index])
-    count = 0
-    while count < min(len(words), MAX_PAGE_RECORD_COUNT):
-        added = words[count : count + MIN_PAGE_RECORD_COUNT]
-        record_bits = changed_bits = 0
-        for index in range(len(columns)):
-            word_index, shift, bit_count = columns[index, 0], columns[index, 1], columns[index, 2]
-            if shift == 0:
-                changed_bits = 0
-                for record_index in range(len(added)):
-                    changed_bits |= added[record_index, word_index] ^ words[0, word_index]
-            if changed_bits >> shift & (1 << bit_count) - 1:
-                difference = _extend_range(added, columns[index], ranges[index])
-                ranges[index, 3] = _count_bits(difference, ranges[index, 3])
-            record_bits += ranges[index, 3]
-        if (count + len(added)) * record_bits > free_bits:
-            break
-        count += len(added)
-    return count
+        word_index, shift, mask = columns[index, 0], columns[index, 1], (1 << columns[index, 2]) - 1
+        values = block[word_index, start:end]
+        if shift == 0:
+            changed_bits = _find_changed_bits(values, block[word_index, 0])
+        if start == 0:
+            bounds, value = ranges[index], values[0] >> shift & mask
+            bounds[0], bounds[1], bounds[2], bounds[3] = value - 1 & mask, value, value, 0
+        if changed_bits >> shift & mask:
+            _extend_range(values, shift, mask, ranges[index])
+        record_bits += ranges[index, 3]
+    return record_bits
 
 
 @compile_subroutine
-def _pack_page(words: Words, columns: Words, ranges: Words, page: Words) -> None:
+def _copy_ranges(source: Words, target: Words) -> None:
+    for index in range(len(source)):
+        for field_index in range(source.shape[1]):
+            target[index, field_index] = source[index, field_index]
+
+
+@compile_subroutine
+def _pack_page(block: Words, record_count: int, columns: Words, ranges: Words, page: Words) -> None:
     for index in range(PAGE_WORD_COUNT):
         page[index] = 0
-    _write_bits(page, 0, len(words))
+    _write_bits(page, 0, record_count)
     position = _COUNT_BITS
     for index in range(len(columns)):
-        word_index, shift, bit_count = columns[index, 0], columns[index, 1], columns[index, 2]
-        bounds = ranges[index]
-        bounds[0], bounds[1], bounds[2] = 1 << 62, 0, 0
-        measured_count = len(words) if bounds[3] > 0 else 1
-        width = _count_bits(_extend_range(words[:measured_count], columns[index], bounds), 0)
-        base = bounds[0] - bounds[2] if bounds[1] != 0 else 0
-        _write_bits(page, position, width << 1 | bounds[2])
+        values, shift = block[columns[index, 0], :record_count], columns[index, 1]
+        mask, base, width = (1 << columns[index, 2]) - 1, _get_base(ranges[index]), ranges[index, 3]
+        _write_bits(page, position, width << 1 | (ranges[index, 1] == 0))
         _write_bits(page, position + _WIDTH_BITS + 1, base)
-        position += _WIDTH_BITS + 1 + bit_count
-        for record_index in range(len(words) if width > 0 else 0):
-            value = words[record_index, word_index] >> shift & (1 << bit_count) - 1
-            _write_bits(page, position, max(value - base, 0))
+        position += _WIDTH_BITS + 1 + columns[index, 2]
+        # The incomplete word stays in a register, so no store waits for the one before.
+        word = page[position >> 6]
+        for record_index in range(record_count if width > 0 else 0):
+            difference, offset = (
+                max((values[record_index] >> shift & mask) - base, 0),
+                position & 63,
+            )
+            word |= difference << offset
+            page[np.uint64(position) >> np.uint64(6)] = word
+            word = difference >> 1 >> (63 - offset) if offset + width >= 64 else word
             position += width
+        page[position >> 6] = word
 
 
 @compile_kernel
 def encode_pages(words: Words, columns: Words) -> Words:
     """Return the pages, without checksums, of the records that `words` is a view of."""
     records = words.reshape(-1, columns[-1, 0] + 1)
-    # The checksum, bases and widths take less room than five records.
-    min_count = PAGE_WORD_COUNT // records.shape[1] - 5 - MIN_PAGE_RECORD_COUNT
-    pages = np.empty(
-        (len(records) // max(min_count, MIN_PAGE_RECORD_COUNT) + 1, PAGE_WORD_COUNT), np.int64
-    )
+    # The checksum, and one word that `_write_bits` and `_read_bits` may touch, are not available.
+    free_bits = 64 * (PAGE_WORD_COUNT - 2 - records.shape[1]) - _COUNT_BITS
+    free_bits -= (_WIDTH_BITS + 1) * len(columns)
+    min_count = free_bits // (64 * records.shape[1])
+    pages = np.empty((len(records) // min_count + 1, PAGE_WORD_COUNT), np.int64)
+    # One page's records by word, for vector instructions. The padding avoids cache conflicts.
+    block = np.empty((records.shape[1], MAX_PAGE_RECORD_COUNT + 8), np.int64)
     ranges = np.empty((len(columns), 4), np.int64)
-    start = page_count = 0
-    while start < len(records):
-        end = start + _count_fitting_records(records[start:], columns, ranges)
-        _pack_page(records[start:end], columns, ranges, pages[page_count])
-        start, page_count = end, page_count + 1
+    fitting_ranges = np.empty_like(ranges)
+    page_count = 0
+    while len(records) > 0:
+        count, max_count = 0, min(len(records), MAX_PAGE_RECORD_COUNT)
+        while count < max_count:
+            end = min(count + _STEP_RECORD_COUNT, max_count)
+            _transpose_records(records, count, end, block)
+            record_bits = _measure_records(block, count, end, columns, ranges)
+            max_count = min(free_bits // max(record_bits, 1), max_count)
+            if max_count > count:
+                count = min(end, max_count)
+                _copy_ranges(ranges, fitting_ranges)
+        _pack_page(block, count, columns, fitting_ranges, pages[page_count])
+        records, page_count = records[count:], page_count + 1
     return pages[:page_count]
 
 
