@@ -7,9 +7,9 @@ from tests.reservations.simulation.grid import SimulatedGrid
 from tests.reservations.support import CENTRAL, NORTH, SOUTH
 
 
-def request_around_fault(grid, inject_fault):
+def request_around_fault(grid, inject_fault, step_count=50):
     shifts = []
-    for step in range(50):
+    for step in range(step_count):
         if step == 10:
             inject_fault()
         shifts.append(grid.request_shift(NORTH, SOUTH, 1))
@@ -42,6 +42,27 @@ def test_slow_election_refuses_nothing(region):
 
     assert statuses == {Status.ACCEPTED}
     assert max_seconds > 0.2
+
+
+@pytest.mark.parametrize("region", [CENTRAL, SOUTH])
+def test_new_leader_with_a_backlog_refuses_nothing(region):
+    grid = SimulatedGrid(region)
+    group = grid.groups[region]
+
+    def slow_down_successor():
+        for node in group.nodes:
+            node.sync_seconds = 0.08
+
+    def replace_leader():
+        old_leader = group.get_leader()
+        old_leader.crash()
+        grid.simulation.run_until(lambda: group.get_leader() not in (None, old_leader), 0.03)
+        slow_down_successor()
+
+    statuses, max_seconds = request_around_fault(grid, replace_leader, step_count=30)
+
+    assert statuses == {Status.ACCEPTED}
+    assert max_seconds > 0.175
 
 
 def test_participant_without_a_majority_is_refused_in_time():

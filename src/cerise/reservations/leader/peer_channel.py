@@ -4,6 +4,7 @@ from collections import defaultdict
 
 from msgspec.structs import replace
 
+from cerise.config.failover import derive_failover_timers
 from cerise.config.reservations import ReservationSettings
 from cerise.protocol.codes import Kind
 from cerise.reservations.node.host import ReplicaHost
@@ -15,12 +16,8 @@ from cerise.reservations.state.batch import Chunk, StreamFrame, encode_message
 from cerise.reservations.state.state_machine import StateMachine
 
 _HEARTBEAT_SECONDS = 0.02
-# After this silence the peer may have a new leader, so each tick sends to all of its replicas.
-_LEADER_SILENCE_SECONDS = 0.05
-# A peer that acknowledged a message this recently is slow, as under packet loss, and not cut off.
-_RECENT_PROGRESS_SECONDS = 0.09
-# What a refusal needs of the deadline to commit and reach the site.
-_REFUSAL_SECONDS = 0.025
+# While the peer changes its leader, a shift waits this many times `prepare_timeout_ms`.
+_FAILOVER_TIMEOUT_FACTOR = 3
 # These two bound the time that one entry, or one burst of sends, can block the loop.
 _MAX_CHUNK_MESSAGE_COUNT = 4096
 _MAX_BURST_MESSAGE_COUNT = 4 * _MAX_CHUNK_MESSAGE_COUNT
@@ -66,7 +63,9 @@ class PeerChannel:
         self._slots = range(replica_count)
         self._term = term
         self._timeout_seconds = settings.prepare_timeout_ms / 1000
-        self._slow_timeout_seconds = settings.deadline_ms / 1000 - _REFUSAL_SECONDS
+        self._failover_timeout_seconds = _FAILOVER_TIMEOUT_FACTOR * self._timeout_seconds
+        self._timers = derive_failover_timers(settings.deadline_ms)
+        self._slow_timeout_seconds = settings.deadline_ms / 1000 - self._timers.refusal_seconds
         self.epochs = self._streams.get_epochs(peer)
         self._acknowledged_sequence = 0
         self._read_positions()
@@ -78,7 +77,7 @@ class PeerChannel:
         self._known_leadership = inbox.leadership
         now = host.get_monotonic_seconds()
         self._start_seconds = self._progress_seconds = self._rewind_seconds = now
-        self._send_seconds = float("-inf")
+        self._send_seconds = self._election_seconds = float("-inf")
         # (sequence, send time) of the one message whose acknowledgement is being timed.
         self._sample: tuple[int, float] | None = None
 
@@ -91,16 +90,21 @@ class PeerChannel:
         silence_seconds = now - max(self._inbox.last_contact_seconds, self._start_seconds)
         return (
             (silence_seconds < self._timeout_seconds or self._is_failing_over(now))
-            and now - self._progress_seconds < 3 * self._timeout_seconds
+            and now - self._progress_seconds < self._failover_timeout_seconds
             and self._peer not in self._streams.halted_regions
             and self.backlog_count < _MAX_BACKLOG_MESSAGE_COUNT
         )
 
     def get_vote_timeout_seconds(self, now: float) -> float:
         """Return how long a shift may await the peer's vote, by what is now known of the peer."""
-        if self._is_failing_over(now):
-            return 3 * self._timeout_seconds
-        if now - self._progress_seconds < _RECENT_PROGRESS_SECONDS:
+        # A new leader proves a majority too, and first works off what its predecessor left.
+        is_leader_new = (
+            now - self._election_seconds < self._failover_timeout_seconds
+            and now - self._inbox.last_contact_seconds < self._timers.recent_progress_seconds
+        )
+        if is_leader_new or self._is_failing_over(now):
+            return self._failover_timeout_seconds
+        if now - self._progress_seconds < self._timers.recent_progress_seconds:
             return self._slow_timeout_seconds
         return self._timeout_seconds
 
@@ -113,7 +117,7 @@ class PeerChannel:
                 self._host.record_latency("peer", now - self._sample[1])
                 self._sample = None
         if self._inbox.leadership != self._known_leadership:
-            self._known_leadership = self._inbox.leadership
+            self._known_leadership, self._election_seconds = self._inbox.leadership, now
             self.rewind(self._inbox.leader_slot)
             self._send_outbox(self._inbox.leader_slot, now, is_heartbeat_due=True)
 
@@ -146,7 +150,7 @@ class PeerChannel:
             self._rewind_seconds = now
             self.rewind(self._inbox.leader_slot)
         is_heartbeat_due = now - self._send_seconds >= _HEARTBEAT_SECONDS
-        if now - self._inbox.last_contact_seconds >= _LEADER_SILENCE_SECONDS:
+        if now - self._inbox.last_contact_seconds >= self._timers.peer_silence_seconds:
             for slot in self._slots:
                 self._send_outbox(slot, now, is_heartbeat_due)
         elif now - self._send_seconds >= _HEARTBEAT_SECONDS / 4:
