@@ -170,3 +170,21 @@ def test_additions_keep_the_default_regions_and_owners() -> None:
     assert check_topology_change(new, parse_topology(owned, new)) == [
         "change line north-south: owners from op0 and op0 to op0 and op1"
     ]
+
+
+@pytest.mark.parametrize(
+    ("tables", "expected_ms"),
+    [
+        ("", (8, 32)),
+        ("[reservations]\ndeadline_ms = 500", (20, 80)),
+        ("[reservations]\ndeadline_ms = 100\nprepare_timeout_ms = 70", (8, 32)),
+        ("[reservations]\ndeadline_ms = 60_000", (250, 1000)),
+        ("[reservations]\ndeadline_ms = 500\n[raft]\nelection_timeout_ms = 60", (8, 60)),
+    ],
+)
+def test_raft_timers_follow_the_deadline_unless_given(
+    tables: str, expected_ms: tuple[int, int]
+) -> None:
+    settings = parse_topology(SMALLEST + tables).raft
+
+    assert (settings.heartbeat_ms, settings.election_timeout_ms) == expected_ms

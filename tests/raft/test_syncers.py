@@ -1,11 +1,9 @@
-"""Both ways to make a write durable, and the early reset of a killed process's connections."""
+"""Both ways to make a write durable."""
 
 import asyncio
 import errno
 import os
 import resource
-import subprocess
-import sys
 from collections.abc import Callable
 from pathlib import Path
 
@@ -66,23 +64,3 @@ def test_thread_is_used_without_io_uring(monkeypatch: pytest.MonkeyPatch) -> Non
 
     monkeypatch.setattr(ring_syncer, "_REQUIRED_FEATURES", 1 << 40)
     assert uvloop.run(get_syncer_type()) is ThreadSyncer
-
-
-def test_exit_threads_hold_no_descriptor_and_leave_the_process_intact() -> None:
-    script = """
-import ctypes, os, signal
-from cerise.raft.driver.exit_order import start_exit_threads
-cpus = os.sched_getaffinity(0)
-start_exit_threads()
-def count_descriptors(task):
-    try:
-        return len(os.listdir(f"/proc/self/task/{task}/fd"))
-    except OSError:
-        return -1
-counts = [count_descriptors(task) for task in os.listdir("/proc/self/task")]
-assert counts.count(0) >= 16 or not hasattr(ctypes.CDLL(None), "close_range"), counts
-assert os.sched_getaffinity(0) == cpus and not signal.pthread_sigmask(signal.SIG_BLOCK, [])
-print("intact")
-"""
-    result = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True)
-    assert result.stdout == "intact\n", result.stderr

@@ -54,6 +54,8 @@ class SimulatedNode:
         self.sync_seconds = 0.0007
         self.is_disk_stalled = False
         self.is_disk_nearly_full = False
+        # A test that adds a pause's duration makes it count as computation.
+        self.cpu_seconds = 0.0
         # From a disk fault until the member has recovered, the disk may lack acknowledged writes.
         self.has_lost_data = False
         self.is_corrupted = False
@@ -73,6 +75,9 @@ class SimulatedNode:
 
     def get_monotonic_seconds(self) -> float:
         return self.simulation.now
+
+    def get_cpu_seconds(self) -> float:
+        return self.cpu_seconds
 
     def get_wall_time_ms(self) -> int:
         return self.simulation.get_true_time_ms() + self.clock_offset_ms

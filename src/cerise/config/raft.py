@@ -4,19 +4,35 @@ from typing import Annotated
 
 import msgspec
 
-_MIN_HEARTBEATS_PER_TIMEOUT = 4
+from cerise.config.failover import (
+    MAX_HEARTBEAT_MS,
+    MIN_HEARTBEATS_PER_TIMEOUT,
+    derive_failover_timers,
+)
+
+_DEFAULTS = derive_failover_timers()
 
 
 class RaftSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
-    """Timers of each region's Raft group. Raise them if its replicas are over 10 ms apart."""
+    """Timers of each region's Raft group. Raise them if its replicas are over 5 ms apart."""
 
-    heartbeat_ms: Annotated[int, msgspec.Meta(ge=1, le=250)] = 10
+    heartbeat_ms: Annotated[int, msgspec.Meta(ge=1, le=MAX_HEARTBEAT_MS)] = _DEFAULTS.heartbeat_ms
     # A follower starts an election after this long without its leader, or longer after stalls.
-    election_timeout_ms: Annotated[int, msgspec.Meta(ge=10, le=1500)] = 60
+    election_timeout_ms: Annotated[int, msgspec.Meta(ge=10, le=1500)] = (
+        _DEFAULTS.election_timeout_ms
+    )
 
     def __post_init__(self) -> None:
-        if self.election_timeout_ms < _MIN_HEARTBEATS_PER_TIMEOUT * self.heartbeat_ms:
+        if self.election_timeout_ms < MIN_HEARTBEATS_PER_TIMEOUT * self.heartbeat_ms:
             raise ValueError(
                 f"election_timeout_ms={self.election_timeout_ms} must be at least "
-                f"{_MIN_HEARTBEATS_PER_TIMEOUT} times heartbeat_ms={self.heartbeat_ms}"
+                f"{MIN_HEARTBEATS_PER_TIMEOUT} times heartbeat_ms={self.heartbeat_ms}"
             )
+
+
+def derive_raft_settings(deadline_ms: int) -> RaftSettings:
+    """Return the settings of a topology file without a `[raft]` table."""
+    timers = derive_failover_timers(deadline_ms)
+    return RaftSettings(
+        heartbeat_ms=timers.heartbeat_ms, election_timeout_ms=timers.election_timeout_ms
+    )

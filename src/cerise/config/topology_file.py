@@ -10,7 +10,7 @@ from typing import Annotated
 import msgspec
 
 from cerise.config.privacy import PrivacySettings
-from cerise.config.raft import RaftSettings
+from cerise.config.raft import RaftSettings, derive_raft_settings
 from cerise.config.reservations import ReservationSettings
 from cerise.config.sharing import SharingSettings
 from cerise.config.topology import (
@@ -79,7 +79,7 @@ class _File(_Table):
     operator: tuple[_OperatorTable, ...] = ()
     aggregator: tuple[_AggregatorTable, ...] = ()
     reservations: ReservationSettings = msgspec.field(default_factory=ReservationSettings)
-    raft: RaftSettings = msgspec.field(default_factory=RaftSettings)
+    raft: RaftSettings | None = None
     training: TrainingSettings = msgspec.field(default_factory=TrainingSettings)
     privacy: PrivacySettings = msgspec.field(default_factory=PrivacySettings)
     sharing: SharingSettings = msgspec.field(default_factory=SharingSettings)
@@ -157,7 +157,7 @@ def parse_topology(text: str, current: Topology | None = None) -> Topology:
         operators=operators,
         aggregators=_build_aggregators(file, region_names, current) if training.enabled else (),
         reservations=file.reservations,
-        raft=file.raft,
+        raft=file.raft or derive_raft_settings(file.reservations.deadline_ms),
         training=training,
         privacy=privacy,
         sharing=file.sharing,

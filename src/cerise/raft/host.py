@@ -20,6 +20,9 @@ class MemberHost(Protocol):
 
     def get_monotonic_seconds(self) -> float: ...
 
+    def get_cpu_seconds(self) -> float:
+        """Return the processor time that this process has used."""
+
     def get_wall_time_ms(self) -> int: ...
 
     def get_suspended_seconds(self) -> float:

@@ -45,6 +45,8 @@ class RaftCore:
         # False while stopping or while the disk is stalled.
         self.is_eligible = True
         self.election_count = 0
+        # When a leader was last heard, and when this member then began to campaign.
+        self.leader_contact_time = self.campaign_start_time = state.now
         self._pending_vote: tuple[int, VoteResponse] | None = None
         # Pre-votes started, and terms entered, since a leader was last heard.
         self._attempt_count = 0
@@ -162,15 +164,28 @@ class RaftCore:
         return self._election_deadline
 
     def is_failing_over(self, now: float) -> bool:
-        """Whether this member hears no leader, and could vote for another."""
+        """Whether this member hears no leader and could vote for one, or has just won."""
         state, follower = self.state, self.follower
-        if self.leader is not None or state.is_recovering:
+        if self.leader is not None:
+            return state.commit_index < self.leader.first_index
+        if state.is_recovering:
             return False
         return (
             follower is None
             or self.leader_slot is None
             or now - follower.contact_time > state.options.election_timeout_seconds / 2
         )
+
+    def measure_takeover_ms(self, now: float) -> dict[str, float]:
+        """Return the stages by which this member came to serve at `now`, if it leads."""
+        if self.leader is None:
+            return {}
+        seconds_by_stage = {
+            "silence_ms": self.campaign_start_time - self.leader_contact_time,
+            "election_ms": self.leader.start_time - self.campaign_start_time,
+            "first_commit_ms": now - self.leader.start_time,
+        }
+        return {stage: round(1000 * seconds, 1) for stage, seconds in seconds_by_stage.items()}
 
     def is_stop_pending(self) -> bool:
         """Whether a stopping member should stay until an absent member is fenced."""
@@ -225,7 +240,7 @@ class RaftCore:
             state.vouched_nonces = ()
         elif state.now - follower.contact_time > state.options.election_timeout_seconds / 2:
             state.detector.record_stall(state.now, state.now - follower.contact_time)
-        follower.contact_time = state.now
+        follower.contact_time = self.leader_contact_time = state.now
         self.leader_slot = message.slot
         self.campaign = None
         self._attempt_count = self._leaderless_term_count = 0
@@ -279,6 +294,8 @@ class RaftCore:
         self.state.outbox.append((slot, response))
 
     def _start_campaign(self, is_pre_vote: bool, nonce_by_slot: dict[int, int]) -> None:
+        if self.campaign_start_time <= self.leader_contact_time:
+            self.campaign_start_time = self.state.now
         if is_pre_vote:
             self._attempt_count += 1
             if self.follower is not None and self.leader_slot is not None:

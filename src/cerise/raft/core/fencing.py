@@ -10,8 +10,6 @@ from cerise.raft.core.state import MemberState
 
 # With five members, a majority does not need any particular one of the other four.
 FENCING_MEMBER_COUNT = 3
-# A member counts as absent after this many election timeouts without an answer.
-ABSENCE_TIMEOUT_FACTOR = 3
 # A follower hears nothing of a former leader's return, so an old reset proves nothing.
 _RESET_LIFETIME_SECONDS = 5.0
 

@@ -92,6 +92,7 @@ class Follower:
             self._conflict,
             state.is_fit_to_lead,
             state.is_stopping,
+            state.is_slow,
         )
         state.outbox.append((self.leader_slot, response))
 

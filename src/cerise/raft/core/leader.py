@@ -16,8 +16,8 @@ from cerise.raft.core.messages import (
 from cerise.raft.core.quorum import Victory, compute_majority_value
 from cerise.raft.core.state import MemberState
 
-# Stepping down is needed only for liveness, so check-quorum waits longer than followers do.
-_QUORUM_TIMEOUT_FACTOR = 3
+# An idle follower answers every third heartbeat. It is live until it has missed this many.
+_MAX_MISSED_HEARTBEAT_COUNT = 8
 # Whatever its window, a follower may catch up this many times as fast as the log grows.
 _CATCH_UP_RATE_FACTOR = 2
 _CLOCK_CHECK_SECONDS = 0.1
@@ -33,6 +33,7 @@ class Progress:
         self.is_voter = False
         self.is_fit_to_lead = False
         self.is_stopping = False
+        self.is_slow = False
         self.match_index = 0
         self.next_index = next_index
         self.generation = 0
@@ -89,7 +90,7 @@ class Leader:
         self._due_fence: tuple[int, int] | None = None
         # Check-quorum waits for these voters even while they catch up.
         self._founding_nonces = {nonce for _, nonce in victory.admitted_nonces}
-        self._quorum_time = state.now
+        self.start_time = self._quorum_time = state.now
         self.read_sequence = 0
         self._resignation_deadline: float | None = None
         self._is_transfer_sent = False
@@ -121,6 +122,7 @@ class Leader:
             self._admit_member(progress, message)
         progress.contact_time = state.now
         progress.is_fit_to_lead, progress.is_stopping = message.is_fit_to_lead, message.is_stopping
+        progress.is_slow = message.is_slow
         state.clock.record_wall_time(state.now, message.slot, message.wall_time_ms)
         progress.read_sequence = max(progress.read_sequence, message.read_sequence)
         if progress.match_index < message.match_index <= log.last_index:
@@ -282,8 +284,14 @@ class Leader:
             self._resignation_deadline = self._state.now + self._get_quorum_timeout_seconds()
 
     def has_better_successor(self) -> bool:
-        """Whether a follower would serve better. With every disk nearly full, none would."""
-        return not self._state.is_fit_to_lead and bool(self._list_fit_successors())
+        """Whether a follower would serve better. If all have the same fault, none would."""
+        if not self._state.is_fit_to_lead:
+            return bool(self._list_fit_successors())
+        return self._state.is_slow and not all(p.is_slow for p in self._list_fit_successors())
+
+    def _is_live(self, progress: Progress) -> bool:
+        silence_seconds = self._state.now - progress.contact_time
+        return silence_seconds < _MAX_MISSED_HEARTBEAT_COUNT * self._state.options.heartbeat_seconds
 
     def _list_fit_successors(self) -> list[Progress]:
         """Return the live followers that are up to date and could serve as leader."""
@@ -295,7 +303,7 @@ class Leader:
             and progress.is_fit_to_lead
             and not progress.is_probing
             and (progress.is_delayed or progress.next_index > state.commit_index)
-            and state.now - progress.contact_time < state.options.election_timeout_seconds
+            and self._is_live(progress)
         ]
 
     def _select_delayed_followers(self, may_delay: bool) -> None:
@@ -326,9 +334,7 @@ class Leader:
             return False
         state = self._state
         current_count = sum(
-            other.is_voter
-            and not other.is_catching_up
-            and state.now - other.contact_time < state.options.election_timeout_seconds
+            other.is_voter and not other.is_catching_up and self._is_live(other)
             for other in self._followers
         )
         return current_count >= state.member_count // 2
@@ -338,9 +344,10 @@ class Leader:
         # A successor would measure the absent member's silence from its own election.
         if state.commit_index < state.log.last_index or self._due_fence is not None:
             return
+        fit = self._list_fit_successors()
         successors = [
             progress
-            for progress in self._list_fit_successors() or self._followers
+            for progress in [each for each in fit if not each.is_slow] or fit or self._followers
             if progress.is_voter
             and not progress.is_probing
             and progress.match_index == state.log.last_index
@@ -351,7 +358,8 @@ class Leader:
             state.outbox.append((successor.slot, TimeoutNow(*state.get_header())))
 
     def _get_quorum_timeout_seconds(self) -> float:
-        return _QUORUM_TIMEOUT_FACTOR * self._state.detector.get_timeout_seconds(self._state.now)
+        state = self._state
+        return state.options.get_absence_seconds(state.detector.get_timeout_seconds(state.now))
 
     def _check_clock(self) -> None:
         state, clock = self._state, self._state.clock
@@ -387,9 +395,7 @@ class Leader:
         absent, present = self._followers
         if absent.contact_time > present.contact_time:
             absent, present = present, absent
-        absence_time = state.now - (
-            fencing.ABSENCE_TIMEOUT_FACTOR * state.options.election_timeout_seconds
-        )
+        absence_time = state.now - state.options.get_absence_seconds()
         if state.log.is_admitted(absent.slot, FENCED_NONCE):
             self.is_fence_pending = not fencing.is_fence_committed(state, absent.slot)
             return

@@ -143,6 +143,8 @@ class AppendResponse(BaseMessage, tag=4, frozen=True):
     # False if this member is stopping, or its disk is stalled or nearly full.
     is_fit_to_lead: bool = True
     is_stopping: bool = False
+    # This member's machine would be no better than a slow leader's.
+    is_slow: bool = False
 
 
 class TimeoutNow(BaseMessage, tag=5, frozen=True):

@@ -46,6 +46,8 @@ class MemberState:
         self.commit_index = log.base.log_index
         self.is_fit_to_lead = True
         self.is_stopping = False
+        # Whether the machine is too slow to keep the leadership, or to take it from a slow one.
+        self.is_slow = False
         # The last entry that every member is known to hold.
         self.replicated_index = 0
         # (destination slot, message) pairs that may be sent at once.

@@ -3,6 +3,8 @@
 import math
 from dataclasses import dataclass
 
+from cerise.config.failover import derive_failover_timers
+
 # A follower that heard its leader within this share of the election timeout refuses pre-votes.
 LEADER_LEASE_FRACTION = 0.7
 _STALL_HALF_LIFE_SECONDS = 5.0
@@ -11,14 +13,17 @@ _STALL_TIMEOUT_FACTOR = 2.0
 # deadline. The limit is lifted by two false alarms within the window.
 _OCCASIONAL_STALL_TIMEOUT_FACTOR = 1.5
 _FALSE_ALARM_WINDOW_SECONDS = 10.0
+_ABSENCE_TIMEOUT_FACTOR = 3
+_MIN_ABSENCE_HEARTBEAT_COUNT = 24
+_DEFAULT_TIMERS = derive_failover_timers()
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
 class RaftOptions:
     """The defaults suit members that are a few milliseconds apart."""
 
-    heartbeat_seconds: float = 0.010
-    election_timeout_seconds: float = 0.060
+    heartbeat_seconds: float = _DEFAULT_TIMERS.heartbeat_ms / 1000
+    election_timeout_seconds: float = _DEFAULT_TIMERS.election_timeout_ms / 1000
     # Upper bound for the election timeout after observed stalls and failed elections.
     max_election_timeout_seconds: float = 1.5
     # The least time between two of the application's entries. An entry costs as much as hundreds
@@ -27,6 +32,9 @@ class RaftOptions:
     entry_interval_seconds: float = 0.002
     # A member whose log write takes longer gives up leadership and does not campaign.
     disk_stall_seconds: float = 1.0
+    # Whether a leader whose machine is slow hands over. The aggregators run at a low priority and
+    # have no deadline that needs it.
+    replaces_slow_leader: bool = True
     # A member of a group of three is fenced after this long a silence, unless its process ends.
     fence_after_silence_seconds: float = 30.0
     # The same before another member's planned stop.
@@ -48,6 +56,17 @@ class RaftOptions:
     # that returns in time then needs no snapshot transfer.
     max_retained_bytes: int = 1 << 30
 
+    def get_absence_seconds(self, timeout_seconds: float = 0.0) -> float:
+        """Return the silence after which a leader takes a follower for absent.
+
+        No request waits for this, so it outlasts most stalls. `timeout_seconds` is the election
+        timeout after such stalls.
+        """
+        return max(
+            _ABSENCE_TIMEOUT_FACTOR * max(timeout_seconds, self.election_timeout_seconds),
+            _MIN_ABSENCE_HEARTBEAT_COUNT * self.heartbeat_seconds,
+        )
+
 
 WIDE_AREA_OPTIONS = RaftOptions(
     heartbeat_seconds=0.1,
@@ -55,6 +74,7 @@ WIDE_AREA_OPTIONS = RaftOptions(
     max_election_timeout_seconds=5.0,
     entry_interval_seconds=0.0,
     disk_stall_seconds=5.0,
+    replaces_slow_leader=False,
     confirms_own_clock=True,
     transfer_retry_seconds=1.0,
     catch_up_window_bytes=1 << 20,

@@ -37,8 +37,8 @@ _RESERVED_FRAME_KINDS = (1, *range(3, 32))
 _MAX_QUEUED_BYTES = 32 << 20
 _LINK_LIMITS = Limits(idle_timeout_seconds=5.0)
 _STOP_POLL_SECONDS = 0.002
-# A stopping leader waits this many election timeouts for its successor.
-_STOP_TIMEOUT_FACTOR = 8
+# A stopping member waits for a successor or a fence this many times as long as for an absent one.
+_STOP_TIMEOUT_FACTOR = 2.5
 _STATUS_POLL_SECONDS = 0.25
 
 _logger = structlog.get_logger(__name__)
@@ -170,6 +170,7 @@ class RaftDriver:
         self._directory.release()
 
     get_monotonic_seconds = staticmethod(time.monotonic)
+    get_cpu_seconds = staticmethod(time.process_time)
 
     def get_wall_time_ms(self) -> int:
         return time.time_ns() // 1_000_000
@@ -204,6 +205,7 @@ class RaftDriver:
                     leader_slot=status.leader_slot,
                     is_recovering=status.is_recovering,
                     is_disk_stalled=status.is_disk_stalled,
+                    **member.takeover_times_ms,
                 )
                 if not status.is_recovering:
                     self.run_in_background(self._directory.delete_quarantine, lambda _: None)
@@ -212,7 +214,7 @@ class RaftDriver:
         own_slot = member.state.slot
         was_leader = member.core.leader is not None
         member.begin_stop()
-        deadline = time.monotonic() + _STOP_TIMEOUT_FACTOR * self._options.election_timeout_seconds
+        deadline = time.monotonic() + _STOP_TIMEOUT_FACTOR * self._options.get_absence_seconds()
         if member.core.is_stop_pending():
             deadline += self._options.fence_before_stop_seconds
         # The successor may need this member's vote. Without a connected majority there is none.

@@ -21,6 +21,7 @@ from cerise.raft.core.messages import (
     SnapshotOffer,
 )
 from cerise.raft.core.reads import ReadQueue
+from cerise.raft.core.slowdown import SlowdownDetector
 from cerise.raft.core.state import MemberState
 from cerise.raft.core.timing import RaftOptions
 from cerise.raft.driver.entry_reader import EntryReader
@@ -35,6 +36,8 @@ from cerise.raft.storage.startup import StoredState, discard_state, load_state
 _MAX_APPLY_BYTES = 48 << 10
 # A member that is further behind, as after a restart, would delay its first decision as leader.
 _MAX_UNAPPLIED_ENTRY_COUNT = 100
+# Just over one, so that an idle follower's timer is postponed before it fires.
+_TIMER_HORIZON_HEARTBEATS = 1.25
 # Slewing corrects a shorter one.
 _MIN_SUSPENSION_SECONDS = 1.0
 _SNAPSHOT_MESSAGE_TYPES = (SnapshotOffer, ChunkRequest, ChunkResponse)
@@ -68,6 +71,11 @@ class RaftMember:
         self.leader_slot: int | None = None
         self.term = 0
         self._is_step_scheduled = True
+        # How long each stage took by which this member became the leader. Empty on a follower.
+        self.takeover_times_ms: dict[str, float] = {}
+        self._slowdown = SlowdownDetector()
+        # The processor time when the timer was set.
+        self._timer_cpu_seconds = 0.0
         self._timer_deadline = math.inf
         self._next_check_time = self._next_proposal_time = self._next_read_time = 0.0
         self._is_input_paused = False
@@ -244,12 +252,13 @@ class RaftMember:
     def _update_timer(self, deadline: float) -> None:
         now = self.state.now
         # A near timer reveals a stall of this process before it is taken for a silent leader.
-        horizon_seconds = self._options.election_timeout_seconds / 2
+        horizon_seconds = _TIMER_HORIZON_HEARTBEATS * self._options.heartbeat_seconds
         deadline = max(now, min(deadline, now + horizon_seconds))
         # Postponing the timer costs less than letting it wake the process.
         slack_seconds = horizon_seconds / 2 if self.core.leader is None else 0.0
         if not deadline - slack_seconds <= self._timer_deadline <= deadline:
             self._timer_deadline = deadline
+            self._timer_cpu_seconds = self._host.get_cpu_seconds()
             self._host.set_timer(deadline)
 
     def _adopt_state(self, stored: StoredState) -> None:
@@ -306,9 +315,19 @@ class RaftMember:
             self._suspended_seconds = suspended_seconds
             state.clock.handle_suspension(state.now)
         delay_seconds = state.now - self._timer_deadline
-        if delay_seconds > self._options.heartbeat_seconds:
+        if delay_seconds > self._options.heartbeat_seconds / 2:
             self._timer_deadline = state.now
             self.core.handle_local_stall(delay_seconds)
+            self._record_slowdown(delay_seconds)
+
+    def _record_slowdown(self, delay_seconds: float) -> None:
+        previous_cpu_seconds = self._timer_cpu_seconds
+        self._timer_cpu_seconds = self._host.get_cpu_seconds()
+        stall_seconds = delay_seconds - (self._timer_cpu_seconds - previous_cpu_seconds)
+        if stall_seconds > 0 and self._options.replaces_slow_leader:
+            # One long stall is no slow machine, and the election timeout handles it.
+            stall_seconds = min(stall_seconds, self._options.election_timeout_seconds)
+            self._slowdown.record_stall(self.state.now, stall_seconds, self.is_leader)
 
     def _check_timeouts(self) -> None:
         if self.state.now >= self._next_check_time:
@@ -332,7 +351,9 @@ class RaftMember:
         )
         leader = core.leader
         if leader is None:
+            self.state.is_slow = self._slowdown.is_slow_successor(self.state.now)
             return
+        self.state.is_slow = self._slowdown.is_slow_leader(self.state.now)
         # A successor would measure the absent member's silence from its own election.
         if self.state.is_stopping and leader.is_fence_pending and not self._is_disk_stalled:
             return
@@ -373,6 +394,7 @@ class RaftMember:
             old_read_count = len(self._reads.pending)
             self._application.handle_leadership_change()
             self._reads.fail_reads(old_read_count)
+            self.takeover_times_ms = core.measure_takeover_ms(self._host.get_monotonic_seconds())
 
     def _take_proposal(self, leader: Leader) -> None:
         log = self._log

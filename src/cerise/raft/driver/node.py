@@ -6,7 +6,6 @@ from cerise.config.alliance import Alliance, Role
 from cerise.identity.tls import get_node_identity
 from cerise.raft.core.timing import WIDE_AREA_OPTIONS, RaftOptions
 from cerise.raft.driver.driver import RaftDriver, RaftPeer, initialize_storage
-from cerise.raft.driver.exit_order import start_exit_threads
 from cerise.raft.driver.metrics import RaftCollector
 from cerise.raft.driver.operator_calls import describe_member, serve_operator_calls
 from cerise.runtime.context import NodeContext
@@ -20,7 +19,6 @@ def create_driver(context: NodeContext, router: Router) -> RaftDriver:
         nodes = context.alliance.list_nodes(Role.AGGREGATOR)
         options = WIDE_AREA_OPTIONS
     else:
-        start_exit_threads()
         nodes = context.alliance.list_nodes(Role.REPLICA, context.node.region_index)
         options = replace(
             RaftOptions(),

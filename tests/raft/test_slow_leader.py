@@ -1,0 +1,73 @@
+"""A leader hands over if its machine is slow, and not if it is busy."""
+
+import pytest
+
+from cerise.raft.core.timing import RaftOptions
+from tests.raft.scenario import Scenario
+
+STOP_SECONDS = 0.018
+RUN_SECONDS = 0.009
+
+
+def create_loaded_scenario(seed: int, member_count: int = 3) -> Scenario:
+    scenario = Scenario(seed, member_count, options=RaftOptions())
+    scenario.start_load(mean_gap_seconds=0.003)
+    scenario.run_for(0.1)
+    return scenario
+
+
+def run_throttled(scenario: Scenario, list_nodes, seconds: float, is_busy: bool = False) -> None:
+    """Stop the nodes of `list_nodes()` for two thirds of the time, too briefly for an election."""
+    for _ in range(round(seconds / (STOP_SECONDS + RUN_SECONDS))):
+        nodes = list_nodes()
+        for node in nodes:
+            node.pause()
+        scenario.run_for(STOP_SECONDS)
+        for node in nodes:
+            node.cpu_seconds += STOP_SECONDS * is_busy
+            node.resume()
+        scenario.run_for(RUN_SECONDS)
+
+
+@pytest.mark.parametrize("member_count", [3, 5])
+@pytest.mark.parametrize("seed", range(5))
+def test_slow_leader_hands_over_to_the_only_fast_member(seed: int, member_count: int) -> None:
+    scenario = create_loaded_scenario(seed, member_count)
+    *slow_nodes, fast_node = scenario.list_nodes_leader_first()
+
+    run_throttled(scenario, lambda: slow_nodes, 0.8)
+
+    assert scenario.get_leader() is fast_node
+    assert len(scenario.group.checker.leaders) == 2
+    assert fast_node.raft.takeover_times_ms.keys() == {
+        "silence_ms",
+        "election_ms",
+        "first_commit_ms",
+    }
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_overloaded_leader_stays(seed: int) -> None:
+    scenario = create_loaded_scenario(seed)
+    leader = scenario.get_leader()
+
+    run_throttled(scenario, lambda: [leader], 3.0, is_busy=True)
+
+    assert len(scenario.group.checker.leaders) == 1
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_leader_stays_if_every_machine_is_slow(seed: int) -> None:
+    scenario = create_loaded_scenario(seed)
+
+    run_throttled(scenario, lambda: scenario.nodes, 3.0)
+
+    assert len(scenario.group.checker.leaders) == 1
+
+
+def test_slowness_that_follows_the_leadership_does_not_rotate_it() -> None:
+    scenario = create_loaded_scenario(0)
+
+    run_throttled(scenario, lambda: [node for node in scenario.nodes if node.raft.is_leader], 10.0)
+
+    assert len(scenario.group.checker.leaders) == 3
