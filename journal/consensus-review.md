@@ -67,3 +67,59 @@ Three regions, through the command line.
 | Rounds, 1 in 2,000 | Two resumed aggregators adopted one slow clock, which stopped training for a minute | A start before the last entry is not confirmed |
 | Rounds, 6 in 8,000 | A clock 5 s slow set the start, and slewing took minutes | The aggregators step forward to their majority's time. All 8,000 then passed |
 | Flexible requests, 1 in 1,600 | A forced recovery revoked a replacement that only the old shift's route had heard of. The site loses both, and is told | The check now requires exactly that outcome |
+
+## Second review: the changes since release 0.2.0
+It covered fencing triggers, new disks, duplicates, clocks, deferred messages, page repair and attestations, up to
+cfa74e3. Each fault below has a test that failed before its fix. The random simulations had found none.
+
+| Execution | Result | Fix |
+| --- | --- | --- |
+| A `TimeoutNow` for a former process reaches a disk that was copied again from `cerise init` | It campaigned without a pre-vote, which established its empty disk. `cerise node resume` then lost a committed entry. Scripted; a real connection ends with its process, so this is unlikely there | A recovering member ignores a transfer |
+| A leader stops 0.3 s after another member's power loss | It handed over before the new 1 s trigger, no fence followed, and it could not rejoin. Release 0.2.0 could. By reading, a follower also exited after 0.48 s | The leader keeps leading while a fence is pending, and a stop waits up to 1 s longer for it |
+| Every clock is 6 h fast, and a region is rebuilt with `--discard-log` | It released a revocation that its site still ran | Restored revocations do not expire for 48 h 11 min of monotonic time. The leader nominates expiries, so no format changed |
+| The machine of a whole alliance is suspended for 3 h | Log time stayed 3 h behind until a command. Release 0.2.0 caught up after 60 s | A member that sees `CLOCK_BOOTTIME` pass its monotonic clock discards its time, as in a restart |
+
+Adding the suspended time to log time was considered. The kernel takes it from the hardware clock, so one wrong
+machine could then step its region. For 2 s a resumed member also ignores the times in messages, which may have
+been queued before the suspension.
+
+### Clock limits that remain
+| Limit | Judgement |
+| --- | --- |
+| A region and its caller are both ahead, where the gateway is the caller for HTTP and 0.2.0 clients | **A wrong answer:** a limit is `applied` without reaching earlier shifts. It needs a step that most regions or an administrator confirmed. To every machine it looks like an outage, so only revoking shifts that may have run could fix it |
+| After a step of over 21 h, `line show` marks no change as pending | The revocations stay, and repeating the change is rejected |
+| A hypervisor pauses every machine without the kernel noticing | It looks like a wrong time server, and needs `confirm-time` or a restart |
+
+### No counterexample
+- **Deferred messages.** The random simulator deferred some in 307 of 411 new seeds, but never dropped one at a
+  stream's restart. `test_deferral.py` therefore defers every fourth message, slows the reads and cuts chunks after
+  three messages. 162 such seeds passed, 52 of them with dropped messages. It finds a planted bug that ignores the order
+  within a shift.
+- **Page repair.** In those runs, the query for a lost group returned each of 46,460 sealed rows that had not changed
+  since, including 1,235 attestation records. That check was temporary, and used the zones of groups, not of pages.
+- **Attestations.** By reading, and in the runs above: the source derives the line from the sender, and every release
+  is a difference of one row's usage. A participant that lies in a `REPORT` can still free another line, as before.
+- 800 `liveness`, 700 `fencing`, 400 `raft` and 200 clock seeds passed, of which 400, 400, 0 and 200 after the fixes.
+  Duplicate processes were only read.
+
+### Tests changed since release 0.2.0
+| Change | Judgement |
+| --- | --- |
+| The planned stop came after 1 s of silence, not 0.3 s | It hid the second fault. Both are tested now |
+| A lost replacement could also be `cancelled` | The system was right, since the site had stopped it. The check now requires the site's own cancellation before the rebuild's end, and a script reaches both outcomes |
+| Totals without events were skipped | Now only if all their sums are 0 |
+| The final checks did not wait for deferred messages | One of the 411 seeds failed for that alone. They now wait, which also requires that each is applied |
+| The tests of sealed shifts have no read budget | As strict: release 0.2.0 read every row in a thread, and the random runs mix budgets |
+| A revocation expires 30 s later; the other clock tests; hints; half of the wiped disks are initial ones | As strict, or stricter |
+
+### On real processes
+One run each, on a busy machine.
+
+| Case | Result |
+| --- | --- |
+| 190 MW for 24 h, its operator deactivated, and a curtailment to 100 MW over HTTP | `pending`, then `applied` after the owner's attestation. The next line stayed held |
+| One site sends 25,000 flexible requests a second that do not fit, for 20 s | No election, and all 4,260 shifts of other sites were accepted |
+| Two disks lost, and one byte of the third's sealed file flipped | `force-recover` names `--discard-log`, which restored all 20 shifts. The line changes are lost with the log |
+| A leader or a follower stops 0.25 s after another member is paused | Each stop took 1 s, and the member rejoined |
+| Every replica's wall and boot clock advance by 3 h, through a hook | All were `synchronized` after 2.2 s, and a shift was accepted. No machine was really suspended |
+| `cerise demo` on four cores | Two full grants, a refusal, a partial grant and a later start |

@@ -1,6 +1,7 @@
 """Replacing an accepted shift, in every order that could lose its capacity or overload a line."""
 
 import random
+from types import SimpleNamespace
 
 import pytest
 
@@ -9,6 +10,7 @@ from cerise.protocol.control import SetClosed, SetLimit
 from tests.reservations.exports import read_export
 from tests.reservations.recovery import force_recovery, resend_records
 from tests.reservations.scripted import START_INTERVAL, ScriptedGrid
+from tests.reservations.simulation.settlement import check_replacements
 from tests.reservations.support import (
     CENTRAL,
     CENTRAL_TO_SOUTH,
@@ -283,3 +285,36 @@ def test_reductions_and_extensions_keep_their_capacity_against_a_rival(grid, nor
         assert north.get_status(current) == Status.ACCEPTED
 
     assert outcomes == {(True, Status.ACCEPTED), (False, Status.ACCEPTED), (False, Status.REFUSED)}
+
+
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_replacement_whose_decision_only_the_old_route_heard_is_held_until_its_site_stops(
+    is_cancelled,
+):
+    grid = ScriptedGrid(limit_kw=100, lines=TRIANGLE)
+    north, central, south = grid.regions
+    old = grid.book_shift(north, south, 30)
+    snapshot = north.take_snapshot()
+    new = grid.create_request(CENTRAL, 30, replaces=old)
+    north.submit(new)
+    for sender, receiver in ((north, central), (central, north), (north, south)):
+        sender.send_to(receiver)
+    assert north.get_status(new) == Status.ACCEPTED
+
+    force_recovery(north, snapshot)
+    resend_records(grid, excluded=[south])
+    if is_cancelled:
+        north.submit(new, Kind.CANCEL)
+    resend_records(grid)
+
+    expected = (Status.CANCELLED, 0) if is_cancelled else (Status.REVOKED, 30)
+    assert (north.get_status(new), north.get_reserved_kw(NORTH_TO_CENTRAL)) == expected
+    # The simulator's check must accept both outcomes, but no cancellation that the site never sent.
+    replacement = SimpleNamespace(request=new, is_cancelled=is_cancelled)
+    shifts = [SimpleNamespace(request=old, source=NORTH, replacement=replacement)]
+    machines = [region.machine for region in grid.regions]
+    check_replacements(shifts, machines)
+    if is_cancelled:
+        replacement.is_cancelled = False
+        with pytest.raises(AssertionError, match="a replacement is lost"):
+            check_replacements(shifts, machines)
