@@ -12,13 +12,13 @@ COMPILE_BYTECODE := $(BIN)/python -W ignore -m compileall -q -j 0 -x /tests/
 LOCK := uv pip compile pyproject.toml --quiet --universal --python-version 3.11 --no-annotate \
 	--no-emit-package pip --no-emit-package dm-tree --custom-compile-command 'make lock'
 
-.PHONY: demo test test-lowest lint install lock bytecode reservations-kernels reservations.store-kernels crypto-kernels
+.PHONY: demo test test-lowest lint install lock bytecode reservations-kernels reservations.store-kernels gateway-kernels crypto-kernels
 
 demo: $(INSTALLED)
 	$(BIN)/cerise demo
 
 test: $(INSTALLED)-dev
-	$(MAKE) --no-print-directory --jobs reservations-kernels reservations.store-kernels crypto-kernels lint
+	$(MAKE) --no-print-directory --jobs reservations-kernels reservations.store-kernels gateway-kernels crypto-kernels lint
 	$(BIN)/pytest --numprocesses $(TEST_PROCESS_COUNT) --dist loadfile --durations 15
 
 # The tests with the lowest version of each dependency that pyproject.toml admits. It needs uv.
@@ -45,7 +45,7 @@ lock:
 bytecode: $(INSTALLED)
 	$(COMPILE_BYTECODE) src
 
-reservations-kernels reservations.store-kernels crypto-kernels: %-kernels: bytecode
+reservations-kernels reservations.store-kernels gateway-kernels crypto-kernels: %-kernels: bytecode
 	$(BIN)/python -m cerise.$*.precompile
 
 $(BIN)/pip:

@@ -1,12 +1,15 @@
-"""Compares a gateway's CPU time per request with that of a relay that has no logic.
+"""Measures a gateway's CPU time per request, or that of a Python relay that has no logic.
 
-Usage: python benchmarks/gateway_cost.py [RATE...]
+Usage: python benchmarks/gateway_cost.py [--batch-size N] [--cores N] [--relay] [RATE...]
 
-Both serve the same 1,500 TLS connections, which send single requests at random times, and the same
-stub leader, which accepts each after 38 ms and sends a frame every 2 ms. It needs four cores.
+1,500 TLS connections send frames at random times. A stub leader accepts each request after 38 ms,
+and sends a frame every 2 ms. The leader and each client process need a core of their own.
 """
 
+import argparse
 import asyncio
+import gc
+import itertools
 import multiprocessing
 import os
 import random
@@ -15,7 +18,7 @@ import socket
 import sys
 import tempfile
 import time
-from collections import deque
+from collections import defaultdict, deque
 from pathlib import Path
 
 import msgspec
@@ -26,6 +29,7 @@ from cerise.cluster.local import LocalCluster
 from cerise.identity.tls import NodeTls, create_site_context, get_server_name
 from cerise.protocol import wire
 from cerise.protocol.codes import Kind, Reason, Status
+from cerise.protocol.frames import SiteFrameParser
 from cerise.protocol.records import REQUEST_DTYPE, create_answers
 from cerise.protocol.replica_wire import FrameKind, Leadership
 from cerise.runtime.process import raise_file_limit
@@ -37,7 +41,8 @@ sys.path.append(str(Path(__file__).parents[1]))
 from tests.support.clusters import create_cluster, format_topology, issue_test_token
 
 GATEWAY_NAME, LEADER_NAME = "north-gateway-0", "north-replica-0"
-CLIENT_COUNT, CONNECTIONS_PER_CLIENT, DURATION_SECONDS = 2, 750, 3.0
+CONNECTION_COUNT, DURATION_SECONDS = 1500, 3.0
+_ACCEPTED = Status.ACCEPTED.value
 _HEADER_SIZE, _ANSWER_SIZE = wire.FRAME_HEADER.size, wire.ANSWER_RECORD.size
 _FRAME_SIZE = _HEADER_SIZE + wire.REQUEST_RECORD.size
 
@@ -74,7 +79,7 @@ async def serve_as_relay(cluster: LocalCluster) -> None:
     node, leader_node = map(cluster.alliance.get_node, (GATEWAY_NAME, LEADER_NAME))
     tls = NodeTls(cluster.alliance, cluster.get_node_directory(GATEWAY_NAME))
     listener, poller, streams = socket.create_server((node.host, node.port)), select.epoll(), {}
-    for _ in range(CLIENT_COUNT * CONNECTIONS_PER_CLIENT):
+    for _ in range(CONNECTION_COUNT):
         stream = TlsStream(listener.accept()[0], tls.public_server, None)
         await stream.perform_handshake()
         while not read_stream(stream):
@@ -102,17 +107,18 @@ async def serve_as_relay(cluster: LocalCluster) -> None:
             for kind, payload in parser.parse_frames(data):
                 for start in range(0, len(payload) * (kind == FrameKind.ANSWERS), _ANSWER_SIZE):
                     answer = payload[start : start + _ANSWER_SIZE]
-                    streams[int.from_bytes(answer[32:36], "little")].write(header + answer)
+                    # The client's tag is still where a gateway would put the site key.
+                    frame = header + answer[:32] + answer[16:20] + answer[36:]
+                    streams[int.from_bytes(answer[32:36], "little")].write(frame)
         if requests:
             leader.write(encode_header(FrameKind.REQUESTS, len(requests)) + requests)
             time.sleep(0.0005)
 
 
-def send_load(cluster: LocalCluster, rate: float, barrier) -> None:
+def send_load(cluster: LocalCluster, options, rate: float, barrier, results) -> None:
     node, context = cluster.alliance.get_node(GATEWAY_NAME), create_site_context(cluster.alliance)
-    hello = wire.encode_frame(wire.SiteFrame.HELLO, issue_test_token(cluster).encode())
     poller, sockets = select.epoll(), {}
-    while len(sockets) < CONNECTIONS_PER_CLIENT:
+    while len(sockets) < CONNECTION_COUNT // options.clients:
         try:
             plain = socket.create_connection((node.host, node.port))
         except ConnectionRefusedError:
@@ -120,71 +126,109 @@ def send_load(cluster: LocalCluster, rate: float, barrier) -> None:
             continue
         plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         connection = context.wrap_socket(plain, server_hostname=get_server_name(node))
-        connection.send(hello)
+        token = issue_test_token(cluster, site_index=len(sockets))
+        connection.send(wire.encode_frame(wire.SiteFrame.HELLO, token.encode()))
         connection.recv(1024)
         sockets[connection.fileno()] = connection
         poller.register(connection, select.EPOLLIN)
-    record = wire.REQUEST_RECORD.pack(1, 2, 3, 1, 1, 1, Kind.RESERVE, 1)
-    frame = wire.encode_frame(wire.SiteFrame.REQUESTS, record)
-    count = round(rate * DURATION_SECONDS)
+    count = round(rate * DURATION_SECONDS / options.batch_size)
     offsets = sorted(random.uniform(0, DURATION_SECONDS) for _ in range(count))
-    schedule = deque(zip(offsets, random.choices(list(sockets.values()), k=count), strict=True))
+    # The tag is the index of the frame.
+    records = (
+        wire.REQUEST_RECORD.pack(1, 2, tag, 1, 1, 1, Kind.RESERVE, 1) for tag in range(count)
+    )
+    frames = [wire.encode_frame(wire.SiteFrame.REQUESTS, r * options.batch_size) for r in records]
+    connections = random.choices(list(sockets.values()), k=count)
+    schedule = deque(zip(offsets, connections, frames, strict=True))
+    reads = []
+    gc.disable()
     barrier.wait()
-    start_time, accepted_count = time.monotonic(), 0
+    start_time = time.monotonic()
     while (elapsed := time.monotonic() - start_time) < DURATION_SECONDS + 0.2:
-        while schedule and schedule[0][0] <= elapsed:
-            schedule.popleft()[1].send(frame)
+        for _ in range(64):
+            if not schedule or schedule[0][0] > elapsed:
+                break
+            _, connection, frame = schedule.popleft()
+            connection.send(frame)
         for descriptor, _ in poller.poll(0):
-            answers = sockets[descriptor].recv(16_384)[_HEADER_SIZE:]
-            accepted_count += answers[48::_ANSWER_SIZE].count(Status.ACCEPTED)
-    if accepted_count != count:
-        print(f"only {accepted_count} of {count} requests were accepted", flush=True)
+            reads.append((descriptor, sockets[descriptor].recv(16_384), time.monotonic()))
     barrier.wait()
+    parsers, latencies = defaultdict(SiteFrameParser), []
+    for descriptor, data, read_time in reads:
+        for _, payload in parsers[descriptor].parse_frames(data):
+            latencies += (
+                read_time - start_time - offsets[tag]
+                for tag, _, status, _, _ in wire.ANSWER_VERDICT.iter_unpack(payload)
+                if status == _ACCEPTED
+            )
+    results.put(np.array(latencies))
     time.sleep(60)
 
 
 def read_cpu_seconds(process_id: int) -> float:
-    return int(Path(f"/proc/{process_id}/schedstat").read_text().split()[0]) / 1e9
+    paths = Path(f"/proc/{process_id}/task").glob("*/schedstat")
+    return sum(int(path.read_text().split()[0]) for path in paths) / 1e9
 
 
-def measure_cores(cluster: LocalCluster, rate: float, is_relay: bool) -> float:
-    fork = multiprocessing.get_context("fork")
-    barrier = fork.Barrier(CLIENT_COUNT + 1, timeout=60)
-    targets = [lambda: send_load(cluster, rate / CLIENT_COUNT, barrier)] * CLIENT_COUNT
-    targets.append(lambda: uvloop.run(serve_as_leader(cluster)))
-    if is_relay:
-        targets.append(lambda: asyncio.run(serve_as_relay(cluster)))
-    else:
-        cluster.start_node(GATEWAY_NAME, wait=False)
-    processes = [fork.Process(target=target) for target in targets]
-    for process in processes:
-        process.start()
+def read_steal_seconds() -> float:
+    return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
+
+
+def measure_rate(cluster: LocalCluster, options: argparse.Namespace, rate: float) -> str:
+    fork, cores = multiprocessing.get_context("fork"), sorted(os.sched_getaffinity(0))
+    barrier, results = fork.Barrier(options.clients + 1, timeout=60), fork.Queue()
+    targets = [lambda: uvloop.run(serve_as_leader(cluster))]
+    targets += [
+        lambda: send_load(cluster, options, rate / options.clients, barrier, results)
+    ] * options.clients
+    processes = []
     try:
+        # A child inherits the affinity.
+        for target, core in zip(targets, itertools.cycle(cores[options.cores :]), strict=False):
+            os.sched_setaffinity(0, [core])
+            processes.append(fork.Process(target=target))
+            processes[-1].start()
+        os.sched_setaffinity(0, cores[: options.cores])
+        if options.relay:
+            processes.append(fork.Process(target=lambda: asyncio.run(serve_as_relay(cluster))))
+            processes[-1].start()
+        else:
+            cluster.start_node(GATEWAY_NAME, wait=False)
         barrier.wait()
-        process_id = processes[-1].pid if is_relay else cluster.get_pid(GATEWAY_NAME)
-        process_ids = [process_id, *(process.pid for process in processes[: CLIENT_COUNT + 1])]
-        for each, core in zip(process_ids, sorted(os.sched_getaffinity(0)), strict=False):
-            os.sched_setaffinity(each, [core])
-        start_seconds = read_cpu_seconds(process_id)
+        process_id = processes[-1].pid if options.relay else cluster.get_pid(GATEWAY_NAME)
+        start_seconds, steal_seconds = read_cpu_seconds(process_id), read_steal_seconds()
         barrier.wait()
-        return (read_cpu_seconds(process_id) - start_seconds) / DURATION_SECONDS
+        core_count = (read_cpu_seconds(process_id) - start_seconds) / DURATION_SECONDS
+        stolen_count = (read_steal_seconds() - steal_seconds) / DURATION_SECONDS
+        latencies = np.concatenate([results.get() for _ in range(options.clients)])
     finally:
+        os.sched_setaffinity(0, cores)
         for process in reversed(processes):
             process.kill()
             process.join()
         cluster.stop()
+    p50_ms, p99_ms = 1000 * np.percentile(latencies, [50, 99])
+    return (
+        f"{rate:7.0f}/s: {np.sum(latencies < 0.2) / DURATION_SECONDS:7.0f}/s accepted in time, "
+        f"{core_count:.3f} cores, {core_count * DURATION_SECONDS / len(latencies) * 1e6:.2f} us "
+        f"an acceptance, p50 {p50_ms:.1f} ms, p99 {p99_ms:.1f} ms, "
+        f"{stolen_count:.2f} cores stolen"
+    )
 
 
 def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    parser.add_argument("rates", nargs="*", type=float, default=[20, 2000, 20_000])
+    parser.add_argument("--batch-size", type=int, default=1)
+    parser.add_argument("--cores", type=int, default=1, help="The gateway's cores.")
+    parser.add_argument("--clients", type=int, default=3, help="A divisor of 1,500.")
+    parser.add_argument("--relay", action="store_true", help="Only for single requests.")
+    options = parser.parse_args()
     raise_file_limit()
     with tempfile.TemporaryDirectory() as directory:
         cluster = create_cluster(Path(directory) / "cluster", format_topology(gateway_count=2))
-        for rate in map(float, sys.argv[1:] or [20, 2000, 20_000]):
-            figures = []
-            for name in ("gateway", "relay"):
-                cores = measure_cores(cluster, rate, name == "relay")
-                figures.append(f"{name} {cores:.3f} cores, {cores / rate * 1e6:.1f} us a request")
-            print(f"{rate:6.0f}/s:", "; ".join(figures), flush=True)
+        for rate in options.rates:
+            print(measure_rate(cluster, options, rate), flush=True)
 
 
 if __name__ == "__main__":

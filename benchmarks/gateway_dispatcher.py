@@ -8,7 +8,7 @@ import time
 import numpy as np
 
 from cerise.gateway.dispatcher import Dispatcher
-from cerise.gateway.request_frame import Sender
+from cerise.gateway.senders import Sender
 from cerise.protocol.codes import Kind, Reason, Status
 from cerise.protocol.records import (
     REQUEST_DTYPE,
@@ -24,7 +24,7 @@ def measure_batches(frame_count: int, frame_size: int) -> float:
     dispatcher = Dispatcher(region_index=0, deadline_seconds=0.2, request_tick=lambda: None)
     sent: list[bytes] = []
     received: list[bytes] = []
-    dispatcher.set_leader(sent.append)
+    dispatcher.set_leader(lambda frame: sent.append(bytes(frame)))
     senders = [Sender(index, received.append) for index in range(frame_count)]
     frame = b"".join(
         REQUEST_RECORD.pack(1, tag, tag, 1, 1, 1, Kind.RESERVE, 1) for tag in range(frame_size)

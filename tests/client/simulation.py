@@ -10,11 +10,11 @@ import msgspec
 from cerise.client.session import SiteSession
 from cerise.config.alliance import Node, Role
 from cerise.errors import UnavailableError
-from cerise.gateway.request_frame import create_local_answers
 from cerise.protocol import wire
 from cerise.protocol.codes import Kind, Reason, Status
 from cerise.protocol.frames import SiteFrameParser
 from cerise.protocol.wire import SiteFrame, encode_frame
+from tests.support.answers import encode_answers
 
 RECEIPT_SECONDS = 0.05
 
@@ -143,7 +143,7 @@ class Connection:
         if status != Status.REJECTED:
             requests = wire.REQUEST_RECORD.iter_unpack(records)
             self._network.logged_ids.update(fields[1] for fields in requests)
-        answers = create_local_answers(records, 0, 0, reason, status)
+        answers = encode_answers(records, status, reason)
         self._network.call_at(now + seconds, lambda _: self.send_frame(SiteFrame.ANSWERS, answers))
 
 

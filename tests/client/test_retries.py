@@ -13,7 +13,6 @@ from cerise.client import AsyncClient, Shift, ShiftRequest
 from cerise.client.revocations import RevocationHandler
 from cerise.cluster.local import LocalCluster
 from cerise.errors import InputError
-from cerise.gateway.request_frame import create_local_answers
 from cerise.identity.tls import NodeTls
 from cerise.protocol import wire
 from cerise.protocol.codes import Defect, Flag, Kind, Reason, Status
@@ -21,6 +20,7 @@ from cerise.protocol.frames import SiteFrameParser
 from cerise.protocol.records import ANSWER_DTYPE
 from cerise.protocol.wire import SiteFrame, encode_frame
 from cerise.transport.tls_server import AcceptedStream, TlsServer
+from tests.support.answers import encode_answers
 from tests.support.clusters import create_cluster, format_topology, issue_test_token
 
 Result = TypeVar("Result")
@@ -94,7 +94,7 @@ class ScriptedConnection:
 
     def _create_answer(self, request: bytes, fields: dict[str, int]) -> bytes:
         answer = np.frombuffer(
-            bytearray(create_local_answers(request, 0, 0, Reason.NONE)), ANSWER_DTYPE
+            bytearray(encode_answers(request, Status.REJECTED, Reason.NONE)), ANSWER_DTYPE
         )
         for name, value in fields.items():
             answer[name] = value

@@ -65,7 +65,8 @@ def test_renewal_reaches_new_connections_without_a_restart(cluster: LocalCluster
 
     assert len(result["updated_nodes"]) == 8
     node = cluster.alliance.get_node("north-gateway-0")
-    assert ssl.get_server_certificate((node.host, node.http_port)) == node.certificate_pem
+    for port in (node.port, node.http_port):
+        assert ssl.get_server_certificate((node.host, port)) == node.certificate_pem
     assert list_pids(cluster) == pids
 
 

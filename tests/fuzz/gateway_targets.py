@@ -4,6 +4,7 @@ The connections, services and endpoints are the product's. The socket and the re
 """
 
 import asyncio
+import itertools
 import json
 import tempfile
 import time
@@ -14,16 +15,23 @@ from typing import Any, cast
 from unittest import mock
 
 import msgspec
+import numpy as np
 
 from cerise.errors import CeriseError, InputError, UnavailableError
+from cerise.gateway.dispatcher import Dispatcher
 from cerise.gateway.http.application import create_application
 from cerise.gateway.http.rounds import RoundEndpoints
+from cerise.gateway.senders import Sender
 from cerise.gateway.services import GatewayServices
 from cerise.gateway.site_connection import SiteConnection
 from cerise.identity.tokens import TokenRole
 from cerise.protocol import control, wire
+from cerise.protocol.codes import Kind, Status
+from cerise.protocol.frames import FrameError, SiteFrameParser
+from cerise.protocol.records import ANSWER_DTYPE, REQUEST_DTYPE, create_answers
 from cerise.protocol.shifts import create_shift_id
 from cerise.runtime.context import NodeContext
+from cerise.transport.batch.segments import SEGMENT_DTYPE, Outcome
 from cerise.transport.streams import StreamHandler
 from tests.gateway.support import encode_record
 from tests.support.clusters import create_cluster, format_topology, issue_test_token
@@ -51,6 +59,7 @@ class _Stream:
     """Records what a connection does with its Stream."""
 
     handler: StreamHandler
+    descriptor = 0
 
     def __init__(self) -> None:
         self.output = bytearray()
@@ -65,6 +74,9 @@ class _Stream:
             self.handler.handle_close()
 
     abort = close
+
+    def set_owner(self, owner: int) -> None:
+        self.owner = owner
 
     def mark_authenticated(self) -> None:
         pass
@@ -113,7 +125,7 @@ class _Gateway:
             if not stream.is_closed:
                 stream.handler.handle_data(data[start : start + piece_size])
             # Without a leader, the deadline answers each request. That starts a pipelined one.
-            while dispatcher.admission.in_flight_count or len(asyncio.all_tasks()) > 1:
+            while dispatcher.in_flight_count or len(asyncio.all_tasks()) > 1:
                 dispatcher.handle_tick(time.monotonic() + 1)
                 tasks = asyncio.all_tasks() - {asyncio.current_task()}
                 for result in await asyncio.gather(*tasks, return_exceptions=True):
@@ -153,6 +165,73 @@ def create_site_protocol_parser() -> tuple[Callable[[bytes], None], list[bytes]]
         encode_session(_OPERATOR_TOKEN, control.ScanShifts(filter=shift_filter)),
         encode_session(_CONTROL_TOKEN, change, control.ListLines(), control.GetStatus()),
     ]
+
+
+def _parse_request_records(data: bytes) -> list[bytes] | None:
+    """Return the records if `data` is whole and valid request frames, by the Python parser."""
+    sizes = wire.REQUEST_SIZES
+    parser = SiteFrameParser({kind: wire.MAX_RECORDS_PER_FRAME * sizes[kind] for kind in sizes})
+    try:
+        frames = [(sizes[kind], payload) for kind, payload in parser.parse_frames(data)]
+    except FrameError:
+        return None
+    if parser.partial_frame or any(not payload or len(payload) % size for size, payload in frames):
+        return None
+    return [
+        payload[start : start + size]
+        for size, payload in frames
+        for start in range(0, len(payload), size)
+    ]
+
+
+def create_request_kernel_parser() -> tuple[Callable[[bytes], None], list[bytes]]:
+    """Return a parser that compares the kernels, which check bounds, with the Python parser.
+
+    It raises InputError if they leave the read to Python.
+    """
+    site_key, forwarded, answers = 3 << 24 | 17, bytearray(), bytearray()
+    dispatcher, sender = Dispatcher(0, 0.2, lambda: None), Sender(site_key, answers.extend)
+    dispatcher.set_leader(forwarded.extend)
+    sender.descriptor = 0
+    owner, seconds = dispatcher.senders.register_sender(sender), itertools.count(step=10)
+
+    def parse(data: bytes) -> None:
+        now = next(seconds)
+        forwarded.clear()
+        answers.clear()
+        segments = np.array([(0, owner, 8, len(data), 0, Outcome.RECEIVED)], SEGMENT_DTYPE)
+        words = np.frombuffer(bytes(8) + data + bytes(-len(data) % 4), np.uint32)
+        other_count = dispatcher.submit_segments(segments, words, 1, now)
+        dispatcher.flush_requests()
+        records = _parse_request_records(data)
+        assert other_count == (records is None)
+        assert bytes(forwarded[:32]) == b"".join(
+            each[:16] + site_key.to_bytes(4, "little") + each[20:32] for each in (records or [])[:1]
+        )
+        requests = np.frombuffer(bytes(forwarded), REQUEST_DTYPE)
+        assert (requests["site_key"] == site_key).all()
+        assert not (requests["gateway_index"].any() or requests["route_mask"].any())
+        assert [each.tobytes()[38:] for each in requests] == [
+            each.ljust(64, b"\0")[38:] for each in records or ()
+        ]
+        # The input also serves as a leader's answers: to the right tags, then to arbitrary ones.
+        noise = np.frombuffer(data[: len(data) // 64 * 64], np.uint8).reshape(-1, 64)
+        replies = create_answers(requests[: len(noise)], 0, Status.ACCEPTED, 0)
+        replies.view(np.uint8).reshape(-1, 64)[:, 36:] = noise[: len(replies), 36:]
+        dispatcher.handle_answers(replies.tobytes() + noise.tobytes(), now)
+        for delay_seconds in (0.1, 0.16, 0.2):
+            dispatcher.handle_tick(now + delay_seconds)
+        received = np.frombuffer(bytes(answers), ANSWER_DTYPE)[["id_high", "id_low", "tag"]]
+        expected = [wire.REQUEST_RECORD.unpack_from(each)[:3] for each in records or ()]
+        assert sorted(received.tolist()) == sorted(expected)
+        assert dispatcher.in_flight_count == 0
+        if other_count:
+            raise InputError("the read is not only request frames")
+
+    plain = wire.encode_frame(wire.SiteFrame.REQUESTS, encode_record())
+    batch = wire.encode_frame(wire.SiteFrame.REQUESTS, encode_record(kind=Kind.CANCEL) * 3)
+    flexible = wire.encode_frame(wire.SiteFrame.FLEXIBLE_REQUESTS, encode_record() * 4)
+    return parse, [plain, batch + plain, flexible + plain + flexible]
 
 
 def create_http_parser() -> tuple[Callable[[bytes], None], list[bytes]]:

@@ -18,6 +18,7 @@ import structlog
 KERNEL_MODULES = [
     f"cerise.crypto.{name}" for name in ("body", "encoding", "prss", "ring", "sampling", "tag")
 ]
+KERNEL_MODULES += ["cerise.gateway.kernels", "cerise.transport.batch.kernels"]
 
 with atheris.instrument_imports(include=["cerise"], exclude=KERNEL_MODULES):
     from tests.fuzz.targets import TARGET_FACTORIES

@@ -30,7 +30,11 @@ from cerise.rounds.log.transitions import apply_command
 from cerise.rounds.signing import Certificate, VerificationError, decode_statement
 from cerise.transport import frames
 from tests.crypto.harness import LocalRound, get_key_shares
-from tests.fuzz.gateway_targets import create_http_parser, create_site_protocol_parser
+from tests.fuzz.gateway_targets import (
+    create_http_parser,
+    create_request_kernel_parser,
+    create_site_protocol_parser,
+)
 from tests.fuzz.identity_targets import create_identity_parsers
 from tests.rounds import log_commands
 from tests.rounds.keys.network import KeyNetwork
@@ -289,6 +293,7 @@ IDENTITY_TARGET_NAMES = (
 TARGET_FACTORIES: dict[str, Callable[[], Target]] = {
     "transport-frame": create_transport_frame_target,
     "site-frame": lambda: Target(*create_site_protocol_parser(), (InputError,)),
+    "request-kernel": lambda: Target(*create_request_kernel_parser(), (InputError,)),
     "http-request": lambda: Target(*create_http_parser(), (InputError,)),
     "raft-message": create_raft_message_target,
     "raft-segment": create_raft_segment_target,

@@ -6,17 +6,15 @@ from collections import Counter
 import numpy as np
 import pytest
 
-from cerise.gateway.admission import (
-    REGION_HEADROOM,
-    SITE_REQUESTS_PER_SECOND,
-    AdmissionControl,
-    Priority,
-)
+from cerise.gateway.admission import REGION_HEADROOM
 from cerise.gateway.dispatcher import TICK_SECONDS, Dispatcher
-from cerise.gateway.request_frame import Sender
+from cerise.gateway.kernels.admission import SITE_REQUESTS_PER_SECOND
+from cerise.gateway.kernels.layout import SLOT_COUNT
+from cerise.gateway.senders import Sender
 from cerise.protocol.codes import Defect, Flag, Kind, Reason, Status
 from cerise.protocol.records import ANSWER_DTYPE, REQUEST_DTYPE, Records, create_answers
 from cerise.protocol.wire import ANSWER_RECORD, REQUEST_RECORD, Answer
+from cerise.transport.batch.segments import NO_DESCRIPTOR, NO_OWNER
 
 SITE_KEY = 3 << 24 | 17
 
@@ -303,15 +301,22 @@ def test_slow_lookups_leave_room_for_reservations() -> None:
 
 
 def test_admission_limit_follows_the_throughput_and_bounds_the_total() -> None:
-    admission = AdmissionControl(deadline_seconds=0.2)
-    for operator_index in list(range(32)) * 10:
-        admission.admit_requests(operator_index, 1000, 0, Priority.RESERVATION)
-    assert REGION_HEADROOM < admission.in_flight_count <= 2 * REGION_HEADROOM
+    harness = Harness()
+    dispatcher = harness.dispatcher
 
-    admission.window.record_answers(20_000, 20_000, 0.1, now=1.0)
-    assert admission.admit_requests(0, 4096, 0, Priority.RESERVATION)
-    admission.window.record_answers(1, 1, 0.1, now=3.0)
-    assert not admission.admit_requests(0, 1, 0, Priority.RESERVATION)
+    def admit_requests(operator_index: int, count: int) -> bool:
+        in_flight_count = dispatcher.in_flight_count
+        harness.submit_requests(range(count), sender=harness.add_site(operator_index << 24))
+        return dispatcher.in_flight_count == in_flight_count + count
+
+    for operator_index in list(range(32)) * 10:
+        admit_requests(operator_index, 1000)
+    assert REGION_HEADROOM < dispatcher.in_flight_count <= 2 * REGION_HEADROOM
+
+    dispatcher.window.record_answers(20_000, 20_000, 0.1, now=1.0)
+    assert admit_requests(0, 4096)
+    dispatcher.window.record_answers(1, 1, 0.1, now=3.0)
+    assert not admit_requests(0, 1)
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -355,4 +360,42 @@ def test_every_request_gets_one_answer_within_the_deadline(
     answer_counts.update(answer.tag for answer in harness.answers)
 
     assert answer_counts == dict.fromkeys(range(len(submit_times)), 1)
-    assert harness.dispatcher.admission.in_flight_count == 0
+    assert harness.dispatcher.in_flight_count == 0
+
+
+def test_slow_request_keeps_its_slot_while_others_go_round_the_table() -> None:
+    harness = Harness()
+    harness.submit_requests(range(1))
+    slow_request = harness.sent.pop()
+    fast_sender = Sender(SITE_KEY + 1, lambda _answers: None)
+    records = REQUEST_RECORD.pack(7, 0, 0, 100, 5, 1, Kind.LOOKUP, 2) * 2048
+
+    for _ in range(SLOT_COUNT // 2048 + 1):
+        harness.dispatcher.submit_requests(fast_sender, records, harness.now)
+        harness.dispatcher.flush_requests()
+        harness.send_answers(harness.sent.pop(), Status.REFUSED)
+    harness.send_answers(slow_request, Status.ACCEPTED)
+
+    assert harness.list_outcomes() == [(Status.ACCEPTED, Reason.NONE)]
+    assert harness.dispatcher.in_flight_count == 0
+
+
+def test_answer_for_a_closed_connection_is_not_written_to_its_descriptor() -> None:
+    harness, descriptors = Harness(), []
+    senders = harness.dispatcher.senders
+
+    def write_segments(segments: Records, _words: Records, count: int) -> int:
+        descriptors.extend(segments[:count]["descriptor"].tolist())
+        return count
+
+    harness.dispatcher.write_segments = write_segments
+    successor = harness.add_site(SITE_KEY + 1)
+    harness.sender.descriptor = successor.descriptor = 9
+    harness.submit_requests(range(1))
+    senders.disconnect_sender(harness.sender)
+    harness.submit_requests(range(1), sender=successor)
+
+    harness.send_answers(np.concatenate(harness.sent), Status.ACCEPTED)
+
+    assert descriptors == [NO_DESCRIPTOR, 9]
+    assert (harness.sender.index, successor.index) == (NO_OWNER, 1)

@@ -5,8 +5,8 @@ from unittest import mock
 import pytest
 
 from cerise.gateway import server
-from cerise.gateway.dispatcher import Dispatcher
-from cerise.gateway.request_frame import FORWARDED_SIZE, Sender
+from cerise.gateway.dispatcher import FORWARDED_SIZE, Dispatcher
+from cerise.gateway.senders import Sender
 from cerise.protocol.wire import REQUEST_RECORD
 from tests.simulation.events import EventQueue
 
@@ -40,6 +40,8 @@ def forward_requests(gateway_count, arrivals):
         server,
         GatewayServices=lambda *_: mock.Mock(dispatcher=dispatcher, region_index=0),
         TlsServer=create_server,
+        BatchTlsServer=create_server,
+        ServerContext=mock.DEFAULT,
         RoundEndpoints=mock.DEFAULT,
         create_application=mock.DEFAULT,
         asyncio=mock.Mock(get_running_loop=lambda: events),

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from cerise.gateway.dispatcher import Dispatcher
-from cerise.gateway.request_frame import Sender
+from cerise.gateway.senders import Sender
 from cerise.protocol.codes import Kind, Reason, Status
 from cerise.protocol.records import REQUEST_DTYPE, create_answers
 from cerise.protocol.wire import ANSWER_RECORD, ANSWER_STATUS_OFFSET, REQUEST_RECORD
@@ -25,7 +25,7 @@ def simulate_load(gateway_count, capacity, rates, duration_seconds=1.5):
 
     def receive_requests(dispatcher, payload):
         nonlocal busy_time
-        requests = np.frombuffer(payload, REQUEST_DTYPE)
+        requests = np.frombuffer(bytes(payload), REQUEST_DTYPE)
         busy_time = max(busy_time, now) + len(requests) / capacity
         answers = create_answers(requests, 0, Status.ACCEPTED, Reason.NONE)
         queue.append((busy_time + 0.035, dispatcher, answers.tobytes()))
@@ -36,7 +36,7 @@ def simulate_load(gateway_count, capacity, rates, duration_seconds=1.5):
 
     dispatchers = [Dispatcher(0, 0.2, lambda: None) for _ in range(gateway_count)]
     for each in dispatchers:
-        each.admission.window.set_gateway_count(gateway_count)
+        each.window.set_gateway_count(gateway_count)
         each.set_leader(lambda payload, dispatcher=each: receive_requests(dispatcher, payload))
     frame_count = 0
     while (now := now + STEP_SECONDS) < duration_seconds + 0.2:

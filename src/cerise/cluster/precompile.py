@@ -12,6 +12,7 @@ from cerise.errors import CeriseError
 
 _PACKAGES_BY_ROLE = {
     Role.REPLICA: ["reservations", "reservations.store"],
+    Role.GATEWAY: ["gateway"],
     Role.AGGREGATOR: ["crypto"],
     Role.OPERATOR: ["crypto"],
 }

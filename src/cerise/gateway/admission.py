@@ -1,15 +1,10 @@
-"""Admission control: which requests a gateway forwards, and how long it pauses the other senders.
+"""The admission window. `kernels.admission` applies it to each frame.
 
 docs/gateways.md states the rules, and journal/overload.md has their measurements.
 """
 
 import math
 from collections import deque
-from enum import IntEnum
-
-from cerise.config.topology import MAX_OPERATOR_COUNT
-from cerise.gateway.request_frame import RequestFrame, Sender
-from cerise.protocol.codes import Kind
 
 # What a region's gateways together admit beyond their recent throughput. It absorbs a burst or
 # an election. Under overload it would only be a queue, so it shrinks while requests are shed.
@@ -42,23 +37,8 @@ _TARGET_DELAY_SECONDS = 0.015
 _DELAY_RANGE_SECONDS = 0.05
 _MIN_SATURATED_SHARE = 0.3
 
-# Each pause of an operator's connections is this much longer than the last, which decays. With
-# N connections that are always paused, a pause converges to sqrt(N * step * decay time).
-_PAUSE_STEP_SECONDS = 0.01
-_PAUSE_DECAY_SECONDS = 0.5
-MAX_PAUSE_SECONDS = 0.8
-# For this long after a pause starts, requests may have been sent before the client knew of it.
-_PAUSE_GRACE_SECONDS = 0.05
-
+# The requests that a site may execute beyond `kernels.admission.SITE_REQUESTS_PER_SECOND`.
 MAX_SITE_BURST = 1_000_000
-SITE_REQUESTS_PER_SECOND = 1000
-
-
-class Priority(IntEnum):
-    LOOKUP = 0
-    RESERVATION = 1
-    # Cancellations and acknowledgements.
-    URGENT = 2
 
 
 class AdmissionWindow:
@@ -171,108 +151,3 @@ class AdmissionWindow:
             share = 1 - (self.socket_delay_seconds - _TARGET_DELAY_SECONDS) / _DELAY_RANGE_SECONDS
             limit = min(limit, usual_count * max(share, _MIN_SATURATED_SHARE))
         self.limit, self.lookup_limit = limit, min(lookup_limit, limit)
-
-
-class AdmissionControl:
-    """Below the window's limit everything is admitted, and above it each operator's share.
-
-    Only an operator's urgent requests count against its further urgent requests, so they displace
-    its own reservations and lookups.
-    """
-
-    def __init__(self, deadline_seconds: float) -> None:
-        self.window = AdmissionWindow(deadline_seconds)
-        self.in_flight_count = 0
-        self._counts_by_operator = [0] * MAX_OPERATOR_COUNT
-        self._urgent_counts_by_operator = [0] * MAX_OPERATOR_COUNT
-        # The start and the duration of each operator's last pause.
-        self._pauses = [(-math.inf, 0.0)] * MAX_OPERATOR_COUNT
-
-    def admit_requests(
-        self, operator_index: int, count: int, urgent_count: int, priority: Priority
-    ) -> bool:
-        """Count a frame as in flight and return True, or return False.
-
-        `urgent_count` of its `count` requests are urgent, and `priority` is that of the others.
-        """
-        window = self.window
-        limit = window.lookup_limit if priority is Priority.LOOKUP else window.limit
-        counts, urgent_counts = self._counts_by_operator, self._urgent_counts_by_operator
-        if self.in_flight_count + count > limit and self.in_flight_count:
-            own_count = (urgent_counts if priority is Priority.URGENT else counts)[operator_index]
-            is_above_share = own_count and own_count + count > self._compute_share(limit)
-            max_count = (3 if priority is Priority.URGENT else 2) * limit
-            if is_above_share or self.in_flight_count + count > max_count:
-                window.has_shed |= priority is not Priority.LOOKUP
-                return False
-        counts[operator_index] += count
-        urgent_counts[operator_index] += urgent_count
-        self.in_flight_count += count
-        return True
-
-    def release_requests(self, operator_index: int, count: int, urgent_count: int) -> None:
-        """Record that `count` admitted requests are answered, `urgent_count` of them urgent."""
-        self._counts_by_operator[operator_index] -= count
-        self._urgent_counts_by_operator[operator_index] -= urgent_count
-        self.in_flight_count -= count
-
-    def pause_sender(self, sender: Sender, priority: Priority, now: float) -> float:
-        """Return the seconds of the pause that follows a rejected frame with `priority`.
-
-        After lookups it covers only lookups, and otherwise also reservations.
-        A rejection costs almost as much as a decision, so one rejection must prevent many
-        requests. A sender that ignores its pause gets a longer one, during which it is not read.
-        """
-        priority = min(priority, Priority.RESERVATION)
-        if now >= sender.pause_end_time or priority > sender.pause_priority:
-            sender.pause_priority = priority
-            start_time, seconds = self._pauses[sender.operator_index]
-            seconds *= math.exp((start_time - now) / _PAUSE_DECAY_SECONDS)
-            seconds = min(seconds + _PAUSE_STEP_SECONDS, MAX_PAUSE_SECONDS)
-            self._pauses[sender.operator_index] = now, seconds
-            sender.pause_start_time, sender.pause_end_time = now, now + seconds
-        elif (
-            now - sender.pause_start_time > _PAUSE_GRACE_SECONDS + self.window.socket_delay_seconds
-            and sender.suspend_reading is not None
-        ):
-            seconds = min(2 * (sender.pause_end_time - sender.pause_start_time), MAX_PAUSE_SECONDS)
-            sender.pause_start_time, sender.pause_end_time = now, now + seconds
-            sender.suspend_reading(seconds)
-        return sender.pause_end_time - now
-
-    def _compute_share(self, limit: float) -> float:
-        """Return an equal share of what the operators that need less leave over."""
-        counts = sorted(filter(None, self._counts_by_operator), reverse=True)
-        remainder = limit
-        while len(counts) > 1 and counts[-1] * len(counts) < remainder:
-            remainder -= counts.pop()
-        return remainder / len(counts)
-
-
-class SiteBudgets:
-    """A token bucket for each site's executed requests, which bounds its share of the disk."""
-
-    def __init__(self) -> None:
-        self.blocked_site_keys: set[int] = set()
-        # When each site's bucket will be full again.
-        self._full_times: dict[int, float] = {}
-
-    def charge_site(self, site_key: int, request_count: int, now: float) -> None:
-        full_time = (
-            max(self._full_times.get(site_key, now), now) + request_count / SITE_REQUESTS_PER_SECOND
-        )
-        self._full_times[site_key] = full_time
-        if self._is_empty(site_key, now):
-            self.blocked_site_keys.add(site_key)
-
-    def is_blocked(self, frame: RequestFrame, now: float) -> bool:
-        """Return whether `frame` must be rejected."""
-        if frame.sender.site_key not in self.blocked_site_keys:
-            return False
-        if not self._is_empty(frame.sender.site_key, now):
-            self.blocked_site_keys.remove(frame.sender.site_key)
-            return False
-        return any(frame.get_kind(tag) in (Kind.RESERVE, Kind.CANCEL) for tag in frame.tags)
-
-    def _is_empty(self, site_key: int, now: float) -> bool:
-        return (self._full_times[site_key] - now) * SITE_REQUESTS_PER_SECOND > MAX_SITE_BURST

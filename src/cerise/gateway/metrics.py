@@ -1,8 +1,8 @@
 """Counters of the request path, kept as plain numbers and converted only when scraped."""
 
 import itertools
-from bisect import bisect_left
 from collections.abc import Callable, Iterable, Iterator
+from typing import Any
 
 from prometheus_client.core import CounterMetricFamily, HistogramMetricFamily, Metric
 from prometheus_client.registry import Collector
@@ -14,29 +14,28 @@ from cerise.protocol.health import LATENCY_BOUNDS_SECONDS
 class AnswerStatistics:
     """Answers by status, and the time from reading a request to answering it."""
 
-    def __init__(self) -> None:
-        self.status_counts = [0] * 256
-        self.receipt_count = 0
-        # Requests rejected at admission. They appear in no other counter.
-        self.shed_count = 0
-        # The last bucket has no upper bound.
-        self.latency_counts = [0] * (len(LATENCY_BOUNDS_SECONDS) + 1)
-        self._latency_sum_seconds = 0.0
+    def __init__(self, states: Any) -> None:
+        """`states` is the array in which the dispatcher's kernels count."""
+        self._states = states
 
-    def record_latency(self, latency_seconds: float, answer_count: int) -> None:
-        """Add `answer_count` observations of `latency_seconds`."""
-        self.latency_counts[bisect_left(LATENCY_BOUNDS_SECONDS, latency_seconds)] += answer_count
-        self._latency_sum_seconds += latency_seconds * answer_count
+    @property
+    def shed_count(self) -> int:
+        """Requests rejected at admission. They appear in no other counter."""
+        return int(self._states["shed_count"][0])
 
-    def count_statuses(self, statuses: bytes) -> None:
-        """Count answers, given one status byte for each."""
-        for status in set(statuses):
-            self.status_counts[status] += statuses.count(status)
+    @property
+    def receipt_count(self) -> int:
+        return int(self._states["receipt_count"][0])
+
+    @property
+    def latency_counts(self) -> list[int]:
+        """One count for each of LATENCY_BOUNDS_SECONDS, and one for slower answers."""
+        return [*map(int, self._states["latency_counts"][0])]
 
     def get_answer_counts(self) -> dict[str, int]:
         """Return the number of answers by status name."""
         return {
-            status.name.lower(): self.status_counts[status]
+            status.name.lower(): int(self._states["status_counts"][0, status])
             for status in Status
             if status is not Status.PENDING
         }
@@ -60,7 +59,7 @@ class AnswerStatistics:
             "cerise_gateway_answer_seconds",
             "Time from reading a request to answering it.",
             buckets=list(zip(bounds, itertools.accumulate(self.latency_counts), strict=True)),
-            sum_value=self._latency_sum_seconds,
+            sum_value=float(self._states["latency_sum_seconds"][0]),
         )
 
 

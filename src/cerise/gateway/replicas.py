@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import time
 
 import msgspec
@@ -167,8 +168,5 @@ class ReplicaGroup:
         self._leader = leader
         while self._call_deadlines:
             self._call_deadlines.pop().reschedule(0)
-        self._dispatcher.set_leader(
-            None
-            if leader is None
-            else lambda records: leader.send(FrameKind.REQUESTS, memoryview(records))
-        )
+        send = None if leader is None else functools.partial(leader.send, FrameKind.REQUESTS)
+        self._dispatcher.set_leader(send)

@@ -15,6 +15,8 @@ from cerise.gateway.metrics import CallbackCollector
 from cerise.gateway.services import GatewayServices
 from cerise.gateway.site_connection import SiteConnection
 from cerise.runtime.context import NodeContext
+from cerise.transport.batch.openssl import ServerContext
+from cerise.transport.batch.server import BatchTlsServer
 from cerise.transport.tls_server import TlsServer
 
 # The leader pays for every frame, so small batches are spaced. A lone request leaves at once.
@@ -47,13 +49,22 @@ class Gateway:
             context, self._request_tick, self._request_flush
         )
         self._connections: set[SiteConnection] = set()
-        site_server = TlsServer(
+
+        def create_tls_context() -> ServerContext:
+            return ServerContext(context.directory.certificate_path, context.directory.key_path)
+
+        site_server = BatchTlsServer(
             context.listen_host,
             context.node.port,
-            context.tls.public_server,
+            create_tls_context(),
             lambda stream: SiteConnection(services, self._connections, stream),
+            services.dispatcher.submit_segments,
             self._flush_requests,
-            services.dispatcher.admission.window.record_socket_delay,
+            services.dispatcher.window.record_socket_delay,
+        )
+        services.dispatcher.write_segments = site_server.write_segments
+        context.tls.reload_handlers.append(
+            lambda: site_server.set_tls_context(create_tls_context())
         )
         self._rounds = RoundEndpoints(context)
         http_server = TlsServer(
@@ -93,7 +104,7 @@ class Gateway:
         for server in self._servers:
             server.stop_reading()
         deadline = time.monotonic() + _DRAIN_SECONDS
-        while self._services.dispatcher.admission.in_flight_count and time.monotonic() < deadline:
+        while self._services.dispatcher.in_flight_count and time.monotonic() < deadline:
             await asyncio.sleep(TICK_SECONDS)
         for server in self._servers:
             server.close()
@@ -184,15 +195,14 @@ class Gateway:
 
     def _collect_metrics(self) -> Iterator[Metric]:
         services = self._services
-        admission = services.dispatcher.admission
-        window = admission.window
-        yield from services.dispatcher.statistics.collect_metrics()
+        dispatcher, window = services.dispatcher, services.dispatcher.window
+        yield from dispatcher.statistics.collect_metrics()
         unauthenticated_count = sum(len(server.accept_times) for server in self._servers)
         for name, description, value in (
             ("has_leader", "1 while the region's leader is known.", services.replicas.has_leader),
             ("site_connections", "Binary connections of sites.", services.site_connection_count),
             ("unauthenticated_connections", "Connections without a token.", unauthenticated_count),
-            ("in_flight_requests", "Admitted and unanswered requests.", admission.in_flight_count),
+            ("in_flight_requests", "Admitted and unanswered requests.", dispatcher.in_flight_count),
             ("admission_limit", "In-flight requests above which some are shed.", window.limit),
             ("socket_delay_seconds", "The wait before a read.", window.socket_delay_seconds),
             (

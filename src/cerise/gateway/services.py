@@ -51,9 +51,7 @@ class GatewayServices:
         self.dispatcher = Dispatcher(
             self.region_index, topology.reservations.deadline_ms / 1000, request_tick
         )
-        self.dispatcher.admission.window.set_gateway_count(
-            topology.regions[self.region_index].gateway_count
-        )
+        self.dispatcher.window.set_gateway_count(topology.regions[self.region_index].gateway_count)
         self.revocations = RevocationRegistry(request_tick)
         self.replicas = ReplicaGroup(context, self.dispatcher, self.revocations)
         self.request_flush = request_flush
@@ -102,7 +100,7 @@ class GatewayServices:
         self.verifier.update_alliance(alliance)
         self.codec = ShiftCodec(alliance.topology)
         region = alliance.topology.regions[self.region_index]
-        self.dispatcher.admission.window.set_gateway_count(region.gateway_count)
+        self.dispatcher.window.set_gateway_count(region.gateway_count)
 
     async def _forward_call(self, principal: Principal, call: ControlCall) -> bytes:
         topology = self.context.alliance.topology

@@ -8,21 +8,17 @@ import msgspec
 from cerise.config.alliance import read_manifest
 from cerise.errors import AuthorizationError, CeriseError, InputError, UnavailableError
 from cerise.gateway.authorization import get_site_key
-from cerise.gateway.request_frame import Sender
 from cerise.gateway.revocations import Subscription
+from cerise.gateway.senders import Sender
 from cerise.gateway.services import MAX_CONCURRENT_CALL_COUNT, GatewayServices
 from cerise.identity.principal import Principal, TokenRole
 from cerise.protocol import wire
 from cerise.protocol.control import ControlCall
 from cerise.protocol.frames import FrameError, SiteFrameParser
 from cerise.protocol.wire import FailureCode, SiteFrame, encode_frame
-from cerise.transport.tls_server import AcceptedStream
+from cerise.transport.batch.segments import NO_OWNER
+from cerise.transport.batch.server import BatchStream
 
-_HEADER_SIZE = wire.FRAME_HEADER.size
-_LONE_REQUEST_FRAME_SIZE = _HEADER_SIZE + wire.REQUEST_RECORD.size
-_LONE_REQUEST_HEADER = encode_frame(SiteFrame.REQUESTS, bytes(wire.REQUEST_RECORD.size))[
-    :_HEADER_SIZE
-]
 _RECEIPT_FRAME = encode_frame(SiteFrame.RECEIPT)
 _ANSWERS = SiteFrame.ANSWERS.value
 _pack_header = wire.FRAME_HEADER.pack
@@ -40,7 +36,10 @@ _LIMITS_AFTER_HELLO = {
 
 
 class SiteConnection:
-    """Parses frames and stamps the token's site on every request. Any error closes it."""
+    """Parses frames and stamps the token's site on every request. Any error closes it.
+
+    A read that holds only whole request frames goes to the dispatcher's kernel instead.
+    """
 
     __slots__ = (
         "_call_tasks",
@@ -55,7 +54,7 @@ class SiteConnection:
     )
 
     def __init__(
-        self, services: GatewayServices, connections: set["SiteConnection"], stream: AcceptedStream
+        self, services: GatewayServices, connections: set["SiteConnection"], stream: BatchStream
     ) -> None:
         """`connections` holds this connection while it is authenticated."""
         self._services = services
@@ -71,16 +70,6 @@ class SiteConnection:
 
     def handle_data(self, data: bytes) -> None:
         """Process the complete frames in `data` and keep the rest."""
-        if (
-            len(data) == _LONE_REQUEST_FRAME_SIZE
-            and data[:_HEADER_SIZE] == _LONE_REQUEST_HEADER
-            and self._sender is not None
-            and not self._parser.partial_frame
-        ):
-            self._services.dispatcher.submit_requests(
-                self._sender, data[_HEADER_SIZE:], time.monotonic()
-            )
-            return
         try:
             payloads_by_size = self._handle_frames(data)
         except FrameError as error:
@@ -97,6 +86,10 @@ class SiteConnection:
                     self._services.dispatcher.submit_requests(
                         self._sender, b"".join(payloads), time.monotonic(), record_size
                     )
+            if self._sender is not None:
+                self._stream.set_owner(
+                    NO_OWNER if self._parser.partial_frame else self._sender.index
+                )
 
     def handle_close(self) -> None:
         """Release the connection's registrations."""
@@ -109,6 +102,8 @@ class SiteConnection:
             task.cancel()
         self._connections.discard(self)
         self._parser.limits = {}
+        if self._sender is not None:
+            self._services.dispatcher.senders.disconnect_sender(self._sender)
         if self._subscription is not None:
             self._services.site_connection_count -= 1
             self._services.revocations.remove_subscription(self._subscription)
@@ -121,7 +116,8 @@ class SiteConnection:
 
     def close_if_idle(self) -> None:
         """Close the connection unless it awaits something."""
-        has_requests = self._sender is not None and self._sender.open_count
+        senders = self._services.dispatcher.senders
+        has_requests = self._sender is not None and senders.get_open_count(self._sender)
         if not (has_requests or self._call_tasks or self._parser.partial_frame):
             self._stream.close()
 
@@ -175,6 +171,7 @@ class SiteConnection:
             self._send_manifest(payload)
         elif self._sender is not None:
             self._sender.send_receipt = self._send_receipt
+            self._services.dispatcher.senders.register_sender(self._sender)
 
     def _handle_hello(self, token: bytes) -> None:
         services = self._services
@@ -194,6 +191,8 @@ class SiteConnection:
             services.site_connection_count += 1
             self._sender = Sender(site_key, self._send_answers)
             self._sender.suspend_reading = self._suspend_reading
+            self._sender.descriptor = self._stream.descriptor
+            services.dispatcher.senders.register_sender(self._sender)
             self._subscription = Subscription(site_key, self._send_revocations)
             services.revocations.add_subscription(self._subscription)
 

@@ -4,6 +4,7 @@ import contextlib
 import re
 import ssl
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
@@ -177,6 +178,8 @@ class NodeTls:
             context.incompatible_times = self._incompatible_times
         # For sites, which authenticate with a token.
         self.public_server = _create_context(alliance, is_server=True)
+        # Called by `reload_certificate`, for contexts that are not the `ssl` module's.
+        self.reload_handlers: list[Callable[[], None]] = []
         self.reload_certificate()
         self.update_trusted_keys(alliance)
 
@@ -192,6 +195,8 @@ class NodeTls:
         scratch_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
         for context in (scratch_context, self.peer_server, self.peer_client, self.public_server):
             _load_credential(context, self._directory.certificate_path, self._directory.key_path)
+        for handler in self.reload_handlers:
+            handler()
 
     def update_trusted_keys(self, alliance: Alliance) -> None:
         """Make `get_peer_identity` accept exactly the node keys that `alliance` lists."""

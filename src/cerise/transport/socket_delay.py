@@ -22,14 +22,17 @@ class SocketDelayProbe:
         self._delay_seconds = 0.0
         poller.register(self._descriptor, 0)
 
-    def measure_delay(self, events: list[tuple[int, int]], now: float) -> float:
-        """Return the current delay in seconds. Call it with the result of every poll."""
+    def measure_delay(self, events: list[tuple[int, int]], event_count: int, now: float) -> float:
+        """Return the current delay in seconds. Call it after every poll.
+
+        `events` may omit those of the `event_count` that belong to sockets.
+        """
         if self._start_time is not None:
             elapsed_seconds = now - self._start_time
             if self._event not in events:
                 return max(self._delay_seconds, elapsed_seconds)
             self._start_time, self._delay_seconds = None, elapsed_seconds
-        if len(events) < _MIN_EVENT_COUNT:
+        if event_count < _MIN_EVENT_COUNT:
             self._delay_seconds = 0.0
         else:
             self._start_time = now

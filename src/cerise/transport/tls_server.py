@@ -44,7 +44,6 @@ class AcceptedStream:
     """The Stream of one TLS connection."""
 
     __slots__ = (
-        "_descriptor",
         "_drained",
         "_handler",
         "_is_closing",
@@ -53,20 +52,21 @@ class AcceptedStream:
         "_poller",
         "_server",
         "_tls",
+        "descriptor",
         "is_closed",
     )
 
-    def __init__(self, server: "TlsServer", tcp_socket: socket.socket) -> None:
+    def __init__(self, server: "TlsServer", tls: TlsStream) -> None:
         self._server = server
-        self._descriptor = tcp_socket.fileno()
+        self.descriptor = tls.socket.fileno()
         self._poller = server.setup_poller
-        self._tls = TlsStream(tcp_socket, server.tls_context, None)
+        self._tls = tls
         self._drained: asyncio.Event | None = None
         self._is_established = False
         self._is_paused = False
         self._is_closing = False
         self.is_closed = False
-        self._poller.register(self._descriptor, select.EPOLLIN)
+        self._poller.register(self.descriptor, select.EPOLLIN)
         self._handler: StreamHandler | None = server.create_handler(self)
 
     @property
@@ -76,9 +76,9 @@ class AcceptedStream:
     def mark_authenticated(self) -> None:
         """Lift the time and rate limits that apply before authentication."""
         if self._server.accept_times.pop(self, None) is not None:
-            self._poller.unregister(self._descriptor)
+            self._poller.unregister(self.descriptor)
             self._poller = self._server.poller
-            self._poller.register(self._descriptor, self._get_event_mask())
+            self._poller.register(self.descriptor, self._get_event_mask())
 
     def set_reading_paused(self, is_paused: bool) -> None:
         """Stop or resume reading from the socket."""
@@ -131,9 +131,9 @@ class AcceptedStream:
         if self.is_closed:
             return
         self.is_closed = True
-        self._poller.unregister(self._descriptor)
+        self._poller.unregister(self.descriptor)
         self._tls.socket.close()
-        del self._server.streams[self._descriptor]
+        del self._server.streams[self.descriptor]
         self._server.accept_times.pop(self, None)
         self._server.write_times.pop(self, None)
         self._signal_drained()
@@ -197,7 +197,7 @@ class AcceptedStream:
 
     def _update_event_mask(self) -> None:
         if not self.is_closed:
-            self._poller.modify(self._descriptor, self._get_event_mask())
+            self._poller.modify(self.descriptor, self._get_event_mask())
 
 
 class TlsServer:
@@ -270,7 +270,7 @@ class TlsServer:
 
     def _serve_authenticated(self) -> None:
         events, now = self.poller.poll(0, _MAX_EVENTS_PER_POLL), time.monotonic()
-        self._record_delay(self._delay_probe.measure_delay(events, now), now)
+        self._record_delay(self._delay_probe.measure_delay(events, len(events), now), now)
         self._dispatch_events(events)
         self._finish_poll()
 
@@ -296,11 +296,15 @@ class TlsServer:
                 try:
                     stream.handle_event(event_mask)
                 except Exception as error:
-                    # A defect that one client triggers must not affect the others.
-                    stream.abort()
-                    self._loop.call_exception_handler(
-                        {"message": "stream handler failed", "exception": error}
-                    )
+                    self._report_handler_error(stream, error)
+
+    def _report_handler_error(self, stream: AcceptedStream, error: Exception) -> None:
+        """A defect that one client triggers must not affect the others."""
+        stream.abort()
+        self._loop.call_exception_handler({"message": "stream handler failed", "exception": error})
+
+    def _create_stream(self, tcp_socket: socket.socket) -> AcceptedStream:
+        return AcceptedStream(self, TlsStream(tcp_socket, self.tls_context, None))
 
     def _accept_connections(self) -> None:
         for _ in range(_ACCEPTS_PER_EVENT):
@@ -316,7 +320,7 @@ class TlsServer:
             except OSError:
                 break
             descriptor = connection.fileno()
-            stream = self.streams[descriptor] = AcceptedStream(self, connection)
+            stream = self.streams[descriptor] = self._create_stream(connection)
             self.accept_times[stream] = time.monotonic()
         else:
             return

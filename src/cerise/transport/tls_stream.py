@@ -33,14 +33,17 @@ _thread_buffers = _ThreadBuffers()
 class TlsStream:
     """An encrypted byte stream. I/O methods raise OSError (including ssl.SSLError) or EOFError."""
 
+    # The type of buffer that the context's `wrap_bio` takes.
+    create_buffer = ssl.MemoryBIO
+
     def __init__(self, tcp_socket: socket.socket, context: ssl.SSLContext, server_name: str | None):
         """Wrap `tcp_socket` as a client of `server_name`, or as a server if that is None."""
         tcp_socket.setblocking(False)
         configure_tcp_socket(tcp_socket)
         self.socket = tcp_socket
         self._receive_buffer = _thread_buffers.receive_buffer
-        self._incoming = ssl.MemoryBIO()
-        self._outgoing = ssl.MemoryBIO()
+        self._incoming = self.create_buffer()
+        self._outgoing = self.create_buffer()
         self.tls = context.wrap_bio(
             self._incoming,
             self._outgoing,

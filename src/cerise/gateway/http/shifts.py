@@ -12,7 +12,7 @@ from cerise.config.alliance import Role
 from cerise.errors import InputError
 from cerise.gateway.authorization import get_site_key
 from cerise.gateway.http.endpoints import ApiRequest, Endpoint
-from cerise.gateway.request_frame import Sender
+from cerise.gateway.senders import Sender
 from cerise.gateway.services import GatewayServices, format_gateway_url
 from cerise.protocol.codes import (
     HORIZON_INTERVAL_COUNT,

@@ -1,0 +1,241 @@
+"""From the leader's answers and the deadlines to exactly one answer for each request."""
+
+import math
+from typing import Any
+
+import numpy as np
+from numba import boolean, int64
+
+from cerise.gateway.kernels.admission import IS_CHARGED, IS_URGENT, charge_site, get_operator
+from cerise.gateway.kernels.checked import compile_checked_kernel, compile_checked_subroutine
+from cerise.gateway.kernels.layout import (
+    ANSWER_WORD_COUNT,
+    DEFECT_OFFSET,
+    FLAGS_OFFSET,
+    ID_WORD_COUNT,
+    KIND_OFFSET,
+    REASON_OFFSET,
+    RECEIPT_HEADER,
+    SLOT_MASK,
+    STATUS_OFFSET,
+    TAG_MASK,
+    TAG_WORD,
+    State,
+    Words,
+)
+from cerise.gateway.kernels.outputs import (
+    add_answer,
+    add_frame,
+    add_local_answer,
+    get_byte,
+    group_answers,
+    start_call,
+)
+from cerise.protocol.codes import Flag, Reason, Status
+from cerise.protocol.health import LATENCY_BOUNDS_SECONDS
+from cerise.protocol.outcomes import DECISIONS, is_final
+
+# An undecided shift has room for one waiting request, so two copies displace each other. The
+# displaced one waits this long before it asks again, and twice as long the next two times.
+_REPEAT_SECONDS = 0.01
+_MAX_REPEAT_DOUBLING_COUNT = 2
+_MAX_REPEAT_COUNT = 0xFFFF
+_REPEAT_FLAG = Flag.REPEAT.value
+_LATENCY_BOUNDS_SECONDS = np.array(LATENCY_BOUNDS_SECONDS)
+_IS_DECISION = np.isin(np.arange(256), list(DECISIONS))
+# By reason and defect, whether a rejection also holds for the other copies of its request.
+_HOLDS_FOR_ALL_COPIES = np.zeros((256, 256), np.bool_)
+_HOLDS_FOR_ALL_COPIES[list(Reason)] = [
+    [is_final(Status.REJECTED, reason, defect, has_other_copy=True) for defect in range(256)]
+    for reason in Reason
+]
+
+
+@compile_checked_subroutine
+def _finish_request(state: State, slot: int, answer_index: int, now: float) -> None:
+    """Free the slot and account for its answer, which is already in `answers`."""
+    request, answer = state.requests[slot], state.answers[answer_index]
+    sender = state.senders[request.sender_index]
+    kind = get_byte(state.forwarded_records[slot], int64(KIND_OFFSET))
+    status = get_byte(answer, int64(STATUS_OFFSET))
+    answer[TAG_WORD] = request.client_tag
+    state.sequences[slot] = 0
+
+    operator = get_operator(state, sender)
+    operator.urgent_count -= IS_URGENT[kind]
+    operator.open_count -= 1
+    sender.open_count -= 1
+    state.open_count -= 1
+    sender.quiet_start_time = now
+
+    latency_seconds, bucket_index = now - request.arrival_time, 0
+    for bound_seconds in _LATENCY_BOUNDS_SECONDS:
+        bucket_index += bound_seconds < latency_seconds
+    state.latency_counts[bucket_index] += 1
+    state.latency_sum_seconds += latency_seconds
+    state.call_latency_seconds += latency_seconds
+    state.status_counts[status] += 1
+    if status != Status.REJECTED.value:
+        state.timely_count += latency_seconds <= state.congested_seconds
+        if IS_CHARGED[kind]:
+            charge_site(state, int64(sender.site_key), now)
+
+
+@compile_checked_subroutine
+def _schedule_repeat(state: State, slot: int, now: float) -> None:
+    request = state.requests[slot]
+    delay_seconds = _REPEAT_SECONDS * (1 << min(request.repeat_count, _MAX_REPEAT_DOUBLING_COUNT))
+    request.repeat_time = min(request.repeat_time, now + delay_seconds)
+    request.repeat_count = min(request.repeat_count + 1, _MAX_REPEAT_COUNT)
+    if not request.is_listed:
+        request.is_listed = True
+        state.repeat_slots[state.repeat_count] = slot
+        state.repeat_count += 1
+
+
+@compile_checked_subroutine
+def _handle_answer(state: State, answer: Words, now: float) -> None:
+    slot = int64(answer[TAG_WORD]) & SLOT_MASK
+    sequence, request = state.sequences[slot], state.requests[slot]
+    if not sequence or sequence & TAG_MASK != answer[TAG_WORD]:
+        return
+    for index in range(ID_WORD_COUNT):
+        if answer[index] != state.forwarded_records[slot, index]:
+            return
+    status = get_byte(answer, int64(STATUS_OFFSET))
+    reason = get_byte(answer, int64(REASON_OFFSET))
+    is_rejection = status == Status.REJECTED.value
+    if _IS_DECISION[status] or (
+        is_rejection
+        and (
+            request.send_count + request.repeat_count <= 1
+            or _HOLDS_FOR_ALL_COPIES[reason, get_byte(answer, int64(DEFECT_OFFSET))]
+        )
+    ):
+        _finish_request(state, slot, add_answer(state, int64(request.sender_index), answer), now)
+        return
+    if status == Status.CANCELLING.value:
+        request.has_cancelling_answer = True
+        for index in range(ANSWER_WORD_COUNT):
+            state.cancelling_answers[slot, index] = answer[index]
+    if get_byte(answer, int64(FLAGS_OFFSET)) & _REPEAT_FLAG or (
+        is_rejection and reason != Reason.OVERLOADED.value
+    ):
+        _schedule_repeat(state, slot, now)
+
+
+@compile_checked_kernel
+def handle_answers(
+    states: Any, words: Words, now: float, congested_seconds: float
+) -> tuple[int, int, int, float, bool]:
+    """Process a replica's answers.
+
+    Return the numbers of output segments, finished requests and timely decisions, the sum of the
+    latencies, and whether a repeat is scheduled.
+    """
+    state = states[0]
+    start_call(state)
+    state.congested_seconds = congested_seconds
+    for start in range(0, len(words), ANSWER_WORD_COUNT):
+        _handle_answer(state, words[start : start + ANSWER_WORD_COUNT], now)
+    group_answers(state)
+    return (
+        state.segment_count,
+        state.answer_count,
+        state.timely_count,
+        state.call_latency_seconds,
+        state.repeat_count > 0,
+    )
+
+
+@compile_checked_subroutine
+def _find_due_request(state: State, sequence: int, max_arrival_time: float) -> tuple[int, bool]:
+    """Return the first open sequence number from `sequence` on, and whether it is due."""
+    while sequence < state.next_sequence:
+        if state.sequences[sequence & SLOT_MASK] == sequence:
+            return sequence, state.requests[sequence & SLOT_MASK].arrival_time <= max_arrival_time
+        sequence += 1
+    return sequence, False
+
+
+@compile_checked_subroutine
+def _expire_requests(
+    state: State, sequence: int, age_seconds: float, is_early: bool, now: float
+) -> int:
+    """Answer the requests from `sequence` on that have this age. Return the next cursor."""
+    while True:
+        sequence, is_due = _find_due_request(state, sequence, now - age_seconds)
+        if not is_due:
+            return sequence
+        slot, sequence = sequence & SLOT_MASK, sequence + 1
+        request = state.requests[slot]
+        sender_index = int64(request.sender_index)
+        if request.has_cancelling_answer:
+            answer_index = add_answer(state, sender_index, state.cancelling_answers[slot])
+        elif request.send_count and is_early:
+            continue
+        else:
+            status = Status.UNKNOWN.value if request.send_count else Status.REJECTED.value
+            reason = Reason.NONE.value if request.send_count else Reason.NO_LEADER.value
+            forwarded = state.forwarded_records[slot]
+            answer_index = add_local_answer(state, sender_index, forwarded, status, reason)
+        _finish_request(state, slot, answer_index, now)
+
+
+@compile_checked_subroutine
+def _list_slow_senders(state: State, now: float) -> None:
+    while True:
+        sequence, is_due = _find_due_request(
+            state, state.receipt_cursor, now - state.receipt_seconds
+        )
+        state.receipt_cursor = sequence + is_due
+        if not is_due:
+            return
+        sender_index = state.requests[sequence & SLOT_MASK].sender_index
+        if not state.senders[sender_index].is_listed:
+            state.senders[sender_index].is_listed = True
+            state.slow_senders[state.slow_sender_count] = sender_index
+            state.slow_sender_count += 1
+
+
+@compile_checked_subroutine
+def _add_receipts(state: State, now: float, is_enabled: bool) -> None:
+    listed_count = 0
+    for index in range(state.slow_sender_count):
+        sender_index = int64(state.slow_senders[index])
+        sender = state.senders[sender_index]
+        sender.is_listed = sender.open_count > 0
+        state.slow_senders[listed_count] = sender_index
+        listed_count += sender.is_listed
+        is_due = sender.is_listed and sender.quiet_start_time <= now - state.receipt_seconds
+        if is_due and is_enabled and sender.has_receipts:
+            sender.quiet_start_time = now
+            state.receipt_count += 1
+            add_frame(state, sender_index, int64(RECEIPT_HEADER), int64(0))
+    state.slow_sender_count = listed_count
+
+
+@compile_checked_kernel
+def handle_tick(states: Any, now: float, sends_receipts: bool) -> tuple[int, bool, float]:
+    """Answer the requests at their deadline, and add the receipts that are due.
+
+    Return the number of output segments, whether a repeat is scheduled, and when the next tick
+    has work besides repeats.
+    """
+    state = states[0]
+    start_call(state)
+    _list_slow_senders(state, now)
+    state.early_cursor = _expire_requests(
+        state, state.early_cursor, state.early_seconds, boolean(True), now
+    )
+    state.timeout_cursor = _expire_requests(
+        state, state.timeout_cursor, state.timeout_seconds, boolean(False), now
+    )
+    group_answers(state)
+    _add_receipts(state, now, sends_receipts)
+    # The oldest open request is at the last cursor.
+    tick_time = math.inf
+    if state.timeout_cursor < state.next_sequence:
+        oldest = state.requests[state.timeout_cursor & SLOT_MASK]
+        tick_time = oldest.arrival_time + state.receipt_seconds
+    return state.segment_count, state.repeat_count > 0, tick_time

@@ -1,0 +1,176 @@
+"""The dispatcher's state: one record, so that a call has one array to unbox.
+
+Each admitted request gets the next sequence number whose slot is free. The low bits of that number
+are its slot, and the low 32 are its tag at the leader. Sequence order is therefore arrival order.
+Most of the record is never touched, and so takes no memory.
+"""
+
+from typing import Any
+
+import numpy as np
+
+from cerise.config.topology import MAX_OPERATOR_COUNT
+from cerise.protocol.health import LATENCY_BOUNDS_SECONDS
+from cerise.protocol.records import ANSWER_DTYPE, REQUEST_DTYPE
+from cerise.protocol.replica_wire import MAX_REQUESTS_PER_FRAME
+from cerise.protocol.wire import FRAME_HEADER, PROTOCOL_VERSION, SiteFrame
+from cerise.transport.batch.segments import SEGMENT_DTYPE
+
+# The record of STATE_DTYPE, one of its elements, and an array of 32-bit words.
+State = Any
+Record = Any
+Words = Any
+
+SLOT_COUNT = 1 << 18
+SLOT_MASK = SLOT_COUNT - 1
+TAG_MASK = (1 << 32) - 1
+# Above what admission permits. It keeps the search for a free slot short.
+MAX_OPEN_COUNT = SLOT_COUNT * 7 // 8
+# One for each connection, and for each open request whose connection has closed.
+_SENDER_COUNT = 2 * SLOT_COUNT
+# One call can answer every open request, or reject all that one poll has read.
+MAX_ANSWER_COUNT = 1 << 20
+BUDGET_SET_BITS, BUDGET_WAY_COUNT = 12, 4
+
+HEADER_WORD_COUNT = FRAME_HEADER.size // 4
+REQUEST_WORD_COUNT = REQUEST_DTYPE.itemsize // 4
+ANSWER_WORD_COUNT = ANSWER_DTYPE.itemsize // 4
+ID_WORD_COUNT = 4
+
+
+def _get_offset(name: str, dtype: Any = ANSWER_DTYPE) -> int:
+    return int(dtype.fields[name][1])
+
+
+# Byte offsets. A forwarded request and an answer have the same first fields, up to the tag. A
+# client's record has its own tag where those have the site key.
+SITE_KEY_WORD = _get_offset("site_key") // 4
+TAG_WORD = _get_offset("tag") // 4
+KIND_OFFSET = _get_offset("kind")
+REASON_OFFSET = _get_offset("reason")
+STATUS_OFFSET = _get_offset("status")
+FLAGS_OFFSET = _get_offset("flags")
+DEFECT_OFFSET = _get_offset("defect")
+# The two bytes before it, in the word after the tag, are set by the replica.
+OPTIONS_OFFSET = _get_offset("max_delay_intervals", REQUEST_DTYPE)
+
+# The second word of a frame's header.
+REQUESTS_HEADER, FLEXIBLE_REQUESTS_HEADER, ANSWERS_HEADER, RECEIPT_HEADER = (
+    PROTOCOL_VERSION << 16 | kind
+    for kind in (
+        SiteFrame.REQUESTS,
+        SiteFrame.FLEXIBLE_REQUESTS,
+        SiteFrame.ANSWERS,
+        SiteFrame.RECEIPT,
+    )
+)
+
+_REQUEST_DTYPE = np.dtype(
+    [
+        ("arrival_time", "<f8"),
+        # When to send it again, or infinity.
+        ("repeat_time", "<f8"),
+        ("sender_index", "<i4"),
+        ("client_tag", "<u4"),
+        # The number of leaders that it was sent to, and of repeats that it was given.
+        ("send_count", "<u2"),
+        ("repeat_count", "<u2"),
+        ("has_cancelling_answer", "?"),
+        # Whether the slot is in `repeat_slots`. This outlives the request.
+        ("is_listed", "?"),
+    ],
+    align=True,
+)
+SENDER_DTYPE = np.dtype(
+    [
+        # When the sender last got an answer or a receipt, or had no open request.
+        ("quiet_start_time", "<f8"),
+        ("pause_start_time", "<f8"),
+        ("pause_end_time", "<f8"),
+        ("site_key", "<u4"),
+        # The connection's socket, or NO_DESCRIPTOR.
+        ("descriptor", "<i4"),
+        ("open_count", "<i4"),
+        # Its number of `answers`, and then the word of `output_words` at which the next goes.
+        ("answer_count", "<i4"),
+        ("output_position", "<i4"),
+        # The highest priority that the pause covers.
+        ("pause_priority", "i1"),
+        ("has_receipts", "?"),
+        ("can_suspend", "?"),
+        # Whether the index is in `slow_senders`. This outlives the sender.
+        ("is_listed", "?"),
+    ],
+    align=True,
+)
+_OPERATOR_DTYPE = np.dtype(
+    [
+        ("open_count", "<i8"),
+        ("urgent_count", "<i8"),
+        # The operator's last pause.
+        ("pause_start_time", "<f8"),
+        ("pause_seconds", "<f8"),
+    ]
+)
+# `full_time` is when the site's token bucket will be full again.
+_BUDGET_DTYPE = np.dtype([("site_key", "<i8"), ("full_time", "<f8")])
+
+STATE_DTYPE = np.dtype(
+    [
+        # Settings.
+        ("receipt_seconds", "<f8"),
+        ("early_seconds", "<f8"),
+        ("timeout_seconds", "<f8"),
+        ("budget_seconds", "<f8"),
+        # The admission window, during a call.
+        ("limit", "<f8"),
+        ("lookup_limit", "<f8"),
+        ("socket_delay_seconds", "<f8"),
+        ("congested_seconds", "<f8"),
+        # The results of the call in progress.
+        ("has_shed", "<i8"),
+        ("answer_count", "<i8"),
+        ("answered_sender_count", "<i8"),
+        ("timely_count", "<i8"),
+        ("call_latency_seconds", "<f8"),
+        ("segment_count", "<i8"),
+        ("output_word_count", "<i8"),
+        # Each cursor is the first sequence number that has not reached its stage.
+        ("next_sequence", "<i8"),
+        ("send_cursor", "<i8"),
+        ("receipt_cursor", "<i8"),
+        ("early_cursor", "<i8"),
+        ("timeout_cursor", "<i8"),
+        ("open_count", "<i8"),
+        ("repeat_count", "<i8"),
+        ("slow_sender_count", "<i8"),
+        # No site's budget is empty after this.
+        ("blocked_end_time", "<f8"),
+        # Statistics. The last latency bucket has no upper bound.
+        ("receipt_count", "<i8"),
+        ("shed_count", "<i8"),
+        ("latency_sum_seconds", "<f8"),
+        ("latency_counts", "<i8", (len(LATENCY_BOUNDS_SECONDS) + 1,)),
+        ("status_counts", "<i8", (256,)),
+        # An answer of this gateway, without the request's fields, status and reason.
+        ("answer_template", "<u4", (ANSWER_WORD_COUNT,)),
+        ("operators", _OPERATOR_DTYPE, (MAX_OPERATOR_COUNT,)),
+        ("budgets", _BUDGET_DTYPE, (BUDGET_WAY_COUNT << BUDGET_SET_BITS,)),
+        ("leader_frame", "<u4", (MAX_REQUESTS_PER_FRAME, REQUEST_WORD_COUNT)),
+        # By slot. The sequence number of a free slot is 0.
+        ("sequences", "<i8", (SLOT_COUNT,)),
+        ("requests", _REQUEST_DTYPE, (SLOT_COUNT,)),
+        ("forwarded_records", "<u4", (SLOT_COUNT, REQUEST_WORD_COUNT)),
+        ("cancelling_answers", "<u4", (SLOT_COUNT, ANSWER_WORD_COUNT)),
+        ("repeat_slots", "<i4", (SLOT_COUNT,)),
+        ("senders", SENDER_DTYPE, (_SENDER_COUNT,)),
+        ("slow_senders", "<i4", (_SENDER_COUNT,)),
+        # The call's answers in the order in which they arose, and their senders.
+        ("answers", "<u4", (MAX_ANSWER_COUNT, ANSWER_WORD_COUNT)),
+        ("answer_senders", "<i4", (MAX_ANSWER_COUNT,)),
+        ("answered_senders", "<i4", (_SENDER_COUNT,)),
+        # The call's frames for senders. An empty segment asks to suspend its owner's reads.
+        ("segments", SEGMENT_DTYPE, (2 * _SENDER_COUNT,)),
+        ("output_words", "<u4", (MAX_ANSWER_COUNT * (ANSWER_WORD_COUNT + 2 * HEADER_WORD_COUNT),)),
+    ]
+)

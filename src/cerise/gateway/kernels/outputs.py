@@ -1,0 +1,106 @@
+"""Collects a call's answers, and gives each sender one frame of them."""
+
+from typing import Any
+
+import numpy as np
+from numba import int64
+
+from cerise.gateway.kernels.checked import compile_checked_subroutine
+from cerise.gateway.kernels.layout import (
+    ANSWER_WORD_COUNT,
+    ANSWERS_HEADER,
+    HEADER_WORD_COUNT,
+    REASON_OFFSET,
+    SITE_KEY_WORD,
+    STATUS_OFFSET,
+    TAG_WORD,
+    State,
+    Words,
+)
+from cerise.transport.batch.segments import Outcome
+
+
+@compile_checked_subroutine
+def get_byte(record: Words, offset: int) -> Any:
+    return int64(record[offset // 4]) >> 8 * (offset % 4) & 255
+
+
+@compile_checked_subroutine
+def add_to_field(record: Words, offset: int, value: int) -> None:
+    """Store `value` at the byte `offset`, in a field that is 0."""
+    record[offset // 4] |= value << 8 * (offset % 4)
+
+
+@compile_checked_subroutine
+def start_call(state: State) -> None:
+    state.has_shed = state.answer_count = state.answered_sender_count = state.timely_count = 0
+    state.segment_count = state.output_word_count = 0
+    state.call_latency_seconds = 0.0
+
+
+@compile_checked_subroutine
+def add_answer(state: State, sender_index: int, source: Words) -> Any:
+    """Append a copy of the answer `source` for a sender, and return its index in `answers`."""
+    sender = state.senders[sender_index]
+    if not sender.answer_count:
+        state.answered_senders[state.answered_sender_count] = sender_index
+        state.answered_sender_count += 1
+    sender.answer_count += 1
+    state.answer_senders[state.answer_count] = sender_index
+    answer = state.answers[state.answer_count]
+    state.answer_count += 1
+    for index in range(ANSWER_WORD_COUNT):
+        answer[index] = source[index]
+    return state.answer_count - 1
+
+
+@compile_checked_subroutine
+def add_local_answer(
+    state: State, sender_index: int, request: Words, status: int, reason: int
+) -> Any:
+    """Append the gateway's own answer to `request`, without a tag, and return its index."""
+    answer_index = add_answer(state, sender_index, state.answer_template)
+    answer = state.answers[answer_index]
+    for index in range(TAG_WORD):
+        answer[index] = request[index]
+    answer[SITE_KEY_WORD] = state.senders[sender_index].site_key
+    add_to_field(answer, int64(STATUS_OFFSET), status)
+    add_to_field(answer, int64(REASON_OFFSET), reason)
+    return answer_index
+
+
+@compile_checked_subroutine
+def add_segment(state: State, sender_index: int, descriptor: int, word_count: int) -> Any:
+    """Allocate `word_count` output words for a sender, and return the index of the first."""
+    segment, position = state.segments[state.segment_count], state.output_word_count
+    segment.descriptor, segment.owner, segment.outcome = descriptor, sender_index, Outcome.UNTOUCHED
+    segment.offset, segment.size = 4 * position, 4 * word_count
+    state.segment_count += 1
+    state.output_word_count += word_count
+    return position
+
+
+@compile_checked_subroutine
+def add_frame(state: State, sender_index: int, header: int, payload_word_count: int) -> Any:
+    """Start a frame for a sender, and return the index of its payload in `output_words`."""
+    descriptor = int64(state.senders[sender_index].descriptor)
+    position = add_segment(state, sender_index, descriptor, HEADER_WORD_COUNT + payload_word_count)
+    state.output_words[position], state.output_words[position + 1] = 4 * payload_word_count, header
+    return position + HEADER_WORD_COUNT
+
+
+@compile_checked_subroutine
+def group_answers(state: State) -> None:
+    """Move the call's answers into one frame for each sender, in their order."""
+    for index in range(state.answered_sender_count):
+        sender_index = int64(state.answered_senders[index])
+        sender = state.senders[sender_index]
+        word_count = ANSWER_WORD_COUNT * int64(sender.answer_count)
+        sender.output_position = add_frame(state, sender_index, int64(ANSWERS_HEADER), word_count)
+        sender.answer_count = 0
+    for index in range(state.answer_count):
+        sender, answer = state.senders[state.answer_senders[index]], state.answers[index]
+        position = np.uint64(sender.output_position)
+        sender.output_position += ANSWER_WORD_COUNT
+        for word_index in range(ANSWER_WORD_COUNT):
+            state.output_words[position + np.uint64(word_index)] = answer[word_index]

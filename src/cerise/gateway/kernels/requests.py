@@ -1,0 +1,252 @@
+"""From a client's records to the frames for the leader."""
+
+import math
+from typing import Any
+
+from numba import int64
+
+from cerise.gateway.kernels.admission import (
+    IS_CHARGED,
+    IS_URGENT,
+    LOOKUP_PRIORITY,
+    RESERVATION_PRIORITY,
+    URGENT_PRIORITY,
+    get_operator,
+    has_room,
+    is_budget_empty,
+    pause_sender,
+)
+from cerise.gateway.kernels.checked import compile_checked_kernel, compile_checked_subroutine
+from cerise.gateway.kernels.layout import (
+    FLEXIBLE_REQUESTS_HEADER,
+    HEADER_WORD_COUNT,
+    KIND_OFFSET,
+    OPTIONS_OFFSET,
+    REQUEST_WORD_COUNT,
+    REQUESTS_HEADER,
+    SITE_KEY_WORD,
+    SLOT_MASK,
+    TAG_MASK,
+    TAG_WORD,
+    State,
+    Words,
+)
+from cerise.gateway.kernels.outputs import (
+    add_local_answer,
+    add_to_field,
+    get_byte,
+    group_answers,
+    start_call,
+)
+from cerise.protocol.codes import Kind, Reason, Status
+from cerise.protocol.overload import PAUSE_OFFSET
+from cerise.protocol.replica_wire import MAX_REQUESTS_PER_FRAME
+from cerise.protocol.wire import (
+    FLEXIBLE_REQUEST_RECORD,
+    MAX_RECORDS_PER_FRAME,
+    REQUEST_RECORD,
+    REQUEST_TAG_WORD,
+)
+from cerise.transport.batch.segments import NO_OWNER, Outcome
+
+_PLAIN_WORD_COUNT = REQUEST_RECORD.size // 4
+_FLEXIBLE_WORD_COUNT = FLEXIBLE_REQUEST_RECORD.size // 4
+_MAX_SEND_COUNT = 0xFFFF
+_OPTIONS_MASK = TAG_MASK << 8 * (OPTIONS_OFFSET % 4) & TAG_MASK
+
+
+@compile_checked_subroutine
+def _admit_request(state: State, sender_index: int, record: Words, now: float) -> None:
+    sender, sequence = state.senders[sender_index], state.next_sequence
+    while state.sequences[sequence & SLOT_MASK]:
+        sequence += 1
+    slot, state.next_sequence = sequence & SLOT_MASK, sequence + 1
+    state.sequences[slot] = sequence
+
+    request, forwarded = state.requests[slot], state.forwarded_records[slot]
+    request.arrival_time, request.repeat_time = now, math.inf
+    request.sender_index, request.client_tag = sender_index, record[REQUEST_TAG_WORD]
+    request.send_count = request.repeat_count = 0
+    request.has_cancelling_answer = False
+    for index in range(REQUEST_WORD_COUNT):
+        forwarded[index] = record[index] if index < len(record) else 0
+    forwarded[SITE_KEY_WORD], forwarded[TAG_WORD] = sender.site_key, sequence & TAG_MASK
+    forwarded[OPTIONS_OFFSET // 4] &= _OPTIONS_MASK
+
+    if not sender.open_count:
+        sender.quiet_start_time = now
+    operator = get_operator(state, sender)
+    operator.urgent_count += IS_URGENT[get_byte(record, int64(KIND_OFFSET))]
+    operator.open_count += 1
+    sender.open_count += 1
+    state.open_count += 1
+
+
+@compile_checked_subroutine
+def _submit_frame(
+    state: State, sender_index: int, words: Words, record_word_count: int, now: float
+) -> None:
+    """Admit all of the records in `words`, or only the urgent ones, or none. Reject the rest."""
+    sender, count = state.senders[sender_index], len(words) // record_word_count
+    urgent_count = lookup_count = 0
+    has_charged = has_urgent_charged = False
+    for index in range(count):
+        kind = get_byte(words, index * 4 * record_word_count + KIND_OFFSET)
+        urgent_count += IS_URGENT[kind]
+        lookup_count += kind == Kind.LOOKUP.value
+        has_charged |= IS_CHARGED[kind]
+        has_urgent_charged |= IS_CHARGED[kind] and IS_URGENT[kind]
+
+    priority = LOOKUP_PRIORITY if lookup_count == count else RESERVATION_PRIORITY
+    priority = URGENT_PRIORITY if urgent_count == count else priority
+    is_blocked = is_budget_empty(state, int64(sender.site_key), now)
+    admits_all = (
+        (now >= sender.pause_end_time or priority > sender.pause_priority)
+        and not (is_blocked and has_charged)
+        and has_room(state, sender, count, priority)
+    )
+    admits_urgent = admits_all or (
+        0 < urgent_count < count
+        and not (is_blocked and has_urgent_charged)
+        and has_room(state, sender, urgent_count, URGENT_PRIORITY)
+    )
+    pause_seconds = 0.0 if admits_all else pause_sender(state, sender_index, priority, now)
+
+    for index in range(count):
+        record = words[index * record_word_count : (index + 1) * record_word_count]
+        if admits_all or (admits_urgent and IS_URGENT[get_byte(record, int64(KIND_OFFSET))]):
+            _admit_request(state, sender_index, record, now)
+            continue
+        status, reason = int64(Status.REJECTED.value), int64(Reason.OVERLOADED.value)
+        answer = state.answers[add_local_answer(state, sender_index, record, status, reason)]
+        answer[TAG_WORD] = record[REQUEST_TAG_WORD]
+        add_to_field(answer, int64(PAUSE_OFFSET), math.ceil(1000 * pause_seconds))
+        state.shed_count += 1
+
+
+@compile_checked_subroutine
+def _get_record_word_count(header: int) -> int:
+    """Return the words in each record of a frame with this kind and version, or 0."""
+    if header == REQUESTS_HEADER:
+        return _PLAIN_WORD_COUNT
+    return _FLEXIBLE_WORD_COUNT if header == FLEXIBLE_REQUESTS_HEADER else 0
+
+
+@compile_checked_subroutine
+def _has_only_requests(words: Words) -> bool:
+    """Return whether `words` consists of whole and valid frames of requests."""
+    position = 0
+    while position + HEADER_WORD_COUNT <= len(words):
+        size = int64(words[position])
+        record_size = 4 * _get_record_word_count(words[position + 1])
+        if not 0 < size <= MAX_RECORDS_PER_FRAME * record_size or size % record_size:
+            return False
+        position += HEADER_WORD_COUNT + size // 4
+    return position == len(words)
+
+
+@compile_checked_kernel
+def submit_segments(
+    states: Any,
+    segments: Any,
+    words: Words,
+    segment_count: int,
+    now: float,
+    limit: float,
+    lookup_limit: float,
+    socket_delay_seconds: float,
+) -> tuple[int, int, int, bool]:
+    """Submit each read that has an owner and only request frames. Move the others to the front.
+
+    Return the numbers of other segments, admitted requests and output segments, and whether the
+    window's limit rejected any request.
+    """
+    state = states[0]
+    start_call(state)
+    state.limit, state.lookup_limit = limit, lookup_limit
+    state.socket_delay_seconds = socket_delay_seconds
+    other_count, open_count = 0, state.open_count
+    for index in range(segment_count):
+        segment = segments[index]
+        read = words[segment.offset // 4 : (segment.offset + segment.size) // 4]
+        if (
+            segment.outcome != Outcome.RECEIVED.value
+            or segment.owner == NO_OWNER
+            or segment.size != 4 * len(read)
+            or not _has_only_requests(read)
+        ):
+            segments[other_count] = segment
+            other_count += 1
+            continue
+        position = 0
+        while position < len(read):
+            record_word_count = _get_record_word_count(read[position + 1])
+            start = position + HEADER_WORD_COUNT
+            position = start + int64(read[position]) // 4
+            owner = int64(segment.owner)
+            _submit_frame(state, owner, read[start:position], record_word_count, now)
+    group_answers(state)
+    return other_count, state.open_count - open_count, state.segment_count, state.has_shed != 0
+
+
+@compile_checked_kernel
+def submit_records(
+    states: Any,
+    sender_index: int,
+    words: Words,
+    record_word_count: int,
+    now: float,
+    limit: float,
+    lookup_limit: float,
+    socket_delay_seconds: float,
+) -> tuple[int, int, bool]:
+    """Submit records as one frame. Return the last three results of `submit_segments`."""
+    state = states[0]
+    start_call(state)
+    state.limit, state.lookup_limit = limit, lookup_limit
+    state.socket_delay_seconds = socket_delay_seconds
+    open_count = state.open_count
+    _submit_frame(state, sender_index, words, record_word_count, now)
+    group_answers(state)
+    return state.open_count - open_count, state.segment_count, state.has_shed != 0
+
+
+@compile_checked_subroutine
+def _copy_to_frame(state: State, slot: int, position: int) -> None:
+    source, target = state.forwarded_records[slot], state.leader_frame[position]
+    for index in range(REQUEST_WORD_COUNT):
+        target[index] = source[index]
+
+
+@compile_checked_kernel
+def collect_requests(states: Any) -> int:
+    """Fill `leader_frame` with open requests from `send_cursor` on, and return their number."""
+    state, count = states[0], 0
+    state.send_cursor = max(state.send_cursor, state.timeout_cursor)
+    while state.send_cursor < state.next_sequence and count < MAX_REQUESTS_PER_FRAME:
+        slot = state.send_cursor & SLOT_MASK
+        if state.sequences[slot] == state.send_cursor:
+            request = state.requests[slot]
+            request.send_count = min(request.send_count + 1, _MAX_SEND_COUNT)
+            _copy_to_frame(state, slot, count)
+            count += 1
+        state.send_cursor += 1
+    return count
+
+
+@compile_checked_kernel
+def collect_repeats(states: Any, now: float) -> int:
+    """Fill `leader_frame` with requests whose repeat is due, and return their number."""
+    state, count, listed_count = states[0], 0, 0
+    for index in range(state.repeat_count):
+        slot = int64(state.repeat_slots[index])
+        request = state.requests[slot]
+        if state.sequences[slot] and request.repeat_time <= now and count < MAX_REQUESTS_PER_FRAME:
+            request.repeat_time = math.inf
+            _copy_to_frame(state, slot, count)
+            count += 1
+        request.is_listed = state.sequences[slot] != 0 and request.repeat_time < math.inf
+        state.repeat_slots[listed_count] = slot
+        listed_count += request.is_listed
+    state.repeat_count = listed_count
+    return count

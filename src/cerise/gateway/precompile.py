@@ -1,0 +1,14 @@
+"""`python -m cerise.gateway.precompile` fills Numba's cache."""
+
+from cerise.gateway import dispatcher
+from cerise.transport.batch import server
+
+
+def load_kernels() -> None:
+    """Compile every kernel of a gateway, or load it from the cache."""
+    dispatcher.load_kernels()
+    server.load_kernels()
+
+
+if __name__ == "__main__":
+    load_kernels()

@@ -1,0 +1,1 @@
+"""TLS connections that kernels read and write many at a time (journal/gateway-kernels.md)."""

@@ -1,0 +1,48 @@
+"""The buffer in which a batch of reads or writes passes between the transport and its user."""
+
+import mmap
+from enum import IntEnum
+from typing import Any
+
+import numpy as np
+
+NO_OWNER = -1
+NO_DESCRIPTOR = -1
+
+
+class Outcome(IntEnum):
+    """What a kernel did with a segment."""
+
+    # Nothing. Python must read or write this stream.
+    UNTOUCHED = 0
+    # The socket has taken the whole segment.
+    COMPLETE = 1
+    # The segment holds the plaintext of one read.
+    RECEIVED = 2
+    # As RECEIVED, and then the stream ended or failed.
+    ENDED = 3
+    # The segment is encrypted, but the socket did not take all of it.
+    PARTIALLY_SENT = 4
+
+
+SEGMENT_DTYPE = np.dtype(
+    [
+        ("descriptor", "<i4"),
+        # The number by which the user knows the stream, or NO_OWNER.
+        ("owner", "<i4"),
+        # The bytes in the batch's data. The offset is a multiple of 8.
+        ("offset", "<i8"),
+        ("size", "<i8"),
+        ("event_mask", "<u4"),
+        ("outcome", "<u4"),
+    ]
+)
+
+
+def create_sparse_array(count: int, dtype: Any) -> Any:
+    """Return zeros that take memory only where they are written.
+
+    NumPy would ask for huge pages, each of which stalls the event loop when it is first touched.
+    """
+    size = count * np.dtype(dtype).itemsize
+    return np.frombuffer(mmap.mmap(-1, size, mmap.MAP_PRIVATE), dtype)
