@@ -14,6 +14,7 @@ from typing import Any, cast
 import numpy as np
 from numba import boolean, float64, int64, typeof
 
+from cerise.config.failover import derive_failover_timers
 from cerise.gateway import admission
 from cerise.gateway.kernels import answers, requests
 from cerise.gateway.kernels.admission import SITE_REQUESTS_PER_SECOND
@@ -29,8 +30,6 @@ from cerise.transport.batch.segments import SEGMENT_DTYPE, Outcome, create_spars
 TICK_SECONDS = 0.005
 # Covers one tick and the time that an answer spends in sockets.
 _DEADLINE_MARGIN_SECONDS = 0.015
-# Most decisions take less, so that they need no receipt.
-_RECEIPT_DEADLINE_SHARE = 0.25
 # A `cancelling` answer is already durable, so it waits only this long for `cancelled`. A request
 # waits no longer for a leader, because the rest of the deadline is too short for a decision.
 _EARLY_DEADLINE_SHARE = 0.75
@@ -46,8 +45,11 @@ class Dispatcher:
     ) -> None:
         """`request_tick` follows an answer that makes `get_tick_time` earlier."""
         load_kernels()
-        self.receipt_seconds = deadline_seconds * _RECEIPT_DEADLINE_SHARE
+        self.receipt_seconds = derive_failover_timers(
+            round(1000 * deadline_seconds)
+        ).receipt_seconds
         self._states = states = _create_states(region_index, deadline_seconds)
+        states["receipt_seconds"] = self.receipt_seconds
         self.window = admission.AdmissionWindow(deadline_seconds)
         self.statistics = AnswerStatistics(states)
         self.senders = SenderTable(states["senders"][0])
@@ -192,7 +194,6 @@ def _create_states(region_index: int, deadline_seconds: float) -> Any:
     timeout_seconds = max(deadline_seconds - _DEADLINE_MARGIN_SECONDS, deadline_seconds / 2)
     states["timeout_seconds"] = timeout_seconds
     states["early_seconds"] = min(deadline_seconds * _EARLY_DEADLINE_SHARE, timeout_seconds)
-    states["receipt_seconds"] = deadline_seconds * _RECEIPT_DEADLINE_SHARE
     states["budget_seconds"] = admission.MAX_SITE_BURST / SITE_REQUESTS_PER_SECOND
     template = create_answers(np.zeros(1, REQUEST_DTYPE), region_index, status=0, reason=0)
     states["answer_template"] = template.view(_WORD)
