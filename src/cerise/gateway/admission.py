@@ -69,8 +69,7 @@ class AdmissionWindow:
     def set_gateway_count(self, gateway_count: int) -> None:
         """Take this gateway's share of the region's headroom."""
         self._gateway_count = gateway_count
-        self.limit = min(self._peak_count + REGION_HEADROOM / gateway_count, MAX_LIMIT)
-        self.lookup_limit = self.limit - REGION_HEADROOM / gateway_count / 2
+        self._set_limits(REGION_HEADROOM / gateway_count, math.inf)
 
     def record_answers(
         self, count: int, decision_count: int, latency_seconds: float, now: float
@@ -143,11 +142,18 @@ class AdmissionWindow:
             headroom = REGION_HEADROOM / self._gateway_count
         else:
             headroom = _OVERLOADED_HEADROOM / self._gateway_count
-        limit = min(self._peak_count + headroom, MAX_LIMIT)
-        # After an outage every site looks up its shifts, which must leave room for new requests.
-        lookup_limit = limit - min(headroom, limit) / 2
+        max_limit = math.inf
         if is_saturated and self.socket_delay_seconds:
             usual_count = self._peak_count * self._mean_latency_seconds / self.target_seconds
             share = 1 - (self.socket_delay_seconds - _TARGET_DELAY_SECONDS) / _DELAY_RANGE_SECONDS
-            limit = min(limit, usual_count * max(share, _MIN_SATURATED_SHARE))
-        self.limit, self.lookup_limit = limit, min(lookup_limit, limit)
+            max_limit = usual_count * max(share, _MIN_SATURATED_SHARE)
+        self._set_limits(headroom, max_limit)
+
+    def _set_limits(self, headroom: float, max_limit: float) -> None:
+        region_limit = min(self._peak_count + headroom, MAX_LIMIT)
+        limit = self.limit = min(region_limit, max_limit)
+        # After an outage every site looks up its shifts, which must leave room for new requests.
+        lookup_limit = min(region_limit - min(headroom, region_limit) / 2, limit)
+        # By priority, the limits for the heaviest operator and for a light one. A rejected urgent
+        # request returns, so rejecting it does not relieve a saturated gateway.
+        self.limits = ((lookup_limit, limit), (limit, 2 * limit), (limit, 2 * region_limit))

@@ -8,6 +8,7 @@ or `submit_requests`, then `flush_requests` and `handle_answers`.
 import functools
 import math
 import secrets
+import struct
 from collections.abc import Callable
 from typing import Any, cast
 
@@ -34,6 +35,8 @@ _DEADLINE_MARGIN_SECONDS = 0.015
 # waits no longer for a leader, because the rest of the deadline is too short for a decision.
 _EARLY_DEADLINE_SHARE = 0.75
 FORWARDED_SIZE = REQUEST_DTYPE.itemsize
+# `limits` and the field after it, `socket_delay_seconds`.
+_WINDOW_FIELDS = struct.Struct("<7d")
 _WORD = np.dtype(np.uint32)
 
 
@@ -64,6 +67,9 @@ class Dispatcher:
         self._send: Callable[[memoryview], object] | None = None
         self._tick_time = math.inf
         self._segments, self._output_words = states["segments"][0], states["output_words"][0]
+        self._window_bytes = states.view(np.uint8).data[
+            cast(Any, STATE_DTYPE).fields["limits"][1] :
+        ]
         self._leader_frame = states["leader_frame"][0].data.cast("B")
 
     @property
@@ -80,16 +86,9 @@ class Dispatcher:
 
         A segment's owner is the index of a connection's sender.
         """
-        window = self.window
+        self._copy_window()
         other_count, admitted_count, output_count, has_shed = requests.submit_segments(
-            self._states,
-            segments,
-            words,
-            count,
-            now,
-            window.limit,
-            window.lookup_limit,
-            window.socket_delay_seconds,
+            self._states, segments, words, count, now
         )
         self._finish_submission(admitted_count, output_count, has_shed, now)
         return other_count
@@ -101,16 +100,13 @@ class Dispatcher:
 
         If not all are admitted, the urgent ones may be.
         """
-        window = self.window
+        self._copy_window()
         admitted_count, output_count, has_shed = requests.submit_records(
             self._states,
             self.senders.register_sender(sender),
             np.frombuffer(records, _WORD),
             record_size // 4,
             now,
-            window.limit,
-            window.lookup_limit,
-            window.socket_delay_seconds,
         )
         self._finish_submission(admitted_count, output_count, has_shed, now)
 
@@ -158,6 +154,10 @@ class Dispatcher:
             while count := requests.collect_repeats(self._states, now):
                 if self._send is not None:
                     self._send(self._leader_frame[: count * FORWARDED_SIZE])
+
+    def _copy_window(self) -> None:
+        (lookup, reservation, urgent), delay = self.window.limits, self.window.socket_delay_seconds
+        _WINDOW_FIELDS.pack_into(self._window_bytes, 0, *lookup, *reservation, *urgent, delay)
 
     def _finish_submission(
         self, admitted_count: int, output_count: int, has_shed: bool, now: float
@@ -208,10 +208,10 @@ def _create_states(region_index: int, deadline_seconds: float) -> Any:
 def load_kernels() -> None:
     """Compile the dispatcher's kernels or load them from the cache, and forbid other signatures."""
     states, segments = typeof(np.zeros(0, STATE_DTYPE)), typeof(np.zeros(0, SEGMENT_DTYPE))
-    words, time_and_window = typeof(np.frombuffer(b"", _WORD)), (float64,) * 4
+    words = typeof(np.frombuffer(b"", _WORD))
     for kernel, signature in (
-        (requests.submit_segments, (states, segments, words, int64, *time_and_window)),
-        (requests.submit_records, (states, int64, words, int64, *time_and_window)),
+        (requests.submit_segments, (states, segments, words, int64, float64)),
+        (requests.submit_records, (states, int64, words, int64, float64)),
         (requests.collect_requests, (states,)),
         (requests.collect_repeats, (states, float64)),
         (answers.handle_answers, (states, words, float64, float64)),

@@ -1,8 +1,10 @@
 """Which frames a gateway forwards, and how long it pauses the senders of the others.
 
-Below the window's limit everything is admitted, and above it each operator's share. Only an
-operator's urgent requests count against its further urgent requests, so they displace its own
-reservations and lookups. journal/overload.md has the measurements.
+Operators share the window by what each has recently had admitted. The one with the highest usage
+gets the lower of the window's two limits, and one with half of that usage the higher. So the
+heaviest is rejected first, until the usages are about equal. For an urgent request only the
+operator's urgent usage counts, so that it displaces the same operator's reservations and lookups.
+journal/overload.md has the measurements.
 """
 
 import math
@@ -26,6 +28,8 @@ from cerise.protocol.overload import URGENT_KINDS
 from cerise.transport.batch.segments import NO_DESCRIPTOR
 
 SITE_REQUESTS_PER_SECOND = 1000
+_USAGE_HALF_LIFE_SECONDS = 0.5
+_USAGE_DECAY_INTERVAL_SECONDS = 0.1
 
 # Each pause of an operator's connections is this much longer than the last, which decays. With
 # N connections that are always paused, a pause converges to sqrt(N * step * decay time).
@@ -44,47 +48,38 @@ IS_CHARGED = np.isin(np.arange(256), [Kind.RESERVE, Kind.CANCEL])
 
 
 @compile_checked_subroutine
-def get_operator(state: State, sender: Record) -> Record:
+def _get_operator(state: State, sender: Record) -> Record:
     return state.operators[sender.site_key >> SITE_INDEX_BITS]
 
 
 @compile_checked_subroutine
-def _compute_share(state: State, limit: float) -> float:
-    """Return an equal share of what the operators that need less leave over."""
-    share = 0.0
-    while True:
-        remainder, demanding_count, max_count = limit, 0, 0
-        for index in range(MAX_OPERATOR_COUNT):
-            count = state.operators[index].open_count
-            max_count = max(max_count, count)
-            if count and count >= share:
-                demanding_count += 1
-            else:
-                remainder -= count
-        if not demanding_count:
-            return remainder + max_count
-        if remainder / demanding_count <= share:
-            return share
-        share = remainder / demanding_count
+def decay_usages(state: State, now: float) -> None:
+    if now - state.usage_decay_time < _USAGE_DECAY_INTERVAL_SECONDS:
+        return
+    decay = math.exp(math.log(0.5) * (now - state.usage_decay_time) / _USAGE_HALF_LIFE_SECONDS)
+    state.usage_decay_time = now
+    state.max_usage *= decay
+    for index in range(MAX_OPERATOR_COUNT):
+        state.operators[index].usage *= decay
+        state.operators[index].urgent_usage *= decay
 
 
 @compile_checked_subroutine
-def has_room(state: State, sender: Record, count: int, priority: Any) -> bool:
-    """Return whether the window admits a frame of `count` requests."""
-    is_urgent, is_lookup = priority == URGENT_PRIORITY, priority == LOOKUP_PRIORITY
-    limit = state.lookup_limit if is_lookup else state.limit
-    total_count = state.open_count + count
+def admit_frame(state: State, sender: Record, count: int, urgent_count: int, priority: Any) -> bool:
+    """Add `count` requests, `urgent_count` of them urgent, to the usage if the window has room."""
+    operator, total_count = _get_operator(state, sender), state.open_count + count
+    low_limit, high_limit = state.limits[priority, 0], state.limits[priority, 1]
     if total_count > MAX_OPEN_COUNT:
         return False
-    if total_count <= limit or not state.open_count:
-        return True
-    operator = get_operator(state, sender)
-    own_count = operator.urgent_count if is_urgent else operator.open_count
-    if total_count > (3 if is_urgent else 2) * limit or (
-        own_count and own_count + count > _compute_share(state, limit)
-    ):
-        state.has_shed |= not is_lookup
-        return False
+    if state.open_count and total_count > low_limit:
+        usage = operator.urgent_usage if priority == URGENT_PRIORITY else operator.usage
+        weight = min(2 - 2 * usage / max(1.0, state.max_usage), 1.0)
+        if total_count > low_limit + weight * (high_limit - low_limit):
+            state.has_shed |= priority != LOOKUP_PRIORITY
+            return False
+    operator.usage += count
+    operator.urgent_usage += urgent_count
+    state.max_usage = max(state.max_usage, operator.usage)
     return True
 
 
@@ -99,7 +94,7 @@ def pause_sender(state: State, sender_index: int, priority: Any, now: float) -> 
     sender, priority = state.senders[sender_index], min(priority, RESERVATION_PRIORITY)
     if now >= sender.pause_end_time or priority > sender.pause_priority:
         sender.pause_priority = priority
-        operator = get_operator(state, sender)
+        operator = _get_operator(state, sender)
         decay = math.exp((operator.pause_start_time - now) / _PAUSE_DECAY_SECONDS)
         seconds = min(operator.pause_seconds * decay + _PAUSE_STEP_SECONDS, MAX_PAUSE_SECONDS)
         operator.pause_start_time, operator.pause_seconds = now, seconds

@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 from numba import boolean, int64
 
-from cerise.gateway.kernels.admission import IS_CHARGED, IS_URGENT, charge_site, get_operator
+from cerise.gateway.kernels.admission import IS_CHARGED, charge_site
 from cerise.gateway.kernels.checked import compile_checked_kernel, compile_checked_subroutine
 from cerise.gateway.kernels.layout import (
     ANSWER_WORD_COUNT,
@@ -61,9 +61,6 @@ def _finish_request(state: State, slot: int, answer_index: int, now: float) -> N
     answer[TAG_WORD] = request.client_tag
     state.sequences[slot] = 0
 
-    operator = get_operator(state, sender)
-    operator.urgent_count -= IS_URGENT[kind]
-    operator.open_count -= 1
     sender.open_count -= 1
     state.open_count -= 1
     sender.quiet_start_time = now

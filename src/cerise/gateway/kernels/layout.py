@@ -105,8 +105,9 @@ SENDER_DTYPE = np.dtype(
 )
 _OPERATOR_DTYPE = np.dtype(
     [
-        ("open_count", "<i8"),
-        ("urgent_count", "<i8"),
+        # Exponentially decaying counts of admitted requests.
+        ("usage", "<f8"),
+        ("urgent_usage", "<f8"),
         # The operator's last pause.
         ("pause_start_time", "<f8"),
         ("pause_seconds", "<f8"),
@@ -122,9 +123,8 @@ STATE_DTYPE = np.dtype(
         ("early_seconds", "<f8"),
         ("timeout_seconds", "<f8"),
         ("budget_seconds", "<f8"),
-        # The admission window, during a call.
-        ("limit", "<f8"),
-        ("lookup_limit", "<f8"),
+        # Copies of the attributes of AdmissionWindow.
+        ("limits", "<f8", (3, 2)),
         ("socket_delay_seconds", "<f8"),
         ("congested_seconds", "<f8"),
         # The results of the call in progress.
@@ -144,6 +144,8 @@ STATE_DTYPE = np.dtype(
         ("open_count", "<i8"),
         ("repeat_count", "<i8"),
         ("slow_sender_count", "<i8"),
+        ("usage_decay_time", "<f8"),
+        ("max_usage", "<f8"),
         # No site's budget is empty after this.
         ("blocked_end_time", "<f8"),
         # Statistics. The last latency bucket has no upper bound.

@@ -11,8 +11,8 @@ from cerise.gateway.kernels.admission import (
     LOOKUP_PRIORITY,
     RESERVATION_PRIORITY,
     URGENT_PRIORITY,
-    get_operator,
-    has_room,
+    admit_frame,
+    decay_usages,
     is_budget_empty,
     pause_sender,
 )
@@ -75,9 +75,6 @@ def _admit_request(state: State, sender_index: int, record: Words, now: float) -
 
     if not sender.open_count:
         sender.quiet_start_time = now
-    operator = get_operator(state, sender)
-    operator.urgent_count += IS_URGENT[get_byte(record, int64(KIND_OFFSET))]
-    operator.open_count += 1
     sender.open_count += 1
     state.open_count += 1
 
@@ -103,12 +100,12 @@ def _submit_frame(
     admits_all = (
         (now >= sender.pause_end_time or priority > sender.pause_priority)
         and not (is_blocked and has_charged)
-        and has_room(state, sender, count, priority)
+        and admit_frame(state, sender, count, urgent_count, priority)
     )
     admits_urgent = admits_all or (
         0 < urgent_count < count
         and not (is_blocked and has_urgent_charged)
-        and has_room(state, sender, urgent_count, URGENT_PRIORITY)
+        and admit_frame(state, sender, urgent_count, urgent_count, URGENT_PRIORITY)
     )
     pause_seconds = 0.0 if admits_all else pause_sender(state, sender_index, priority, now)
 
@@ -152,9 +149,6 @@ def submit_segments(
     words: Words,
     segment_count: int,
     now: float,
-    limit: float,
-    lookup_limit: float,
-    socket_delay_seconds: float,
 ) -> tuple[int, int, int, bool]:
     """Submit each read that has an owner and only request frames. Move the others to the front.
 
@@ -163,8 +157,7 @@ def submit_segments(
     """
     state = states[0]
     start_call(state)
-    state.limit, state.lookup_limit = limit, lookup_limit
-    state.socket_delay_seconds = socket_delay_seconds
+    decay_usages(state, now)
     other_count, open_count = 0, state.open_count
     for index in range(segment_count):
         segment = segments[index]
@@ -196,15 +189,11 @@ def submit_records(
     words: Words,
     record_word_count: int,
     now: float,
-    limit: float,
-    lookup_limit: float,
-    socket_delay_seconds: float,
 ) -> tuple[int, int, bool]:
     """Submit records as one frame. Return the last three results of `submit_segments`."""
     state = states[0]
     start_call(state)
-    state.limit, state.lookup_limit = limit, lookup_limit
-    state.socket_delay_seconds = socket_delay_seconds
+    decay_usages(state, now)
     open_count = state.open_count
     _submit_frame(state, sender_index, words, record_word_count, now)
     group_answers(state)
