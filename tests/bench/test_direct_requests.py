@@ -56,3 +56,18 @@ def test_receipts_defer_the_handover_until_silence_or_the_maximum_age() -> None:
     direct.receive_times[1] = 1.45
     assert list_expired_sites(1.49) == []
     assert list_expired_sites(1.501) == [1]
+
+
+def test_unacknowledged_request_is_handed_over_before_the_silence() -> None:
+    rows = np.zeros(2, REQUEST_DTYPE)
+    rows["tag"] = np.arange(2)
+    direct = DirectRequests(2, read_unacknowledged_seconds=lambda site_index: 3.0 * site_index)
+    direct.acknowledgement_seconds, direct.silence_seconds = 0.05, 0.08
+    for message in encode_messages(rows, np.arange(3), [0, 1]):
+        direct.add_message(message, 1.0)
+
+    sites_by_time = [
+        [site for site, _ in direct.take_expired_frames(now)] for now in (1.049, 1.051, 1.081)
+    ]
+
+    assert sites_by_time == [[], [1], [0]]

@@ -61,6 +61,8 @@ class Gateway:
         self.connections = {}
         self.is_listening = self.has_leader = self.knows_receipts = True
         self.is_silent = self.refuses_tokens = False
+        # Unlike a stalled process, a machine that is down sends no TCP acknowledgements either.
+        self.is_machine_down = False
         self.decision_seconds = 0.04
         self.outcome = (Status.ACCEPTED, Reason.NONE)
         self.frame_counts = Counter()
@@ -82,10 +84,23 @@ class Connection:
         self._gateway = site.network.gateways[link.gateway.index]
         self._parser = SiteFrameParser()
         self._is_closed = self._has_receipts = False
+        self._acknowledgement_time, self._unacknowledged_count = 0.0, 0
         self._network.transmit(self._accept)
 
     def write(self, data):
-        self._network.transmit(lambda now: self._receive(data, now))
+        network = self._network
+        self._unacknowledged_count += 1
+        if not self._gateway.is_machine_down:
+            network.transmit(lambda now: self._receive(data, now))
+            delay_seconds = 2 * network.delay_seconds + network.random.choice([0.0, 0.045])
+            network.call_at(network.now + delay_seconds, self._acknowledge_data)
+
+    def read_unacknowledged_seconds(self):
+        return self._network.now - self._acknowledgement_time if self._unacknowledged_count else 0.0
+
+    def _acknowledge_data(self, now):
+        self._acknowledgement_time = now
+        self._unacknowledged_count -= 1
 
     def abort(self):
         self._is_closed = True

@@ -56,6 +56,34 @@ def test_requests_are_repeated_within_90_ms_of_the_last_frame(fault):
     assert site.network.now - link.receive_time > 0.07
 
 
+def test_idle_site_leaves_a_machine_that_is_down_within_55_ms():
+    network = Network()
+    for site in network.connect_sites(10):
+        gateway = site.get_gateways()[0]
+        gateway.is_silent = gateway.is_machine_down = True
+
+        site.submit_requests()
+
+        assert_accepted_within(site, 0.055 + 0.042)
+        gateway.is_silent = gateway.is_machine_down = False
+        network.advance_time(60)
+
+
+def test_late_receipts_do_not_use_up_the_repeats_for_a_machine_that_is_down(monkeypatch):
+    network = Network("ab")
+    (site,) = network.connect_sites(1)
+    monkeypatch.setattr("tests.client.simulation.RECEIPT_SECONDS", 1.0)
+    for gateway in network.gateways:
+        gateway.decision_seconds = 0.1
+    send_steadily(site, 3, interval_seconds=0.15)
+    gateway = site.get_gateways()[0]
+
+    gateway.is_silent = gateway.is_machine_down = True
+    site.submit_requests()
+
+    assert_accepted_within(site, 0.055 + 0.102)
+
+
 @pytest.mark.parametrize("seed", range(4))
 def test_first_request_does_not_wait_for_a_silent_gateway(seed):
     network = Network("ab", seed)

@@ -10,7 +10,7 @@ from cerise.concurrency import ChangeSignal
 from cerise.errors import UnavailableError
 from cerise.identity.tls import get_server_name, is_peer_key_revoked
 from cerise.transport.addresses import connect_socket
-from cerise.transport.sockets import configure_tcp_socket
+from cerise.transport.sockets import configure_tcp_socket, read_unacknowledged_seconds
 
 
 class GatewayConnection(asyncio.Protocol):
@@ -37,6 +37,11 @@ class GatewayConnection(asyncio.Protocol):
             self._transport.abort()
         self._task.cancel()
         self._signal.notify_waiters()
+
+    def read_unacknowledged_seconds(self) -> float:
+        if self._transport is None or self._transport.is_closing():
+            return 0.0
+        return read_unacknowledged_seconds(self._transport.get_extra_info("socket"))
 
     def close_if_revoked(self) -> None:
         """Close the connection if a manifest has revoked the gateway's key."""

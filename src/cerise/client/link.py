@@ -20,6 +20,9 @@ class Transport(Protocol):
 
     def abort(self) -> None: ...
 
+    def read_unacknowledged_seconds(self) -> float:
+        """Return the time since TCP's last acknowledgement, or 0 if no sent data awaits one."""
+
 
 class Driver(Protocol):
     """The effects of a session. Transports and `open_connection` must not call it back."""
@@ -81,6 +84,7 @@ class Link:
     """One connection. Times are monotonic seconds."""
 
     __slots__ = (
+        "acknowledgement_timeout_seconds",
         "call_count",
         "check_time",
         "gateway",
@@ -120,7 +124,7 @@ class Link:
         self.ping_reply_count = 0
         # The shortest one measured.
         self.round_trip_seconds = 0.0
-        self.receipt_timeout_seconds = math.inf
+        self.receipt_timeout_seconds = self.acknowledgement_timeout_seconds = math.inf
 
     @property
     def is_open(self) -> bool:

@@ -29,6 +29,8 @@ _PING_TIMEOUT_SECONDS = 1.0
 _MAX_SILENCE_SECONDS = 10.0
 _ROUND_TRIP_SAMPLE_COUNT = 3
 _DRAIN_POLL_SECONDS = 0.05
+# Linux delays an acknowledgement by 40 ms and a timer tick.
+_MAX_DELAYED_ACK_SECONDS = 0.05
 _MAX_LINK_COUNT = 3
 _PING_FRAME = encode_frame(SiteFrame.PING)
 
@@ -107,6 +109,7 @@ class GatewayPool:
         link.state, self._refusal_count = LinkState.UNVERIFIED, 0
         if interval_seconds := welcome.receipt_interval_ms / 1000:
             link.receipt_timeout_seconds = RECEIPT_TIMEOUT_FACTOR * interval_seconds
+            link.acknowledgement_timeout_seconds = max(interval_seconds, _MAX_DELAYED_ACK_SECONDS)
             # HELLO may have waited behind other handshakes, so this sample is capped.
             link.round_trip_seconds = min(now - link.ping_time, interval_seconds)
             link.transport.write(encode_frame(SiteFrame.RECEIPT))

@@ -39,6 +39,8 @@ _MAX_SILENT_ATTEMPT_COUNT = 4
 # A token bucket limits how often silence makes the session send its open requests a second time.
 _MAX_FAILOVER_BURST = 5.0
 _FAILOVERS_PER_SECOND = 0.5
+# The kernel reports the age of an acknowledgement in ticks of up to this length.
+_KERNEL_TICK_SECONDS = 0.01
 _ANSWER_SIZE = wire.ANSWER_RECORD.size
 _REQUESTS = SiteFrame.REQUESTS.value
 _ANSWERS = SiteFrame.ANSWERS.value
@@ -244,7 +246,7 @@ class SiteSession:
         if not link.pending:
             link.wait_start_time = frame.send_time
             if not link.has_silence_timer:
-                self._set_silence_timer(link, frame.send_time)
+                self._set_silence_timer(link, frame.send_time, frame.send_time)
         if len(frame.records) == _LONE_REQUEST_SIZE:
             link.pending[_unpack_tag(frame.records, 4 * REQUEST_TAG_WORD)[0]] = frame
         else:
@@ -398,10 +400,25 @@ class SiteSession:
     def _get_silence_seconds(self, link: Link) -> float:
         return min(link.receipt_timeout_seconds + link.round_trip_seconds, self.attempt_seconds)
 
-    def _set_silence_timer(self, link: Link, start_time: float) -> None:
+    def _is_machine_silent(self, link: Link, now: float) -> bool:
+        """Return whether TCP has had no acknowledgement for too long since a request was sent."""
+        timeout_seconds = link.acknowledgement_timeout_seconds + link.round_trip_seconds
+        if now < max(link.receive_time, link.wait_start_time) + timeout_seconds or not link.pending:
+            return False
+        seconds = link.transport.read_unacknowledged_seconds()
+        min_send_time = now - seconds + _KERNEL_TICK_SECONDS
+        return seconds > 0 and any(
+            min_send_time < frame.send_time and frame.send_time + timeout_seconds <= now
+            for frame in link.pending.values()
+        )
+
+    def _set_silence_timer(self, link: Link, start_time: float, now: float) -> None:
+        """Check `link` when an acknowledgement is next overdue, or else a receipt."""
         link.has_silence_timer = True
+        due_time = start_time + self._get_silence_seconds(link)
+        early_time = start_time + (link.acknowledgement_timeout_seconds + link.round_trip_seconds)
         self._driver.call_at(
-            start_time + self._get_silence_seconds(link),
+            early_time if now < early_time < due_time else due_time,
             functools.partial(self._check_silence, link),
         )
 
@@ -410,10 +427,11 @@ class SiteSession:
         if not link.pending:
             return
         start_time = max(link.receive_time, link.wait_start_time)
-        if now < start_time + self._get_silence_seconds(link):
-            self._set_silence_timer(link, start_time)
+        is_overdue = now >= start_time + self._get_silence_seconds(link)
+        if not (is_overdue or self._is_machine_silent(link, now)):
+            self._set_silence_timer(link, start_time, now)
         elif now < start_time + _MAX_SILENT_ATTEMPT_COUNT * self.attempt_seconds:
-            self._set_silence_timer(link, now)
+            self._set_silence_timer(link, now, now)
             self.pool.mark_silent(link, now)
             self._repeat_requests(link, now)
         else:
@@ -441,7 +459,11 @@ class SiteSession:
         refill = (now - self._failover_time) * _FAILOVERS_PER_SECOND
         budget = min(self._failover_budget + refill, _MAX_FAILOVER_BURST)
         link = self.pool.select_link(excluded=silent_link)
-        if link is None or budget < 1 or now < self.throttle.pause_end_time:
+        if link is None:
+            return
+        # A kernel acknowledges for an overloaded gateway too, so this silence needs no budget.
+        is_charged = not self._is_machine_silent(silent_link, now)
+        if is_charged and (budget < 1 or now < self.throttle.pause_end_time):
             return
         retries = [
             retry
@@ -449,6 +471,6 @@ class SiteSession:
             if tag not in link.pending and (retry := self._get_retry(tag, frame)).deadline > now
         ]
         if retries:
-            self._failover_budget, self._failover_time = budget - 1, now
+            self._failover_budget, self._failover_time = budget - is_charged, now
             self.repeat_count += len(retries)
             self._send_copies(link, retries, now)

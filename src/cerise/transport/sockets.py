@@ -12,6 +12,8 @@ _TCP_DELACK_MAX_US = 46
 _TIMER_MICROSECONDS = 20_000
 # Of struct tcp_info: snd_mss, unacked, snd_cwnd, total_retrans, notsent_bytes and dsack_dups.
 _TCP_INFO = struct.Struct("=16xI4xI52xI16xI40xI68xI")
+# Of the same: unacked and last_ack_recv.
+_TCP_ACK_INFO = struct.Struct("=24xI28xI")
 
 
 class PathStatistics(NamedTuple):
@@ -34,6 +36,16 @@ def read_path_statistics(tcp_socket: socket.socket) -> PathStatistics:
     ) = _TCP_INFO.unpack(info.ljust(_TCP_INFO.size, b"\0"))
     free_bytes = (window_count - flight_count) * segment_bytes - unsent_bytes
     return PathStatistics(max(segment_bytes, 1), retransmission_count - duplicate_count, free_bytes)
+
+
+def read_unacknowledged_seconds(tcp_socket: socket.socket) -> float:
+    """Return the time since the peer's last acknowledgement, or 0 if no sent data awaits one."""
+    try:
+        info = tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_ACK_INFO.size)
+    except OSError:
+        return 0.0
+    flight_count, age_ms = _TCP_ACK_INFO.unpack(info)
+    return age_ms / 1000 if flight_count else 0.0
 
 
 def configure_tcp_socket(tcp_socket: socket.socket) -> None:

@@ -8,7 +8,7 @@ import heapq
 import math
 from array import array
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from itertools import pairwise
 
 import numpy as np
@@ -58,10 +58,16 @@ def encode_messages(rows: Rows, starts: Rows, site_indexes: Iterable[int]) -> li
 class DirectRequests:
     """`open_flags[tag]` is 1 from `add_message` until the decision, or until it is taken."""
 
-    def __init__(self, site_count: int) -> None:
+    def __init__(
+        self, site_count: int, read_unacknowledged_seconds: Callable[[int], float] = lambda _: 0.0
+    ) -> None:
+        """`read_unacknowledged_seconds` takes a site's index, and asks its direct connection."""
+        self._read_unacknowledged_seconds = read_unacknowledged_seconds
         self.open_flags = bytearray()
         # A session must know of a request by the time that its connection can count as silent.
         self.silence_seconds = math.inf
+        # The same if TCP has not acknowledged the request.
+        self.acknowledgement_seconds = math.inf
         # By site, when its connection last had a frame that the session did not see.
         self.receive_times = array("d", bytes(8 * site_count))
         # By site, the messages that its session has not counted for its retry budget.
@@ -93,7 +99,7 @@ class DirectRequests:
         return bool(flags[tags[tags < len(flags)]].any())
 
     def get_expiry_time(self) -> float:
-        first_time = self._queue[0][0] + self.silence_seconds if self._queue else math.inf
+        first_time = self._queue[0][0] + self._get_check_seconds() if self._queue else math.inf
         return min(first_time, self._checks[0][0]) if self._checks else first_time
 
     def take_site_frames(self, site_index: int) -> list[SentFrame]:
@@ -106,7 +112,7 @@ class DirectRequests:
 
     def take_expired_frames(self, now: float) -> Iterator[tuple[int, SentFrame]]:
         """Remove and yield the open requests that may be silent or overdue, with their sites."""
-        queue, checks, max_send_time = self._queue, self._checks, now - self.silence_seconds
+        queue, checks, max_send_time = self._queue, self._checks, now - self._get_check_seconds()
         while True:
             if queue and queue[0][0] <= max_send_time:
                 entry = queue.popleft()
@@ -116,8 +122,12 @@ class DirectRequests:
                 return
             send_time, (site_index, tags, _, _) = entry
             if is_open := self.open_flags.find(1, tags.start, tags.stop) >= 0:
-                silence_time = self.receive_times[site_index] + self.silence_seconds
-                if (check_time := min(silence_time, send_time + _MAX_AGE_SECONDS)) > now:
+                start_time = max(self.receive_times[site_index], send_time)
+                check_time = min(start_time + self.silence_seconds, send_time + _MAX_AGE_SECONDS)
+                if check_time > now and (
+                    start_time > send_time
+                    or self._read_unacknowledged_seconds(site_index) < now - send_time
+                ):
                     heapq.heappush(checks, (check_time, tags.start, entry))
                     continue
             if entry in (site_queue := self._queues_by_site.get(site_index, [])):
@@ -126,6 +136,9 @@ class DirectRequests:
                     del self._queues_by_site[site_index]
             if is_open:
                 yield site_index, self._take_frame(*entry)
+
+    def _get_check_seconds(self) -> float:
+        return min(self.acknowledgement_seconds, self.silence_seconds)
 
     def _take_frame(self, send_time: float, message: Message) -> SentFrame:
         _, tags, kind, frame = message

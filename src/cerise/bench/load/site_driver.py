@@ -55,13 +55,17 @@ class SiteGroup(Generator):
         self.gateways = [self.alliance.list_nodes(Role.GATEWAY, region) for region in regions]
         self.revoked_ids: set[bytes] = set()
         self.uncertain_tags: set[int] = set()
-        self.direct_requests = DirectRequests(len(self.tokens))
+        self.direct_requests = DirectRequests(len(self.tokens), self._read_unacknowledged_seconds)
         # The connection of `SiteSession.get_direct_link`.
         self.direct_sockets: list[TlsSocket | None] = [None] * len(self.tokens)
         self.receive_times = self.direct_requests.receive_times
 
     def handle_welcome(self, site: "SiteDriver", now: float) -> None:
         raise NotImplementedError
+
+    def _read_unacknowledged_seconds(self, site_index: int) -> float:
+        socket = self.direct_sockets[site_index]
+        return 0.0 if socket is None else socket.read_unacknowledged_seconds()
 
 
 class _RecordedSocket(TlsSocket):
@@ -194,6 +198,9 @@ class SiteDriver:
             # This keeps the pool from closing a connection that only direct requests still use.
             link.call_count += 1
             direct = group.direct_requests
+            direct.acknowledgement_seconds = min(
+                direct.acknowledgement_seconds, link.acknowledgement_timeout_seconds
+            )
             direct.silence_seconds = min(
                 direct.silence_seconds, link.receipt_timeout_seconds, self.session.attempt_seconds
             )

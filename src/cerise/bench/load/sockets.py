@@ -11,7 +11,7 @@ from collections.abc import Callable
 
 from cerise.config.alliance import Node
 from cerise.identity.tls import get_server_name
-from cerise.transport.sockets import configure_tcp_socket
+from cerise.transport.sockets import configure_tcp_socket, read_unacknowledged_seconds
 
 _RECEIVE_SIZE = 65_536
 _READABLE = select.EPOLLIN
@@ -100,6 +100,9 @@ class TlsSocket:
     def abort(self) -> None:
         self._loop.handlers.pop(self._socket.fileno(), None)
         self._socket.close()
+
+    def read_unacknowledged_seconds(self) -> float:
+        return read_unacknowledged_seconds(self._socket)
 
     def _send_output(self) -> None:
         data = self._outgoing.read()
