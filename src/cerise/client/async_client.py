@@ -118,6 +118,11 @@ class AsyncClient:
         for name in regions:
             self._subscribe_region(self._tracker.codec.get_region_index(name))
 
+    def is_connected(self, region: str) -> bool:
+        """Return whether a connection to `region` is open, to a gateway that has a leader."""
+        channel = self._channels.get(self._tracker.codec.get_region_index(region))
+        return channel is not None and channel.is_connected
+
     async def request_shift(self, request: ShiftRequest) -> Shift:
         """Return the decision on `request`, or raise InputError if it is invalid."""
         return _raise_for_caller_error((await self.request_shifts([request]))[0])

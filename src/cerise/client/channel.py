@@ -9,7 +9,7 @@ from typing import TypeVar, cast
 import msgspec
 
 from cerise.client.connection import GatewayConnection
-from cerise.client.link import Link
+from cerise.client.link import Link, LinkState
 from cerise.client.manifest import ManifestTracker
 from cerise.client.pool import CONNECT_TIMEOUT_SECONDS, compute_backoff_seconds
 from cerise.client.session import SiteSession
@@ -72,6 +72,11 @@ class RegionChannel:
         self._call_results: dict[int, bytes | CeriseError | None] = {}
         self._call_slots = asyncio.Semaphore(_MAX_CONCURRENT_CALL_COUNT)
         self._manifest_task = asyncio.create_task(self._poll_manifest())
+
+    @property
+    def is_connected(self) -> bool:
+        """Whether a gateway accepts the token and has a leader."""
+        return any(link.state is LinkState.RESPONSIVE for link in self._pool.links)
 
     def connect(self) -> None:
         """Connect now and stay connected, so that revocations arrive."""
