@@ -97,7 +97,8 @@ def test_bank_sells_only_the_energy_that_it_holds(cluster):
     with run_site(cluster, "--kind", "battery_bank", "--capacity-kwh", "400") as call_api:
         call_api("/v1/prices", prices | {"prices": [900] * 6 + [10] * 26})
         call_api("/v1/prices", prices | {"prices": [1], "unit": "kW"}, status=400)
-        call_api("/v1/stored-energy", {"stored_kwh": 4000}, status=400)
+        call_api("/v1/stored-energy", {"stored_kwh": 441}, status=400)
+        call_api("/v1/stored-energy", {"stored_kwh": -41}, status=400)
 
         for stored_kwh in (400, 0):
             plan = call_api("/v1/stored-energy", {"stored_kwh": stored_kwh})

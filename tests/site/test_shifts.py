@@ -227,6 +227,22 @@ async def test_shift_on_an_old_disk_is_used_only_if_it_still_stands(
 
 
 @run_in_loop
+async def test_site_that_starts_during_an_outage_runs_at_home(harness: Harness) -> None:
+    cluster = harness.cluster
+    names = [node.name for node in cluster.alliance.list_nodes(Role.REPLICA, 0)]
+    async with harness.create_site() as site:
+        for name in names:
+            cluster.pause_node(name)
+        try:
+            decision = await site.decide_interval(harness.start)
+        finally:
+            for name in names:
+                cluster.resume_node(name)
+    assert describe_setpoint(decision.setpoint) == {"home": 10_000}
+    assert harness.answers == []
+
+
+@run_in_loop
 async def test_unanswered_shift_runs_at_home_and_is_cancelled(harness: Harness) -> None:
     cluster = harness.cluster
     names = [node.name for node in cluster.alliance.list_nodes(Role.REPLICA, 0)]

@@ -178,3 +178,12 @@ def test_change_that_no_longer_fits_replaces_the_admitted_job(energy_kwh, deadli
 def test_job_that_was_due_in_the_previous_interval_is_reported_once() -> None:
     jobs = [create_job("short", 10, 100, -1, -0.5), create_job("old", 10, 100, -9, -5)]
     assert run_jobs(HourlyWorkload(), jobs, range(3), FALLING_PRICES)[1] == [{"short": 10}, {}, {}]
+
+
+@pytest.mark.parametrize(("energy_kwh", "missed"), [(10, {}), (60, {"short": pytest.approx(10)})])
+def test_job_that_is_due_inside_the_first_interval_gets_what_fits(energy_kwh, missed) -> None:
+    jobs = [create_job("short", energy_kwh, 100, -1, 0.5), create_job("old", 10, 100, -9, -5)]
+    powers_kw, reports = run_jobs(HourlyWorkload(), jobs, range(3), FALLING_PRICES)
+    assert powers_kw == pytest.approx([min(energy_kwh, 50), 0, 0])
+    # A shortfall is reported until the first decision after the deadline.
+    assert reports == [missed, missed, {}]
