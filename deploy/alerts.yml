@@ -122,3 +122,27 @@ groups:
         for: 30m
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} sites of {{ $labels.instance }} use their local policy."}
+  # Scrape each site daemon's api_port, also with job="cerise".
+  - name: cerise-sites
+    rules:
+      - alert: CeriseSiteTokenExpiring
+        expr: >-
+          cerise_site_token_expiry_timestamp_seconds - time()
+          < 0.4 * cerise_site_token_lifetime_seconds
+        labels: {severity: warning}
+        annotations: {summary: "The token of {{ $labels.instance }} is not being renewed."}
+      - alert: CeriseSiteGatewayLost
+        expr: cerise_site_gateway_connected == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} cannot book shifts or get revocations."}
+      - alert: CeriseSiteModelStale
+        expr: cerise_site_model_usable == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has no recent model."}
+      - alert: CeriseSiteEquipmentFailing
+        expr: cerise_site_equipment_failing == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "The apply_command of {{ $labels.instance }} keeps failing."}

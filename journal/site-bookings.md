@@ -41,6 +41,18 @@ Until the first success of a process, every shift of the running and the next in
 
 Release runs after each plan, after each confirmed setpoint, and when a setpoint ends.
 
+## Equipment that keeps failing
+
+The rule above left a fault. A site whose `apply_command` never succeeded went on booking an hour ahead,
+every attempt marked one more interval as possibly in use, and all of it was settled for no load.
+
+After 60 s of failures the site now requests nothing, cancels the shifts that were in no attempt, and
+shortens the others to the end of the last attempted interval, at their full power. The time of the first
+failure is stored, so a restart does not book again. Giving up at the first failure (considered) would lose
+an hour of scarce capacity to one bad second. Cancelling the attempted intervals too (considered) could
+free a line under running load, so up to two intervals are still settled, and after a restart two more
+of a shift that still stands.
+
 ## A wrong guess
 
 The first tests expected one shift for a job at constant power and found two, of 2,000 and 1,999 kW. A

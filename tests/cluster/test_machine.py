@@ -71,7 +71,9 @@ def test_tokens_are_issued_in_bulk(tmp_path: Path) -> None:
     assert {
         path.name: verifier.verify(path.read_text().strip()).site_index
         for path in output_directory.iterdir()
+        if path.suffix != ".secret"
     } == {f"site-{index}.token": index for index in (0, 1, 2, 7)}
+    assert len({path.read_text() for path in output_directory.glob("*.token.secret")}) == 4
 
 
 def test_compose_file_has_a_service_for_each_node() -> None:

@@ -37,7 +37,8 @@ class Harness:
     def __init__(self, cluster, path):
         number = next(_test_numbers)
         self.cluster, self.path = cluster, path
-        self.start = (int(time.time()) // 3600 + 3 * number) * 3600
+        # Every test must fit into the booking horizon of 48 hours.
+        self.start = (int(time.time()) // 3600 + 2 * number) * 3600
         self.token = issue_test_token(cluster, site_index=number)
         self.clocks = AdjustableClocks()
         self.set_time(-280)
@@ -333,3 +334,56 @@ async def test_job_file_takes_effect_inside_the_running_interval(harness):
             f"release = {job.release}\ndeadline = {job.deadline}\n"
         )
         await harness.wait_for_load(-100, 100, 0)
+
+
+@run_in_loop
+async def test_site_holds_no_shift_while_its_equipment_keeps_failing(harness):
+    job = harness.create_job(600, 3600)
+    async with harness.run_daemon(jobs=[job]):
+        await harness.daemon.site.start_synchronization()
+        harness.failure_path.touch()
+        harness.set_time(-14)
+        await wait_until_true(lambda: harness.daemon.site.is_equipment_failing)
+        assert await harness.list_bookings() == [(2000, 600, 3600)]
+        harness.set_time(50)
+        await harness.wait_for_bookings()
+        await harness.post_jobs(job)
+        assert await harness.list_bookings() == []
+
+    async with harness.run_daemon():
+        assert await harness.list_bookings() == []
+        harness.failure_path.unlink()
+        await harness.wait_for_bookings((2000, 600, 3600))
+
+
+@run_in_loop
+async def test_failing_equipment_keeps_only_the_intervals_that_it_may_run(harness):
+    async with harness.run_daemon():
+        await harness.start_remote_load(3600)
+        harness.failure_path.touch()
+        await harness.post_jobs(harness.create_job(0, 3600, 1500))
+        await wait_until_true(lambda: harness.daemon.site.is_equipment_failing)
+        harness.set_time(100)
+
+        # The equipment may still follow its last success, at 2,000 kW.
+        await harness.wait_for_bookings((2000, 0, 300))
+        harness.set_time(286)
+        await wait_until_true(lambda: harness.read_load_kw(300))
+        assert harness.read_load_kw(300)[1] == 0
+        assert await harness.list_bookings() == [(2000, 0, 300)]
+
+
+@run_in_loop
+async def test_revocation_that_spans_a_token_replacement_waits_for_the_equipment(harness):
+    async with harness.run_daemon():
+        await harness.start_remote_load(300)
+        harness.failure_path.touch()
+        await harness.curtail_line()
+        await harness.wait_for_load(100, 2000, 0)
+
+        await harness.daemon.site.replace_token(harness.token)
+        await wait_until_true(lambda: harness.daemon.site.is_gateway_connected)
+        await asyncio.sleep(0.3)
+        assert [each.status for each in await harness.list_shifts()] == ["revoked"]
+        harness.failure_path.unlink()
+        await harness.wait_for_bookings()

@@ -14,9 +14,11 @@ import uvloop
 from cerise.cli.common import cluster_option, format_option, is_json_selected, print_result
 from cerise.concurrency import run_until_first
 from cerise.config.alliance import load_alliance
-from cerise.config.units import format_power, parse_duration_seconds, parse_power_kw
+from cerise.config.units import format_power, format_time, parse_duration_seconds, parse_power_kw
 from cerise.errors import CeriseError, InputError
-from cerise.identity.principal import MAX_TOKEN_LENGTH
+from cerise.identity.principal import MAX_TOKEN_LENGTH, read_unverified_principal
+from cerise.identity.renewal import get_secret_path
+from cerise.identity.tokens import compute_secret_digest
 from cerise.runtime.lock import lock_node_directory
 from cerise.runtime.logs import configure_logging
 from cerise.runtime.process import raise_file_limit
@@ -64,6 +66,21 @@ def _format_report(report: SimulationReport) -> str:
     )
 
 
+def _read_renewal_secret(token_path: Path, token: str) -> str | None:
+    path, terms = get_secret_path(token_path), read_unverified_principal(token).renewal
+    if terms is None or not path.exists():
+        return None
+    try:
+        secret = path.read_text("utf-8-sig", errors="replace").strip()
+    except OSError as error:
+        raise InputError(f"cannot read {path} ({error.strerror})") from None
+    if compute_secret_digest(secret) != terms.secret_digest:
+        raise InputError(
+            f"{path} is not the secret of {token_path}; copy both from one `cerise token issue`"
+        )
+    return secret
+
+
 @click.group("site")
 def command() -> None:
     """Run one site, or simulate many."""
@@ -76,7 +93,8 @@ def command() -> None:
     "--token-file",
     type=click.File(encoding="utf-8-sig", errors="replace"),
     required=True,
-    help="The site's token from `cerise token issue`; - reads standard input.",
+    help="The site's token from `cerise token issue`; - reads standard input. Its renewal secret "
+    "is read from the same path plus .secret.",
 )
 @click.option(
     "--kind", type=click.Choice(["data_center", "charging_depot", "battery_bank"]), required=True
@@ -118,9 +136,17 @@ def create_site(
     )
     token = token_file.read(2 * MAX_TOKEN_LENGTH).strip()
     region = get_home_region(load_alliance(cluster_directory), token)
-    SiteDirectory(directory).create_files(cluster_directory, token, settings)
+    secret = _read_renewal_secret(Path(token_file.name), token)
+    SiteDirectory(directory).create_files(cluster_directory, token, settings, secret)
+    if secret is None:
+        expiry = format_time(read_unverified_principal(token).expiry_seconds)
+        click.echo(
+            f"Warning: the token has no renewal secret beside it, so it stops working at {expiry}. "
+            "`cerise token issue --output` writes both files.",
+            err=True,
+        )
     print_result(
-        {"directory": directory, "region": region},
+        {"directory": directory, "region": region, "is_renewable": secret is not None},
         lambda: (
             f"Created a {format_power(int(settings.power_cap_kw))} site in {region}. Import "
             f"history with `cerise data import --directory {directory}`, then `cerise site run`."

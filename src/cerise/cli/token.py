@@ -1,6 +1,7 @@
 """`cerise token`."""
 
 import re
+import secrets
 import time
 from pathlib import Path
 from typing import BinaryIO
@@ -9,18 +10,25 @@ import click
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from cerise.cli.common import cluster_option, format_option, print_result
+from cerise.cli.common import cluster_option, format_option, format_table, print_result
 from cerise.cluster.publishing import publish_directory
-from cerise.config.alliance import Alliance, load_alliance
-from cerise.config.layout import NodeDirectory
+from cerise.config.alliance import Alliance, Role, load_alliance
+from cerise.config.layout import ClusterDirectory, NodeDirectory
 from cerise.config.units import format_time, parse_duration_seconds
 from cerise.errors import AuthorizationError, InputError
 from cerise.files import write_file_atomically
 from cerise.identity.credentials import find_signing_key_path
+from cerise.identity.inventory import load_tokens, record_tokens
 from cerise.identity.keys import load_signing_key
-from cerise.identity.principal import MAX_TOKEN_LENGTH, read_unverified_principal
+from cerise.identity.principal import MAX_SITE_INDEX, MAX_TOKEN_LENGTH, read_unverified_principal
+from cerise.identity.renewal import (
+    RENEWAL_GRACE_SECONDS,
+    compute_revocation_expiry,
+    get_secret_path,
+)
 from cerise.identity.revocations import (
     MAX_REVOCATION_COUNT_PER_OPERATOR,
+    create_site_revocation_id,
     merge_revocations,
     sign_revocation,
 )
@@ -65,6 +73,14 @@ def _load_operator_key(
     return index, key
 
 
+def _list_inventory_directories(path: Path, alliance: Alliance, operator_index: int) -> list[Path]:
+    """Return the operator's directories in `path`. Its node's, which gets renewals, is first."""
+    nodes = [node for node in alliance.list_nodes(Role.OPERATOR) if node.index == operator_index]
+    candidates = [ClusterDirectory(path).get_node_directory(node.name) for node in nodes]
+    key_directory = find_signing_key_path(path, alliance, operator_index).parent
+    return [*(each.path for each in candidates if each.settings_path.exists()), key_directory]
+
+
 def _read_token(file: BinaryIO) -> str:
     return file.read(2 * MAX_TOKEN_LENGTH).decode("utf-8-sig", errors="replace").strip()
 
@@ -78,12 +94,13 @@ def _describe_principal(alliance: Alliance, principal: Principal) -> dict[str, o
         "site_index": principal.site_index if principal.role is TokenRole.SITE else None,
         "region": alliance.topology.regions[principal.region_index].name,
         "expiry": format_time(principal.expiry_seconds),
+        "is_renewable": principal.renewal is not None,
     }
 
 
 @click.group("token")
 def command() -> None:
-    """Issue, inspect and revoke the access tokens of an operator."""
+    """Issue, list, inspect and revoke the access tokens of an operator."""
 
 
 @command.command("issue")
@@ -101,7 +118,8 @@ def command() -> None:
     "--output",
     "output_path",
     type=click.Path(dir_okay=False, path_type=Path),
-    help="Write the token to this file with mode 0600, instead of printing it.",
+    help="Write the token to this file with mode 0600, instead of printing it. A site's renewal "
+    "secret goes to the same path plus .secret.",
 )
 @click.option(
     "--output-directory",
@@ -134,9 +152,16 @@ def issue_access_token(
         cluster_directory, alliance, operator_name, may_be_any=role == TokenRole.VIEWER
     )
 
-    def create_token(index: int, path: Path | None) -> dict[str, object]:
-        """Return the claims of a new token, which is written to `path` or else returned too."""
-        token = issue_token(
+    paths_by_site = {site_index or 0: output_path}
+    if site_ranges is not None and output_directory is not None:
+        paths_by_site = {
+            index: output_directory / f"site-{index}.token"
+            for index in _parse_site_ranges(site_ranges)
+        }
+    is_renewable = role == TokenRole.SITE and None not in paths_by_site.values()
+    renewal_secrets = [secrets.token_urlsafe() if is_renewable else None for _ in paths_by_site]
+    tokens = [
+        issue_token(
             alliance,
             key,
             operator_index=operator_index,
@@ -145,30 +170,45 @@ def issue_access_token(
             region_index=None if region is None else alliance.topology.get_region_index(region),
             subject=subject,
             lifetime_seconds=_parse_lifetime_seconds(lifetime),
+            renewal_secret=secret,
         )
-        claims = _describe_principal(alliance, read_unverified_principal(token))
+        for index, secret in zip(paths_by_site, renewal_secrets, strict=True)
+    ]
+    principals = list(map(read_unverified_principal, tokens))
+    if role == TokenRole.SITE:
+        # Recorded first, so that a crash leaves no token that the list lacks.
+        directory = _list_inventory_directories(cluster_directory, alliance, operator_index)[0]
+        record_tokens(directory, principals)
+    for path, token, secret in zip(paths_by_site.values(), tokens, renewal_secrets, strict=True):
         if path is None:
-            return {"token": token, **claims}
+            continue
         try:
             if output_directory is not None:
                 output_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+            if secret is not None:
+                write_file_atomically(get_secret_path(path), f"{secret}\n".encode())
             write_file_atomically(path, f"{token}\n".encode())
         except OSError as error:
             raise InputError(f"cannot write {path} ({error.strerror}); change --output") from None
-        return claims
-
-    if site_ranges is not None and output_directory is not None:
-        tokens = [
-            create_token(index, output_directory / f"site-{index}.token")
-            for index in _parse_site_ranges(site_ranges)
-        ]
-        print_result(
-            {"tokens": tokens}, lambda: f"Wrote {len(tokens)} tokens to {output_directory}."
+    if is_renewable and all(
+        node.index != operator_index for node in alliance.list_nodes(Role.OPERATOR)
+    ):
+        click.echo(
+            "Warning: the operator has no node, so no site can renew its token. Give the operator "
+            "a host in the topology.",
+            err=True,
         )
-        return
-    claims = create_token(site_index or 0, output_path)
-    summary = f"Wrote token {claims['id']}, valid until {claims['expiry']}."
-    print_result(claims, lambda: str(claims.get("token", summary)))
+    claims = [_describe_principal(alliance, principal) for principal in principals]
+    if output_directory is not None:
+        print_result(
+            {"tokens": claims}, lambda: f"Wrote {len(tokens)} tokens to {output_directory}."
+        )
+    elif output_path is None:
+        print_result({"token": tokens[0], **claims[0]}, lambda: tokens[0])
+    else:
+        print_result(
+            claims[0], lambda: f"Wrote token {claims[0]['id']}, valid until {claims[0]['expiry']}."
+        )
 
 
 def _parse_site_ranges(text: str) -> list[int]:
@@ -195,6 +235,46 @@ def _parse_lifetime_seconds(text: str) -> float:
     return seconds
 
 
+@command.command("list")
+@cluster_option
+@_operator_option
+@click.option("--site", "site_index", type=int, help="Only the tokens of this site.")
+@format_option
+def list_tokens(cluster_directory: Path, operator_name: str | None, site_index: int | None) -> None:
+    """List the operator's site tokens, the first to expire first.
+
+    Run it on the operator's machine, where its node records each renewal. Tokens that expired
+    over 90 days ago, or that release 0.2.0 or earlier issued, are not shown.
+    """
+    alliance = load_alliance(cluster_directory)
+    operator_index, _ = _load_operator_key(cluster_directory, alliance, operator_name)
+    directories = _list_inventory_directories(cluster_directory, alliance, operator_index)
+    stored = [principal for directory in directories for principal in load_tokens(directory)]
+    name = alliance.topology.operators[operator_index].name
+    for directory in (cluster_directory, *directories):
+        default_path = ClusterDirectory(directory).get_token_path(name, TokenRole.SITE)
+        if default_path.exists():
+            stored.append(read_unverified_principal(default_path.read_text().strip()))
+    latest = {each.token_id: each for each in sorted(stored, key=lambda each: each.expiry_seconds)}
+    verifier, now = TokenVerifier(alliance), time.time()
+
+    def get_state(principal: Principal) -> str:
+        if verifier.is_revoked(principal):
+            return "revoked"
+        return "valid" if now < principal.expiry_seconds else "expired"
+
+    tokens = [
+        {**_describe_principal(alliance, each), "state": get_state(each)}
+        for each in sorted(latest.values(), key=lambda each: (each.expiry_seconds, each.site_index))
+        if site_index in (None, each.site_index)
+        and now < each.expiry_seconds + RENEWAL_GRACE_SECONDS
+    ]
+    fields = ("site_index", "region", "id", "expiry", "state", "is_renewable", "subject")
+    header = ("SITE", "REGION", "ID", "EXPIRY", "STATE", "RENEWABLE", "SUBJECT")
+    rows = [[token[field] for field in fields] for token in tokens]
+    print_result({"tokens": tokens}, lambda: format_table(header, rows))
+
+
 @command.command("inspect")
 @cluster_option
 @click.argument("token_file", type=click.File("rb"))
@@ -212,34 +292,48 @@ def inspect_token(cluster_directory: Path, token_file: BinaryIO) -> None:
 @_operator_option
 @click.argument("token_file", type=click.File("rb"), required=False)
 @click.option("--id", "token_id", help="The token's ID, if the token itself is not at hand.")
+@click.option(
+    "--site",
+    "site_index",
+    type=click.IntRange(0, MAX_SITE_INDEX),
+    help="Revoke every token that this site has. One that is issued afterwards is valid.",
+)
 @format_option
 def revoke_token(
     cluster_directory: Path,
     operator_name: str | None,
     token_file: BinaryIO | None,
     token_id: str | None,
+    site_index: int | None,
 ) -> None:
-    """Revoke the token in TOKEN_FILE (- for standard input), also on open connections."""
-    alliance = load_alliance(cluster_directory)
-    if token_file is not None and token_id is None:
+    """Revoke the token in TOKEN_FILE (- for standard input), also on open connections.
+
+    Its successors are revoked too, and it can no longer be renewed.
+    """
+    if [token_file, token_id, site_index].count(None) != 2:
+        raise InputError("pass either TOKEN_FILE or --id or --site")
+    alliance, expiry_seconds = load_alliance(cluster_directory), compute_revocation_expiry()
+    if token_file is not None:
         principal = TokenVerifier(alliance).verify_signature(_read_token(token_file))
         operator_name = alliance.topology.operators[principal.operator_index].name
-        token_id, expiry_seconds = principal.token_id, principal.expiry_seconds
-    elif token_file is None and token_id is not None:
-        token_id, expiry_seconds = token_id.strip().lower(), int(time.time()) + MAX_LIFETIME_SECONDS
+        token_id = principal.token_id
+        if principal.renewal is None:
+            expiry_seconds = principal.expiry_seconds
+    elif token_id is not None:
+        token_id = token_id.strip().lower()
         if re.fullmatch(r"[0-9a-f]{16}", token_id) is None:
-            raise InputError("--id is not 16 hexadecimal digits; copy it from `cerise token issue`")
-    else:
-        raise InputError("pass either TOKEN_FILE or --id")
+            raise InputError("--id is not 16 hexadecimal digits; copy it from `cerise token list`")
     operator_index, key = _load_operator_key(cluster_directory, alliance, operator_name)
+    description = f"token {token_id}" if token_id else f"every token of site {site_index}"
+    token_id = token_id or create_site_revocation_id(alliance, operator_index, site_index or 0)
     revocation = sign_revocation(alliance, key, operator_index, token_id, expiry_seconds)
     if merge_revocations(cluster_directory, alliance, [revocation]):
         raise InputError(
             f"the operator already has {MAX_REVOCATION_COUNT_PER_OPERATOR} unexpired revocations; "
-            "issue tokens with a shorter --lifetime"
+            "wait until one of those in revocations.json has expired"
         )
     publication = publish_directory(cluster_directory)
     print_result(
         {"id": token_id, **msgspec.structs.asdict(publication)},
-        lambda: f"Revoked token {token_id}. {publication.describe()}",
+        lambda: f"Revoked {description}. {publication.describe()}",
     )

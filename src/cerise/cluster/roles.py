@@ -20,6 +20,7 @@ _ENTRY_POINT_BY_ROLE = {
     Role.AGGREGATOR: "cerise.rounds.aggregator:run_aggregator",
     Role.OPERATOR: "cerise.rounds.operator:run_operator",
 }
+_TOKEN_ISSUER_ENTRY_POINT = "cerise.runtime.token_service:run_token_issuer"
 _KERNEL_LOADER_BY_ROLE = {
     Role.REPLICA: "cerise.reservations.precompile:load_kernels",
     **dict.fromkeys(TRAINING_ROLES, "cerise.crypto.precompile:compile_kernels"),
@@ -32,11 +33,6 @@ _TRAINING_NICENESS = 10
 def get_group_key(node: Node) -> tuple[Role, int | None]:
     """Return the arguments of `Alliance.list_nodes` for the nodes that substitute for `node`."""
     return node.role, node.region_index if node.role in RESERVATION_ROLES else None
-
-
-async def _run_without_role(context: "NodeContext") -> None:
-    context.set_readiness(lambda: True)
-    await context.stop_event.wait()
 
 
 def _import_role(role: Role) -> "RoleFunction":
@@ -66,5 +62,7 @@ def load_role(context: "NodeContext") -> "RoleFunction":
     if context.node.role in TRAINING_ROLES:
         os.nice(_TRAINING_NICENESS)
         if not context.alliance.topology.training.enabled:
-            return _run_without_role
+            # Such an alliance has no aggregators.
+            run_issuer: RoleFunction = import_entry_point(_TOKEN_ISSUER_ENTRY_POINT)
+            return run_issuer
     return _import_role(context.node.role)

@@ -27,6 +27,15 @@ class TokenRole(StrEnum):
     VIEWER = "viewer"
 
 
+class RenewalTerms(msgspec.Struct, frozen=True):
+    """The claims that make a site token renewable."""
+
+    # SHA-256 of the renewal secret.
+    secret_digest: bytes
+    # The lifetime of each successor.
+    lifetime_seconds: Annotated[int, msgspec.Meta(ge=0)]
+
+
 class Principal(msgspec.Struct, frozen=True, kw_only=True):
     """The claims of a token."""
 
@@ -42,6 +51,9 @@ class Principal(msgspec.Struct, frozen=True, kw_only=True):
     expiry_seconds: Annotated[int, msgspec.Meta(ge=0, lt=2**37)] = msgspec.field(name="exp")
     token_id: Annotated[str, msgspec.Meta(min_length=1, max_length=64)] = msgspec.field(name="jti")
     format_version: int = msgspec.field(name="ver", default=TOKEN_FORMAT_VERSION)
+    # That of the site's latest revocation when the token was issued. A higher one revokes it.
+    site_generation: int = 0
+    renewal: RenewalTerms | None = None
 
     def controls_direction(self, topology: Topology, direction: int) -> bool:
         """Return whether the bearer may change line direction `direction`."""

@@ -3,6 +3,7 @@
 An operator revokes without the authority, and any node can pass the entries on.
 """
 
+import re
 import time
 from collections import Counter, defaultdict
 from collections.abc import Iterable
@@ -27,6 +28,27 @@ from cerise.identity.manifests import lock_public_files
 MAX_REVOCATION_COUNT_PER_OPERATOR = 2000
 # Outlasts the token, so that a node whose clock is behind does not accept it again.
 _GRACE_SECONDS = 86_400
+# An entry with such an ID revokes the tokens of one site whose `site_generation` is lower.
+_SITE_REVOCATION_ID = re.compile(r"site-(\d+)-(\d+)", re.ASCII)
+
+
+def compute_site_generations(alliance: Alliance) -> dict[tuple[int, int], int]:
+    """Return the lowest valid generation by (operator index, site index) of each revoked site."""
+    generations: dict[tuple[int, int], int] = {}
+    for entry in alliance.revoked_tokens:
+        if match := _SITE_REVOCATION_ID.fullmatch(entry.token_id):
+            key = (entry.operator_index, int(match[1]))
+            generations[key] = max(int(match[2]), generations.get(key, 0))
+    return generations
+
+
+def create_site_revocation_id(alliance: Alliance, operator_index: int, site_index: int) -> str:
+    """Return the ID that revokes every token that the site has now.
+
+    The generation is at least the Unix time, in case `alliance` lacks an earlier revocation.
+    """
+    previous = compute_site_generations(alliance).get((operator_index, site_index), 0)
+    return f"site-{site_index}-{max(previous + 1, int(time.time()))}"
 
 
 def sign_revocation(

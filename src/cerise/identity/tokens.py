@@ -1,5 +1,6 @@
 """Access tokens: JSON Web Tokens that an operator signs with its Ed25519 key."""
 
+import hashlib
 import secrets
 import time
 from collections.abc import Callable
@@ -15,9 +16,11 @@ from cerise.identity.principal import (
     MAX_SITE_INDEX,
     MAX_TOKEN_LENGTH,
     Principal,
+    RenewalTerms,
     TokenRole,
     read_unverified_principal,
 )
+from cerise.identity.revocations import compute_site_generations
 
 __all__ = [
     "DEFAULT_LIFETIME_SECONDS",
@@ -45,14 +48,21 @@ def issue_token(
     region_index: int | None = None,
     subject: str | None = None,
     lifetime_seconds: float = DEFAULT_LIFETIME_SECONDS,
+    renewal_secret: str | None = None,
 ) -> str:
-    """Return a token of operator `operator_index`. The region defaults to the operator's own."""
+    """Return a token of operator `operator_index`. The region defaults to the operator's own.
+
+    Whoever has `renewal_secret`, which must be random, can get successors of the token.
+    """
     if not 0 <= site_index <= MAX_SITE_INDEX:
         raise InputError(f"site_index={site_index} is out of range; use 0 to {MAX_SITE_INDEX}")
     if subject is not None and not subject.isprintable():
         raise InputError(f"subject={subject[:128]!r} is not printable text; use a plain name")
     operator = alliance.topology.operators[operator_index]
     default_subject = f"site-{site_index}" if role is TokenRole.SITE else str(role)
+    lifetime_seconds, renewal = min(lifetime_seconds, MAX_LIFETIME_SECONDS), None
+    if renewal_secret is not None:
+        renewal = RenewalTerms(compute_secret_digest(renewal_secret), int(lifetime_seconds))
     principal = Principal(
         role=role,
         operator_index=operator_index,
@@ -60,12 +70,25 @@ def issue_token(
         region_index=operator.region_index if region_index is None else region_index,
         subject=subject or default_subject,
         cluster_id=alliance.cluster_id,
-        expiry_seconds=int(time.time() + min(lifetime_seconds, MAX_LIFETIME_SECONDS)),
+        expiry_seconds=int(time.time() + lifetime_seconds),
         token_id=secrets.token_hex(8),
+        site_generation=compute_site_generations(alliance).get((operator_index, site_index), 0),
+        renewal=renewal,
     )
-    token = jwt.encode(
-        msgspec.to_builtins(principal), jwt.Key.load(signing_key, _ALGORITHM), _ALGORITHM
-    )
+    return sign_token(signing_key, principal)
+
+
+def compute_secret_digest(renewal_secret: str) -> bytes:
+    return hashlib.sha256(renewal_secret.encode()).digest()
+
+
+def sign_token(signing_key: Ed25519PrivateKey, principal: Principal) -> str:
+    """Return the token with the claims `principal`."""
+    claims = msgspec.to_builtins(principal)
+    for name in ("site_generation", "renewal"):
+        if not claims[name]:
+            del claims[name]
+    token = jwt.encode(claims, jwt.Key.load(signing_key, _ALGORITHM), _ALGORITHM)
     if len(principal.subject) > 128 or len(token) > MAX_TOKEN_LENGTH:
         raise InputError("subject is too long; use at most 128 ASCII characters")
     return token
@@ -89,6 +112,7 @@ class TokenVerifier:
         """Adopt the keys and revocations of `alliance`."""
         self._alliance = alliance
         self._revoked = {(each.operator_index, each.token_id) for each in alliance.revoked_tokens}
+        self._site_generations = compute_site_generations(alliance)
         self._public_keys = [
             key if operator.active else b""
             for operator, key in zip(
@@ -117,7 +141,19 @@ class TokenVerifier:
                 f"the token expired at {format_time(principal.expiry_seconds)}; "
                 "get a new one with `cerise token issue`"
             )
-        if (principal.operator_index, principal.token_id) in self._revoked:
+        self.check_revocation(principal)
+
+    def is_revoked(self, principal: Principal) -> bool:
+        """Return whether the token's ID or its site is revoked."""
+        return (principal.operator_index, principal.token_id) in self._revoked or (
+            principal.site_generation
+            < self._site_generations.get((principal.operator_index, principal.site_index), 0)
+            and principal.role is TokenRole.SITE
+        )
+
+    def check_revocation(self, principal: Principal) -> None:
+        """Raise AuthorizationError if the token is revoked or its operator has left."""
+        if self.is_revoked(principal):
             raise AuthorizationError(
                 "the token is revoked; get a new one with `cerise token issue`"
             )

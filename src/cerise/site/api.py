@@ -9,6 +9,7 @@ from typing import Annotated, Literal
 
 import msgspec
 import numpy as np
+from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
 from cerise.config.alliance import LOOPBACK_HOST
 from cerise.errors import AuthorizationError, InputError, UnavailableError
@@ -19,6 +20,7 @@ from cerise.learning.history.series import Series, SeriesKind
 from cerise.learning.history.store import AppendResult
 from cerise.learning.history.units import classify_unit, convert_to_rate, parse_unit
 from cerise.site.daemon import SiteDaemon
+from cerise.site.metrics import SiteCollector
 from cerise.site.readings import Reading, store_readings
 from cerise.site.setpoints import Setpoint, SitePlan
 from cerise.site.settings import Job
@@ -29,6 +31,7 @@ from cerise.transport.http.messages import (
     HttpError,
     Request,
     Response,
+    Route,
     StreamingResponse,
     create_event_stream,
 )
@@ -226,8 +229,12 @@ async def serve_api(daemon: SiteDaemon) -> AsyncIterator[None]:
         if not hmac.compare_digest(token, expected_token):
             raise AuthorizationError("the token is not the one in the site's api.token")
 
+    def get_metrics(_request: Request[None]) -> Response:
+        return Response(generate_latest(SiteCollector(daemon)), 200, CONTENT_TYPE_LATEST)
+
     info = {"title": "Cerise Grid site", "version": str(API_VERSION)}
     routes = create_routes(_Endpoints(daemon).list_endpoints(), info)
+    routes.append(Route("GET", "/metrics", get_metrics, is_public=True))
     try:
         server = await start_plain_server(HttpApplication(routes, check_token), LOOPBACK_HOST, port)
     except OSError as error:

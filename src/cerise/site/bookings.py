@@ -34,6 +34,8 @@ class Bookings:
         self.region = region
         # No revocation can arrive while this is set, so no shift carries load.
         self.is_token_refused = False
+        # The equipment keeps failing, so the site holds only shifts whose load may be running.
+        self.is_suspended = False
         # The shifts of other programs with the site's token. None until the first listing.
         self._unmarked: list[Booking] | None = None
         self._settings = settings

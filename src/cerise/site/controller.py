@@ -12,7 +12,7 @@ from typing import Any, Self
 
 from cerise.client import AsyncClient, Shift
 from cerise.concurrency import ChangeSignal
-from cerise.config.alliance import Alliance, Role
+from cerise.config.alliance import Alliance
 from cerise.errors import AuthorizationError, InputError
 from cerise.identity.principal import TokenRole, read_unverified_principal
 from cerise.site.bookings import Bookings
@@ -38,6 +38,8 @@ from cerise.site.workload import Schedule, Workload, sum_by_name
 
 SHIFT_TIMEOUT_SECONDS = 2.0
 DECISION_LEAD_SECONDS = 15.0
+# Equipment that has failed for this long suspends the site's shifts.
+MAX_FAILURE_SECONDS = 60
 
 
 def get_home_region(alliance: Alliance, token: str) -> str:
@@ -61,9 +63,9 @@ class Site:
 
     `apply_setpoints` gets the last two decided intervals whenever either changes, and must return
     only once the equipment follows them: they count as run, and the shifts that they no longer use
-    are released, after it returns. If it raises, it is called again. `on_shift` gets the answer to
-    each request, each adopted shift and each revocation. Without `data_directory`, only the shifts
-    survive a restart.
+    are released, after it returns. If it raises, it is called again, and after MAX_FAILURE_SECONDS
+    the site gives up its shifts. `on_shift` gets the answer to each request, each adopted shift and
+    each revocation. Without `data_directory`, only the shifts survive a restart.
     """
 
     def __init__(
@@ -93,25 +95,18 @@ class Site:
         self._workload = Workload(settings, state)
         self._accounts = self._workload.accounts
         self._bookings = Bookings(settings, state, self.region)
+        self._bookings.is_suspended = self._is_failure_persistent()
         step = settings.interval_seconds
         self._equipment = Equipment(
             apply_setpoints,
             lambda: state.commitments,
             self._create_setpoint,
             self._record_application,
+            self._record_failure,
             unknown_until=max(state.decided_until, (int(self._get_time()) // step + 2) * step),
         )
-        self._client = AsyncClient(
-            view.alliance,
-            token,
-            on_revocation=self._handle_revocation,
-            revocation_filter=self._bookings.controls_shift,
-            on_token_refused=self._handle_token_refusal,
-            on_manifest=view.adopt_manifest,
-            timeout_seconds=SHIFT_TIMEOUT_SECONDS,
-        )
         self._requester = ShiftRequester(
-            self._client, self._bookings, self._equipment, self._save_state, on_shift
+            self._create_client(token), self._bookings, self._equipment, self._save_state, on_shift
         )
         self._negotiator = Negotiator(
             view=view,
@@ -135,7 +130,7 @@ class Site:
         self._tasks: set[asyncio.Task[None]] = set()
 
     async def __aenter__(self) -> Self:
-        if self._view.alliance.list_nodes(Role.OPERATOR):
+        if self._view.alliance.topology.training.enabled:
             self._start_task(self.follower.run())
         if self._state.bookings:
             self._start_task(self._publish_setpoints())
@@ -151,7 +146,7 @@ class Site:
         tasks, self._tasks = self._tasks, set()
         for task in tasks:
             task.cancel()
-        await self._client.close()
+        await self._requester.client.close()
         # A revocation may have started more tasks while the client closed.
         for task in tasks | self._tasks:
             task.cancel()
@@ -167,6 +162,32 @@ class Site:
     def measurement_id(self) -> str | None:
         """The caller's name for the latest energy correction. It is saved with that correction."""
         return self._state.measurement_id
+
+    @property
+    def is_equipment_failing(self) -> bool:
+        """Whether the last call of `apply_setpoints` raised."""
+        return self._state.failing_since is not None
+
+    @property
+    def needs_gateway(self) -> bool:
+        """Whether the site can hold a shift."""
+        return bool(self.settings.movable_kw or self._state.bookings)
+
+    @property
+    def is_gateway_connected(self) -> bool:
+        """Whether a gateway of the home region accepts the token and has a leader."""
+        return self._requester.client.is_connected(self.region)
+
+    async def replace_token(self, token: str) -> None:
+        """Continue with `token`, which must be of the same site. Running shifts are not affected.
+
+        The gateways send the new connections every revocation that is not yet acknowledged.
+        """
+        self.follower.replace_token(token.strip())
+        async with self._planning_lock:
+            previous, self._requester.client = self._requester.client, self._create_client(token)
+            self._connect_client()
+            await previous.close()
 
     def replace_jobs(self, jobs: Sequence[Job], start: int) -> dict[str, str]:
         """Make `jobs` the workload from `start`. Returns why any is not admitted.
@@ -311,7 +332,7 @@ class Site:
         self._connect_client()
         # Without movable load, a data center still looks once for the shifts of a lost disk.
         finds_orphans &= self.settings.kind == "data_center" and not self._bookings.is_reconciled
-        if self.settings.movable_kw or self._state.bookings or finds_orphans:
+        if self.needs_gateway or finds_orphans:
             await self._requester.reconcile_bookings()
             await self._requester.cancel_abandoned(self._get_time())
             self._connect_client()
@@ -343,8 +364,29 @@ class Site:
     def _record_application(self, applied: list[Commitment]) -> None:
         now = self._get_time()
         self.is_behind_plan |= not self._accounts.is_applied_as_decided(now)
+        self.is_behind_plan |= self._bookings.is_suspended
+        self._state.failing_since, self._bookings.is_suspended = None, False
         self._accounts.record_application(applied, now)
         self._save_state()
+
+    def _record_failure(self) -> None:
+        if self._state.failing_since is None:
+            self._state.failing_since = int(self._get_time())
+            # A full disk may be the cause of the failure, and must not end the retries.
+            with contextlib.suppress(OSError):
+                self._save_state()
+        elif self._is_failure_persistent() and not self._bookings.is_suspended:
+            self._bookings.is_suspended = True
+            self._start_task(self._suspend_shifts())
+
+    def _is_failure_persistent(self) -> bool:
+        since = self._state.failing_since
+        return since is not None and self._get_time() - since >= MAX_FAILURE_SECONDS
+
+    async def _suspend_shifts(self) -> None:
+        async with self._planning_lock:
+            await self._release_unused()
+        self.changes.notify_waiters()
 
     def _create_setpoint(self, commitment: Commitment) -> Setpoint:
         powers_kw = self._bookings.assign_remote_power(commitment, self._get_time())
@@ -370,7 +412,8 @@ class Site:
             booking.status = "revoked"
             self._on_shift(shift)
             self._start_task(self._replace_shift(booking))
-        await self._publish_setpoints()
+        # `replace_token` cancels this callback, which must not interrupt the equipment.
+        await asyncio.shield(self._start_task(self._publish_setpoints()))
 
     async def _replace_shift(self, revoked: Booking) -> None:
         async with self._planning_lock:
@@ -384,11 +427,22 @@ class Site:
         self._bookings.is_token_refused = True
         self._start_task(self._publish_setpoints())
 
+    def _create_client(self, token: str) -> AsyncClient:
+        return AsyncClient(
+            self._view.alliance,
+            token,
+            on_revocation=self._handle_revocation,
+            revocation_filter=self._bookings.controls_shift,
+            on_token_refused=self._handle_token_refusal,
+            on_manifest=self._view.adopt_manifest,
+            timeout_seconds=SHIFT_TIMEOUT_SECONDS,
+        )
+
     def _connect_client(self) -> None:
         """Follow the gateways of the latest manifest, if the site can hold a shift."""
-        self._client.adopt_alliance(self._view.alliance)
-        if self.settings.movable_kw or self._state.bookings:
-            self._client.subscribe([self.region])
+        self._requester.client.adopt_alliance(self._view.alliance)
+        if self.needs_gateway:
+            self._requester.client.subscribe([self.region])
 
     def _save_state(self) -> None:
         save_state(self._state_path, self._state)

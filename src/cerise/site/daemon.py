@@ -26,6 +26,7 @@ from cerise.site.freshness import Clocks
 from cerise.site.setpoints import Decision, Setpoint, SitePlan
 from cerise.site.settings import Job
 from cerise.site.state import STATE_FILE_NAME
+from cerise.site.token_renewer import TokenRenewer
 from cerise.site.view import AllianceView
 from cerise.site.workload import HORIZON_SECONDS
 
@@ -64,9 +65,10 @@ class SiteDaemon:
             )
             for kind in (SeriesKind.PRICE, SeriesKind.LOAD)
         )
+        token = directory.load_token()
         self.site = Site(
             view,
-            directory.load_token(),
+            token,
             self.settings,
             prices=prices,
             meter=meter,
@@ -75,7 +77,10 @@ class SiteDaemon:
             data_directory=directory.data_directory,
             clocks=clocks,
         )
-        self.forwarder = ReadingForwarder(view, directory.load_token(), directory.history)
+        self.forwarder = ReadingForwarder(view, token, directory.history)
+        self.renewer = TokenRenewer(
+            view, directory, token, self.site.follower.guard.get_time_seconds, self._replace_token
+        )
         if self.site.measurement_id is None:
             # Release 0.1.0 recorded no ID. It had read a file that is older than its state.
             state_time_ns = (directory.data_directory / STATE_FILE_NAME).stat().st_mtime_ns
@@ -86,9 +91,12 @@ class SiteDaemon:
         self, on_decision: Callable[[Decision], None], *, is_single: bool = False
     ) -> None:
         """Decide until cancelled. With `is_single`, decide the next interval now and return."""
+        now = self.site.follower.guard.get_time_seconds()
+        if is_single and now + DECISION_LEAD_SECONDS >= self.renewer.principal.expiry_seconds:
+            await self.renewer.renew_if_due()
         tasks = [self._decide_intervals(on_decision, is_single)]
         if not is_single:
-            tasks += [self._watch_inputs(), self._maintain_shifts()]
+            tasks += [self._watch_inputs(), self._maintain_shifts(), self.renewer.run()]
         if self.settings.forward_readings and self.view.alliance.list_nodes(Role.AGGREGATOR):
             tasks.append(self.forwarder.run())
         await run_until_first(*tasks)
@@ -122,6 +130,12 @@ class SiteDaemon:
         self.request_plan()
         return has_replaced
 
+    async def _replace_token(self, token: str) -> None:
+        self.forwarder.replace_token(token)
+        await self.site.replace_token(token)
+        # The previous token may have been refused, which brought all load home.
+        self.request_plan()
+
     def _get_next_start(self) -> int:
         now, interval_seconds = (
             self.site.follower.guard.get_time_seconds(),
@@ -154,6 +168,8 @@ class SiteDaemon:
                     self._update_inputs(start)
                     on_decision(await site.decide_interval(start))
                     if is_single:
+                        # After the decision, which an unreachable operator must not delay.
+                        await self.renewer.renew_if_due()
                         return
                     continue
                 if not has_setpoint or change_count > self._planned_change_count:

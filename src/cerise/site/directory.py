@@ -13,6 +13,7 @@ from cerise.config.alliance import MANIFEST_FILE_NAME, read_manifest
 from cerise.config.layout import NodeDirectory
 from cerise.errors import InputError
 from cerise.files import write_file_atomically
+from cerise.identity.renewal import get_secret_path
 from cerise.learning.history.series import Series, SeriesKind
 from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
 from cerise.site.forecasts import HISTORY_SECONDS
@@ -71,6 +72,10 @@ class SiteDirectory(NodeDirectory):
         return self.path / "site.token"
 
     @property
+    def secret_path(self) -> Path:
+        return get_secret_path(self.token_path)
+
+    @property
     def inputs_path(self) -> Path:
         return self.path / "jobs.toml"
 
@@ -104,7 +109,13 @@ class SiteDirectory(NodeDirectory):
         content = msgspec.json.encode(_PostedJobs(FORMAT_VERSION, jobs))
         write_file_atomically(self.data_directory / "jobs.json", content)
 
-    def create_files(self, cluster_directory: Path, token: str, settings: DaemonSettings) -> None:
+    def create_files(
+        self,
+        cluster_directory: Path,
+        token: str,
+        settings: DaemonSettings,
+        renewal_secret: str | None = None,
+    ) -> None:
         """Create the directory with the manifest of `cluster_directory`."""
         if self.path.exists() and any(self.path.iterdir()):
             raise InputError(f"{self.path} is not empty; choose a new directory")
@@ -120,6 +131,8 @@ class SiteDirectory(NodeDirectory):
             lines.append(f"apply_command = {command}\n")
         write_file_atomically(self.path / MANIFEST_FILE_NAME, manifest)
         write_file_atomically(self.token_path, token.encode())
+        if renewal_secret is not None:
+            write_file_atomically(self.secret_path, renewal_secret.encode())
         write_file_atomically(self.settings_path, "".join(lines).encode())
 
     def load_site_settings(self) -> DaemonSettings:
@@ -129,6 +142,15 @@ class SiteDirectory(NodeDirectory):
     def load_token(self) -> str:
         """Read `site.token`."""
         return _read_text(self.token_path).strip()
+
+    def load_renewal_secret(self) -> str:
+        """Read `site.token.secret`."""
+        if not self.secret_path.exists():
+            raise InputError(
+                f"{self.secret_path} is missing; copy the file that `cerise token issue` wrote "
+                "beside the token"
+            )
+        return _read_text(self.secret_path).strip()
 
     def load_inputs(self) -> Inputs:
         """Read `jobs.toml`. A missing file means no jobs."""

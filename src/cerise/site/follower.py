@@ -45,7 +45,7 @@ class ModelFollower:
         on_model: Callable[[Model], None] = lambda _: None,
     ) -> None:
         self._view = view
-        self._headers = {"authorization": f"Bearer {token}"}
+        self.replace_token(token)
         self._operator_index = read_unverified_principal(token).operator_index
         self._schedule = create_schedule(view.alliance)
         self.guard = FreshnessGuard(self._schedule, self._operator_index, clocks or Clocks())
@@ -60,6 +60,10 @@ class ModelFollower:
         self._partial_download = (b"", b"")
         if model_path is not None and model_path.exists():
             self._load_model(model_path)
+
+    def replace_token(self, token: str) -> None:
+        """Use `token`, which must be of the same site, from the next request."""
+        self._headers = {"authorization": f"Bearer {token}"}
 
     async def run(self) -> None:
         """Follow the operator until cancelled. Failures are logged and retried."""

@@ -34,8 +34,12 @@ class ReadingForwarder:
         self._view = view
         self._store = store
         self._operator_index = read_unverified_principal(token).operator_index
-        self._headers = {"authorization": f"Bearer {token}"}
+        self.replace_token(token)
         self.has_new_readings = asyncio.Event()
+
+    def replace_token(self, token: str) -> None:
+        """Use `token`, which must be of the same site, from the next request."""
+        self._headers = {"authorization": f"Bearer {token}"}
 
     async def run(self) -> None:
         """Forward until cancelled."""

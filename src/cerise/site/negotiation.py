@@ -48,7 +48,8 @@ class Negotiator:
         origin = start - start % step
         window_end = max(start, self.state.decided_until) + BOOKING_WINDOW_SECONDS
         window_count = math.ceil((window_end - origin) / step)
-        remaining_count = MAX_REQUEST_ROUND_COUNT if self.bookings.is_reconciled else 0
+        may_request = self.bookings.is_reconciled and not self.bookings.is_suspended
+        remaining_count = MAX_REQUEST_ROUND_COUNT if may_request else 0
         tariff = self.settings.create_tariff()
         if tariff.demand_price:
             meters = self.meter.read_history(origin).values()

@@ -16,4 +16,6 @@ async def connect_to_operator(
             return await HttpsConnection.open(
                 node.host, node.http_port, view.tls_context, get_server_name(node), timeout_seconds
             )
-    raise UnavailableError(f"operator {operator_index} has no node in the manifest")
+    raise UnavailableError(
+        f"operator {operator_index} has no node in the manifest; give it a host in the topology"
+    )

@@ -58,7 +58,7 @@ ApplySetpoints = Callable[[list[Setpoint]], Awaitable[None]]
 
 
 class Equipment:
-    """Applies the setpoints of `get_commitments`, and passes each success to `on_applied`.
+    """Applies the setpoints of `get_commitments`, and calls `on_applied` or `on_failed`.
 
     Until the first success, the equipment may follow a former process until `unknown_until`.
     """
@@ -69,12 +69,14 @@ class Equipment:
         get_commitments: Callable[[], list[Commitment]],
         create_setpoint: Callable[[Commitment], Setpoint],
         on_applied: Callable[[list[Commitment]], None],
+        on_failed: Callable[[], None],
         unknown_until: int,
     ) -> None:
         self._apply_setpoints = apply_setpoints
         self._get_commitments = get_commitments
         self._create_setpoint = create_setpoint
         self._on_applied = on_applied
+        self._on_failed = on_failed
         self._unknown_until = unknown_until
         self._lock = asyncio.Lock()
         self._applied: tuple[list[Commitment], list[Setpoint]] | None = None
@@ -90,6 +92,10 @@ class Equipment:
         """Return whether the equipment may run load under this shift at or after `now`."""
         is_unknown = max(booking.start, now) < min(booking.end, self._unknown_until)
         return is_unknown or self._load_ends.get(shift_id, 0) > now
+
+    def get_load_end(self, shift_id: str) -> int:
+        """Return the time after which the equipment certainly runs no load under this shift."""
+        return max(self._unknown_until, self._load_ends.get(shift_id, 0))
 
     def record_replacement(self, replaced_id: str, shift_id: str) -> None:
         """Record that the load of `replaced_id` now runs under `shift_id`."""
@@ -113,6 +119,7 @@ class Equipment:
                     await self._apply_setpoints(setpoints)
                 except Exception as error:
                     _logger.error("setpoints_not_applied", reason=repr(error))
+                    self._on_failed()
                     await asyncio.sleep(_RETRY_SECONDS)
                 else:
                     self._applied, self._load_ends, self._unknown_until = update, load_ends, 0

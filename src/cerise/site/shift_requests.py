@@ -35,7 +35,7 @@ class ShiftRequester:
         save_state: Callable[[], None],
         on_shift: Callable[[Shift], None],
     ) -> None:
-        self._client = client
+        self.client = client
         self._bookings = bookings
         self._equipment = equipment
         self._save_state = save_state
@@ -45,7 +45,7 @@ class ShiftRequester:
         """Adopt the servers' listing, and look up the stored shifts that it does not confirm."""
         bookings = self._bookings
         try:
-            listing = await self._client.list_shifts(bookings.region)
+            listing = await self.client.list_shifts(bookings.region)
         except CeriseError as error:
             _logger.warning("shifts_not_listed", reason=str(error))
             bookings.is_token_refused |= isinstance(error, AuthorizationError)
@@ -88,13 +88,18 @@ class ShiftRequester:
 
         An unused shift is marked for cancellation. A partly used one is replaced, which cannot
         lose the part that is kept. The client acknowledges a replacement at once, so that of a
-        running load waits until the equipment has confirmed its setpoints.
+        running load waits until the equipment has confirmed its setpoints. While the bookings are
+        suspended, exactly the load that may be running is kept.
         """
         bookings, equipment = self._bookings, self._equipment
-        parts, is_current = bookings.compute_used_parts(commitments, since), equipment.is_current
+        if bookings.is_suspended:
+            parts, covers_load = self._compute_running_parts(now), True
+        else:
+            parts = bookings.compute_used_parts(commitments, since)
+            covers_load = equipment.is_current
         # A replacement must not start in an interval that ends while it is being requested.
         earliest_start = (
-            int(now + self._client.timeout_seconds) // INTERVAL_SECONDS * INTERVAL_SECONDS
+            int(now + self.client.timeout_seconds) // INTERVAL_SECONDS * INTERVAL_SECONDS
         )
         requests = []
         for shift_id, booking in list(bookings.by_id.items()):
@@ -106,7 +111,7 @@ class ShiftRequester:
                 (part.start, part.end, part.power_kw)
                 != (booking.start, booking.end, booking.power_kw)
                 and earliest_start <= max(now, part.start)
-                and (is_current or not equipment.may_run_shift(shift_id, booking, now))
+                and (covers_load or not equipment.may_run_shift(shift_id, booking, now))
             ):
                 request = ShiftRequest(
                     id=create_marked_id(),
@@ -133,11 +138,21 @@ class ShiftRequester:
             and not self._equipment.may_run_shift(shift_id, booking, now)
         )
 
+    def _compute_running_parts(self, now: float) -> dict[str, Booking]:
+        """Return by shift ID the part of its booking under which the equipment may run load."""
+        parts = {}
+        for shift_id, booking in self._bookings.by_id.items():
+            if self._equipment.may_run_shift(shift_id, booking, now):
+                load_end = self._equipment.get_load_end(shift_id)
+                end = min(booking.end, math.ceil(load_end / INTERVAL_SECONDS) * INTERVAL_SECONDS)
+                parts[shift_id] = Booking(booking.region, booking.start, end, booking.power_kw)
+        return parts
+
     async def _send_requests(self, requests: list[ShiftRequest]) -> list[Shift]:
         by_id = self._bookings.by_id
         # Saved as abandoned first, so that a crash or a lost answer leads to a cancellation.
         self._save_state()
-        answers = await self._client.request_shifts(requests)
+        answers = await self.client.request_shifts(requests)
         for request, answer in zip(requests, answers, strict=True):
             booking = by_id[request.id]
             self._on_shift(answer)
@@ -166,7 +181,7 @@ class ShiftRequester:
         booking = self._bookings.by_id[shift_id]
         is_lookup = booking.status != "abandoned"
         try:
-            call = self._client.get_shift if is_lookup else self._client.cancel_shift
+            call = self.client.get_shift if is_lookup else self.client.cancel_shift
             answer = await call(shift_id, self._bookings.region)
         except AuthorizationError:
             # The client reports the refusal of the token.

@@ -70,6 +70,8 @@ class SiteState(msgspec.Struct):
     # The energies above count what was applied until this time, and `commitments` after it.
     accounted_until: int = 0
     bookings: dict[str, Booking] = {}
+    # The time of the equipment's first failure since its last success.
+    failing_since: int | None = None
 
     @property
     def decided_until(self) -> int:

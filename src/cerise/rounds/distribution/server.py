@@ -13,6 +13,7 @@ from typing import NamedTuple
 import msgspec
 from prometheus_client import Counter, Gauge
 
+from cerise.concurrency import run_until_first
 from cerise.config.alliance import read_manifest
 from cerise.errors import AuthorizationError
 from cerise.identity.tokens import Principal, TokenRole, TokenVerifier
@@ -24,6 +25,7 @@ from cerise.rounds.roster import create_signer
 from cerise.rounds.schedule import create_schedule
 from cerise.rounds.signing import Certificate, decode_statement
 from cerise.runtime.context import NodeContext
+from cerise.runtime.token_service import TokenService
 from cerise.transport.http.messages import (
     Headers,
     HttpError,
@@ -87,7 +89,9 @@ class ModelServer:
     async def run(self) -> None:
         """Listen on the node's `http_port` until cancelled."""
         receiver = ReadingReceiver(HistoryStore(self._context.data_directory / DIRECTORY_NAME))
+        token_service = TokenService(self._context, self._verifier)
         routes = [
+            token_service.route,
             Route("GET", READINGS_PATH, receiver.handle_digests),
             Route("POST", READINGS_PATH, receiver.handle_upload, MAX_UPLOAD_BYTES),
             Route("GET", protocol.ANNOUNCEMENT_PATH, self._handle_announcement),
@@ -104,7 +108,7 @@ class ModelServer:
             application.create_connection,
         )
         with contextlib.closing(server):
-            await receiver.run()
+            await run_until_first(receiver.run(), token_service.run())
 
     async def publish_model(self, certificate: Certificate, inference_data: bytes) -> None:
         """Offer a model whose certificate the caller has verified. An older one is ignored.

@@ -1,0 +1,92 @@
+"""The operator node's service that renews the tokens of its sites."""
+
+import asyncio
+import contextlib
+
+import msgspec
+from prometheus_client import Counter
+
+from cerise.concurrency import run_until_first
+from cerise.errors import AuthorizationError, StorageError
+from cerise.identity import renewal
+from cerise.identity.inventory import record_tokens
+from cerise.identity.tokens import Principal, TokenVerifier
+from cerise.runtime.context import NodeContext
+from cerise.transport.http.messages import Request, Response, Route
+from cerise.transport.http.server import HttpApplication
+from cerise.transport.tls_server import TlsServer
+
+# The renewals of this period share one transaction of the inventory.
+_BATCH_SECONDS = 0.25
+_request_decoder = msgspec.json.Decoder(renewal.RenewalRequest)
+
+
+class TokenService:
+    """Serves `route`. `run` records the renewals, and no response waits for that."""
+
+    def __init__(self, context: NodeContext, verifier: TokenVerifier) -> None:
+        self._context = context
+        self._verifier = verifier
+        self._signing_key = context.load_signing_key()
+        self._unrecorded: dict[str, Principal] = {}
+        self._has_unrecorded = asyncio.Event()
+        self._renewal_counter = Counter(
+            "cerise_token_renewals",
+            "Requests to renew a site token.",
+            ["result"],
+            registry=context.registry,
+        )
+        # The body holds the token, because an expired one would not pass as a bearer token.
+        self.route: Route[Principal] = Route(
+            "POST",
+            renewal.RENEWAL_PATH,
+            self._handle_renewal,
+            renewal.MAX_RENEWAL_BYTES,
+            is_public=True,
+        )
+
+    async def run(self) -> None:
+        """Write the renewed tokens to the inventory until cancelled."""
+        while await self._has_unrecorded.wait():
+            self._has_unrecorded.clear()
+            batch, self._unrecorded = self._unrecorded, {}
+            try:
+                await asyncio.to_thread(record_tokens, self._context.directory.path, batch.values())
+            except StorageError as error:
+                self._context.logger.error("renewals_not_recorded", reason=str(error))
+                self._unrecorded = batch | self._unrecorded
+            await asyncio.sleep(_BATCH_SECONDS)
+
+    def _handle_renewal(self, request: Request[Principal]) -> Response:
+        body = request.parse_body(_request_decoder)
+        try:
+            token, principal = renewal.renew_token(
+                self._verifier, self._signing_key, self._context.node.index, body
+            )
+        except AuthorizationError:
+            self._renewal_counter.labels("refused").inc()
+            raise
+        self._renewal_counter.labels("renewed").inc()
+        self._unrecorded[principal.token_id] = principal
+        self._has_unrecorded.set()
+        content = msgspec.json.encode(renewal.RenewalResponse(token))
+        return Response(content, headers=(("cache-control", "no-store"),))
+
+
+async def run_token_issuer(context: NodeContext) -> None:
+    """Run an operator node of an alliance without training, until `context.stop_event` is set."""
+    verifier = TokenVerifier(context.alliance)
+    context.on_alliance_change(verifier.update_alliance)
+    service = TokenService(context, verifier)
+    application = HttpApplication(
+        [service.route], lambda token: verifier.verify(token.decode("latin-1"))
+    )
+    server = TlsServer(
+        context.listen_host,
+        context.node.http_port,
+        context.tls.public_server,
+        application.create_connection,
+    )
+    with contextlib.closing(server):
+        context.set_readiness(lambda: True)
+        await run_until_first(context.stop_event.wait(), service.run())
