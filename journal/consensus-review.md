@@ -101,6 +101,8 @@ been queued before the suspension.
   is a difference of one row's usage. A participant that lies in a `REPORT` can still free another line, as before.
 - 800 `liveness`, 700 `fencing`, 400 `raft` and 200 clock seeds passed, of which 400, 400, 0 and 200 after the fixes.
   Duplicate processes were only read.
+- With the shorter timeouts and the slow leader's handover of df99fea, 1,500 `liveness`, 1,000 `fencing`, 1,000 `raft`
+  and 40 `reservations-liveness` seeds passed. That commit's Raft core was read, but not its slowdown detector.
 
 ### Tests changed since release 0.2.0
 | Change | Judgement |
