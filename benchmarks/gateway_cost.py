@@ -12,7 +12,6 @@ import gc
 import itertools
 import multiprocessing
 import os
-import random
 import select
 import socket
 import sys
@@ -26,7 +25,7 @@ import numpy as np
 import uvloop
 
 from cerise.cluster.local import LocalCluster
-from cerise.identity.tls import NodeTls, create_site_context, get_server_name
+from cerise.identity.tls import NodeTls, get_server_name
 from cerise.protocol import wire
 from cerise.protocol.codes import Kind, Reason, Status
 from cerise.protocol.frames import SiteFrameParser
@@ -34,6 +33,9 @@ from cerise.protocol.records import REQUEST_DTYPE, create_answers
 from cerise.protocol.replica_wire import FrameKind, Leadership
 from cerise.runtime.process import raise_file_limit
 from cerise.transport import Listener, Router
+from cerise.transport.batch.openssl import create_client_context
+from cerise.transport.batch.segments import SEGMENT_DTYPE
+from cerise.transport.batch.table import NativeTlsStream, StreamTable
 from cerise.transport.frames import FrameParser, encode_header
 from cerise.transport.tls_stream import TlsStream
 
@@ -41,7 +43,7 @@ sys.path.append(str(Path(__file__).parents[1]))
 from tests.support.clusters import create_cluster, format_topology, issue_test_token
 
 GATEWAY_NAME, LEADER_NAME = "north-gateway-0", "north-replica-0"
-CONNECTION_COUNT, DURATION_SECONDS = 1500, 3.0
+CONNECTION_COUNT, WARMUP_SECONDS, DURATION_SECONDS = 1500, 2.0, 3.0
 _ACCEPTED = Status.ACCEPTED.value
 _HEADER_SIZE, _ANSWER_SIZE = wire.FRAME_HEADER.size, wire.ANSWER_RECORD.size
 _FRAME_SIZE = _HEADER_SIZE + wire.REQUEST_RECORD.size
@@ -115,51 +117,68 @@ async def serve_as_relay(cluster: LocalCluster) -> None:
             time.sleep(0.0005)
 
 
-def send_load(cluster: LocalCluster, options, rate: float, barrier, results) -> None:
-    node, context = cluster.alliance.get_node(GATEWAY_NAME), create_site_context(cluster.alliance)
-    poller, sockets = select.epoll(), {}
-    while len(sockets) < CONNECTION_COUNT // options.clients:
+async def open_streams(cluster: LocalCluster, count: int) -> list[NativeTlsStream]:
+    node, streams = cluster.alliance.get_node(GATEWAY_NAME), []
+    context = create_client_context(cluster.alliance.ca_certificate_pem)
+    while len(streams) < count:
         try:
-            plain = socket.create_connection((node.host, node.port))
+            tcp_socket = socket.create_connection((node.host, node.port))
         except ConnectionRefusedError:
-            time.sleep(0.05)
+            await asyncio.sleep(0.05)
             continue
-        plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        connection = context.wrap_socket(plain, server_hostname=get_server_name(node))
-        token = issue_test_token(cluster, site_index=len(sockets))
-        connection.send(wire.encode_frame(wire.SiteFrame.HELLO, token.encode()))
-        connection.recv(1024)
-        sockets[connection.fileno()] = connection
-        poller.register(connection, select.EPOLLIN)
-    count = round(rate * DURATION_SECONDS / options.batch_size)
-    offsets = sorted(random.uniform(0, DURATION_SECONDS) for _ in range(count))
+        stream = NativeTlsStream(tcp_socket, context, get_server_name(node))
+        await stream.perform_handshake()
+        token = issue_test_token(cluster, site_index=len(streams))
+        stream.write(wire.encode_frame(wire.SiteFrame.HELLO, token.encode()))
+        while not read_stream(stream):
+            pass
+        streams.append(stream)
+    return streams
+
+
+def send_load(cluster: LocalCluster, options, rate: float, barrier, results) -> None:
+    """Send on schedule, even after a rejection, and report the latency of each acceptance."""
+    poller, generator = select.epoll(), np.random.default_rng()
+    table, descriptors = StreamTable(poller), []
+    for stream in asyncio.run(open_streams(cluster, CONNECTION_COUNT // options.clients)):
+        table.add_stream(stream)
+        poller.register(stream.socket, select.EPOLLIN)
+        descriptors.append(stream.socket.fileno())
+    count = round(rate * (WARMUP_SECONDS + DURATION_SECONDS) / options.batch_size)
+    send_times = np.sort(generator.uniform(-WARMUP_SECONDS, DURATION_SECONDS, count))
+    record = wire.REQUEST_RECORD.pack(1, 2, 0, 1, 1, 1, Kind.RESERVE, 1)
+    frame = wire.encode_frame(wire.SiteFrame.REQUESTS, record * options.batch_size)
+    words = np.tile(np.frombuffer(frame, np.uint32), count)
     # The tag is the index of the frame.
-    records = (
-        wire.REQUEST_RECORD.pack(1, 2, tag, 1, 1, 1, Kind.RESERVE, 1) for tag in range(count)
-    )
-    frames = [wire.encode_frame(wire.SiteFrame.REQUESTS, r * options.batch_size) for r in records]
-    connections = random.choices(list(sockets.values()), k=count)
-    schedule = deque(zip(offsets, connections, frames, strict=True))
-    reads = []
+    tags = words.reshape(count, -1)[
+        :, _HEADER_SIZE // 4 + wire.REQUEST_TAG_WORD :: len(record) // 4
+    ]
+    tags[:] = np.arange(count)[:, None]
+    writes = np.zeros(count, SEGMENT_DTYPE)
+    writes["descriptor"], writes["size"] = generator.choice(descriptors, count), len(frame)
+    writes["offset"] = np.arange(count) * len(frame)
+    # Touching the memory now keeps page faults out of the run.
+    received, size = memoryview(bytearray(b"\1" * (3 * words.nbytes))), 0
+    reads, sent_count = [], 0
     gc.disable()
     barrier.wait()
-    start_time = time.monotonic()
+    start_time = time.monotonic() + WARMUP_SECONDS
     while (elapsed := time.monotonic() - start_time) < DURATION_SECONDS + 0.2:
-        for _ in range(64):
-            if not schedule or schedule[0][0] > elapsed:
-                break
-            _, connection, frame = schedule.popleft()
-            connection.send(frame)
-        for descriptor, _ in poller.poll(0):
-            reads.append((descriptor, sockets[descriptor].recv(16_384), time.monotonic()))
+        due_count = min(int(send_times.searchsorted(elapsed)) - sent_count, 256)
+        table.write_streams(writes[sent_count:], words, due_count)
+        sent_count += due_count
+        segments, elapsed = table.segments[: table.read_streams()], time.monotonic() - start_time
+        for descriptor, _, offset, read_size, _, _ in segments.tolist():
+            received[size : size + read_size] = table.data[offset : offset + read_size]
+            reads.append((descriptor, size, size := size + read_size, elapsed))
     barrier.wait()
-    parsers, latencies = defaultdict(SiteFrameParser), []
-    for descriptor, data, read_time in reads:
-        for _, payload in parsers[descriptor].parse_frames(data):
+    parsers, latencies, offsets = defaultdict(SiteFrameParser), [], send_times.tolist()
+    for descriptor, start, end, elapsed in reads:
+        for _, payload in parsers[descriptor].parse_frames(bytes(received[start:end])):
             latencies += (
-                read_time - start_time - offsets[tag]
+                elapsed - offsets[tag]
                 for tag, _, status, _, _ in wire.ANSWER_VERDICT.iter_unpack(payload)
-                if status == _ACCEPTED
+                if status == _ACCEPTED and offsets[tag] >= 0
             )
     results.put(np.array(latencies))
     time.sleep(60)
@@ -195,6 +214,7 @@ def measure_rate(cluster: LocalCluster, options: argparse.Namespace, rate: float
         else:
             cluster.start_node(GATEWAY_NAME, wait=False)
         barrier.wait()
+        time.sleep(WARMUP_SECONDS)
         process_id = processes[-1].pid if options.relay else cluster.get_pid(GATEWAY_NAME)
         start_seconds, steal_seconds = read_cpu_seconds(process_id), read_steal_seconds()
         barrier.wait()

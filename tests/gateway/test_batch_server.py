@@ -12,9 +12,10 @@ import pytest
 
 from cerise.errors import InputError
 from cerise.identity.tls import create_site_context, get_server_name
-from cerise.transport.batch.openssl import ServerContext
+from cerise.transport.batch.openssl import create_client_context, create_server_context
 from cerise.transport.batch.segments import SEGMENT_DTYPE, Outcome
 from cerise.transport.batch.server import BatchTlsServer
+from cerise.transport.batch.table import NativeTlsStream
 from cerise.transport.tls_stream import TlsStream
 from tests.support.clusters import create_cluster
 
@@ -48,7 +49,7 @@ class EchoServer:
         self.outcomes = set()
         self.max_batch_size = 0
         directory = cluster.get_node_directory(GATEWAY_NAME)
-        context = ServerContext(directory.certificate_path, directory.key_path)
+        context = create_server_context(directory.certificate_path, directory.key_path)
         self.server = BatchTlsServer(
             self.node.host, 0, context, Handler, self._echo_reads, lambda: None, lambda *_: None
         )
@@ -191,8 +192,26 @@ def test_older_tls_version_is_refused(cluster):
     run_with_server(cluster, scenario)
 
 
+@pytest.mark.parametrize("mismatch", [None, "name", "authority"])
+def test_native_client_verifies_the_server(cluster, tmp_path, mismatch):
+    alliance = create_cluster(tmp_path).alliance if mismatch == "authority" else cluster.alliance
+    node = alliance.get_node("north-replica-0" if mismatch == "name" else GATEWAY_NAME)
+
+    async def scenario(echo):
+        context = create_client_context(alliance.ca_certificate_pem)
+        refusal = pytest.raises(ssl.SSLError, match="certificate verify failed")
+        with socket.create_connection((echo.node.host, echo.server.port)) as tcp_socket:
+            stream = NativeTlsStream(tcp_socket, context, get_server_name(node))
+            with refusal if mismatch else contextlib.nullcontext():
+                await stream.perform_handshake()
+                stream.write(b"token")
+                assert await read_bytes(stream, 5) == b"token"
+
+    run_with_server(cluster, scenario)
+
+
 def test_key_of_another_certificate_is_refused(cluster):
     own, other = map(cluster.get_node_directory, (GATEWAY_NAME, "north-replica-0"))
 
     with pytest.raises(InputError, match="cannot load the certificate"):
-        ServerContext(own.certificate_path, other.key_path)
+        create_server_context(own.certificate_path, other.key_path)

@@ -41,7 +41,7 @@ def forward_requests(gateway_count, arrivals):
         GatewayServices=lambda *_: mock.Mock(dispatcher=dispatcher, region_index=0),
         TlsServer=create_server,
         BatchTlsServer=create_server,
-        ServerContext=mock.DEFAULT,
+        create_server_context=mock.DEFAULT,
         RoundEndpoints=mock.DEFAULT,
         create_application=mock.DEFAULT,
         asyncio=mock.Mock(get_running_loop=lambda: events),

@@ -23,6 +23,7 @@ _ENTRY_POINT_BY_ROLE = {
 _TOKEN_ISSUER_ENTRY_POINT = "cerise.runtime.token_service:run_token_issuer"
 _KERNEL_LOADER_BY_ROLE = {
     Role.REPLICA: "cerise.reservations.precompile:load_kernels",
+    Role.GATEWAY: "cerise.gateway.precompile:load_kernels",
     **dict.fromkeys(TRAINING_ROLES, "cerise.crypto.precompile:compile_kernels"),
 }
 # An operator imports these when it first trains.

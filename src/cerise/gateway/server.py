@@ -15,7 +15,7 @@ from cerise.gateway.metrics import CallbackCollector
 from cerise.gateway.services import GatewayServices
 from cerise.gateway.site_connection import SiteConnection
 from cerise.runtime.context import NodeContext
-from cerise.transport.batch.openssl import ServerContext
+from cerise.transport.batch.openssl import Context, create_server_context
 from cerise.transport.batch.server import BatchTlsServer
 from cerise.transport.tls_server import TlsServer
 
@@ -50,8 +50,9 @@ class Gateway:
         )
         self._connections: set[SiteConnection] = set()
 
-        def create_tls_context() -> ServerContext:
-            return ServerContext(context.directory.certificate_path, context.directory.key_path)
+        def create_tls_context() -> Context:
+            directory = context.directory
+            return create_server_context(directory.certificate_path, directory.key_path)
 
         site_server = BatchTlsServer(
             context.listen_host,

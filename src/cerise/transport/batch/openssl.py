@@ -8,6 +8,7 @@ import _ssl
 import ctypes
 import os
 import ssl
+import tempfile
 from ctypes import c_char_p, c_int, c_long, c_size_t, c_uint64, c_ulong, c_void_p
 from pathlib import Path
 from typing import Any
@@ -24,7 +25,7 @@ _ERROR_ZERO_RETURN = 6
 _CTRL_MODE, _MODE_RELEASE_BUFFERS = 33, 0x10
 _CTRL_SET_GROUPS_LIST = 92
 _CTRL_SET_MIN_PROTO_VERSION = 123
-_FILETYPE_PEM = 1
+_FILETYPE_PEM = _VERIFY_PEER = 1
 BIO_CTRL_INFO = 3
 
 MAX_RECORD_SIZE = 16_384
@@ -34,7 +35,7 @@ def _declare_function(name: str, result_type: Any, *argument_types: Any) -> Any:
     return ctypes.PYFUNCTYPE(result_type, *argument_types)((name, LIBRARY))
 
 
-_get_server_method = _declare_function("TLS_server_method", c_void_p)
+_get_method = _declare_function("TLS_method", c_void_p)
 _create_context = _declare_function("SSL_CTX_new", c_void_p, c_void_p)
 _free_context = _declare_function("SSL_CTX_free", None, c_void_p)
 _control_context = _declare_function("SSL_CTX_ctrl", c_long, c_void_p, c_int, c_long, c_char_p)
@@ -43,10 +44,17 @@ _set_ticket_count = _declare_function("SSL_CTX_set_num_tickets", c_int, c_void_p
 _load_chain = _declare_function("SSL_CTX_use_certificate_chain_file", c_int, c_void_p, c_char_p)
 _load_key = _declare_function("SSL_CTX_use_PrivateKey_file", c_int, c_void_p, c_char_p, c_int)
 _check_key = _declare_function("SSL_CTX_check_private_key", c_int, c_void_p)
+_set_verify_mode = _declare_function("SSL_CTX_set_verify", None, c_void_p, c_int, c_void_p)
+_load_authority = _declare_function(
+    "SSL_CTX_load_verify_locations", c_int, c_void_p, c_char_p, c_char_p
+)
 _create_session = _declare_function("SSL_new", c_void_p, c_void_p)
 _free_session = _declare_function("SSL_free", None, c_void_p)
 _set_buffers = _declare_function("SSL_set_bio", None, c_void_p, c_void_p, c_void_p)
-_accept_session = _declare_function("SSL_accept", c_int, c_void_p)
+_set_server_role = _declare_function("SSL_set_accept_state", None, c_void_p)
+_set_client_role = _declare_function("SSL_set_connect_state", None, c_void_p)
+_set_server_name = _declare_function("SSL_set1_host", c_int, c_void_p, c_char_p)
+_advance_handshake = _declare_function("SSL_do_handshake", c_int, c_void_p)
 _read_session = _declare_function("SSL_read", c_int, c_void_p, c_char_p, c_int)
 _write_session = _declare_function("SSL_write", c_int, c_void_p, c_char_p, c_int)
 _shut_down_session = _declare_function("SSL_shutdown", c_int, c_void_p)
@@ -104,25 +112,38 @@ class MemoryBuffer:
         return len(data)
 
 
-class ServerSession:
-    """The counterpart of a server's `ssl.SSLObject`. Use only from the event loop's thread."""
+class Session:
+    """The counterpart of `ssl.SSLObject`. Use only from the event loop's thread."""
 
     __slots__ = ("address",)
     _record = ctypes.create_string_buffer(MAX_RECORD_SIZE)
 
-    def __init__(self, context_address: int, incoming: MemoryBuffer, outgoing: MemoryBuffer):
+    def __init__(
+        self,
+        context_address: int,
+        incoming: MemoryBuffer,
+        outgoing: MemoryBuffer,
+        server_name: str | None,
+    ) -> None:
+        """Create a client of `server_name`, or a server if that is None."""
         self.address = _require_address(_create_session(context_address))
         # The session takes over one reference to each buffer.
         _retain_buffer(incoming.address)
         _retain_buffer(outgoing.address)
         _set_buffers(self.address, incoming.address, outgoing.address)
+        if server_name is None:
+            _set_server_role(self.address)
+        elif _set_server_name(self.address, server_name.encode()):
+            _set_client_role(self.address)
+        else:
+            raise ssl.SSLError(_take_error_reason())
 
     def __del__(self) -> None:
         _free_session(self.address)
 
     def do_handshake(self) -> None:
         _clear_errors()
-        if (result := _accept_session(self.address)) <= 0:
+        if (result := _advance_handshake(self.address)) <= 0:
             raise self._create_error(result)
 
     def read(self, max_size: int) -> bytes:
@@ -149,33 +170,55 @@ class ServerSession:
         return ssl.SSLError(_take_error_reason())
 
 
-class ServerContext:
-    """A context with the settings of `NodeTls.public_server`."""
+class Context:
+    """The counterpart of `ssl.SSLContext`, with the settings of those in `identity.tls`."""
 
-    def __init__(self, certificate_path: Path, key_path: Path) -> None:
-        address = self._address = _require_address(_create_context(_get_server_method()))
+    def __init__(self) -> None:
+        address = self.address = _require_address(_create_context(_get_method()))
         _set_options(address, ssl.OP_CIPHER_SERVER_PREFERENCE)
         # An idle connection then holds no record buffers.
         _control_context(address, _CTRL_MODE, _MODE_RELEASE_BUFFERS, None)
         _set_ticket_count(address, 0)
         if ssl.OPENSSL_VERSION_INFO < (3, 5):
             _control_context(address, _CTRL_SET_GROUPS_LIST, 0, b"X25519")
-        if not (
-            _control_context(address, _CTRL_SET_MIN_PROTO_VERSION, ssl.TLSVersion.TLSv1_3, None)
-            and _load_chain(address, os.fsencode(certificate_path))
-            and _load_key(address, os.fsencode(key_path), _FILETYPE_PEM)
-            and _check_key(address)
-        ):
-            raise InputError(
-                f"{certificate_path}: cannot load the certificate with {key_path.name} "
-                f"({_take_error_reason()}); install a certificate with `cerise member install`"
-            )
+        if not _control_context(address, _CTRL_SET_MIN_PROTO_VERSION, ssl.TLSVersion.TLSv1_3, None):
+            raise ssl.SSLError(_take_error_reason())
 
     def __del__(self) -> None:
         """Each session holds its own reference to the context."""
-        _free_context(self._address)
+        _free_context(self.address)
 
     def wrap_bio(
-        self, incoming: MemoryBuffer, outgoing: MemoryBuffer, **_options: object
-    ) -> ServerSession:
-        return ServerSession(self._address, incoming, outgoing)
+        self,
+        incoming: MemoryBuffer,
+        outgoing: MemoryBuffer,
+        server_side: bool,
+        server_hostname: str | None,
+    ) -> Session:
+        return Session(self.address, incoming, outgoing, None if server_side else server_hostname)
+
+
+def create_server_context(certificate_path: Path, key_path: Path) -> Context:
+    """Return the counterpart of `NodeTls.public_server`."""
+    context = Context()
+    if not (
+        _load_chain(context.address, os.fsencode(certificate_path))
+        and _load_key(context.address, os.fsencode(key_path), _FILETYPE_PEM)
+        and _check_key(context.address)
+    ):
+        raise InputError(
+            f"{certificate_path}: cannot load the certificate with {key_path.name} "
+            f"({_take_error_reason()}); install a certificate with `cerise member install`"
+        )
+    return context
+
+
+def create_client_context(ca_certificate_pem: str) -> Context:
+    """Return a context that trusts only this authority, and verifies the server's name."""
+    context = Context()
+    _set_verify_mode(context.address, _VERIFY_PEER, None)
+    with tempfile.NamedTemporaryFile("w", buffering=1) as file:
+        print(ca_certificate_pem, file=file)
+        if not _load_authority(context.address, os.fsencode(file.name), None):
+            raise InputError(f"cannot load the authority's certificate: {_take_error_reason()}")
+    return context
