@@ -66,6 +66,23 @@ def test_row_in_memory_needs_no_thread(grid, old_shift, monkeypatch):
     assert {node.application.machine.store.blocking_read_count for node in nodes} == {0}
 
 
+def test_site_reads_a_large_batch_on_the_loop_but_not_a_flood(grid, old_shift, monkeypatch):
+    monkeypatch.setattr(SimulatedHost, "get_read_budget", lambda _host: 10_000)
+    leader = grid.groups[NORTH].get_leader()
+    answers = record_answers(leader.application)
+    stall_reads([leader], 1.0)
+    lookups = change_fields(old_shift.request.repeat(1000), kind=Kind.LOOKUP)
+
+    for tag in (1, 2):
+        requests = change_fields(lookups, tag=tag, id_low=1000 * tag + np.arange(1000))
+        leader.application.handle_requests(0, requests.tobytes())
+        grid.simulation.run_for(0.04)
+
+    counts = Counter(int(x["tag"]) for x in answers if x["reason"] == Reason.NOT_FOUND)
+    assert counts[1] == 1000
+    assert 0 < counts[2] < 100
+
+
 def test_participant_decides_its_own_shifts_while_it_reads_for_a_release(grid, old_shift):
     stall_reads(grid.groups[SOUTH].nodes, 1.0)
     grid.submit(old_shift, Kind.CANCEL)
@@ -237,6 +254,11 @@ def test_cancellations_wait_for_the_participant_to_release_earlier_ones(grid, mo
     shifts = [grid.request_shift(NORTH, SOUTH, 1) for _ in range(5)]
     grid.simulation.run_for(2.5)
     stall_reads(grid.groups[SOUTH].nodes, 1.0)
+    # A simulated job may take 0.1 s, which is longer than a request may wait.
+    leader = grid.groups[NORTH].get_leader()
+    leader.application.host.run_job = lambda _queue, job, handle_result: leader.call_later(
+        0.01, lambda: handle_result(job())
+    )
 
     for shift in shifts:
         grid.submit(shift, Kind.CANCEL)

@@ -32,6 +32,7 @@ _RETRY_SECONDS = 0.1
 # The low half of an ID. Two shifts that share it merely keep their order too.
 _KEY = slice(8, 16)
 _NO_KEY = bytes(16)
+_TERMS, _RESEND_FINISHED = Kind.TERMS.value, Kind.RESEND_FINISHED.value
 
 
 class _Unit(NamedTuple):
@@ -86,17 +87,19 @@ class ColdMessages:
         if len(unread) == 0 and self._deferred_count == 0:
             return []
         content, cold_indexes, sequences = bytes(data), set(indexes[unread].tolist()), []
+        keys = np.ndarray(len(messages), "V8", content, _KEY.start, (MESSAGE_SIZE,)).tolist()
+        is_replaced_deferred = False
         for index, kind in enumerate(messages["kind"].tolist()):
-            if kind == Kind.TERMS:
-                continue
-            unit = get_unit(content, index)
-            if (
-                index in cold_indexes
-                or not self._queues.keys().isdisjoint(_get_keys(unit))
-                or (kind == Kind.RESEND_FINISHED and self._deferred_count > 0)
+            is_deferred = keys[index] in self._queues
+            if kind != _TERMS and (
+                is_deferred
+                or is_replaced_deferred
+                or index in cold_indexes
+                or (kind == _RESEND_FINISHED and self._deferred_count > 0)
             ):
                 sequences.append(first_sequence + index)
-                self._add_unit(first_sequence + index, unit)
+                self._add_unit(first_sequence + index, get_unit(content, index))
+            is_replaced_deferred = is_deferred and kind == _TERMS
         self._start_reads()
         return sequences
 

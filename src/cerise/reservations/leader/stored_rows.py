@@ -27,6 +27,9 @@ ROWS_PER_JOB = 64
 _MAX_ENTRY_ROW_COUNT = 2048
 # 64 MiB, which hold the index of about 15 million rows. Only used slots take memory.
 _CACHE_SLOT_COUNT = 2**14
+# The event loop earns one read budget in this time, and saves up to this many for a large batch.
+_BUDGET_SECONDS = 0.002
+_BURST_BUDGET_COUNT = 5
 _NO_INDEXES = np.empty(0, np.int64)
 
 # Called with the stamp at which the read began, and which of the rows could be read.
@@ -45,6 +48,8 @@ class RowReader:
         self._searcher = create_reference(create_searcher(_CACHE_SLOT_COUNT, False))
         self._allocate_scratch(0)
         self._parts: list[bytes] = []
+        self._spent_cost = 0.0
+        self._search_seconds = host.get_monotonic_seconds()
         self._read_stamp = 0
         self._attached_count = 0
 
@@ -82,8 +87,15 @@ class RowReader:
         if len(rows) == 0:
             return _NO_INDEXES
         machine, is_read = self._machine, self._is_read[: len(rows)]
-        files, max_cost = machine.store.file_set.rows.records, self._host.get_read_budget()
-        count = search_memory(self._searcher, machine.table, files, rows, max_cost, is_read)
+        budget, now = self._host.get_read_budget(), self._host.get_monotonic_seconds()
+        refill_cost = budget * (now - self._search_seconds) / _BUDGET_SECONDS
+        self._spent_cost, self._search_seconds = max(self._spent_cost - refill_cost, 0.0), now
+        max_cost = int(_BURST_BUDGET_COUNT * budget - self._spent_cost)
+        files = machine.store.file_set.rows.records
+        count, cost = search_memory(
+            self._searcher, machine.table, files, rows, (max_cost, now), is_read
+        )
+        self._spent_cost += cost
         is_complete = count == len(rows)
         self.attach_rows(
             rows if is_complete else rows.compress(is_read), machine.get_register("stamp")

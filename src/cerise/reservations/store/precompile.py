@@ -40,7 +40,7 @@ def load_store_kernels() -> None:
     groups.scan_groups((no_path.ctypes.data, 0), group, np.ones(1, np.bool_), Selection(), rows)
     lookup.search_files(files, rows)
     searcher = create_reference(lookup.create_searcher(1, False))
-    lookup.search_memory(searcher, reference, files, rows, 0, np.empty(0, np.bool_))
+    lookup.search_memory(searcher, reference, files, rows, (0, 0.0), np.empty(0, np.bool_))
     for records in (no_zones, group, files):
         zones.find_matching_zones(records, Selection())
 

@@ -30,19 +30,22 @@ from cerise.reservations.kernels.shifts import get_id_time_ms, get_last_stamp, i
 from cerise.reservations.records import ROW_DTYPE
 from cerise.reservations.store.kernels.page_cache import (
     PageCache,
-    close_open_file,
+    close_open_files,
     create_page_cache,
     load_page,
 )
 from cerise.reservations.store.kernels.pages import (
+    FIRST_COLUMN_POSITION,
     PAGE_WORD_COUNT,
     Words,
     close_file,
     create_columns,
     decode_page,
     get_record_count,
+    locate_column,
     open_file,
     read_pages,
+    read_value,
     request_pages,
     unpack_records,
 )
@@ -192,13 +195,27 @@ def get_first_entries(pages: Words) -> Records:
 
 
 @compile_subroutine
-def _bisect_page(page: Words, digest: Any, entry: Records) -> Any:
-    """Return the number of the page's entries below `digest`. `entry` is scratch space for one."""
+def _locate_entry_columns(page: Words) -> Any:
+    """Return the columns of the digest's ID part, its site, the page index and the row index."""
+    id_hashes = locate_column(page, FIRST_COLUMN_POSITION, ENTRY_COLUMNS[0, 2])
+    site_keys = locate_column(page, id_hashes[4], ENTRY_COLUMNS[1, 2])
+    page_indexes = locate_column(page, site_keys[4], ENTRY_COLUMNS[2, 2])
+    row_indexes = locate_column(page, page_indexes[4], ENTRY_COLUMNS[3, 2])
+    return id_hashes, site_keys, page_indexes, row_indexes
+
+
+@compile_subroutine
+def _read_digest(page: Words, columns: Any, index: Any) -> Any:
+    return read_value(page, columns[1], index) << _DIGEST_BITS | read_value(page, columns[0], index)
+
+
+@compile_subroutine
+def _bisect_page(page: Words, columns: Any, digest: Any) -> Any:
+    """Return the number of the page's entries below `digest`."""
     low, high = 0, get_record_count(page)
     while low < high:
         middle = (low + high) >> 1
-        unpack_records(page, ENTRY_COLUMNS, middle, entry.view(np.int64))
-        if entry[0].digest < digest:
+        if _read_digest(page, columns, middle) < digest:
             low = middle + 1
         else:
             high = middle
@@ -211,7 +228,6 @@ def read_indexed_rows(
     file: tuple[int, int],
     group: Record,
     digests: tuple[int, int],
-    entry: Records,
     output: Records,
 ) -> int:
     """Read the rows in a half-open range of digests. Return their count, or -1 if a read fails."""
@@ -219,23 +235,26 @@ def read_indexed_rows(
     if slot < 0:
         return -1
     page = cache.pages[slot]
-    first_page = group.index_page + max(_bisect_page(page, digests[0], entry) - 1, 0)
-    end_page = group.index_page + _bisect_page(page, digests[1], entry)
+    columns = _locate_entry_columns(page)
+    first_page = group.index_page + max(_bisect_page(page, columns, digests[0]) - 1, 0)
+    end_page = group.index_page + _bisect_page(page, columns, digests[1])
     count = 0
     for page_index in range(first_page, end_page):
         slot = load_page(cache, file, page_index, True)
         if slot < 0:
             return -1
         page = cache.pages[slot]
-        for entry_index in range(_bisect_page(page, digests[0], entry), get_record_count(page)):
-            unpack_records(page, ENTRY_COLUMNS, entry_index, entry.view(np.int64))
-            if entry[0].digest >= digests[1] or count == len(output):
+        columns = _locate_entry_columns(page)
+        for index in range(_bisect_page(page, columns, digests[0]), get_record_count(page)):
+            if _read_digest(page, columns, index) >= digests[1] or count == len(output):
                 return count
-            row_slot = load_page(cache, file, group.first_page + entry[0].page_index, False)
+            row_page_index = group.first_page + read_value(page, columns[2], index)
+            row_slot = load_page(cache, file, row_page_index, False)
             if row_slot < 0:
                 return -1
+            row_index = read_value(page, columns[3], index)
             row = output[count : count + 1].view(np.int64)
-            unpack_records(cache.pages[row_slot], ROW_COLUMNS, entry[0].row_index + 0, row)
+            unpack_records(cache.pages[row_slot], ROW_COLUMNS, row_index, row)
             count += 1
     return count
 
@@ -290,9 +309,9 @@ def _scan_group(
     max_count = count = (group.zone_page - group.first_page) // 4
     if selection.site_key != ANY and max_count > 0:
         digests = (selection.site_key << _DIGEST_BITS, (selection.site_key + 1) << _DIGEST_BITS)
-        cache, entry = create_page_cache(1, True), np.empty(1, ENTRY_DTYPE)
-        count = read_indexed_rows(cache, file, group, digests, entry, output[:max_count])
-        close_open_file(cache)
+        cache = create_page_cache(1, True)
+        count = read_indexed_rows(cache, file, group, digests, output[:max_count])
+        close_open_files(cache)
     if count < 0:
         return -1, 0
     if count < max_count:

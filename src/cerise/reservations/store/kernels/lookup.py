@@ -13,14 +13,13 @@ from cerise.reservations.kernels.shifts import get_id_time_ms
 from cerise.reservations.kernels.table import compare_key, find_frozen_row, is_in_filter, is_newer
 from cerise.reservations.records import ROW_DTYPE
 from cerise.reservations.store.kernels.groups import (
-    ENTRY_DTYPE,
     GROUP_DTYPE,
     compute_digest,
     read_indexed_rows,
 )
 from cerise.reservations.store.kernels.page_cache import (
     PageCache,
-    close_open_file,
+    close_open_files,
     create_page_cache,
 )
 
@@ -28,9 +27,11 @@ NO_FILE = -1
 # Even a site that fills a group has two IDs for each digest on average, each from every region.
 _MAX_CANDIDATE_COUNT = 512
 _THREAD_SLOT_COUNT = 64
-# A site that names more sealed shifts at once must not use up the event loop's budget.
-_MAX_SITE_ROW_COUNT = 8
-_SITE_COUNTER_COUNT = 1024
+# A token bucket for each site, so that a flood does not use up the event loop's budget: one row in
+# this time, and a burst of 1,000.
+_SITE_ROW_SECONDS = 0.001
+_SITE_BURST_SECONDS = 1.0
+_SITE_BUCKET_COUNT = 4096
 
 
 class Searcher(NamedTuple):
@@ -38,10 +39,10 @@ class Searcher(NamedTuple):
 
     cache: PageCache
     candidates: Records
-    entry: Records
     # Empty. It gives kernels the type.
     groups: Records
-    site_counts: NDArray[np.uint8]
+    # By a hash of the site, the time at which its bucket is full again.
+    site_refill_seconds: NDArray[np.float64]
 
 
 @compile_kernel
@@ -49,9 +50,8 @@ def create_searcher(slot_count: int, may_block: bool) -> Searcher:
     return Searcher(
         create_page_cache(slot_count, may_block),
         np.empty(_MAX_CANDIDATE_COUNT, ROW_DTYPE),
-        np.empty(1, ENTRY_DTYPE),
         np.empty(0, GROUP_DTYPE),
-        np.zeros(_SITE_COUNTER_COUNT, np.uint8),
+        np.full(_SITE_BUCKET_COUNT, -np.inf),
     )
 
 
@@ -76,7 +76,6 @@ def _search_file(searcher: Searcher, file: Record, rows: Records, row_index: int
             (file.path_address, file.file_id),
             group,
             (digest, digest + 1),
-            searcher.entry,
             searcher.candidates,
         )
         if count < 0:
@@ -111,27 +110,30 @@ def search_files(files: Records, rows: Records) -> NDArray[np.int64]:
     failed_indexes = np.empty(len(rows), np.int64)
     for row_index in range(len(rows)):
         failed_indexes[row_index] = _search_row(searcher, files, rows, row_index)
-    close_open_file(searcher.cache)
+    close_open_files(searcher.cache)
     return failed_indexes
 
 
 @compile_loop_kernel
 def search_memory(
-    searcher: Searcher, table: Table, files: Records, rows: Records, max_cost: int, is_read: Any
-) -> int:
-    """Fill the cold `rows` that need no disk, up to `max_cost`. Mark them, and count them."""
-    state, read_count = searcher.cache.state[0], 0
+    searcher: Searcher, table: Table, files: Records, rows: Records, limits: Any, is_read: Any
+) -> tuple[int, int]:
+    """Fill and mark the cold `rows` that need no disk. Return their count and their cost.
+
+    `limits` has the cost at which to stop reading files, and the monotonic time in seconds.
+    """
+    (max_cost, now), state, read_count = limits, searcher.cache.state[0], 0
     state.cost = 0
-    searcher.site_counts[:] = 0
     for row_index, row in enumerate(rows):
         address = find_frozen_row(table, row, np.int64(row.source), True)
-        counter_index = np.int64(mix_word(row.site_key, 0)) & (_SITE_COUNTER_COUNT - 1)
+        bucket_index = np.int64(mix_word(row.site_key, 0)) & (_SITE_BUCKET_COUNT - 1)
+        refill_seconds = max(searcher.site_refill_seconds[bucket_index], now)
         is_read[row_index] = address != 0
         if address != 0:
             rows[row_index] = get_record_at(table.rows, address, 0)
-        elif state.cost < max_cost and searcher.site_counts[counter_index] < _MAX_SITE_ROW_COUNT:
-            searcher.site_counts[counter_index] += 1
+        elif state.cost < max_cost and refill_seconds < now + _SITE_BURST_SECONDS:
+            searcher.site_refill_seconds[bucket_index] = refill_seconds + _SITE_ROW_SECONDS
             is_read[row_index] = _search_row(searcher, files, rows, row_index) == NO_FILE
         read_count += is_read[row_index]
-    close_open_file(searcher.cache)
-    return read_count
+    close_open_files(searcher.cache)
+    return read_count, state.cost

@@ -1,4 +1,4 @@
-"""Reads single pages of sealed files, and keeps verified index pages in memory.
+"""Reads single pages of sealed files, and keeps verified pages in memory.
 
 A cache belongs to one thread. That of the event loop never waits for a disk: a page that the
 operating system does not have in memory fails like a damaged one, and a thread reads it instead.
@@ -25,6 +25,9 @@ from cerise.reservations.store.kernels.pages import (
 # The unit of `cost` is the search of one cached page, about 0.4 µs.
 _READ_COST = 6
 _OPEN_COST = 8
+_MAX_OPEN_FILE_COUNT = 16
+# The rows of one batch share few pages.
+_INDEX_SLOTS_PER_ROW_SLOT = 64
 
 _STATE_DTYPE = np.dtype(
     [
@@ -33,9 +36,10 @@ _STATE_DTYPE = np.dtype(
         ("buffer_size", "<i8"),
         ("read_flags", "<i8"),
         ("cost", "<i8"),
-        # The one open file, if `descriptor` is not negative.
-        ("descriptor", "<i8"),
-        ("file_id", "<i8"),
+        ("index_slot_count", "<i8"),
+        ("open_file_count", "<i8"),
+        ("descriptors", "<i8", (_MAX_OPEN_FILE_COUNT,)),
+        ("file_ids", "<i8", (_MAX_OPEN_FILE_COUNT,)),
     ]
 )
 
@@ -45,7 +49,7 @@ _preadv2 = types.ExternalFunction(
 
 
 class PageCache(NamedTuple):
-    """Direct-mapped. The last slot takes the pages that are not worth keeping."""
+    """Direct-mapped. Row pages have their own few slots, so they never evict an index page."""
 
     state: Records
     pages: Words
@@ -55,44 +59,62 @@ class PageCache(NamedTuple):
 
 @compile_kernel
 def create_page_cache(slot_count: int, may_block: bool) -> PageCache:
-    """`slot_count` is a power of two."""
+    """`slot_count`, a power of two, is the number of index pages."""
     state = np.zeros(1, _STATE_DTYPE)
-    state[0].buffer_size, state[0].descriptor = PAGE_SIZE, -1
+    state[0].buffer_size = PAGE_SIZE
     state[0].read_flags = 0 if may_block else os.RWF_NOWAIT
-    pages = np.empty((slot_count + 1, PAGE_WORD_COUNT), np.int64)
-    return PageCache(state, pages, np.zeros((slot_count + 1, 2), np.int64))
+    state[0].index_slot_count = slot_count
+    slot_count += max(slot_count // _INDEX_SLOTS_PER_ROW_SLOT, 1)
+    pages = np.empty((slot_count, PAGE_WORD_COUNT), np.int64)
+    return PageCache(state, pages, np.zeros((slot_count, 2), np.int64))
 
 
 @compile_subroutine
-def close_open_file(cache: PageCache) -> None:
+def close_open_files(cache: PageCache) -> None:
     """Call before a kernel that has loaded pages returns."""
-    if cache.state[0].descriptor >= 0:
-        close_file(cache.state[0].descriptor)
-    cache.state[0].descriptor = -1
+    state = cache.state[0]
+    for index in range(state.open_file_count):
+        close_file(state.descriptors[index])
+    state.open_file_count = 0
+
+
+@compile_subroutine
+def _get_descriptor(cache: PageCache, path_address: int, file_id: int) -> Any:
+    state = cache.state[0]
+    for index in range(state.open_file_count):
+        if state.file_ids[index] == file_id:
+            return state.descriptors[index]
+    index = min(state.open_file_count, _MAX_OPEN_FILE_COUNT - 1)
+    if index < state.open_file_count:
+        close_file(state.descriptors[index])
+    state.descriptors[index], state.file_ids[index] = open_file(path_address), file_id
+    state.open_file_count = index + 1
+    state.cost += _OPEN_COST
+    return state.descriptors[index]
 
 
 @compile_cold_subroutine
 def _read_page(cache: PageCache, file: tuple[int, int], page_index: Any, slot: Any) -> bool:
     state, (path_address, file_id) = cache.state[0], file
-    if state.descriptor < 0 or state.file_id != file_id:
-        close_open_file(cache)
-        state.descriptor, state.file_id = open_file(path_address), file_id
-        state.cost += _OPEN_COST
+    descriptor = _get_descriptor(cache, path_address, file_id)
     state.cost += _READ_COST
     state.buffer_address = cache.pages[slot].ctypes.data
     offset = page_index * PAGE_SIZE
-    size = _preadv2(state.descriptor, get_address(state), 1, offset, state.read_flags)
+    size = _preadv2(descriptor, get_address(state), 1, offset, state.read_flags)
     is_read: bool = size == PAGE_SIZE and is_page_intact(cache.pages[slot], file_id, page_index)
     cache.tags[slot, 0], cache.tags[slot, 1] = file_id, page_index if is_read else 0
     return is_read
 
 
 @compile_subroutine
-def load_page(cache: PageCache, file: tuple[int, int], page_index: Any, is_kept: bool) -> Any:
+def load_page(cache: PageCache, file: tuple[int, int], page_index: Any, is_index: bool) -> Any:
     """Return the slot with the page, or -1. `file` is the path's address and the file's ID."""
-    slot = len(cache.pages) - 1
-    if is_kept:
-        slot = (np.int64(mix_word(file[1], 0)) + page_index) & (slot - 1)
+    index_slot_count = cache.state[0].index_slot_count
+    slot = np.int64(mix_word(file[1], 0)) + page_index
+    if is_index:
+        slot &= index_slot_count - 1
+    else:
+        slot = index_slot_count + (slot & (len(cache.pages) - index_slot_count - 1))
     cache.state[0].cost += 1
-    is_cached = is_kept and cache.tags[slot, 0] == file[1] and cache.tags[slot, 1] == page_index
+    is_cached = cache.tags[slot, 0] == file[1] and cache.tags[slot, 1] == page_index
     return slot if is_cached or _read_page(cache, file, page_index, slot) else -1

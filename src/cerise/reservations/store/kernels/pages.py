@@ -27,6 +27,7 @@ MAX_PAGE_RECORD_COUNT = 1024
 # A page grows by at most this many records at a time.
 _STEP_RECORD_COUNT = 64
 _COUNT_BITS = 16
+FIRST_COLUMN_POSITION = _COUNT_BITS
 _WIDTH_BITS = 6
 _OPEN_FLAGS = os.O_RDONLY | os.O_CLOEXEC
 
@@ -184,24 +185,37 @@ def encode_pages(words: Words, columns: Words) -> Words:
     return pages[:page_count]
 
 
+@compile_subroutine
+def locate_column(page: Words, position: Any, bit_count: Any) -> Any:
+    """Return (position of the values, width, flag, base, end) of the column at `position`."""
+    header = _read_bits(page, position, _WIDTH_BITS + 1)
+    base = _read_bits(page, position + _WIDTH_BITS + 1, bit_count)
+    start = position + _WIDTH_BITS + 1 + bit_count
+    return start, header >> 1, header & 1, base, start + get_record_count(page) * (header >> 1)
+
+
+@compile_subroutine
+def read_value(page: Words, column: Any, record_index: Any) -> Any:
+    """`column` is a result of `locate_column`."""
+    start, width, has_zero, base, _ = column
+    difference = _read_bits(page, start + record_index * width, width)
+    return difference + base if difference >= has_zero else 0
+
+
 @compile_kernel
 def unpack_records(page: Words, columns: Words, first_index: int, output: Words) -> None:
     """Fill the records that `output` is a view of with those of `page` from `first_index`."""
     word_count = columns[-1, 0] + 1
+    record_count, position = len(output) // word_count, FIRST_COLUMN_POSITION
     for index in range(len(output)):
         output[index] = 0
-    record_count, position = get_record_count(page), _COUNT_BITS
     for index in range(len(columns)):
-        word_index, shift, bit_count = columns[index, 0], columns[index, 1], columns[index, 2]
-        header = _read_bits(page, position, _WIDTH_BITS + 1)
-        width, has_zero = header >> 1, header & 1
-        base = _read_bits(page, position + _WIDTH_BITS + 1, bit_count)
-        position += _WIDTH_BITS + 1 + bit_count
-        for record_index in range(len(output) // word_count if width > 0 or base != 0 else 0):
-            difference = _read_bits(page, position + (first_index + record_index) * width, width)
-            value = difference + base if difference >= has_zero else 0
+        word_index, shift = columns[index, 0], columns[index, 1]
+        column = locate_column(page, position, columns[index, 2])
+        for record_index in range(record_count if column[1] > 0 or column[3] != 0 else 0):
+            value = read_value(page, column, first_index + record_index)
             output[record_index * word_count + word_index] |= value << shift
-        position += record_count * width
+        position = column[4]
 
 
 @compile_subroutine
