@@ -82,8 +82,7 @@ class ScriptedRegion:
             payload,
             dict(hints),
         )
-        if batch.count_operations() > self.machine.store.free_row_count:
-            self._snapshotter.start_snapshot(0, batch.count_operations())
+        self._snapshotter.reserve_rows(0, batch.count_operations())
         if not self.grid.has_time_steps:
             self.machine.registers["log_time_ms"] = self.grid.time_ms
         results = self.machine.apply_batch(batch, self.grid.time_ms)

@@ -81,7 +81,7 @@ class SimulatedReplica(Replica):
 
     def __init__(self, grid, region, node):
         host = SimulatedHost(grid, region, node)
-        super().__init__(grid.alliance, region, node.raft, host)
+        super().__init__(grid.alliance, region, node.raft, host, node.slot)
         host.replica = self
         node.raft.snapshot_store.request_repair = host.files.damaged_names.add
         self._grid = grid

@@ -7,7 +7,9 @@ from typing import Literal, Protocol, TypeVar
 Result = TypeVar("Result")
 Payload = bytes | memoryview
 # A long job must not delay those of another kind, so each kind has its own threads.
-JobQueue = Literal["sealing", "maintenance", "repair", "leader", "open_shifts", "queries", "rows"]
+JobQueue = Literal[
+    "sealing", "tables", "maintenance", "repair", "leader", "open_shifts", "queries", "rows"
+]
 THREAD_COUNTS: dict[JobQueue, int] = {"open_shifts": 2, "queries": 3, "rows": 8}
 # What a request waits for on the leader: its batch to close, that batch to commit, and a peer to
 # commit a message and acknowledge it.
@@ -48,7 +50,7 @@ class ReplicaHost(Protocol):
     def record_latency(self, stage: Stage, seconds: float) -> None: ...
 
     def get_read_budget(self) -> int:
-        """Return the `PageCache` cost up to which the event loop reads one frame's sealed rows."""
+        """Return the `PageCache` cost of the sealed rows that the event loop may read in 2 ms."""
 
     def schedule_tick(self) -> None:
         """Call `Replica.handle_tick` once after TICK_SECONDS, in place of any earlier request."""

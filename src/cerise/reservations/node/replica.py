@@ -39,7 +39,7 @@ class Replica:
     """The Raft application. Only a leader has timers."""
 
     def __init__(
-        self, alliance: Alliance, region: int, raft: RaftHandle, host: ReplicaHost
+        self, alliance: Alliance, region: int, raft: RaftHandle, host: ReplicaHost, slot: int = 0
     ) -> None:
         self.alliance = alliance
         self.raft = raft
@@ -48,7 +48,10 @@ class Replica:
         self.machine = StateMachine(region)
         self.leader: RegionLeader | None = None
         self.applied_index = 0
-        self._snapshotter = Snapshotter(self.machine, raft, host)
+        regions = alliance.topology.regions
+        # The replicas of a region take turns, and so do regions, which may share machines.
+        self._snapshot_phase = (slot + region / len(regions)) / regions[region].replica_count
+        self._snapshotter = Snapshotter(self.machine, raft, host, self._snapshot_phase)
         self._inboxes: dict[int, Inbox] = defaultdict(Inbox)
         self._tick_count = 0
 
@@ -97,9 +100,7 @@ class Replica:
         for entry in entries:
             if entry.payload:
                 batch = decode_batch(entry.payload)
-                operation_count = batch.count_operations()
-                if operation_count > self.machine.store.free_row_count:
-                    self._snapshotter.start_snapshot(self.applied_index, operation_count)
+                self._snapshotter.reserve_rows(self.applied_index, batch.count_operations())
                 change_results = self.machine.apply_batch(batch, entry.time_ms)
                 if self.leader is not None:
                     self.leader.deliver_results(batch, change_results)
@@ -109,11 +110,7 @@ class Replica:
         if self.host.files.damaged_names:
             self._snapshotter.repair_files()
         interval_seconds = self.alliance.topology.reservations.snapshot_interval_seconds
-        if (
-            self.host.get_monotonic_seconds() - self._snapshotter.last_start_seconds
-            > interval_seconds
-        ):
-            self._snapshotter.start_snapshot(self.applied_index, 0)
+        self._snapshotter.start_snapshot_if_due(self.applied_index, interval_seconds)
 
     def restore_snapshot(self, snapshot: Snapshot) -> None:
         self._end_leadership()
@@ -122,7 +119,7 @@ class Replica:
         )
         self.applied_index = snapshot.log_index
         self._snapshotter.close()
-        self._snapshotter = Snapshotter(self.machine, self.raft, self.host)
+        self._snapshotter = Snapshotter(self.machine, self.raft, self.host, self._snapshot_phase)
 
     def handle_leadership_change(self) -> None:
         if self.leader is not None and self.raft.is_leader and self.leader.term == self.raft.term:

@@ -80,7 +80,8 @@ class ReplicaServer:
         self._tick_timer: asyncio.TimerHandle | None = None
         self._failure: Exception | None = None
         self.files = DirectoryStorage(self._driver.files_directory)
-        self._replica = Replica(context.alliance, self._region, self._driver.member, self)
+        member = self._driver.member
+        self._replica = Replica(context.alliance, self._region, member, self, context.node.index)
 
     async def serve(self) -> None:
         context, router = self._context, self._router

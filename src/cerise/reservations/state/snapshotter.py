@@ -1,6 +1,7 @@
 """Takes snapshots.
 
 The event loop freezes the live table and copies the small state. The rest runs in the background.
+Replicas take their snapshots at different times, so a commit need not wait for one that is sealing.
 """
 
 from collections import deque
@@ -20,6 +21,11 @@ from cerise.reservations.store.retention import StoreTimes
 from cerise.reservations.store.sealed_file import FileWriter, SealedFile, run_file_job
 from cerise.reservations.store.sealing import seal_table
 from cerise.reservations.store.shift_store import FrozenTable
+
+# A replica with the last phase freezes a table when this share of its rows is still free.
+_MAX_FREE_ROW_SHARE = 0.25
+# No timed snapshot follows another sooner than this share of the interval.
+_MIN_INTERVAL_SHARE = 0.1
 
 
 class _FrozenState(NamedTuple):
@@ -49,7 +55,11 @@ def _seal_state(
 class Snapshotter:
     """Seals the frozen tables of one StateMachine in order, and maintains its files."""
 
-    def __init__(self, machine: StateMachine, raft: RaftHandle, host: ReplicaHost) -> None:
+    def __init__(
+        self, machine: StateMachine, raft: RaftHandle, host: ReplicaHost, phase: float = 0.0
+    ) -> None:
+        """`phase`, from 0 to 1, is the point in each interval of log time to take a snapshot at."""
+        self._phase = phase
         self._machine = machine
         self._raft = raft
         self._host = host
@@ -59,12 +69,28 @@ class Snapshotter:
         self._maintenance = Maintenance(host.files, machine.region)
         self._repairer = Repairer(machine, host, self._adopt_repair)
         self._is_sealing = self._is_maintaining = self._is_closed = False
-        self.last_start_seconds = host.get_monotonic_seconds()
+        self._record_start()
+
+    def reserve_rows(self, log_index: int, operation_count: int) -> None:
+        """Snapshot the state after `log_index` if the next entry might not fit the live table."""
+        store = self._machine.store
+        margin_count = _MAX_FREE_ROW_SHARE * self._phase * len(store.table.rows)
+        if operation_count + margin_count > store.free_row_count:
+            self.start_snapshot(log_index, operation_count)
+
+    def start_snapshot_if_due(self, log_index: int, interval_seconds: float) -> None:
+        """The monotonic clock measures the delay, so a step of log time only moves the phase."""
+        elapsed_share = (
+            self._host.get_monotonic_seconds() - self._start_seconds
+        ) / interval_seconds
+        start_share = self._start_log_seconds / interval_seconds + _MIN_INTERVAL_SHARE
+        if elapsed_share > _MIN_INTERVAL_SHARE + (self._phase - start_share) % 1:
+            self.start_snapshot(log_index, 0)
 
     def start_snapshot(self, log_index: int, next_operation_count: int) -> None:
         """Snapshot the state after `log_index`, and leave room for the next entry's operations."""
         machine = self._machine
-        self.last_start_seconds = self._host.get_monotonic_seconds()
+        self._record_start()
         table = machine.freeze_table(next_operation_count)
         segments = machine.streams.spill_outboxes()
         changes, self._changes = self._changes, []
@@ -84,6 +110,10 @@ class Snapshotter:
         waiting = list(self._queue)[self._is_sealing :]
         self._add_changes([*self._changes, *(x for state in waiting for x in state.changes)])
 
+    def _record_start(self) -> None:
+        self._start_seconds = self._host.get_monotonic_seconds()
+        self._start_log_seconds = self._machine.get_register("log_time_ms") / 1000
+
     def _has_unadopted_changes(self) -> bool:
         return bool(self._changes) or any(state.changes for state in self._queue)
 
@@ -99,7 +129,7 @@ class Snapshotter:
 
     def _adopt_repair(self, change: FileChange) -> None:
         self._add_changes([change])
-        self.last_start_seconds = float("-inf")
+        self._start_seconds = float("-inf")
 
     def _seal_oldest(self) -> None:
         self._is_sealing = True
@@ -122,10 +152,14 @@ class Snapshotter:
         times = self._queue.popleft().times
         if self._queue:
             self._seal_oldest()
+        else:
+            # It takes the memory of the table that the store has just dropped.
+            job = machine.store.plan_spare_table()
+            self._host.run_job("tables", job, machine.store.set_spare_table)
         if not (self._is_maintaining or self._has_unadopted_changes()):
             self._is_maintaining = True
-            job = partial(self._maintenance.run_once, machine.store.file_set, times)
-            self._host.run_job("maintenance", job, self._finish_maintenance)
+            merge = partial(self._maintenance.run_once, machine.store.file_set, times)
+            self._host.run_job("maintenance", merge, self._finish_maintenance)
 
     def _finish_maintenance(self, changes: list[FileChange]) -> None:
         self._is_maintaining = False

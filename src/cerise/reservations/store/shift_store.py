@@ -1,6 +1,7 @@
 """Owns the arrays in which the kernels look up shifts, and creates views for background reads."""
 
 import ctypes
+import mmap
 import os
 import weakref
 from collections import deque
@@ -69,6 +70,14 @@ def create_table(row_count: int) -> Table:
     return Table(header, rows, slots, np.empty(0, SEGMENT_DTYPE))
 
 
+def _create_resident_table(capacity: int, row_count: int) -> Table:
+    """Return an empty table in which the first `row_count` rows cause no page fault."""
+    table = create_table(capacity)
+    for records in (table.slots, table.rows[:row_count]):
+        records.view(np.uint8)[:: mmap.PAGESIZE] = 0
+    return table
+
+
 class ShiftStore:
     """All shifts of a region. `table` is replaced by every method that changes the layout."""
 
@@ -81,10 +90,12 @@ class ShiftStore:
         # Rows that an entry needed and did not carry.
         self.blocking_read_count = 0
         self._site_key_count = 0
+        # The next live table. In a virtual machine, its page faults take up to 5 ms a megabyte.
+        self._spare_table: Table | None = None
         self._read_error: UnreadableFileError | None = None
         store = weakref.proxy(self)
         self._callback = _Callback(lambda *arguments: store._handle_kernel_call(*arguments))
-        self._start_table(2 * len(open_rows), file_set.sealed_stamp)
+        self._start_table(2 * len(open_rows), 0, file_set.sealed_stamp)
         kernels.insert_rows(self.table, open_rows, np.arange(len(open_rows)))
         self._index_segments()
 
@@ -120,7 +131,7 @@ class ShiftStore:
         frozen = FrozenTable(self._collect_records(rows), table, carried_index, count == open_count)
         self._frozen_tables.append(frozen)
         usual_count = min(2 * len(rows) + 1, _MAX_TABLE_CAPACITY)
-        self._start_table(max(usual_count, 2 * (count + spare_row_count)), stamp)
+        self._start_table(2 * (count + spare_row_count), usual_count, stamp)
         kernels.insert_rows(self.table, rows, indexes[:count][::-1].copy())
         self._index_segments()
         return frozen
@@ -133,6 +144,19 @@ class ShiftStore:
             tables.popleft()
         self.file_set = file_set
         self._index_segments()
+
+    def plan_spare_table(self) -> Callable[[], Table]:
+        """Return a job that creates the argument of `set_spare_table`, after a table is sealed."""
+        sealed = self._sealed_tables[-1]
+        row_count = len(sealed.records.rows)
+        # A table that has filled up means rising load, and so the live one may fill up too.
+        growth_factor = 4 if 3 * row_count > 2 * len(sealed.table.rows) else 1
+        row_count = max(growth_factor * row_count, len(self.table.rows) // 4)
+        capacity = min(max(2 * row_count, MIN_TABLE_CAPACITY), _MAX_TABLE_CAPACITY)
+        return partial(_create_resident_table, capacity, 5 * row_count // 4)
+
+    def set_spare_table(self, table: Table) -> None:
+        self._spare_table = table
 
     def discard_damaged_file(self) -> None:
         """Raise StorageError if an entry has needed a row that could not be read."""
@@ -219,8 +243,11 @@ class ShiftStore:
                 self._read_error = error
         return self._read_error is None
 
-    def _start_table(self, row_count: int, stamp: int) -> None:
-        self.table = create_table(max(row_count, MIN_TABLE_CAPACITY))
+    def _start_table(self, min_row_count: int, usual_row_count: int, stamp: int) -> None:
+        table, self._spare_table = self._spare_table, None
+        if table is None or len(table.rows) < max(min_row_count, usual_row_count // 2):
+            table = create_table(max(min_row_count, usual_row_count, MIN_TABLE_CAPACITY))
+        self.table = table
         self.table.header["callback_address"] = ctypes.c_void_p.from_buffer(self._callback).value
         self._start_stamp = stamp
         self._superseded_rows, self._total_messages = bytearray(), bytearray()
