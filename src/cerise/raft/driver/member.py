@@ -26,6 +26,7 @@ from cerise.raft.core.state import MemberState
 from cerise.raft.core.timing import RaftOptions
 from cerise.raft.driver.entry_reader import EntryReader
 from cerise.raft.driver.snapshot_manager import SnapshotManager
+from cerise.raft.driver.step_timer import StepTimer
 from cerise.raft.host import FileStore, LogStore, MemberHost
 from cerise.raft.interface import Application, Entry, Snapshot
 from cerise.raft.status import MemberStatus
@@ -85,6 +86,7 @@ class RaftMember:
         self._suspended_seconds = host.get_suspended_seconds()
         self._write_count = 0
         self._write_seconds = 0.0
+        self._step_timer = StepTimer()
         self._reads = ReadQueue()
         self._adopt_state(load_state(log_store, self.snapshot_store, options.max_cached_bytes))
 
@@ -164,6 +166,7 @@ class RaftMember:
             installed_snapshot_count=self._snapshots.installed_count,
             write_count=self._write_count,
             write_seconds=self._write_seconds,
+            longest_step_seconds=self._step_timer.longest_seconds,
         )
 
     def begin_stop(self) -> None:
@@ -199,6 +202,7 @@ class RaftMember:
         # The application's calls need no further step until the proposal has been taken.
         self._is_step_scheduled = True
         self._read_clocks()
+        start_seconds = state.now
         self._check_timeouts()
         self._publish_leadership()
         if core.leader is not None and state.now >= self._next_proposal_time:
@@ -223,6 +227,7 @@ class RaftMember:
         if core.leader_slot != self.leader_slot or state.hard_state.term != self.term:
             self._wake()
         self._update_timer(deadline)
+        self._step_timer.record_step(start_seconds, self._host.get_monotonic_seconds())
 
     def _pace_leader(self) -> float:
         """Pause the input while entries follow each other. Return when the next one is due."""

@@ -20,6 +20,7 @@ _GAUGE_DESCRIPTIONS = {
     "applied_index": "The last log index applied to the state machine.",
     "snapshot_index": "The log index of the stored snapshot.",
     "election_timeout_seconds": "The election timeout, including the allowance for recent stalls.",
+    "longest_step_seconds": "The longest step of the event loop in the last 30 to 60 s.",
 }
 _COUNTERS = {
     "election_count": ("elections", "Elections started by this member, without pre-votes."),
