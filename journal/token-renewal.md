@@ -63,3 +63,11 @@ of the protocol.
 An operator's node used to do nothing in such an alliance. It now serves renewals only. An operator
 without a `host` has no node, and `cerise token issue` warns of that. Renewal at the gateways
 (considered) would show them the secret, and they have no signing key.
+
+## Result
+
+A daemon started from the command line, with a token of 3 minutes, ran for 326 s on a cluster of two
+regions. It renewed twice, was killed with SIGKILL, and renewed twice more. It booked more load before
+and after each of two expiries, and its load in the other region, read every 50 ms across each, never dropped.
+With the operator stopped, Prometheus fired `CeriseSiteTokenExpiring`, and cleared it once the operator
+had renewed the expired token.
