@@ -30,6 +30,22 @@ def test_failover_takes_one_election(member_count: int, fault: str, limit_second
         assert scenario.get_leader().raft.term == term + 1, f"seed={seed}"
 
 
+@pytest.mark.parametrize("seed", range(5))
+def test_new_leader_needs_no_probe_although_its_voter_is_behind(seed: int) -> None:
+    scenario = Scenario(seed)
+    old_leader, current, behind = scenario.list_nodes_leader_first()
+    scenario.network.should_hold = lambda packet: packet.destination == behind.name
+    scenario.commit_payload(b"missing on the voter")
+    old_leader.pause()
+    scenario.network.should_hold = lambda packet: (
+        isinstance(packet.message, AppendResponse) and packet.message.conflict is not None
+    )
+
+    scenario.run_until(lambda: current.raft.is_leader, timeout_seconds=0.1)
+
+    assert 20 < current.raft.takeover_times_ms["silence_ms"] < 40
+
+
 @member_counts
 def test_one_long_stall_does_not_delay_the_next_failover(member_count: int) -> None:
     for seed in range(10):

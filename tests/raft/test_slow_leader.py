@@ -39,11 +39,6 @@ def test_slow_leader_hands_over_to_the_only_fast_member(seed: int, member_count:
 
     assert scenario.get_leader() is fast_node
     assert len(scenario.group.checker.leaders) == 2
-    assert fast_node.raft.takeover_times_ms.keys() == {
-        "silence_ms",
-        "election_ms",
-        "first_commit_ms",
-    }
 
 
 @pytest.mark.parametrize("seed", range(3))

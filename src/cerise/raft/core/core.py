@@ -183,7 +183,8 @@ class RaftCore:
         seconds_by_stage = {
             "silence_ms": self.campaign_start_time - self.leader_contact_time,
             "election_ms": self.leader.start_time - self.campaign_start_time,
-            "first_commit_ms": now - self.leader.start_time,
+            "first_commit_ms": self.state.now - self.leader.start_time,
+            "application_ms": now - self.state.now,
         }
         return {stage: round(1000 * seconds, 1) for stage, seconds in seconds_by_stage.items()}
 

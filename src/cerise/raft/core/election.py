@@ -25,6 +25,7 @@ def create_vote_response(
         state.wall_time_ms,
         state.clock.get_time_ms(state.now),
         fenced_slot,
+        state.log.last_index,
     )
 
 

@@ -79,6 +79,10 @@ class Leader:
         # The one that was last the first to acknowledge an entry comes first.
         self._followers = list(self.progress_by_slot.values())
         for vote in votes.values():
+            # A voter is often a few entries behind, and a probe would cost two round trips.
+            is_cached = state.log.first_cached_index <= vote.last_index < self.first_index
+            if is_cached and vote.slot != state.slot:
+                self.progress_by_slot[vote.slot].next_index = vote.last_index + 1
             state.clock.record_wall_time(state.now, vote.slot, vote.wall_time_ms)
             if state.clock.get_time_ms(state.now) == 0:
                 state.clock.follow_clock(state.now, vote.clock_time_ms, 0)

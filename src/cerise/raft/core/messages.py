@@ -111,6 +111,8 @@ class VoteResponse(BaseMessage, tag=2, frozen=True):
     clock_time_ms: Count = 0
     # The slot whose fence proves that the voter has every committed entry.
     fenced_slot: Count | None = None
+    # Where the winner's first Append should start. It is a hint, which that Append verifies.
+    last_index: Count = 0
 
 
 class Append(BaseMessage, tag=3, frozen=True):
