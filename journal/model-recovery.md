@@ -29,3 +29,19 @@ The alert compares the model with the best checkpoint on the same 32 sites. A fi
 
 Nothing identifies the operator that biased a sum which opens; encryption is meant to prevent that. The
 members have to check their trainers, or the damage returns.
+
+## On a running cluster
+`benchmarks/model_recovery` runs 14 operators and 5 aggregators with secure parameters, width 16, synthetic
+meters and a budget large enough for 560 sites. Its one complete run:
+
+| Stage | Version | Loss over the rule's | Alert metric, updated each minute |
+| --- | --- | --- | --- |
+| Trained; the checkpoint | 288 | 0.559 | |
+| One operator biases its updates | 336 | 0.638 | 1.149 |
+| 9 votes | 342 | 0.701 | |
+| 10 votes, and that operator stopped | 344 | 0.559, the checkpoint's bytes | |
+| Training goes on | 349 | 0.554 | 0.992 |
+
+The old alert, at 1.1 of the rule's loss, would have stayed silent. Three simpler faults, each a fixed
+vector in an output layer, did no harm in 40 to 70 rounds: the honest gradients compensated in the other
+weights. The benchmark's fault follows the gradient of a higher forecast through the whole network.

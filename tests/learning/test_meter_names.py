@@ -15,6 +15,7 @@ from cerise.learning.privacy.ledger import LedgerConfirmation, get_ledger_path, 
 from cerise.learning.privacy.name_review import Membership
 from cerise.learning.training.update import UpdateProducer
 from tests.learning.builders import START_SECONDS, create_random_state, create_schedule
+from tests.support.clusters import create_cluster, format_topology, run_cerise, run_cerise_json
 
 STATE = create_random_state()
 MONTH_HOURS = 30 * 24
@@ -179,3 +180,23 @@ def test_rename_keeps_the_target_s_readings_and_refuses_a_price(operator: Operat
     operator.rename_meter("other", "depot-7")
 
     np.testing.assert_array_equal(operator.store.read_series("depot-7").values, expected.values)
+
+
+def test_commands_report_confirm_and_rename(tmp_path: Path) -> None:
+    cluster = create_cluster(tmp_path / "grid", format_topology(operator_count=10, settings=""))
+    node = cluster.get_node_directory("operator-op0")
+    operator, option = Operator(node.data_directory), ("--cluster", node.path)
+    operator.add_month("depot-7")
+    operator.count_eligible_sites()
+    (path := tmp_path / "next.csv").write_text(
+        "time,DEPOT_07 [kW],harbour [kW]\n2027-01-01T00:00Z,1,2\n2027-01-01T01:00Z,3,4\n"
+    )
+
+    imported = run_cerise_json("data", "import", path, *option)
+    assert "2 unconfirmed meters" in run_cerise("policy", "budget", *option).stdout
+    run_cerise("data", "rename", "DEPOT_07", "depot-7", *option)
+    confirmed = run_cerise_json("data", "confirm", "--all", *option)
+
+    assert imported["unconfirmed_names"] == ["DEPOT_07", "harbour"]
+    assert confirmed["confirmed_names"] == ["harbour"]
+    assert list(operator.store.list_training_meters()) == ["depot-7", "harbour"]
