@@ -13,6 +13,7 @@ from cerise.errors import UnavailableError
 from cerise.protocol import wire
 from cerise.protocol.codes import Kind, Reason, Status
 from cerise.protocol.frames import SiteFrameParser
+from cerise.protocol.overload import PAUSE_FIELD, PAUSE_OFFSET
 from cerise.protocol.wire import SiteFrame, encode_frame
 from tests.support.answers import encode_answers
 
@@ -65,6 +66,7 @@ class Gateway:
         self.is_machine_down = False
         self.decision_seconds = 0.04
         self.outcome = (Status.ACCEPTED, Reason.NONE)
+        self.pause_ms = 0
         self.frame_counts = Counter()
 
     def kill(self):
@@ -158,7 +160,9 @@ class Connection:
         if status != Status.REJECTED:
             requests = wire.REQUEST_RECORD.iter_unpack(records)
             self._network.logged_ids.update(fields[1] for fields in requests)
-        answers = encode_answers(records, status, reason)
+        answers = bytearray(encode_answers(records, status, reason))
+        for offset in range(PAUSE_OFFSET, len(answers), wire.ANSWER_RECORD.size):
+            PAUSE_FIELD.pack_into(answers, offset, gateway.pause_ms)
         self._network.call_at(now + seconds, lambda _: self.send_frame(SiteFrame.ANSWERS, answers))
 
 
@@ -178,11 +182,15 @@ class Site:
         links = (pool.primary, pool.select_link(excluded=pool.primary))
         return [self.network.gateways[link.gateway.index] for link in links]
 
-    def submit_requests(self, count=1, timeout_seconds=5.0):
-        tags = [self.network.create_tag() for _ in range(count)]
-        self.send_times.update(dict.fromkeys(tags, self.network.now))
-        records = (wire.REQUEST_RECORD.pack(7, tag, tag, 1, 1, 1, Kind.RESERVE, 1) for tag in tags)
-        self.session.submit_requests(b"".join(records), self.network.now, timeout_seconds)
+    def submit_requests(self, count=1, timeout_seconds=5.0, kinds=(Kind.RESERVE,), **options):
+        """Send one frame with `count` requests of each of `kinds`."""
+        kinds_by_tag = {self.network.create_tag(): kind for kind in list(kinds) * count}
+        self.send_times.update(dict.fromkeys(kinds_by_tag, self.network.now))
+        records = b"".join(
+            wire.REQUEST_RECORD.pack(7, tag, tag, 1, 1, 1, kind, 1)
+            for tag, kind in kinds_by_tag.items()
+        )
+        self.session.submit_requests(records, self.network.now, timeout_seconds, **options)
 
     def open_connection(self, link):
         return Connection(self, link)

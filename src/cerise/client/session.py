@@ -14,14 +14,19 @@ import msgspec
 
 from cerise.client.link import Driver, Link, LinkState, SentFrame
 from cerise.client.pool import GatewayPool, compute_backoff_seconds
-from cerise.client.throttle import Throttle
+from cerise.client.throttle import MAX_WAIT_SECONDS, Throttle
 from cerise.config.alliance import Node
 from cerise.errors import CeriseError, UnavailableError
 from cerise.protocol import wire
 from cerise.protocol.codes import Reason, Status
 from cerise.protocol.frames import FrameError
 from cerise.protocol.outcomes import DECISIONS, TRANSIENT_REASONS, is_final
-from cerise.protocol.overload import KIND_OFFSET, count_urgent_records, split_urgent_records
+from cerise.protocol.overload import (
+    KIND_OFFSET,
+    URGENT_KINDS,
+    count_urgent_records,
+    split_urgent_records,
+)
 from cerise.protocol.wire import (
     ANSWER_REASON_OFFSET,
     ANSWER_STATUS_OFFSET,
@@ -65,6 +70,15 @@ class _Retry(msgspec.Struct, gc=False):
     is_uncertain: bool = False
     # The most informative answer so far, or empty.
     answer: bytes = b""
+
+    def is_sheddable(self) -> bool:
+        """Return whether the request may end as `overloaded` before its deadline."""
+        return (
+            bool(self.answer)
+            and self.answer[ANSWER_REASON_OFFSET] == _OVERLOADED
+            and not (self.is_uncertain or self.is_persistent)
+            and self.record[KIND_OFFSET] not in URGENT_KINDS
+        )
 
     def record_failure(self, answer: bytes) -> None:
         """Take the answer to one copy, which is empty if its connection closed."""
@@ -343,8 +357,14 @@ class SiteSession:
     def _resend_at(self, retries: list[_Retry], retry_time: float, now: float) -> None:
         """Send the requests at `retry_time` or after the pause, or end them if that is too late."""
         retry_time = max(retry_time, self._get_pause_end_time(retries))
-        self._expire_requests([retry for retry in retries if retry.deadline <= retry_time], now)
-        if timely := [retry for retry in retries if retry.deadline > retry_time]:
+        is_long_wait = retry_time - now > MAX_WAIT_SECONDS
+        timely: list[_Retry] = []
+        expired: list[_Retry] = []
+        for retry in retries:
+            is_expired = retry.deadline <= retry_time or (is_long_wait and retry.is_sheddable())
+            (expired if is_expired else timely).append(retry)
+        self._expire_requests(expired, now)
+        if timely:
             self._driver.call_at(retry_time, functools.partial(self._resend_requests, timely))
 
     def _get_pause_end_time(self, retries: list[_Retry]) -> float:

@@ -10,10 +10,12 @@ from cerise.protocol.overload import PAUSE_FIELD, PAUSE_OFFSET, copy_answer
 _MAX_RETRY_BUDGET = 5.0
 _RETRY_BUDGET_SHARE = 0.1
 # A new request waits for the end of a pause only up to this long, or its decision would be late.
-_MAX_WAIT_SECONDS = 0.05
+MAX_WAIT_SECONDS = 0.05
 # The pause if `overloaded` names none, and the range of the pause or delay without a budget.
 _MIN_PAUSE_SECONDS = 0.01
 _EXHAUSTED_DELAY_RANGE_SECONDS = (0.1, 0.5)
+# Sites that were paused together must not resume together.
+_MAX_JITTER_FACTOR = 1.2
 _MAX_PAUSE_SECONDS = 1.0
 _LOOKUP = bytes([Kind.LOOKUP])
 
@@ -46,6 +48,7 @@ class Throttle:
         seconds = PAUSE_FIELD.unpack_from(rejection, PAUSE_OFFSET)[0] / 1000
         if not seconds and now >= self.get_pause_end_time(kinds):
             seconds = _MIN_PAUSE_SECONDS if self._budget >= 1 else self._draw_delay_seconds()
+        seconds *= self._random.uniform(1, _MAX_JITTER_FACTOR)
         end_time = now + min(seconds, _MAX_PAUSE_SECONDS)
         self.lookup_pause_end_time = max(self.lookup_pause_end_time, end_time)
         if kinds.strip(_LOOKUP):
@@ -54,7 +57,7 @@ class Throttle:
 
     def is_pause_short(self, kinds: bytes, now: float) -> bool:
         """Return whether requests can wait for the end of their pause and still be timely."""
-        return self.get_pause_end_time(kinds) - now <= _MAX_WAIT_SECONDS
+        return self.get_pause_end_time(kinds) - now <= MAX_WAIT_SECONDS
 
     def can_retry(self, kinds: bytes, now: float) -> bool:
         """Return whether reservations or lookups that were just rejected may be repeated."""

@@ -4,6 +4,7 @@ docs/gateways.md states the rules, and journal/overload.md has their measurement
 """
 
 import math
+import statistics
 from collections import deque
 
 # What a region's gateways together admit beyond their recent throughput. It absorbs a burst or
@@ -14,16 +15,26 @@ _OVERLOAD_MEMORY_SECONDS = 0.5
 MAX_LIMIT = 65_536
 # The estimate of the throughput outlasts an election.
 _HALF_LIFE_SECONDS = 0.3
+# The throughput is the highest mean over this period. A shorter one mistakes the answers after a
+# stall for capacity.
+_RATE_SECONDS = 0.2
+# While requests are shed, the heaviest operator's limit is for this much less than the target
+# latency, which leaves room for the others and for urgent requests.
+_SHEDDING_MARGIN_SECONDS = 0.03
+# An operator without recent usage may exceed the limit by this period's throughput.
+_PRIORITY_SECONDS = 0.12
 
-# The target latency is the lowest mean of a sample period in the last minute plus _QUEUE_SECONDS,
-# within these shares of the deadline.
+# The target latency is the usual one plus _QUEUE_SECONDS, within these shares of the deadline.
+# The usual latency is the median of the last samples without shedding, each of which is a mean.
 _MIN_TARGET_SHARE = 0.5
 _MAX_TARGET_SHARE = 0.8
 _QUEUE_SECONDS = 0.04
 _SAMPLE_SECONDS = 0.1
-_SAMPLE_COUNT = 600
-# While no decision takes this share of the target, little is queued, so the limit is doubled.
+_MIN_SAMPLE_ANSWER_COUNT = 50
+_SAMPLE_COUNT = 50
+# While no decision takes this share of the target, little is queued, so the limit is higher.
 _FAST_TARGET_SHARE = 0.7
+_FAST_FACTOR = 1.5
 # A slower decision does not count as throughput, or fast routes would hide a saturated one.
 _CONGESTED_TARGET_FACTOR = 1.3
 _MAX_CONGESTED_DEADLINE_SHARE = 0.9
@@ -54,22 +65,22 @@ class AdmissionWindow:
         # Set by the owner whenever it rejects a request because of `limit`.
         self.has_shed = False
         self._deadline_seconds = deadline_seconds
-        # The time and size of each group of decisions within `target_seconds`, and their sum.
+        # The time and size of each group of decisions within _RATE_SECONDS, and their sum.
         self._decisions: deque[tuple[float, int]] = deque()
         self._decision_count = 0
-        self._peak_count = self._peak_time = 0.0
+        self._peak_rate = self._peak_time = 0.0
         self._shed_time = self._slow_time = self._saturated_time = -math.inf
         self._delay_start_time = math.inf
         self._latency_samples: deque[float] = deque(maxlen=_SAMPLE_COUNT)
-        self._sample_start_time = self._sample_sum_seconds = self._mean_latency_seconds = 0.0
+        self._sample_start_time = self._sample_sum_seconds = 0.0
         self._sample_count = 0
-        self._set_target(0.0)
+        self._set_target(_MIN_TARGET_SHARE * deadline_seconds - _QUEUE_SECONDS)
         self.set_gateway_count(1)
 
     def set_gateway_count(self, gateway_count: int) -> None:
         """Take this gateway's share of the region's headroom."""
         self._gateway_count = gateway_count
-        self._set_limits(REGION_HEADROOM / gateway_count, math.inf)
+        self._set_limits(self.target_seconds, REGION_HEADROOM / gateway_count, math.inf)
 
     def record_answers(
         self, count: int, decision_count: int, latency_seconds: float, now: float
@@ -82,10 +93,11 @@ class AdmissionWindow:
         decisions = self._decisions
         decisions.append((now, decision_count))
         self._decision_count += decision_count
-        while decisions[0][0] < now - self.target_seconds:
+        while decisions[0][0] < now - _RATE_SECONDS:
             self._decision_count -= decisions.popleft()[1]
         decay = 0.5 ** ((now - self._peak_time) / _HALF_LIFE_SECONDS)
-        self._peak_count, self._peak_time = max(self._decision_count, self._peak_count * decay), now
+        self._peak_rate = max(self._decision_count / _RATE_SECONDS, self._peak_rate * decay)
+        self._peak_time = now
         if latency_seconds > _FAST_TARGET_SHARE * self.target_seconds:
             self._slow_time = now
         self._update_limit(now)
@@ -108,21 +120,27 @@ class AdmissionWindow:
             self._sample_start_time = now
         self._sample_count += count
         self._sample_sum_seconds += count * latency_seconds
-        samples = self._latency_samples
-        if not self._sample_count or (samples and now - self._sample_start_time < _SAMPLE_SECONDS):
+        if (
+            self._sample_count < _MIN_SAMPLE_ANSWER_COUNT
+            or now - self._sample_start_time < _SAMPLE_SECONDS
+        ):
             return
-        mean_seconds = self._mean_latency_seconds = self._sample_sum_seconds / self._sample_count
+        mean_seconds = self._sample_sum_seconds / self._sample_count
         self._sample_count, self._sample_sum_seconds = 0, 0.0
         # Under overload the latency includes the queue, which must not raise its own target.
-        is_shedding = now - self._shed_time < _OVERLOAD_MEMORY_SECONDS
-        if not (is_shedding and samples and mean_seconds > min(samples)):
+        samples, is_shedding = (
+            self._latency_samples,
+            now - self._shed_time < _OVERLOAD_MEMORY_SECONDS,
+        )
+        if not (is_shedding and samples):
             samples.append(mean_seconds)
-            self._set_target(min(samples))
+            self._set_target(statistics.median_low(samples))
 
-    def _set_target(self, min_latency_seconds: float) -> None:
+    def _set_target(self, usual_latency_seconds: float) -> None:
+        self._usual_latency_seconds = usual_latency_seconds
         deadline_seconds = self._deadline_seconds
         self.target_seconds = min(
-            max(min_latency_seconds + _QUEUE_SECONDS, _MIN_TARGET_SHARE * deadline_seconds),
+            max(usual_latency_seconds + _QUEUE_SECONDS, _MIN_TARGET_SHARE * deadline_seconds),
             _MAX_TARGET_SHARE * deadline_seconds,
         )
         self.congested_seconds = min(
@@ -136,24 +154,28 @@ class AdmissionWindow:
             self.has_shed, self._shed_time = False, now
             if is_saturated:
                 self._saturated_time = now
+        rate, headroom = self._peak_rate, REGION_HEADROOM
+        seconds = self.target_seconds
         if now - self._slow_time > _OVERLOAD_MEMORY_SECONDS:
-            headroom = REGION_HEADROOM / self._gateway_count + self._peak_count
-        elif now - self._shed_time > _OVERLOAD_MEMORY_SECONDS:
-            headroom = REGION_HEADROOM / self._gateway_count
-        else:
-            headroom = _OVERLOADED_HEADROOM / self._gateway_count
+            seconds *= _FAST_FACTOR
+        elif now - self._shed_time < _OVERLOAD_MEMORY_SECONDS:
+            seconds, headroom = seconds - _SHEDDING_MARGIN_SECONDS, _OVERLOADED_HEADROOM
         max_limit = math.inf
-        if is_saturated and self.socket_delay_seconds:
-            usual_count = self._peak_count * self._mean_latency_seconds / self.target_seconds
+        if is_saturated and self.socket_delay_seconds > _TARGET_DELAY_SECONDS:
             share = 1 - (self.socket_delay_seconds - _TARGET_DELAY_SECONDS) / _DELAY_RANGE_SECONDS
-            max_limit = usual_count * max(share, _MIN_SATURATED_SHARE)
-        self._set_limits(headroom, max_limit)
+            max_limit = rate * self._usual_latency_seconds * max(share, _MIN_SATURATED_SHARE)
+        self._set_limits(seconds, headroom / self._gateway_count, max_limit)
 
-    def _set_limits(self, headroom: float, max_limit: float) -> None:
-        region_limit = min(self._peak_count + headroom, MAX_LIMIT)
+    def _set_limits(self, latency_seconds: float, headroom: float, max_limit: float) -> None:
+        region_limit = min(self._peak_rate * latency_seconds + headroom, MAX_LIMIT)
+        margin = self._peak_rate * _PRIORITY_SECONDS + REGION_HEADROOM / self._gateway_count
         limit = self.limit = min(region_limit, max_limit)
         # After an outage every site looks up its shifts, which must leave room for new requests.
         lookup_limit = min(region_limit - min(headroom, region_limit) / 2, limit)
         # By priority, the limits for the heaviest operator and for a light one. A rejected urgent
         # request returns, so rejecting it does not relieve a saturated gateway.
-        self.limits = ((lookup_limit, limit), (limit, 2 * limit), (limit, 2 * region_limit))
+        self.limits = (
+            (lookup_limit, limit),
+            (limit, min(4 * max_limit, limit + margin)),
+            (limit, region_limit + 2 * margin),
+        )

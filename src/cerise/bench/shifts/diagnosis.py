@@ -43,8 +43,7 @@ def summarize_late_requests(outcomes: Outcomes) -> dict[str, Any]:
     first_statuses, latencies = outcomes.first_status[indexes], outcomes.latency[indexes]
     # In the order of _STAGES. The first condition that holds names the stage.
     conditions = [
-        requests["lag_seconds"][request_indexes]
-        > np.minimum(latencies, outcomes.deadline_seconds) / 2,
+        requests["lag_seconds"][request_indexes] > outcomes.deadline_seconds / 2,
         outcomes.status[indexes] == Status.REJECTED,
         (first_statuses == Status.REJECTED)
         | (

@@ -1,7 +1,7 @@
 """Which frames a gateway forwards, and how long it pauses the senders of the others.
 
 Operators share the window by what each has recently had admitted. The one with the highest usage
-gets the lower of the window's two limits, and one with half of that usage the higher. So the
+gets the lower of the window's two limits, and one without any usage the higher. So the
 heaviest is rejected first, until the usages are about equal. For an urgent request only the
 operator's urgent usage counts, so that it displaces the same operator's reservations and lookups.
 journal/overload.md has the measurements.
@@ -31,9 +31,11 @@ SITE_REQUESTS_PER_SECOND = 1000
 _USAGE_HALF_LIFE_SECONDS = 0.5
 _USAGE_DECAY_INTERVAL_SECONDS = 0.1
 
-# Each pause of an operator's connections is this much longer than the last, which decays. With
+# Each pause of an operator's connections is one step longer than the last, which decays. With
 # N connections that are always paused, a pause converges to sqrt(N * step * decay time).
-_PAUSE_STEP_SECONDS = 0.01
+# The step is the time that the rejected frame takes at the heaviest operator's rate.
+_MIN_PAUSE_STEP_SECONDS = 0.02
+_MAX_PAUSE_STEP_SECONDS = 0.1
 _PAUSE_DECAY_SECONDS = 0.5
 MAX_PAUSE_SECONDS = 0.8
 # For this long after a pause starts, requests may have been sent before the client knew of it.
@@ -73,7 +75,7 @@ def admit_frame(state: State, sender: Record, count: int, urgent_count: int, pri
         return False
     if state.open_count and total_count > low_limit:
         usage = operator.urgent_usage if priority == URGENT_PRIORITY else operator.usage
-        weight = min(2 - 2 * usage / max(1.0, state.max_usage), 1.0)
+        weight = (1 - usage / max(1.0, state.max_usage)) ** 2
         if total_count > low_limit + weight * (high_limit - low_limit):
             state.has_shed |= priority != LOOKUP_PRIORITY
             return False
@@ -84,8 +86,8 @@ def admit_frame(state: State, sender: Record, count: int, urgent_count: int, pri
 
 
 @compile_checked_subroutine
-def pause_sender(state: State, sender_index: int, priority: Any, now: float) -> Any:
-    """Return the seconds of the pause that follows a rejected frame with `priority`.
+def pause_sender(state: State, sender_index: int, count: int, priority: Any, now: float) -> Any:
+    """Return the seconds of the pause that follows a rejected frame of `count` requests.
 
     After lookups it covers only lookups, and otherwise also reservations.
     A rejection costs almost as much as a decision, so one rejection must prevent many requests.
@@ -96,7 +98,9 @@ def pause_sender(state: State, sender_index: int, priority: Any, now: float) -> 
         sender.pause_priority = priority
         operator = _get_operator(state, sender)
         decay = math.exp((operator.pause_start_time - now) / _PAUSE_DECAY_SECONDS)
-        seconds = min(operator.pause_seconds * decay + _PAUSE_STEP_SECONDS, MAX_PAUSE_SECONDS)
+        frame_seconds = count * _USAGE_HALF_LIFE_SECONDS / math.log(2) / max(1.0, state.max_usage)
+        step_seconds = min(max(frame_seconds, _MIN_PAUSE_STEP_SECONDS), _MAX_PAUSE_STEP_SECONDS)
+        seconds = min(operator.pause_seconds * decay + step_seconds, MAX_PAUSE_SECONDS)
         operator.pause_start_time, operator.pause_seconds = now, seconds
         sender.pause_start_time, sender.pause_end_time = now, now + seconds
     elif (

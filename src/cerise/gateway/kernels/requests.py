@@ -107,7 +107,7 @@ def _submit_frame(
         and not (is_blocked and has_urgent_charged)
         and admit_frame(state, sender, urgent_count, urgent_count, URGENT_PRIORITY)
     )
-    pause_seconds = 0.0 if admits_all else pause_sender(state, sender_index, priority, now)
+    pause_seconds = 0.0 if admits_all else pause_sender(state, sender_index, count, priority, now)
 
     for index in range(count):
         record = words[index * record_word_count : (index + 1) * record_word_count]

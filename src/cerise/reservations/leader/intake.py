@@ -10,8 +10,9 @@ from cerise.reservations.node.host import ReplicaHost
 
 _RECORD_SIZE = REQUEST_DTYPE.itemsize
 _GATEWAY_INDEX_OFFSET = REQUEST_DTYPE.fields["gateway_index"][1]  # type: ignore[index]
-# Frames are not split, so a batch of one frame can be larger.
-_MAX_BATCH_BYTE_COUNT = 2**13 * _RECORD_SIZE
+# Applying a batch must take much less than the election timeout. Frames are not split, so a batch
+# of one frame can be larger.
+_MAX_BATCH_BYTE_COUNT = 2**11 * _RECORD_SIZE
 _MAX_UNAPPLIED_BYTE_COUNT = 2**17 * _RECORD_SIZE
 
 

@@ -1,0 +1,120 @@
+"""The retry budget and the pause, against model gateways in simulated time."""
+
+from collections import Counter
+
+import pytest
+
+from cerise.protocol.codes import Kind, Reason, Status
+from cerise.protocol.wire import SiteFrame
+from tests.client.simulation import Network
+
+ACCEPTED = (Status.ACCEPTED, Reason.NONE)
+OVERLOADED = (Status.REJECTED, Reason.OVERLOADED)
+
+
+def create_overloaded_site(pause_ms):
+    network = Network("a")
+    (site,) = network.connect_sites(1)
+    (gateway,) = network.gateways
+    gateway.outcome, gateway.decision_seconds, gateway.pause_ms = OVERLOADED, 0.001, pause_ms
+    return network, gateway, site
+
+
+@pytest.mark.parametrize("pause_ms", [0, 10, 500])
+@pytest.mark.parametrize("batch_size", [1, 50])
+def test_overload_adds_at_most_a_tenth_to_the_frames_and_rejects_in_time(pause_ms, batch_size):
+    network, gateway, site = create_overloaded_site(pause_ms)
+
+    for _ in range(200):
+        site.submit_requests(batch_size)
+        network.advance_time(0.05)
+    network.advance_time(0.2)
+
+    assert gateway.frame_counts[SiteFrame.REQUESTS] <= (25 if pause_ms == 500 else 225)
+    assert Counter(site.statuses.values()) == {Status.REJECTED: 200 * batch_size}
+    assert max(site.latencies.values()) < 0.2
+
+
+def test_short_pause_delays_requests_and_rejects_none():
+    network, gateway, site = create_overloaded_site(pause_ms=20)
+    site.submit_requests()
+    network.advance_time(0.005)
+    gateway.outcome = ACCEPTED
+
+    site.submit_requests()
+    network.advance_time(0.015)
+    assert gateway.frame_counts[SiteFrame.REQUESTS] == 1
+    network.advance_time(0.03)
+
+    assert list(site.statuses.values()) == [Status.ACCEPTED] * 2
+
+
+def test_longest_pause_ends_within_a_second():
+    network, gateway, site = create_overloaded_site(pause_ms=65_535)
+    site.submit_requests()
+    network.advance_time(1.01)
+    gateway.outcome = ACCEPTED
+
+    site.submit_requests()
+    network.advance_time(0.01)
+
+    assert list(site.statuses.values()) == [Status.REJECTED, Status.ACCEPTED]
+
+
+@pytest.mark.parametrize(
+    ("rejected_kind", "kind", "is_sent"),
+    [
+        (Kind.RESERVE, Kind.RESERVE, False),
+        (Kind.RESERVE, Kind.LOOKUP, False),
+        (Kind.RESERVE, Kind.CANCEL, True),
+        (Kind.RESERVE, Kind.ACKNOWLEDGE_REVOCATION, True),
+        (Kind.LOOKUP, Kind.LOOKUP, False),
+        (Kind.LOOKUP, Kind.RESERVE, True),
+    ],
+)
+def test_pause_withholds_only_requests_of_the_same_or_a_lower_priority(
+    rejected_kind, kind, is_sent
+):
+    network, gateway, site = create_overloaded_site(pause_ms=500)
+    site.submit_requests(kinds=[rejected_kind])
+    network.advance_time(0.01)
+    gateway.outcome = ACCEPTED
+
+    site.submit_requests(kinds=[kind])
+    network.advance_time(0.01)
+
+    assert list(site.statuses.values())[1] == (Status.ACCEPTED if is_sent else Status.REJECTED)
+    assert len(network.logged_ids) == is_sent
+
+
+def test_mixed_frame_sends_only_its_cancellations_during_a_pause():
+    network, gateway, site = create_overloaded_site(pause_ms=500)
+    site.submit_requests()
+    network.advance_time(0.01)
+    gateway.outcome = ACCEPTED
+
+    site.submit_requests(kinds=[Kind.RESERVE, Kind.CANCEL, Kind.LOOKUP, Kind.CANCEL])
+    network.advance_time(0.01)
+
+    statuses = [site.statuses[tag] for tag in site.send_times]
+    assert statuses[1:] == [Status.REJECTED, Status.ACCEPTED] * 2
+
+
+@pytest.mark.parametrize("pause_ms", [0, 500])
+@pytest.mark.parametrize("case", ["cancellation", "acknowledgement", "uncertain", "persistent"])
+def test_request_is_never_abandoned_for_lack_of_budget(case, pause_ms):
+    network, gateway, site = create_overloaded_site(pause_ms)
+    kinds = {"cancellation": Kind.CANCEL, "acknowledgement": Kind.ACKNOWLEDGE_REVOCATION}
+    if case == "uncertain":
+        gateway.outcome = (Status.UNKNOWN, Reason.NONE)
+    site.submit_requests(kinds=[kinds.get(case, Kind.RESERVE)], is_persistent=case == "persistent")
+    network.advance_time(0.002)
+    gateway.outcome = OVERLOADED
+
+    network.advance_time(3)
+    assert not site.statuses
+    assert gateway.frame_counts[SiteFrame.REQUESTS] < 20
+    gateway.outcome = ACCEPTED
+    network.advance_time(1)
+
+    assert list(site.statuses.values()) == [Status.ACCEPTED]

@@ -1,0 +1,141 @@
+"""Priorities, pauses and the window's reaction to latency and socket delay, in simulated time."""
+
+import select
+import socket
+from contextlib import ExitStack
+
+import pytest
+
+from cerise.gateway.admission import REGION_HEADROOM, AdmissionWindow
+from cerise.gateway.kernels.admission import MAX_PAUSE_SECONDS
+from cerise.gateway.senders import Sender
+from cerise.protocol.codes import Kind
+from cerise.protocol.overload import PAUSE_FIELD, PAUSE_OFFSET
+from cerise.protocol.wire import REQUEST_RECORD
+from cerise.transport.socket_delay import SocketDelayProbe
+from tests.gateway.test_dispatcher import SITE_KEY, Harness
+
+
+def create_full_harness(kind=Kind.RESERVE):
+    """Return a harness whose one operator fills the window with `kind`."""
+    harness = Harness()
+    for _ in range(REGION_HEADROOM // 4096):
+        harness.submit_requests(range(4096), kind)
+    harness.sent.clear()
+    return harness
+
+
+def read_pause_seconds(harness, site_key):
+    answers = []
+    harness.submit_requests(range(1), sender=Sender(site_key, answers.append))
+    return PAUSE_FIELD.unpack_from(answers[0], PAUSE_OFFSET)[0] / 1000
+
+
+def test_cancellations_and_acknowledgements_pass_the_operators_reservations():
+    harness = create_full_harness()
+    kinds = [Kind.RESERVE, Kind.CANCEL, Kind.LOOKUP, Kind.ACKNOWLEDGE_REVOCATION]
+    records = b"".join(REQUEST_RECORD.pack(7, 1, 1, 100, 5, 1, kind, 2) for kind in kinds)
+
+    harness.dispatcher.submit_requests(harness.sender, records, harness.now)
+    harness.submit_requests(range(1), Kind.CANCEL)
+
+    assert [answer.kind for answer in harness.answers] == [Kind.RESERVE, Kind.LOOKUP]
+    assert harness.sent[0]["kind"].tolist() == [kinds[1], kinds[3], Kind.CANCEL]
+
+
+def test_cancellations_do_not_exceed_their_operators_share():
+    harness = create_full_harness(Kind.CANCEL)
+
+    harness.submit_requests(range(1), Kind.CANCEL)
+    harness.submit_requests(range(1), sender=harness.add_site(5 << 24))
+
+    assert [answer.kind for answer in harness.answers] == [Kind.CANCEL]
+    assert harness.sent[0]["site_key"].tolist() == [5 << 24]
+
+
+def test_pause_grows_with_the_operators_rejected_connections_and_decays():
+    harness = create_full_harness()
+
+    pauses = [read_pause_seconds(harness, SITE_KEY + index) for index in range(200)]
+    harness.now += 3
+
+    assert pauses == sorted(pauses)
+    assert pauses[0] < 0.05
+    assert pauses[-1] == pytest.approx(MAX_PAUSE_SECONDS, abs=0.002)
+    assert read_pause_seconds(harness, SITE_KEY) < 0.05
+
+
+@pytest.mark.parametrize(("delay_seconds", "is_suspended"), [(0.02, False), (0.2, True)])
+def test_connection_that_ignores_its_pause_is_not_read(delay_seconds, is_suspended):
+    harness, suspensions = create_full_harness(), []
+    harness.sender.suspend_reading = suspensions.append
+    for index in range(200):
+        read_pause_seconds(harness, SITE_KEY + 1 + index)
+    harness.submit_requests(range(1))
+
+    harness.now += delay_seconds
+    harness.submit_requests(range(1))
+
+    assert suspensions == pytest.approx([MAX_PAUSE_SECONDS] * is_suspended)
+
+
+def run_window(window, start_time, duration_seconds, latency_seconds, delay_seconds=0.0):
+    """Decide 10,000 requests a second."""
+    for step in range(round(100 * duration_seconds)):
+        now = start_time + step / 100
+        window.record_socket_delay(delay_seconds, now)
+        window.record_answers(100, 100, latency_seconds, now)
+
+
+def test_window_covers_the_measured_latency():
+    window = AdmissionWindow(deadline_seconds=0.2)
+
+    run_window(window, 0, 1, latency_seconds=0.12)
+
+    assert window.target_seconds > 0.14
+    assert window.congested_seconds < 0.2
+
+
+def test_queue_under_overload_does_not_raise_the_target():
+    window = AdmissionWindow(deadline_seconds=0.2)
+    run_window(window, 0, 1, latency_seconds=0.04)
+
+    for step in range(400):
+        window.has_shed = True
+        run_window(window, 1 + step / 5, 0.2, latency_seconds=0.11)
+
+    assert window.target_seconds == pytest.approx(0.1)
+
+
+def test_only_a_lasting_socket_delay_lowers_the_limit_below_the_load():
+    window, in_flight_count = AdmissionWindow(deadline_seconds=0.2), 400
+    run_window(window, 0, 1, 0.04)
+
+    run_window(window, 1, 0.05, 0.04, delay_seconds=0.06)
+    assert window.limit > 2 * in_flight_count
+    run_window(window, 1.05, 0.3, 0.04, delay_seconds=0.06)
+    assert window.limit < in_flight_count
+    run_window(window, 1.35, 0.01, 0.04)
+    assert window.limit > 2 * in_flight_count
+
+
+def test_probe_measures_the_wait_behind_the_ready_sockets():
+    with ExitStack() as stack:
+        poller = stack.enter_context(select.epoll())
+        probe, readers = SocketDelayProbe(poller), {}
+        stack.callback(probe.close)
+        for _ in range(100):
+            reader, writer = map(stack.enter_context, socket.socketpair())
+            writer.send(b"x")
+            poller.register(reader, select.EPOLLIN)
+            readers[reader.fileno()] = reader
+
+        # Each poll takes a second, and its sockets stay readable.
+        polls = (poller.poll(0, 10) for _ in range(25))
+        delays = [probe.measure_delay(each, len(each), now) for now, each in enumerate(polls)]
+        for reader in readers.values():
+            reader.recv(1)
+        events = poller.poll(0, 10)
+
+        assert delays[-1] in (10, 11)
+        assert probe.measure_delay(events, len(events), 25) == 0
