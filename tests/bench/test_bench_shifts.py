@@ -96,12 +96,12 @@ def test_other_checkout_with_a_store_a_flood_and_a_slow_machine(tmp_path: Path) 
 
 def test_other_checkout_gets_only_the_settings_that_differ_from_the_defaults() -> None:
     topology = parse_topology(
-        format_topology(operator_count=0, settings="[reservations]\ndeadline_ms = 300")
+        format_topology(operator_count=0, settings="[reservations]\nmax_route_count = 2")
     )
 
     document = json.loads(encode_without_defaults(topology))
 
-    assert (document["reservations"], document["raft"]) == ({"deadline_ms": 300}, {})
+    assert (document["reservations"], document["raft"]) == ({"max_route_count": 2}, {})
     assert msgspec.convert(document, Topology) == topology
 
 
