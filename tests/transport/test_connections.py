@@ -101,11 +101,13 @@ async def test_frames_of_all_sizes_arrive_in_order(nodes: Nodes) -> None:
 
     for payload in payloads:
         connection.send(ECHO_KIND, payload[:3], memoryview(payload)[3:])
+    for payload in [*payloads, b"last"]:
+        connection.queue_frame(ECHO_KIND, payload)
     await connection.drain()
 
     assert connection.buffered_byte_count == 0
     assert await call_echo(connection) == b"x\1"
-    assert echoes == payloads
+    assert echoes == [*payloads, *payloads, b"last"]
     listener.close()
 
 

@@ -30,6 +30,7 @@ CallHandler = Callable[["Connection", bytes], Awaitable[Buffer]]
 ConnectionHandler = Callable[["Connection"], None]
 
 KEEPALIVE_INTERVAL_SECONDS = 0.25
+_MAX_QUEUED_BYTES = 4096
 
 _logger = structlog.get_logger(__name__)
 
@@ -109,6 +110,7 @@ class Connection:
         self._idle_seconds = 0.0
         self._checked_fingerprints: object = None
         self._has_sent = False
+        self._queued_frames = b""
         self._is_flushing = False
         self._flushed = asyncio.Event()
         self._closed = asyncio.Event()
@@ -156,6 +158,13 @@ class Connection:
     def read_path_statistics(self) -> PathStatistics:
         return read_path_statistics(self._stream.socket)
 
+    def queue_frame(self, kind: int, payload: Buffer) -> None:
+        """Have a frame written together with the next one, which saves a packet and a wake-up."""
+        if len(self._queued_frames) + len(payload) > _MAX_QUEUED_BYTES:
+            self.send(kind, payload)
+        else:
+            self._queued_frames += encode_header(kind, len(payload)) + payload
+
     def send(self, kind: int, *parts: Buffer) -> bool:
         """Write one frame at once. Return False, and drop it, if the connection is closed.
 
@@ -173,8 +182,9 @@ class Connection:
         if stream.unsent_byte_count > self._limits.max_buffered_bytes:
             self.close(f"send buffer exceeds max_buffered_bytes={self._limits.max_buffered_bytes}")
             return False
+        queued_frames, self._queued_frames = self._queued_frames, b""
         try:
-            stream.write(encode_header(kind, len(payload)) + payload)
+            stream.write(queued_frames + encode_header(kind, len(payload)) + payload)
         except OSError as error:
             self.close(str(error))
             return False

@@ -135,7 +135,12 @@ class ReplicaServer:
 
     def send_to_gateway(self, gateway_index: int, kind: int, payload: Payload) -> None:
         connection = self._gateways.get(gateway_index)
-        if connection is not None:
+        if connection is None:
+            return
+        if kind == FrameKind.REVOCATIONS:
+            # Most entries have a few. They leave with the next answers or leadership announcement.
+            connection.queue_frame(kind, payload)
+        else:
             connection.send(kind, payload)
 
     def get_max_frame_bytes(self, region: int, slot: int) -> int:
