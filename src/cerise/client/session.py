@@ -14,16 +14,16 @@ import msgspec
 
 from cerise.client.link import Driver, Link, LinkState, SentFrame
 from cerise.client.pool import GatewayPool, compute_backoff_seconds
+from cerise.client.retry import Retry
 from cerise.client.throttle import MAX_WAIT_SECONDS, Throttle
 from cerise.config.alliance import Node
 from cerise.errors import CeriseError, UnavailableError
 from cerise.protocol import wire
-from cerise.protocol.codes import Reason, Status
+from cerise.protocol.codes import Reason
 from cerise.protocol.frames import FrameError
 from cerise.protocol.outcomes import DECISIONS, TRANSIENT_REASONS, is_final
 from cerise.protocol.overload import (
     KIND_OFFSET,
-    URGENT_KINDS,
     count_urgent_records,
     split_urgent_records,
 )
@@ -57,41 +57,6 @@ _LONE_ANSWER_HEADER = encode_frame(SiteFrame.ANSWERS, bytes(_ANSWER_SIZE))[:_HEA
 _unpack_tag = struct.Struct("<I").unpack_from
 
 
-class _Retry(msgspec.Struct, gc=False):
-    """A request that its first copy did not settle."""
-
-    tag: int
-    kind: int
-    record: bytes
-    deadline: float
-    is_persistent: bool
-    failure_count: int = 0
-    # A copy that no longer awaits an answer may be in the log.
-    is_uncertain: bool = False
-    # The most informative answer so far, or empty.
-    answer: bytes = b""
-
-    def is_sheddable(self) -> bool:
-        """Return whether the request may end as `overloaded` before its deadline."""
-        return (
-            bool(self.answer)
-            and self.answer[ANSWER_REASON_OFFSET] == _OVERLOADED
-            and not (self.is_uncertain or self.is_persistent)
-            and self.record[KIND_OFFSET] not in URGENT_KINDS
-        )
-
-    def record_failure(self, answer: bytes) -> None:
-        """Take the answer to one copy, which is empty if its connection closed."""
-        self.failure_count += 1
-        if answer and answer[ANSWER_STATUS_OFFSET] == Status.REJECTED:
-            if not self.is_uncertain:
-                self.answer = answer
-            return
-        self.is_uncertain = True
-        if not self.answer or self.answer[ANSWER_STATUS_OFFSET] != Status.CANCELLING:
-            self.answer = answer
-
-
 class SiteSession:
     """Sends on the pool's primary link, and also on another once that is silent.
 
@@ -118,9 +83,9 @@ class SiteSession:
         self._token = token
         self._random = random
         self._retries_overload = retries_overload
-        self._retries: dict[int, _Retry] = {}
+        self._retries: dict[int, Retry] = {}
         # The retries that wait for an open link.
-        self._unsent: dict[int, _Retry] = {}
+        self._unsent: dict[int, Retry] = {}
         self._failover_budget = _MAX_FAILOVER_BURST
         self._failover_time = float("-inf")
 
@@ -337,9 +302,9 @@ class SiteSession:
         if final_answers:
             self._driver.deliver_answers(b"".join(final_answers))
 
-    def _get_retry(self, tag: int, frame: SentFrame) -> _Retry:
+    def _get_retry(self, tag: int, frame: SentFrame) -> Retry:
         if tag not in self._retries:
-            self._retries[tag] = _Retry(
+            self._retries[tag] = Retry(
                 tag, frame.kind, frame.get_record(tag), frame.deadline, frame.is_persistent
             )
         return self._retries[tag]
@@ -348,18 +313,18 @@ class SiteSession:
         return any(tag in link.pending for link in self.pool.links)
 
     def _schedule_retries(
-        self, retries: list[_Retry], now: float, min_delay_seconds: float = 0.0
+        self, retries: list[Retry], now: float, min_delay_seconds: float = 0.0
     ) -> None:
         failure_count = min(retry.failure_count for retry in retries)
         delay_seconds = max(compute_backoff_seconds(failure_count, self._random), min_delay_seconds)
         self._resend_at(retries, now + delay_seconds, now)
 
-    def _resend_at(self, retries: list[_Retry], retry_time: float, now: float) -> None:
+    def _resend_at(self, retries: list[Retry], retry_time: float, now: float) -> None:
         """Send the requests at `retry_time` or after the pause, or end them if that is too late."""
         retry_time = max(retry_time, self._get_pause_end_time(retries))
         is_long_wait = retry_time - now > MAX_WAIT_SECONDS
-        timely: list[_Retry] = []
-        expired: list[_Retry] = []
+        timely: list[Retry] = []
+        expired: list[Retry] = []
         for retry in retries:
             is_expired = retry.deadline <= retry_time or (is_long_wait and retry.is_sheddable())
             (expired if is_expired else timely).append(retry)
@@ -367,10 +332,10 @@ class SiteSession:
         if timely:
             self._driver.call_at(retry_time, functools.partial(self._resend_requests, timely))
 
-    def _get_pause_end_time(self, retries: list[_Retry]) -> float:
+    def _get_pause_end_time(self, retries: list[Retry]) -> float:
         return self.throttle.get_pause_end_time(bytes(each.record[KIND_OFFSET] for each in retries))
 
-    def _resend_requests(self, retries: list[_Retry], now: float) -> None:
+    def _resend_requests(self, retries: list[Retry], now: float) -> None:
         retries = [retry for retry in retries if retry.tag in self._retries]
         if now < self._get_pause_end_time(retries):
             self._resend_at(retries, now, now)
@@ -379,21 +344,21 @@ class SiteSession:
         elif not self.pool.is_running:
             self._expire_requests(retries, now)
         else:
-            retries_by_deadline: dict[float, list[_Retry]] = {}
+            retries_by_deadline: dict[float, list[Retry]] = {}
             for retry in retries:
                 self._unsent[retry.tag] = retry
                 retries_by_deadline.setdefault(retry.deadline, []).append(retry)
             for deadline, group in retries_by_deadline.items():
                 self._driver.call_at(deadline, functools.partial(self._expire_requests, group))
 
-    def _send_copies(self, link: Link, retries: list[_Retry], now: float) -> None:
+    def _send_copies(self, link: Link, retries: list[Retry], now: float) -> None:
         for kind in wire.REQUEST_SIZES:
             records = [retry.record for retry in retries if retry.kind == kind]
             for start in range(0, len(records), wire.MAX_RECORDS_PER_FRAME):
                 payload = b"".join(records[start : start + wire.MAX_RECORDS_PER_FRAME])
                 self._send_frame(link, SentFrame(kind, payload, now, deadline=now))
 
-    def _expire_requests(self, retries: list[_Retry], _now: float) -> None:
+    def _expire_requests(self, retries: list[Retry], _now: float) -> None:
         """End these requests, except those of which a copy still awaits its answer."""
         answers = []
         for retry in retries:

@@ -1,0 +1,42 @@
+"""The state of a request that a session must send again."""
+
+import msgspec
+
+from cerise.protocol.codes import Reason, Status
+from cerise.protocol.overload import KIND_OFFSET, URGENT_KINDS
+from cerise.protocol.wire import ANSWER_REASON_OFFSET, ANSWER_STATUS_OFFSET
+
+
+class Retry(msgspec.Struct, gc=False):
+    """A request that its first copy did not settle."""
+
+    tag: int
+    kind: int
+    record: bytes
+    deadline: float
+    is_persistent: bool
+    failure_count: int = 0
+    # A copy that no longer awaits an answer may be in the log.
+    is_uncertain: bool = False
+    # The most informative answer so far, or empty.
+    answer: bytes = b""
+
+    def is_sheddable(self) -> bool:
+        """Return whether the request may end as `overloaded` before its deadline."""
+        return (
+            bool(self.answer)
+            and self.answer[ANSWER_REASON_OFFSET] == Reason.OVERLOADED
+            and not (self.is_uncertain or self.is_persistent)
+            and self.record[KIND_OFFSET] not in URGENT_KINDS
+        )
+
+    def record_failure(self, answer: bytes) -> None:
+        """Take the answer to one copy, which is empty if its connection closed."""
+        self.failure_count += 1
+        if answer and answer[ANSWER_STATUS_OFFSET] == Status.REJECTED:
+            if not self.is_uncertain:
+                self.answer = answer
+            return
+        self.is_uncertain = True
+        if not self.answer or self.answer[ANSWER_STATUS_OFFSET] != Status.CANCELLING:
+            self.answer = answer
