@@ -2,9 +2,19 @@
 
 import numpy as np
 
-from cerise.bench.load.direct_requests import DirectRequests, encode_messages
-from cerise.bench.load.record import REQUEST_DTYPE
-from cerise.protocol.wire import SiteFrame
+from cerise.bench.load.direct_requests import DirectRequests, Message, encode_messages
+from cerise.bench.load.record import ANSWER_DTYPE, REQUEST_DTYPE
+from cerise.protocol.codes import Status
+from cerise.protocol.wire import SiteFrame, encode_frame
+from cerise.transport.batch.segments import SEGMENT_DTYPE, Outcome
+
+
+def send_messages(direct: DirectRequests, messages: list[Message], times: list[float]) -> None:
+    """Start each message at its time. No socket has the sites' descriptors."""
+    direct.descriptors[0], direct.descriptors[1] = 900_000, 900_001
+    direct.queue_messages(messages, times)
+    for now in times:
+        direct.start_messages(lambda *_: None, now)
 
 
 def create_direct_requests() -> DirectRequests:
@@ -13,8 +23,7 @@ def create_direct_requests() -> DirectRequests:
     rows["tag"], rows["max_delay"][3] = 10 + np.arange(5), 1
     direct = DirectRequests(2)
     direct.silence_seconds = 5.0
-    for now, message in enumerate(encode_messages(rows, np.array([0, 3, 4, 5]), [0, 1, 0])):
-        direct.add_message(message, now)
+    send_messages(direct, encode_messages(rows, np.array([0, 3, 4, 5]), [0, 1, 0]), [0.0, 1.0, 2.0])
     return direct
 
 
@@ -63,11 +72,37 @@ def test_unacknowledged_request_is_handed_over_before_the_silence() -> None:
     rows["tag"] = np.arange(2)
     direct = DirectRequests(2, read_unacknowledged_seconds=lambda site_index: 3.0 * site_index)
     direct.acknowledgement_seconds, direct.silence_seconds = 0.05, 0.08
-    for message in encode_messages(rows, np.arange(3), [0, 1]):
-        direct.add_message(message, 1.0)
+    send_messages(direct, encode_messages(rows, np.arange(3), [0, 1]), [1.0, 1.0])
 
     sites_by_time = [
         [site for site, _ in direct.take_expired_frames(now)] for now in (1.049, 1.051, 1.081)
     ]
 
     assert sites_by_time == [[], [1], [0]]
+
+
+def test_only_whole_reads_of_decisions_on_open_requests_bypass_the_session() -> None:
+    def encode_answer(tag: int, status: Status) -> bytes:
+        answer = np.zeros(1, ANSWER_DTYPE)
+        answer["tag"], answer["status"] = tag, status
+        return encode_frame(SiteFrame.ANSWERS, answer.tobytes()[:64])
+
+    direct, receipt = create_direct_requests(), encode_frame(SiteFrame.RECEIPT)
+    decision = encode_answer(10, Status.ACCEPTED)
+    reads = [
+        receipt + decision,
+        decision,
+        encode_answer(11, Status.REFUSED) + encode_answer(12, Status.UNKNOWN),
+        encode_answer(14, Status.ACCEPTED)[:-8],
+        encode_answer(2**31, Status.ACCEPTED),
+    ]
+    segments = np.array(
+        [(900_000, 0, 256 * i, len(read), 0, Outcome.RECEIVED) for i, read in enumerate(reads)],
+        SEGMENT_DTYPE,
+    )
+    words = np.frombuffer(b"".join(read.ljust(256, b"\0") for read in reads), np.uint32)
+
+    assert direct.take_decisions(segments, words, len(reads), 3.0) == (4, decision[8:])
+    assert segments["offset"][:4].tolist() == [256, 512, 768, 1024]
+    assert direct.receive_times[0] == 3.0
+    assert [frame.list_tags() for frame in direct.take_site_frames(0)] == [[11, 12], [14]]

@@ -14,7 +14,7 @@ PUSHED = 0
 
 
 class ExchangeLog:
-    """A request's tag is its index. `written[kind]` has the payloads of the request frames sent."""
+    """A request's tag is its index. `written[kind]` has the payloads that sessions sent."""
 
     def __init__(self) -> None:
         self.written = {kind: bytearray() for kind in REQUEST_SIZES}
@@ -26,6 +26,8 @@ class ExchangeLog:
         # For each scheduled message: its first tag, its number of requests and its send lag.
         self.message_tags, self.message_sizes = array("q"), array("q")
         self.lags_seconds = array("f")
+        # For each message of `append_sends`, 1 if it was written without its session.
+        self._direct_flags = bytearray()
         self._answers = bytearray()
 
     def append_requests(self, rows: Rows) -> None:
@@ -38,6 +40,11 @@ class ExchangeLog:
         self.append_requests(rows)
         self.message_tags.frombytes(rows["tag"][starts[:-1]].astype(np.int64).tobytes())
         self.message_sizes.frombytes(np.diff(starts).tobytes())
+
+    def append_sends(self, lags: memoryview, direct_count: int) -> None:
+        """Log the next messages' float32 lags. The first `direct_count` were written directly."""
+        self.lags_seconds.frombytes(lags)
+        self._direct_flags += (b"\1" * direct_count).ljust(len(lags) // 4, b"\0")
 
     def copy_requests(self, first_tag: int = 0, count: int = 2**32) -> Rows:
         size = REQUEST_DTYPE.itemsize
@@ -60,6 +67,8 @@ class ExchangeLog:
         offsets = np.array(self.message_tags[: len(sizes)], np.int64) - (sizes.cumsum() - sizes)
         sent_tags = offsets.repeat(sizes) + np.arange(sizes.sum())
         requests["lag_seconds"][sent_tags] = np.repeat(self.lags_seconds, sizes)
+        are_direct = np.frombuffer(self._direct_flags.ljust(len(sizes), b"\0"), np.uint8)
+        requests["copy_count"][sent_tags] += are_direct.repeat(sizes)
         get_row_bytes(requests).tofile(directory / "requests")
         counts = np.array(self._sizes, np.int64) // ANSWER_SIZE
         table = np.zeros((counts.sum(), ANSWER_DTYPE.itemsize), np.uint8)

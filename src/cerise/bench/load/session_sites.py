@@ -1,12 +1,12 @@
 """A load generator process whose sites run the client's failover logic on a fast socket loop."""
 
 import gc
+import math
 import select
 import sys
 import time
-from collections import deque
 
-from cerise.bench.load.direct_requests import Message, encode_messages
+from cerise.bench.load.direct_requests import encode_messages
 from cerise.bench.load.generator import Command, GeneratorPlan
 from cerise.bench.load.record import compute_connection_keys
 from cerise.bench.load.site_driver import SiteDriver, SiteGroup
@@ -29,29 +29,25 @@ class SessionGenerator(SiteGroup):
         self._unstarted_sites = self._sites.copy()
         self._disconnected_sites = set(self._sites)
         self._storm_time: float | None = None
-        # With their due times.
-        self._messages: deque[tuple[float, Message]] = deque()
 
     def run_until_exit(self) -> None:
-        self.loop.handlers[sys.stdin.fileno()] = lambda _: self._answer_parent()
+        self.loop.handlers[sys.stdin.fileno()] = self._answer_parent
         self.loop.epoll.register(sys.stdin, select.EPOLLIN)
-        messages, direct, get_time = self._messages, self.direct_requests, time.monotonic
-        sockets, append_lag = self.direct_sockets, self.log.lags_seconds.append
+        direct = self.direct_requests
         while self.phase != "exit":
             # Sending gets as much time as reading did, so that retries cannot starve the schedule.
-            now, read_time = get_time(), self.loop.poll_time
+            now, read_time = time.monotonic(), self.loop.poll_time
             poll_time = now + max(now - read_time, _POLL_INTERVAL_SECONDS)
-            while (messages or self._queue_messages()) and messages[0][0] <= now < poll_time:
-                due_time, message = messages.popleft()
-                if (socket := sockets[message[0]]) is None:
-                    self._sites[message[0]].submit_message(message, now)
-                else:
-                    socket.write(message[3])
-                    direct.add_message(message, now)
-                append_lag(now - due_time)
-                now = get_time()
-            next_time = messages[0][0] if messages else now + 1
-            self.loop.run_iteration(min(next_time, direct.get_expiry_time()))
+            while (due_time := self._get_due_time()) <= now < poll_time:
+                lags, direct_count, other = direct.start_messages(self.loop.write_segments, now)
+                self.log.append_sends(lags, direct_count)
+                if other is not None:
+                    self._sites[other[0]].submit_message(other, now)
+                elif direct.next_due_time < math.inf:
+                    due_time = direct.next_due_time
+                    break
+                now = time.monotonic()
+            self.loop.run_iteration(min(due_time, now + 1, direct.get_expiry_time()))
             for index, frame in direct.take_expired_frames(self.loop.poll_time):
                 self._sites[index].hand_over_frames([frame], self.loop.poll_time)
 
@@ -66,15 +62,15 @@ class SessionGenerator(SiteGroup):
         for _ in range(min(count, len(self._unstarted_sites))):
             self._unstarted_sites.pop().session.start(now)
 
-    def _queue_messages(self) -> bool:
-        if (chunk := self.take_chunk()) is None:
-            return False
-        rows, starts = chunk
-        times = rows["time"][starts[:-1]].tolist()
-        keys = compute_connection_keys(rows)[starts[:-1]].tolist()
-        messages = encode_messages(rows, starts, map(self._index_by_key.__getitem__, keys))
-        self._messages.extend(zip(times, messages, strict=True))
-        return True
+    def _get_due_time(self) -> float:
+        """Return when the next message is due, after queuing another chunk if necessary."""
+        direct = self.direct_requests
+        if direct.next_due_time == math.inf and (chunk := self.take_chunk()) is not None:
+            rows, starts = chunk
+            keys = compute_connection_keys(rows)[starts[:-1]].tolist()
+            messages = encode_messages(rows, starts, map(self._index_by_key.__getitem__, keys))
+            direct.queue_messages(messages, rows["time"][starts[:-1]].tolist())
+        return direct.next_due_time
 
     def _answer_parent(self) -> None:
         command, now = receive_from_parent(Command), time.monotonic()

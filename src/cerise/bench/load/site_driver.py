@@ -2,11 +2,10 @@
 
 import math
 import random
-import struct
 import time
 from collections.abc import Callable
 from functools import partial
-from typing import cast
+from typing import Any, cast
 
 import numpy as np
 
@@ -20,7 +19,6 @@ from cerise.client.link import Link, SentFrame
 from cerise.client.session import SiteSession
 from cerise.config.alliance import Role
 from cerise.errors import CeriseError, UnavailableError
-from cerise.identity.tls import create_site_context
 from cerise.protocol.codes import Status
 from cerise.protocol.frames import SiteFrameParser
 from cerise.protocol.outcomes import DECISIONS, is_final
@@ -33,14 +31,13 @@ from cerise.protocol.wire import (
     SiteFrame,
     encode_frame,
 )
+from cerise.transport.batch.openssl import create_client_context
+from cerise.transport.batch.segments import NO_DESCRIPTOR, NO_OWNER
 
 _RESUBMIT_SECONDS = 0.2
 _ANSWERS, _RECEIPT = SiteFrame.ANSWERS.value, SiteFrame.RECEIPT.value
 _GATEWAY, _RESULT = Origin.GATEWAY.value, Origin.RESULT.value
 _HEADER_SIZE = FRAME_HEADER.size
-_LONE_ANSWER_SIZE = _HEADER_SIZE + ANSWER_SIZE
-_LONE_ANSWER_HEADER = encode_frame(SiteFrame.ANSWERS, bytes(ANSWER_SIZE))[:_HEADER_SIZE]
-_unpack_tag = struct.Struct(f"<{_HEADER_SIZE + 4 * ANSWER_TAG_WORD}xI").unpack_from
 
 
 class SiteGroup(Generator):
@@ -48,8 +45,8 @@ class SiteGroup(Generator):
 
     def __init__(self, plan: GeneratorPlan) -> None:
         super().__init__(plan)
-        self.loop = SocketLoop()
-        self.tls_context = create_site_context(self.alliance)
+        self.loop = SocketLoop(self._take_decisions)
+        self.tls_context = create_client_context(self.alliance.ca_certificate_pem)
         self.random = random.Random()
         regions = range(len(self.alliance.topology.regions))
         self.gateways = [self.alliance.list_nodes(Role.GATEWAY, region) for region in regions]
@@ -63,6 +60,17 @@ class SiteGroup(Generator):
     def handle_welcome(self, site: "SiteDriver", now: float) -> None:
         raise NotImplementedError
 
+    def log_decisions(self, answers: bytes, now: float) -> None:
+        """Record answers that decide direct requests."""
+        self.status.unresolved_count -= len(answers) // ANSWER_SIZE
+        self.log.append_answers(answers, now, _GATEWAY | _RESULT)
+
+    def _take_decisions(self, segments: Any, words: Any, count: int, now: float) -> int:
+        other_count, answers = self.direct_requests.take_decisions(segments, words, count, now)
+        if answers:
+            self.log_decisions(answers, now)
+        return other_count
+
     def _read_unacknowledged_seconds(self, site_index: int) -> float:
         socket = self.direct_sockets[site_index]
         return 0.0 if socket is None else socket.read_unacknowledged_seconds()
@@ -71,14 +79,14 @@ class SiteGroup(Generator):
 class _RecordedSocket(TlsSocket):
     """Logs the requests and answers of one connection, and takes the direct requests' decisions."""
 
-    __slots__ = ("_group", "_is_mid_frame", "_link", "_parser", "_site", "_site_index")
+    __slots__ = ("_group", "_link", "_parser", "_site", "_site_index")
 
     def __init__(self, group: SiteGroup, site: "SiteDriver", link: Link) -> None:
         super().__init__(group.loop, group.tls_context, link.gateway)
         self._group, self._site, self._site_index, self._link = group, site, site.index, link
-        self._parser, self._is_mid_frame = SiteFrameParser(), False
+        self._parser = SiteFrameParser()
 
-    def write(self, data: bytes) -> None:
+    def write(self, data: bytes | memoryview) -> None:
         if (written := self._group.log.written.get(data[4])) is not None:
             written += data[_HEADER_SIZE:]
         TlsSocket.write(self, data)
@@ -88,18 +96,6 @@ class _RecordedSocket(TlsSocket):
 
     def on_data(self, data: bytes) -> None:
         now, group = time.monotonic(), self._group
-        open_flags = group.direct_requests.open_flags
-        if (
-            len(data) == _LONE_ANSWER_SIZE
-            and data.startswith(_LONE_ANSWER_HEADER)
-            and data[_HEADER_SIZE + ANSWER_STATUS_OFFSET] in DECISIONS
-            and not self._is_mid_frame
-            and (tag := _unpack_tag(data)[0]) < len(open_flags)
-            and open_flags[tag]
-        ):
-            open_flags[tag] = 0
-            self._log_decisions(data[_HEADER_SIZE:], now)
-            return
         for kind, payload in self._parser.parse_frames(data):
             if kind == _ANSWERS and not len(payload) % ANSWER_SIZE:
                 self._handle_answers(payload, now)
@@ -107,9 +103,9 @@ class _RecordedSocket(TlsSocket):
                 group.receive_times[self._site_index] = now
             else:
                 self._site.receive_frame(self._link, kind, payload, now)
-        self._is_mid_frame = bool(self._parser.partial_frame)
+        self.set_owner(NO_OWNER if self._parser.partial_frame else self._site_index)
 
-    def on_error(self, error: OSError) -> None:
+    def on_error(self, error: Exception) -> None:
         failure = UnavailableError(f"{self._link.gateway.name}: {error}")
         self._site.handle_close(self._link, failure, time.monotonic())
 
@@ -118,7 +114,8 @@ class _RecordedSocket(TlsSocket):
         tags = np.frombuffer(answers, "<u4")[ANSWER_TAG_WORD :: ANSWER_SIZE // 4].astype(np.intp)
         are_decisions = not answers[ANSWER_STATUS_OFFSET::ANSWER_SIZE].translate(None, DECISIONS)
         if are_decisions and direct.close_requests(tags):
-            self._log_decisions(answers, now)
+            group.receive_times[self._site_index] = now
+            group.log_decisions(answers, now)
             return
         if direct.has_open_request(tags):
             site.hand_over_frames(direct.take_site_frames(site.index), now)
@@ -126,12 +123,6 @@ class _RecordedSocket(TlsSocket):
         group.log.append_answers(answers, now, _GATEWAY)
         site.receive_frame(self._link, _ANSWERS, answers, now)
         site.last_answers = b""
-
-    def _log_decisions(self, answers: bytes, now: float) -> None:
-        group = self._group
-        group.receive_times[self._site_index] = now
-        group.status.unresolved_count -= len(answers) // ANSWER_SIZE
-        group.log.append_answers(answers, now, _GATEWAY | _RESULT)
 
 
 class SiteDriver:
@@ -193,7 +184,10 @@ class SiteDriver:
             )
             link = self.session.get_direct_link(now)
         self._direct_link, group.receive_times[self.index] = link, 0.0
-        group.direct_sockets[self.index] = None if link is None else cast(TlsSocket, link.transport)
+        socket = None if link is None else cast(TlsSocket, link.transport)
+        group.direct_sockets[self.index] = socket
+        descriptor = NO_DESCRIPTOR if socket is None else socket.descriptor
+        group.direct_requests.descriptors[self.index] = descriptor
         if link is not None:
             # This keeps the pool from closing a connection that only direct requests still use.
             link.call_count += 1

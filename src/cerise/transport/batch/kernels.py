@@ -32,8 +32,8 @@ _RECEIVE_SIZE = 65_536
 # One read also completes a record that began earlier. The odd number of cache lines keeps the
 # segments out of each other's cache sets.
 READ_STRIDE = _RECEIVE_SIZE + 2 * MAX_RECORD_SIZE + 64
-# Below this many segments, waking the other threads costs more than it saves.
-_MIN_PARALLEL_COUNT = 48
+# For fewer segments, waking another thread costs more than it saves.
+_MIN_SHARD_SIZE = 24
 _READ, _WRITE, _STOP = range(3)
 _EPOLLIN, _MSG_NOSIGNAL = select.EPOLLIN, int(socket.MSG_NOSIGNAL)
 
@@ -67,7 +67,8 @@ TABLE_DTYPE = np.dtype(
         ("segment_count", "<i8"),
         ("segments_address", "<i8"),
         ("data_address", "<i8"),
-        ("padding", "<i8", (2,)),
+        ("shard_count", "<i8"),
+        ("padding", "<i8"),
         ("events", _EVENT_DTYPE, (MAX_READ_COUNT,)),
         ("threads", _THREAD_DTYPE, (MAX_THREAD_COUNT,)),
         ("streams", _STREAM_DTYPE, (DESCRIPTOR_COUNT,)),
@@ -78,27 +79,27 @@ _SEGMENT_TYPE, _SEGMENT_SIZE = from_dtype(SEGMENT_DTYPE), SEGMENT_DTYPE.itemsize
 _ADDRESS, _INT, _SIZE = types.intp, types.intc, types.intp
 
 
-def _declare_function(name: str, signature: Any) -> Any:
+def declare_function(name: str, signature: Any) -> Any:
     """Return a C function for kernels. It is linked by name, so that they can be cached."""
     binding.add_symbol(name, ctypes.cast(LIBRARY[name], ctypes.c_void_p).value)
     return types.ExternalFunction(name, signature)
 
 
-_wait_for_events = _declare_function("epoll_wait", _INT(_INT, _ADDRESS, _INT, _INT))
-_receive_bytes = _declare_function("recv", _SIZE(_INT, _ADDRESS, _SIZE, _INT))
-_send_bytes = _declare_function("send", _SIZE(_INT, _ADDRESS, _SIZE, _INT))
-_initialize_semaphore = _declare_function("sem_init", _INT(_ADDRESS, _INT, _INT))
-_post_semaphore = _declare_function("sem_post", _INT(_ADDRESS))
-_wait_for_semaphore = _declare_function("sem_wait", _INT(_ADDRESS))
-_try_semaphore = _declare_function("sem_trywait", _INT(_ADDRESS))
-_read_session = _declare_function("SSL_read", _INT(_ADDRESS, _ADDRESS, _INT))
-_write_session = _declare_function("SSL_write", _INT(_ADDRESS, _ADDRESS, _INT))
-_get_error = _declare_function("SSL_get_error", _INT(_ADDRESS, _INT))
-_clear_errors = _declare_function("ERR_clear_error", types.void())
-_read_buffer = _declare_function("BIO_read", _INT(_ADDRESS, _ADDRESS, _INT))
-_write_buffer = _declare_function("BIO_write", _INT(_ADDRESS, _ADDRESS, _INT))
-_control_buffer = _declare_function("BIO_ctrl", _SIZE(_ADDRESS, _INT, _SIZE, _ADDRESS))
-_get_pending_size = _declare_function("BIO_ctrl_pending", _SIZE(_ADDRESS))
+_wait_for_events = declare_function("epoll_wait", _INT(_INT, _ADDRESS, _INT, _INT))
+_receive_bytes = declare_function("recv", _SIZE(_INT, _ADDRESS, _SIZE, _INT))
+_send_bytes = declare_function("send", _SIZE(_INT, _ADDRESS, _SIZE, _INT))
+_initialize_semaphore = declare_function("sem_init", _INT(_ADDRESS, _INT, _INT))
+_post_semaphore = declare_function("sem_post", _INT(_ADDRESS))
+_wait_for_semaphore = declare_function("sem_wait", _INT(_ADDRESS))
+_try_semaphore = declare_function("sem_trywait", _INT(_ADDRESS))
+_read_session = declare_function("SSL_read", _INT(_ADDRESS, _ADDRESS, _INT))
+_write_session = declare_function("SSL_write", _INT(_ADDRESS, _ADDRESS, _INT))
+_get_error = declare_function("SSL_get_error", _INT(_ADDRESS, _INT))
+_clear_errors = declare_function("ERR_clear_error", types.void())
+_read_buffer = declare_function("BIO_read", _INT(_ADDRESS, _ADDRESS, _INT))
+_write_buffer = declare_function("BIO_write", _INT(_ADDRESS, _ADDRESS, _INT))
+_control_buffer = declare_function("BIO_ctrl", _SIZE(_ADDRESS, _INT, _SIZE, _ADDRESS))
+_get_pending_size = declare_function("BIO_ctrl_pending", _SIZE(_ADDRESS))
 
 
 def _type_get_segment_at(_typing_context: Any, _address: Any) -> Any:
@@ -172,7 +173,8 @@ def _process_shard(table: Any, shard_index: int, shard_count: int) -> None:
 def _process_batch(table: Any, operation: int, segments: Any, data_address: int) -> None:
     table.operation, table.data_address = operation, data_address
     table.segments_address, table.segment_count = segments.ctypes.data, len(segments)
-    shard_count = table.thread_count if len(segments) >= _MIN_PARALLEL_COUNT else 1
+    shard_count = max(min(table.thread_count, len(segments) // _MIN_SHARD_SIZE), 1)
+    table.shard_count = shard_count
     for index in range(1, shard_count):
         _post_semaphore(table.threads[index].start_semaphore.ctypes.data)
     # SSL_get_error reads this thread's error queue, which the `ssl` module also uses.
@@ -234,7 +236,7 @@ def serve_shard(tables: Any, shard_index: int) -> None:
             pass
         if table.operation == _STOP:
             return
-        _process_shard(table, shard_index, table.thread_count)
+        _process_shard(table, shard_index, table.shard_count)
         _post_semaphore(thread.end_semaphore.ctypes.data)
 
 

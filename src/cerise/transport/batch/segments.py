@@ -1,6 +1,7 @@
 """The buffer in which a batch of reads or writes passes between the transport and its user."""
 
 import mmap
+from collections.abc import Callable
 from enum import IntEnum
 from typing import Any
 
@@ -8,6 +9,9 @@ import numpy as np
 
 NO_OWNER = -1
 NO_DESCRIPTOR = -1
+# Takes the segments, their data as 32-bit words, their number, and the time. It moves the segments
+# that it does not consume to the front, and returns how many they are.
+SegmentConsumer = Callable[[Any, Any, int, float], int]
 
 
 class Outcome(IntEnum):

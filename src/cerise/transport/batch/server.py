@@ -8,14 +8,10 @@ from collections.abc import Callable
 from typing import Any, cast
 
 from cerise.transport.batch.openssl import Context
-from cerise.transport.batch.segments import NO_OWNER, Outcome
+from cerise.transport.batch.segments import NO_OWNER, Outcome, SegmentConsumer
 from cerise.transport.batch.table import NativeTlsStream, StreamTable
 from cerise.transport.streams import StreamHandler
 from cerise.transport.tls_server import AcceptedStream, TlsServer
-
-# Takes the segments, their data as 32-bit words, their number, and the time. It moves the segments
-# that it does not consume to the front, and returns how many they are.
-SegmentConsumer = Callable[[Any, Any, int, float], int]
 
 
 class BatchStream(AcceptedStream):
