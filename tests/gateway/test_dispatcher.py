@@ -171,18 +171,17 @@ def test_rejection_of_a_resent_copy_does_not_speak_for_the_first(
     assert [answer.status for answer in harness.answers] == [Status.ACCEPTED, expected_status]
 
 
-def test_cancelling_waits_for_cancelled_for_most_of_the_deadline() -> None:
+def test_cancelling_waits_for_cancelled_until_the_deadline() -> None:
     harness = Harness()
     harness.submit_requests(range(4), Kind.CANCEL)
     harness.send_answers(harness.sent[0][:2], Status.CANCELLING)
-    harness.advance_time(0.14)
+    harness.advance_time(0.18)
     assert not harness.answers
 
     harness.send_answers(harness.sent[0][:1], Status.CANCELLED)
-    harness.advance_time(0.02)
-    assert len(harness.answers) == 2
+    assert len(harness.answers) == 1
     harness.send_answers(harness.sent[0][3:], Status.CANCELLING)
-    harness.advance_time(0.04)
+    harness.advance_time(0.01)
 
     assert sorted((answer.tag, answer.status) for answer in harness.answers) == [
         (0, Status.CANCELLED),

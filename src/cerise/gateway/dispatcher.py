@@ -31,8 +31,7 @@ from cerise.transport.batch.segments import SEGMENT_DTYPE, Outcome, create_spars
 TICK_SECONDS = 0.005
 # Covers one tick and the time that an answer spends in sockets.
 _DEADLINE_MARGIN_SECONDS = 0.015
-# A `cancelling` answer is already durable, so it waits only this long for `cancelled`. A request
-# waits no longer for a leader, because the rest of the deadline is too short for a decision.
+# A request waits no longer for a leader, because the rest of the deadline is too short to decide.
 _EARLY_DEADLINE_SHARE = 0.75
 FORWARDED_SIZE = REQUEST_DTYPE.itemsize
 # `limits` and the field after it, `socket_delay_seconds`.

@@ -159,7 +159,10 @@ def _find_due_request(state: State, sequence: int, max_arrival_time: float) -> t
 def _expire_requests(
     state: State, sequence: int, age_seconds: float, is_early: bool, now: float
 ) -> int:
-    """Answer the requests from `sequence` on that have this age. Return the next cursor."""
+    """Answer the requests from `sequence` on that have this age. Return the next cursor.
+
+    With `is_early`, only those that no leader has been sent are answered.
+    """
     while True:
         sequence, is_due = _find_due_request(state, sequence, now - age_seconds)
         if not is_due:
@@ -167,10 +170,10 @@ def _expire_requests(
         slot, sequence = sequence & SLOT_MASK, sequence + 1
         request = state.requests[slot]
         sender_index = int64(request.sender_index)
+        if request.send_count and is_early:
+            continue
         if request.has_cancelling_answer:
             answer_index = add_answer(state, sender_index, state.cancelling_answers[slot])
-        elif request.send_count and is_early:
-            continue
         else:
             status = Status.UNKNOWN.value if request.send_count else Status.REJECTED.value
             reason = Reason.NONE.value if request.send_count else Reason.NO_LEADER.value

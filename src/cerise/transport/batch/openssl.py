@@ -24,7 +24,7 @@ ERROR_WANT_READ = 2
 _ERROR_ZERO_RETURN = 6
 _CTRL_MODE, _MODE_RELEASE_BUFFERS = 33, 0x10
 _CTRL_SET_GROUPS_LIST = 92
-_CTRL_SET_MIN_PROTO_VERSION = 123
+_CTRL_SET_MIN_PROTOCOL = 123
 _FILETYPE_PEM = _VERIFY_PEER = 1
 BIO_CTRL_INFO = 3
 
@@ -181,7 +181,7 @@ class Context:
         _set_ticket_count(address, 0)
         if ssl.OPENSSL_VERSION_INFO < (3, 5):
             _control_context(address, _CTRL_SET_GROUPS_LIST, 0, b"X25519")
-        if not _control_context(address, _CTRL_SET_MIN_PROTO_VERSION, ssl.TLSVersion.TLSv1_3, None):
+        if not _control_context(address, _CTRL_SET_MIN_PROTOCOL, ssl.TLSVersion.TLSv1_3, None):
             raise ssl.SSLError(_take_error_reason())
 
     def __del__(self) -> None:
