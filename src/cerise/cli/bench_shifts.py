@@ -16,7 +16,7 @@ from cerise.bench.checker.history import ShiftHistory
 from cerise.bench.load.record import load_record, load_timeline, save_record
 from cerise.bench.load.workload import Flood, Mix, Traffic, Workload
 from cerise.bench.shifts.history_file import write_history
-from cerise.bench.shifts.options import Fault, RunOptions
+from cerise.bench.shifts.options import ROLLING_FAULTS, Fault, RunOptions
 from cerise.bench.shifts.report import build_report, merge_shards
 from cerise.bench.shifts.run import ShiftRun
 from cerise.cli.common import format_option, format_table, print_result
@@ -103,6 +103,11 @@ _TEXT_KEYS = (
     help="Start the servers of this checkout of the repository, to compare two versions.",
 )
 @click.option(
+    "--upgrade-to",
+    type=_INPUT_DIRECTORY,
+    help="The checkout that --fault rolling-upgrade restarts the servers with, and activates.",
+)
+@click.option(
     "--flexible",
     is_flag=True,
     help="Make half of the requests partial, flexible or replacing ones.",
@@ -122,7 +127,7 @@ _TEXT_KEYS = (
 @click.option(
     "--fault",
     type=click.Choice([fault.value for fault in Fault]),
-    help="Applied to the busiest region halfway through. A rolling restart covers every region.",
+    help="Applied to the busiest region halfway through. A rolling fault covers every region.",
 )
 @click.option("--seed", type=click.IntRange(0), default=0, help="Seed of the workload.")
 @click.option("--trace", type=_INPUT_FILE, help="Replay this CSV file instead of a mix.")
@@ -232,6 +237,7 @@ def _parse_options(
     flood: str | None,
     flood_rate: int,
     servers: Path | None,
+    upgrade_to: Path | None,
     flexible: bool,
     retry_overload: bool,
     batch_size: int,
@@ -249,13 +255,16 @@ def _parse_options(
     start_at: str | None,
 ) -> RunOptions:
     is_partition = fault == Fault.PARTITION_REGION
-    if cluster and (round_trip_ms or topology or gateways or servers or is_partition):
+    if cluster and any((round_trip_ms, topology, gateways, servers, upgrade_to, is_partition)):
         raise InputError(
-            "--round-trip-ms, --topology, --gateways, --servers and --fault partition-region "
-            "configure the benchmark's own cluster; omit them or --cluster"
+            "--round-trip-ms, --topology, --gateways, --servers, --upgrade-to and --fault "
+            "partition-region configure the benchmark's own cluster; omit them or --cluster"
         )
-    if servers and not (servers / "src" / "cerise" / "__main__.py").exists():
-        raise InputError(f"--servers {servers} has no src/cerise; pass the root of a checkout")
+    if (fault == Fault.ROLLING_UPGRADE) != (upgrade_to is not None):
+        raise InputError("pass --fault rolling-upgrade and --upgrade-to together")
+    for option, path in (("--servers", servers), ("--upgrade-to", upgrade_to)):
+        if path and not (path / "src" / "cerise" / "__main__.py").exists():
+            raise InputError(f"{option} {path} has no src/cerise; pass the root of a checkout")
     if trace and (stored or flood):
         raise InputError("--stored and --flood extend a generated workload; omit them or --trace")
     match = re.fullmatch(r"(\d{1,3})/(\d{1,3})", shard)
@@ -265,7 +274,7 @@ def _parse_options(
         raise InputError("--shard needs --cluster, and the same --start-at on every machine")
     if math.isnan(rate + burst + (round_trip_ms or 0)):
         raise InputError("--rate, --burst and --round-trip-ms must be numbers")
-    is_restart = fault == Fault.ROLLING_RESTART
+    is_restart = fault in ROLLING_FAULTS
     default_seconds = _ROLLING_RESTART_SECONDS if is_restart else _DEFAULT_DURATION_SECONDS
     duration_seconds = default_seconds if duration is None else _parse_duration(duration)
     workload = Workload(
@@ -301,6 +310,7 @@ def _parse_options(
         topology_path=topology,
         cluster_directory=cluster,
         server_checkout=servers,
+        upgrade_checkout=upgrade_to,
         round_trip_ms=_DEFAULT_ROUND_TRIP_MS if round_trip_ms is None else round_trip_ms,
         runs_rounds=rounds,
         fault=None if fault is None else Fault(fault),

@@ -1,5 +1,6 @@
 """`cerise member`."""
 
+import asyncio
 import base64
 from pathlib import Path
 
@@ -15,6 +16,7 @@ from cerise.cluster.machine import (
     start_machine,
 )
 from cerise.cluster.membership import (
+    activate_version,
     apply_topology,
     approve_requests,
     load_certificate,
@@ -22,6 +24,7 @@ from cerise.cluster.membership import (
 )
 from cerise.cluster.placement import place_nodes
 from cerise.cluster.publishing import publish_directory
+from cerise.cluster.versions import NodeVersion, fetch_node_versions
 from cerise.config.alliance import MANIFEST_FILE_NAME, MAX_MANIFEST_BYTES, Alliance, load_alliance
 from cerise.config.changes import check_topology_change
 from cerise.config.layout import ClusterDirectory, NodeDirectory
@@ -59,7 +62,7 @@ def _publish_and_print(path: Path, alliance: Alliance, changes: list[str]) -> No
 
 @click.group("member")
 def command() -> None:
-    """Join an alliance, and change its members, topology and certificates."""
+    """Join an alliance, and change its members, topology, certificates and version."""
 
 
 @command.command("request")
@@ -224,12 +227,27 @@ def renew_membership(cluster_directory: Path) -> None:
     _publish_and_print(cluster_directory, alliance, ["renew all certificates"])
 
 
+@command.command("activate")
+@cluster_option
+@format_option
+def activate_release(cluster_directory: Path) -> None:
+    """Switch the alliance to this release's formats and rules. No node can go back afterwards.
+
+    It is refused unless every node answers and is upgraded. Repeat it if it was interrupted.
+    """
+    alliance = activate_version(ClusterDirectory(cluster_directory))
+    changes = [f"cluster version {alliance.active_version} is active"]
+    _publish_and_print(cluster_directory, alliance, changes)
+
+
 @command.command("list")
 @cluster_option
 @format_option
 def list_members(cluster_directory: Path) -> None:
-    """List every node with its address and the expiry of its certificate."""
+    """List every node with its address, its certificate's expiry and its newest cluster version."""
     alliance = load_alliance(cluster_directory)
+    unknown = NodeVersion(None, "unknown")
+    versions = asyncio.run(fetch_node_versions(alliance))
     rows = [
         {
             "name": node.name,
@@ -243,6 +261,8 @@ def list_members(cluster_directory: Path) -> None:
                 if node.key_fingerprint
                 else None
             ),
+            "max_version": versions.get(node.name, unknown).max_version,
+            "version_state": versions.get(node.name, unknown).state,
         }
         for node in alliance.nodes
     ]
@@ -253,9 +273,15 @@ def list_members(cluster_directory: Path) -> None:
         for row, pin in zip(rows, pins, strict=True)
     ]
     print_result(
-        {"cluster_id": alliance.cluster_id, "revision": alliance.revision, "nodes": nodes},
+        {
+            "cluster_id": alliance.cluster_id,
+            "revision": alliance.revision,
+            "active_version": alliance.active_version,
+            "nodes": nodes,
+        },
         lambda: (
-            f"Cluster {alliance.cluster_id}, revision {alliance.revision}\n"
+            f"Cluster {alliance.cluster_id}, revision {alliance.revision}, "
+            f"active version {alliance.active_version}\n"
             + format_table([key.upper() for key in rows[0]], [list(row.values()) for row in rows])
         ),
     )

@@ -17,8 +17,10 @@ from cerise.cluster.provisioning import (
     write_admin_credential,
     write_default_tokens,
 )
+from cerise.cluster.versions import check_nodes_speak
 from cerise.config.alliance import Alliance, Node, Role, read_manifest
 from cerise.config.changes import check_topology_change
+from cerise.config.cluster_version import MAX_CLUSTER_VERSION, check_active_version
 from cerise.config.layout import ClusterDirectory
 from cerise.config.topology import Topology
 from cerise.errors import AuthorizationError, InputError, StorageError
@@ -102,6 +104,17 @@ def renew_certificates(
     return _revise_manifest(directory, renew_all, admin_key=generate_tls_key())
 
 
+def activate_version(directory: ClusterDirectory) -> Alliance:
+    """Activate this release's newest cluster version, unless a node may not speak it."""
+
+    def raise_version(_authority: Authority, alliance: Alliance) -> Alliance:
+        if alliance.active_version < MAX_CLUSTER_VERSION:
+            check_nodes_speak(alliance, MAX_CLUSTER_VERSION)
+        return replace(alliance, active_version=MAX_CLUSTER_VERSION)
+
+    return _revise_manifest(directory, raise_version)
+
+
 def load_certificate(node: Node) -> x509.Certificate:
     """Return the certificate of a node that has joined."""
     return x509.load_pem_x509_certificate(node.certificate_pem.encode())
@@ -120,6 +133,8 @@ def _revise_manifest(
                 f"{directory.authority_key_path} is not the authority of cluster "
                 f"{current.cluster_id}; restore the matching key or manifest"
             )
+        # A release that is too old would drop the fields that it does not know.
+        check_active_version(current.active_version)
         authority = Authority(key, current.ca_certificate_pem)
         revised = _record_departures(revise(authority, current))
         if admin_key is not None:

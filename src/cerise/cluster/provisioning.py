@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from cerise.cluster.placement import place_nodes
 from cerise.cluster.roles import RAFT_ROLES
 from cerise.config.alliance import LOCAL_HOSTS, MANIFEST_FILE_NAME, Alliance, Node, Role
+from cerise.config.cluster_version import MAX_CLUSTER_VERSION
 from cerise.config.layout import (
     ClusterDirectory,
     NodeDirectory,
@@ -63,6 +64,7 @@ def initialize_cluster(
         ca_certificate_pem=authority.certificate_pem,
         operator_public_keys=(b"",) * len(topology.operators),
         admin_key_fingerprint=compute_key_fingerprint(admin_key.public_key()),
+        active_version=MAX_CLUSTER_VERSION,
     )
     try:
         save_private_key(directory.authority_key_path, authority.key)

@@ -7,6 +7,7 @@ from typing import Annotated, Any
 import msgspec
 
 from cerise.config.added_settings import merge_added_settings, separate_added_settings
+from cerise.config.cluster_version import FIRST_CLUSTER_VERSION
 from cerise.config.topology import Topology, find_name_index
 from cerise.errors import InputError, StorageError
 from cerise.versioning import decode_versioned_json
@@ -92,6 +93,8 @@ class Alliance(msgspec.Struct, frozen=True):
     revoked_key_fingerprints: tuple[str, ...] = ()
     # The round in which each former operator left, by operator index.
     departure_rounds: dict[int, int] = {}
+    # The cluster version whose formats and decision rules the nodes use. It never decreases.
+    active_version: int = FIRST_CLUSTER_VERSION
 
     def list_nodes(self, role: Role, region_index: int | None = None) -> list[Node]:
         """Return the nodes of `role` by region and index, optionally those of one region."""

@@ -4,6 +4,7 @@ import asyncio
 import time
 from typing import Literal
 
+from cerise.cluster.versions import fetch_node_versions
 from cerise.config.alliance import Alliance, Node, Role
 from cerise.identity.tls import create_site_context, get_server_name
 from cerise.transport.addresses import connect_socket
@@ -13,6 +14,7 @@ NodeState = Literal["up", "down", "unreachable"]
 
 _TIMEOUT_SECONDS = 1.0
 _REFRESH_SECONDS = 3.0
+_VERSION_REFRESH_SECONDS = 10.0
 
 
 class NodeProber:
@@ -21,12 +23,22 @@ class NodeProber:
     def __init__(self, alliance: Alliance) -> None:
         self._tls_context = create_site_context(alliance)
         self._results: dict[Node, tuple[float, NodeState]] = {}
+        self._behind_names: list[str] = []
+        self._next_version_time = 0.0
 
     async def get_state(self, node: Node) -> NodeState:
         if node not in self._results or time.monotonic() > self._results[node][0]:
             state = await self._probe_node(node)
             self._results[node] = time.monotonic() + _REFRESH_SECONDS, state
         return self._results[node][1]
+
+    async def list_behind_nodes(self, alliance: Alliance) -> list[str]:
+        """Return the names of the nodes that have yet to be upgraded."""
+        if time.monotonic() > self._next_version_time:
+            self._next_version_time = time.monotonic() + _VERSION_REFRESH_SECONDS
+            versions = await fetch_node_versions(alliance, _TIMEOUT_SECONDS)
+            self._behind_names = [name for name, each in versions.items() if each.state == "behind"]
+        return self._behind_names
 
     async def _probe_node(self, node: Node) -> NodeState:
         port = node.http_port if node.role in (Role.GATEWAY, Role.OPERATOR) else node.port

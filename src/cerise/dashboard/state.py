@@ -82,6 +82,8 @@ class DashboardState(msgspec.Struct, frozen=True):
     latency_bounds_seconds: tuple[float, ...]
     directions: list[DirectionView]
     nodes: list[NodeView]
+    # The nodes that have yet to be upgraded.
+    behind_names: list[str]
     health: list[RegionHealth | None]
     is_training_enabled: bool
     rounds: RoundReport | None
@@ -137,11 +139,12 @@ class StateReader:
     async def _fetch_state(self) -> DashboardState:
         topology = self._alliance.topology
         names = [region.name for region in topology.regions]
-        lines, health, rounds, sites = await asyncio.gather(
+        lines, health, rounds, sites, behind_names = await asyncio.gather(
             _await_if_available(self._client.list_lines(interval_count=_SHOWN_INTERVAL_COUNT)),
             asyncio.gather(*(_await_if_available(self._client.get_health(name)) for name in names)),
             self._read_rounds(),
             self._read_sites(),
+            self._prober.list_behind_nodes(self._alliance),
         )
         time_ms = time.time_ns() // 1_000_000
         nodes = await asyncio.gather(
@@ -159,6 +162,7 @@ class StateReader:
             latency_bounds_seconds=LATENCY_BOUNDS_SECONDS,
             directions=list(map(_describe_direction, lines.lines if lines else ())),
             nodes=nodes,
+            behind_names=behind_names,
             health=health,
             is_training_enabled=bool(topology.aggregators),
             rounds=rounds,

@@ -42,13 +42,14 @@ def install_manifest(path: Path, manifest: bytes, source: object) -> int:
     """Install `manifest` unless `path` has a higher revision. Returns the revision now there.
 
     Raises AuthorizationError unless the authority that `path` already trusts signed it, or if it
-    changes the privacy schedule.
+    changes the privacy schedule or lowers the active version.
     """
     with lock_public_files(path):
         current = load_alliance(path)
         alliance = verify_manifest(manifest, source, current.ca_certificate_pem)
         if alliance.revision >= current.revision:
             _check_privacy_schedule(current, alliance, source)
+            _check_version_order(current, alliance, source)
             write_manifest(path, alliance, manifest)
         return max(alliance.revision, current.revision)
 
@@ -64,6 +65,15 @@ def _check_privacy_schedule(current: Alliance, revised: Alliance, source: object
         raise AuthorizationError(
             f"{source}: revision {revised.revision} changes [privacy] or the rounds' schedule, "
             "which would grant readings a second privacy budget; restore the authority's "
+            f"{MANIFEST_FILE_NAME} from a node that has revision {current.revision}"
+        )
+
+
+def _check_version_order(current: Alliance, revised: Alliance, source: object) -> None:
+    if revised.active_version < current.active_version:
+        raise AuthorizationError(
+            f"{source}: revision {revised.revision} lowers active_version from "
+            f"{current.active_version} to {revised.active_version}; restore the authority's "
             f"{MANIFEST_FILE_NAME} from a node that has revision {current.revision}"
         )
 

@@ -4,13 +4,13 @@ import contextlib
 import re
 import ssl
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 
 import msgspec
 
-from cerise import __version__
 from cerise.config.alliance import Alliance, Node, Role
+from cerise.config.cluster_version import MAX_CLUSTER_VERSION
 from cerise.config.layout import ClusterDirectory, NodeDirectory
 from cerise.errors import AuthorizationError, InputError
 
@@ -18,10 +18,6 @@ _IDENTITY_URI = re.compile(
     rf"cerise://([0-9a-f]{{32}})/({'|'.join(Role)})/(\d{{1,3}})/(\d{{1,3}})/([0-9a-f]{{64}})"
 )
 
-
-# What nodes say to each other. Raise it with any change that the previous release would misread.
-# It is negotiated by ALPN, which releases before 0.3.0 do not offer.
-NODE_PROTOCOL = "cerise-node/3"
 # Links retry several times a second, so a peer that is still incompatible is seen again.
 _INCOMPATIBLE_PEER_SECONDS = 5.0
 
@@ -86,14 +82,19 @@ def get_peer_identity(ssl_object: ssl.SSLObject | ssl.SSLSocket) -> PeerIdentity
     return identity
 
 
+def format_protocols(versions: Iterable[int]) -> list[str]:
+    """Return the ALPN names of the cluster `versions`, newest first. 0.2.0 offers none."""
+    return [f"cerise-node/{version}" for version in sorted(versions, reverse=True)]
+
+
 def check_peer_protocol(ssl_object: ssl.SSLObject, peer: PeerIdentity) -> None:
-    """On a node, record and refuse a `peer` that has not agreed to NODE_PROTOCOL."""
+    """On a node, record and refuse a `peer` that shares no cluster version with it."""
     times = getattr(ssl_object.context, "incompatible_times", None)
     if times is not None and ssl_object.selected_alpn_protocol() is None:
         times[peer] = time.monotonic()
         raise AuthorizationError(
-            f"{peer.role} {peer.index} in region {peer.region_index} does not speak protocol "
-            f"{NODE_PROTOCOL}; run release {__version__} on every node"
+            f"{peer.role} {peer.index} in region {peer.region_index} does not speak the active "
+            "cluster version; upgrade the nodes that `cerise member list` shows as behind"
         )
 
 
@@ -174,7 +175,6 @@ class NodeTls:
         self.peer_client = _create_context(alliance, is_server=False)
         self._incompatible_times: dict[PeerIdentity, float] = {}
         for context in (self.peer_server, self.peer_client):
-            context.set_alpn_protocols([NODE_PROTOCOL])
             context.incompatible_times = self._incompatible_times
         # For sites, which authenticate with a token.
         self.public_server = _create_context(alliance, is_server=True)
@@ -182,6 +182,7 @@ class NodeTls:
         self.reload_handlers: list[Callable[[], None]] = []
         self.reload_certificate()
         self.update_trusted_keys(alliance)
+        self.update_protocols(alliance)
 
     def list_incompatible_peers(self, alliance: Alliance) -> list[str]:
         """Return the names of the nodes that were just refused for their protocol version."""
@@ -197,6 +198,12 @@ class NodeTls:
             _load_credential(context, self._directory.certificate_path, self._directory.key_path)
         for handler in self.reload_handlers:
             handler()
+
+    def update_protocols(self, alliance: Alliance) -> None:
+        """Offer the active cluster version and later ones, which refuses nodes that are too old."""
+        protocols = format_protocols(range(alliance.active_version, MAX_CLUSTER_VERSION + 1))
+        for context in (self.peer_server, self.peer_client):
+            context.set_alpn_protocols(protocols)
 
     def update_trusted_keys(self, alliance: Alliance) -> None:
         """Make `get_peer_identity` accept exactly the node keys that `alliance` lists."""

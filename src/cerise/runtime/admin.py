@@ -7,8 +7,8 @@ import msgspec
 from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
 from cerise import __version__
+from cerise.config.cluster_version import MAX_CLUSTER_VERSION, MIN_CLUSTER_VERSION
 from cerise.errors import UnavailableError
-from cerise.identity.tls import NODE_PROTOCOL
 from cerise.runtime.context import NodeContext
 from cerise.transport.http.messages import Request, Response, Route
 from cerise.transport.http.plain import start_plain_server
@@ -38,6 +38,8 @@ async def start_admin_server(context: NodeContext) -> asyncio.Server:
             "name": context.node.name,
             "cluster_id": context.alliance.cluster_id,
             "version": __version__,
+            "cluster_versions": list(range(MIN_CLUSTER_VERSION, MAX_CLUSTER_VERSION + 1)),
+            "active_version": context.alliance.active_version,
             "pid": os.getpid(),
             "ready": context.is_ready(),
             "manifest_revision": context.alliance.revision,
@@ -47,8 +49,8 @@ async def start_admin_server(context: NodeContext) -> asyncio.Server:
         if names := context.tls.list_incompatible_peers(context.alliance):
             status["incompatible_peers"] = names
             status["action"] = (
-                f"refusing {', '.join(names)}, which do not speak protocol {NODE_PROTOCOL}; "
-                f"run release {__version__} on every node"
+                f"refusing {', '.join(names)}, which do not speak cluster version "
+                f"{context.alliance.active_version}; upgrade them to release {__version__}"
             )
         return Response(msgspec.json.encode(status, enc_hook=str))
 

@@ -10,6 +10,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from prometheus_client import CollectorRegistry
 
 from cerise.config.alliance import LOCAL_HOSTS, LOOPBACK_HOST, Alliance, Node, load_alliance
+from cerise.config.cluster_version import check_active_version
 from cerise.config.layout import NodeDirectory
 from cerise.errors import InputError
 from cerise.files import sync_directory
@@ -35,6 +36,7 @@ class NodeContext:
                 f"{directory.path}: the manifest has cluster_id={self.alliance.cluster_id}, but "
                 f"the node joined {self.settings.cluster_id}; install that alliance's manifest"
             )
+        check_active_version(self.alliance.active_version)
         self.node = self.alliance.get_node(self.settings.name)
         self.identity = get_node_identity(self.alliance, self.node)
         self.data_directory = directory.data_directory
@@ -93,9 +95,11 @@ class NodeContext:
         """Switch to the verified revision `alliance`."""
         self.alliance = alliance
         self.tls.update_trusted_keys(alliance)
+        self.tls.update_protocols(alliance)
         self.logger.info(
             "alliance_changed",
             revision=alliance.revision,
+            active_version=alliance.active_version,
             revoked_token_count=len(alliance.revoked_tokens),
         )
         for callback in self._alliance_callbacks:

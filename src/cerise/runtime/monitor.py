@@ -17,6 +17,7 @@ from cerise.config.alliance import (
     load_revocations,
     read_manifest,
 )
+from cerise.config.cluster_version import MAX_CLUSTER_VERSION, check_active_version
 from cerise.errors import CeriseError
 from cerise.identity.authority import verify_manifest
 from cerise.runtime.context import NodeContext
@@ -36,6 +37,8 @@ class NodeMonitor:
     def __init__(self, context: NodeContext) -> None:
         self._context = context
         self._steal_percent: int | None = None
+        # That of the manifest file, which is not adopted if this release does not speak it.
+        self._active_version = context.alliance.active_version
         self._versions: dict[Path, tuple[int, int, int]] = {}
 
         def create_gauge(name: str, description: str) -> Gauge:
@@ -53,6 +56,12 @@ class NodeMonitor:
         )
         create_gauge("manifest_revision", "The manifest revision in use.").set_function(
             lambda: context.alliance.revision
+        )
+        create_gauge("cluster_version_active", "The manifest's cluster version.").set_function(
+            lambda: context.alliance.active_version
+        )
+        create_gauge("cluster_version_max", "The newest that this release speaks.").set(
+            MAX_CLUSTER_VERSION
         )
         create_gauge(
             "cpu_steal_ratio", "Share of the machine's CPU demand that its host withheld."
@@ -73,11 +82,12 @@ class NodeMonitor:
         ).labels(__version__).set(1)
 
     async def run(self) -> None:
-        """Check until cancelled."""
+        """Check until cancelled, or raise InputError once the node is too old for the alliance."""
         steal_meter = StealMeter()
         while True:
             await asyncio.sleep(_CHECK_INTERVAL_SECONDS)
             self.check_files()
+            check_active_version(self._active_version)
             self._steal_percent = steal_meter.measure_percent(time.monotonic())
 
     def check_files(self) -> None:
@@ -104,6 +114,8 @@ class NodeMonitor:
         path = context.directory.path
         alliance = verify_manifest(read_manifest(path), path, context.alliance.ca_certificate_pem)
         if alliance.revision > context.alliance.revision:
+            self._active_version = alliance.active_version
+            check_active_version(alliance.active_version)
             context.adopt_alliance(
                 replace(alliance, revoked_tokens=context.alliance.revoked_tokens)
             )

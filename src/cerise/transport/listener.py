@@ -31,8 +31,8 @@ class Listener:
     """Accepts connections from its construction, which needs a running event loop, until `close`.
 
     `get_tls_context` is called for each connection, so renewed certificates take effect.
-    Peers of other than the `unversioned_roles` must speak this release's protocol. By default those
-    are the roles whose certificates commands use, since a command may be of an earlier release.
+    Peers of other than the `unversioned_roles` must share a cluster version. By default those are
+    the roles whose certificates commands use, since a command may be of an earlier release.
     """
 
     def __init__(

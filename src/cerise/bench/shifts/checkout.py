@@ -19,6 +19,11 @@ from cerise.cluster.provisioning import initialize_cluster
 from cerise.config.topology import Topology
 initialize_cluster(pathlib.Path(sys.argv[1]), msgspec.json.decode(sys.stdin.read(), type=Topology))
 """
+_PRECOMPILATION_SCRIPT = """
+from cerise.cluster.precompile import precompile_kernels
+from cerise.config.alliance import Role
+precompile_kernels(Role)
+"""
 
 
 @contextmanager
@@ -54,11 +59,23 @@ def create_cluster(path: Path, topology: Topology, checkout: Path | None) -> Non
         initialize_cluster(path, topology)
         return
     with use_checkout(checkout):
-        result = subprocess.run(
-            [sys.executable, "-P", "-c", _INITIALIZATION_SCRIPT, path],
-            input=encode_without_defaults(topology),
-            capture_output=True,
+        run_python(
+            ["-c", _INITIALIZATION_SCRIPT, path],
+            f"--servers {checkout} cannot create the cluster",
+            encode_without_defaults(topology),
         )
+
+
+def precompile_checkout(checkout: Path) -> None:
+    """Compile the kernels of `checkout`, which its nodes would otherwise compile under load."""
+    with use_checkout(checkout):
+        run_python(["-c", _PRECOMPILATION_SCRIPT], f"{checkout} cannot compile its kernels")
+
+
+def run_python(arguments: list[str | Path], failure: str, standard_input: bytes = b"") -> None:
+    """Run an interpreter with `arguments`, or raise CeriseError with `failure` and its output."""
+    result = subprocess.run(
+        [sys.executable, "-P", *arguments], input=standard_input, capture_output=True
+    )
     if result.returncode != 0:
-        detail = result.stderr.decode(errors="replace")[-3000:]
-        raise CeriseError(f"--servers {checkout} cannot create the cluster:\n{detail}")
+        raise CeriseError(f"{failure}:\n{result.stderr.decode(errors='replace')[-3000:]}")

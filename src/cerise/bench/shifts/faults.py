@@ -8,7 +8,8 @@ from contextlib import ExitStack
 from typing import Any
 
 from cerise.bench.network import WideAreaNetwork
-from cerise.bench.shifts.options import Fault
+from cerise.bench.shifts.checkout import run_python
+from cerise.bench.shifts.options import ROLLING_FAULTS, Fault
 from cerise.cluster.local import LocalCluster
 from cerise.cluster.roles import RESERVATION_ROLES
 from cerise.cluster.rolling_restart import restart_nodes
@@ -21,7 +22,7 @@ _STOPPED_SLICE_COUNT = 2
 
 def get_fault_offset_seconds(fault: Fault, run_seconds: float) -> float:
     """Return when `fault` begins, from the start of the load."""
-    return min(2.0, run_seconds / 2) if fault is Fault.ROLLING_RESTART else run_seconds / 2
+    return min(2.0, run_seconds / 2) if fault in ROLLING_FAULTS else run_seconds / 2
 
 
 def apply_fault(
@@ -32,8 +33,8 @@ def apply_fault(
     run_seconds: float,
 ) -> dict[str, Any]:
     """Inject and repair `fault`. Return its entry of the report, which has a `target`."""
-    if fault is Fault.ROLLING_RESTART:
-        return _restart_servers(cluster, run_seconds)
+    if fault in ROLLING_FAULTS:
+        return _restart_servers(fault, cluster, run_seconds)
     gateway_name = cluster.alliance.list_nodes(Role.GATEWAY, region_index)[0].name
     names = [gateway_name if fault is Fault.KILL_GATEWAY else cluster.wait_for_leader(region_index)]
     names += [gateway_name] * (fault in (Fault.PAUSE_MACHINE, Fault.SLOW_MACHINE))
@@ -74,16 +75,27 @@ def throttle_processes(pids: Sequence[int], duration_seconds: float) -> None:
         time.sleep(_SLICE_SECONDS)
 
 
-def _restart_servers(cluster: LocalCluster, run_seconds: float) -> dict[str, Any]:
-    load_start = time.monotonic() - get_fault_offset_seconds(Fault.ROLLING_RESTART, run_seconds)
+def _restart_servers(fault: Fault, cluster: LocalCluster, run_seconds: float) -> dict[str, Any]:
+    load_start = time.monotonic() - get_fault_offset_seconds(fault, run_seconds)
     seconds_by_node: dict[str, float] = {}
 
     def record_restart(name: str) -> None:
         seconds_by_node[name] = round(time.monotonic() - load_start, 2)
 
-    restart_nodes(cluster, RESERVATION_ROLES, record_restart)
+    entry: dict[str, Any] = {"target": "every replica and gateway"}
+    if fault is Fault.ROLLING_RESTART:
+        restart_nodes(cluster, RESERVATION_ROLES, record_restart)
+    else:
+        restart_nodes(cluster, None, record_restart)
+        command = ["-m", "cerise", "member", "activate", "--cluster"]
+        run_python([*command, cluster.path], "the activation failed")
+        entry = {
+            "target": "every node",
+            "activation_seconds": round(time.monotonic() - load_start, 2),
+            "active_version": cluster.alliance.active_version,
+        }
     return {
-        "target": "every replica and gateway",
+        **entry,
         "restart_seconds_by_node": seconds_by_node,
         "ended_under_load": time.monotonic() < load_start + run_seconds,
     }

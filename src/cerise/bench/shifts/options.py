@@ -39,6 +39,11 @@ class Fault(StrEnum):
     SLOW_MACHINE = "slow-machine"
     # Every replica and gateway of every region, one at a time, from the start of the run.
     ROLLING_RESTART = "rolling-restart"
+    # The same with every node, into `RunOptions.upgrade_checkout`, and then the activation.
+    ROLLING_UPGRADE = "rolling-upgrade"
+
+
+ROLLING_FAULTS = (Fault.ROLLING_RESTART, Fault.ROLLING_UPGRADE)
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -52,6 +57,7 @@ class RunOptions:
     cluster_directory: Path | None = None
     # The source tree whose servers the run starts, instead of the installed ones.
     server_checkout: Path | None = None
+    upgrade_checkout: Path | None = None
     round_trip_ms: float = 0.0
     runs_rounds: bool = False
     fault: Fault | None = None

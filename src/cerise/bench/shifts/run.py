@@ -25,7 +25,7 @@ from cerise.bench.load.workload import compute_lead_seconds, compute_site_keys
 from cerise.bench.models.run import TARGET_SECONDS, query_sites, start_sites
 from cerise.bench.network import WideAreaNetwork
 from cerise.bench.resources import ResourceMonitor
-from cerise.bench.shifts.checkout import create_cluster, use_checkout
+from cerise.bench.shifts.checkout import create_cluster, precompile_checkout, use_checkout
 from cerise.bench.shifts.faults import apply_fault, get_fault_offset_seconds
 from cerise.bench.shifts.options import (
     Demand,
@@ -128,6 +128,8 @@ class ShiftRun:
         )
         self._demand, plans = plan_generators(options, topology, directory, path)
         self._network = None
+        if options.upgrade_checkout is not None:
+            precompile_checkout(options.upgrade_checkout)
         # A node that is restarted in somebody else's cluster must outlive this process.
         self._cluster = LocalCluster(path, detached=not owns_cluster)
         if owns_cluster:
@@ -235,7 +237,7 @@ class ShiftRun:
         run_seconds = self._demand.duration_seconds
         _sleep_until(observations.start + get_fault_offset_seconds(fault, run_seconds))
         fault_time, region_index = time.monotonic(), int(self._demand.peak_rates.argmax())
-        with use_checkout(self._options.server_checkout):
+        with use_checkout(self._options.upgrade_checkout or self._options.server_checkout):
             entry = apply_fault(fault, region_index, self._cluster, self._network, run_seconds)
         observations.details["fault"] = {"kind": fault, **entry}
         observations.faults = [record.Fault(fault, fault_time, time.monotonic(), entry["target"])]

@@ -35,7 +35,8 @@ export function describeNodes(state, role, regionIndex) {
   return nodes.map((node) => {
     const [className, text] = getNodeState(node, state);
     const name = regionIndex == null ? node.name : node.name.replace(`${state.region_names[regionIndex]}-`, "");
-    return createHtml("span", { class: `node ${className}`, title: node.name }, `${name} ${text}`);
+    const suffix = state.behind_names.includes(node.name) ? " (behind)" : "";
+    return createHtml("span", { class: `node ${className}`, title: node.name }, `${name} ${text}${suffix}`);
   });
 }
 
@@ -92,8 +93,7 @@ function listTrainingFaults(state) {
   return lastRound?.phase === "aborted" ? [`round ${lastRound.round_number} aborted`] : [];
 }
 
-// Returns a class name and a sentence. `previous` is the state of the refresh before, or null.
-export function describeHealth(state, previous) {
+function describeFaults(state, previous) {
   const [outages, overloads] = [listOutages(state), listOverloadedLines(state)];
   const nodeFaults = listFaultyNodes(state).map((node) => `${node.name} is ${getNodeState(node, state)[1]}`);
   const faults = [...listRegionFaults(state, previous), ...limitCauses(nodeFaults, "nodes have faults"), ...listTrainingFaults(state)];
@@ -102,4 +102,11 @@ export function describeHealth(state, previous) {
   if (overloads.length) return ["bad", `Over the limit: ${causes}.`];
   if (faults.length) return ["warning", `Degraded: every region decides, but ${causes}.`];
   return ["good", "Healthy: every node is up, every region decides, and every line is within its limit."];
+}
+
+// Returns a class name and a statement. `previous` is the state of the refresh before, or null.
+export function describeHealth(state, previous) {
+  const [className, sentence] = describeFaults(state, previous);
+  const names = limitCauses(state.behind_names, "nodes").join(", ");
+  return [className, names ? `${sentence} Behind in the upgrade: ${names}.` : sentence];
 }

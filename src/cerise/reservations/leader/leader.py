@@ -36,7 +36,6 @@ from cerise.reservations.node.inbox import Inbox
 from cerise.reservations.queries.curtailed_sites import CurtailedSites
 from cerise.reservations.queries.scheduler import QueryScheduler
 from cerise.reservations.state.batch import (
-    FORMAT_VERSION,
     Batch,
     Chunk,
     Directive,
@@ -75,6 +74,10 @@ class RegionLeader:
         self._raft = raft
         self._host = host
         self._inboxes = inboxes
+        # The cluster version of the next entry. Only `raise_version` changes it.
+        self._entry_version = max(
+            [machine.log_version, *(inbox.log_version for inbox in inboxes.values())]
+        )
         settings = alliance.topology.reservations
         self._intake = Intake(host, settings.max_wait_seconds)
         self._timeouts = Timeouts(
@@ -107,12 +110,22 @@ class RegionLeader:
 
     def update_alliance(self, alliance: Alliance) -> None:
         self._alliance = alliance
+        self.raise_version(alliance.active_version)
         self._configuration = create_configuration(alliance, self._machine.region)
         gateways = alliance.list_nodes(Role.GATEWAY, self._machine.region)
         self._machine.set_gateway_count(len(gateways))
         self._update_channels()
         self._is_periodic_entry_due = True
         self._raft.request_proposal()
+
+    def raise_version(self, version: int) -> None:
+        """Write every further entry in at least the cluster `version`, which must be active.
+
+        Another region's frame proves an activation as well as the manifest does, and may come
+        first. Waiting for the manifest would stall that region's shifts.
+        """
+        if version > self._entry_version:
+            self._entry_version = version
 
     def get_time_ms(self) -> int:
         """Return the log time that an entry would get now."""
@@ -158,6 +171,7 @@ class RegionLeader:
         self._raft.request_proposal()
 
     def handle_stream_frame(self, frame: StreamFrame, now: float) -> None:
+        self.raise_version(frame.log_version)
         channel = self.channels.get(frame.chunk.sender)
         if channel is None:
             return
@@ -165,7 +179,7 @@ class RegionLeader:
         if self._unreachable_mask:
             self._update_reachability(now)
         if frame.hints:
-            load_hints(self._hints, frame.hints, FORMAT_VERSION)
+            load_hints(self._hints, frame.hints, frame.log_version)
             self._unlogged_hints |= frame.hints
         if is_awaited(frame.chunk.messages):
             self._raft.request_proposal()
@@ -198,7 +212,7 @@ class RegionLeader:
             hints, self._unlogged_hints = self._unlogged_hints, {}
         is_outdated = machine.configuration.revision < self._configuration.revision
         batch = Batch(
-            FORMAT_VERSION,
+            self._entry_version,
             self._raft.epoch,
             self._configuration if is_outdated else None,
             # A region that is ahead takes no line changes, so it must not book its lines either.

@@ -55,6 +55,7 @@ class PeerChannel:
         term: int,
         settings: ReservationSettings,
     ) -> None:
+        self._machine = machine
         self._streams = machine.streams
         self._region = machine.region
         self._host = host
@@ -224,6 +225,5 @@ class PeerChannel:
             running_hash,
             messages,
         )
-        return self._host.send_to_peer(
-            self._peer, slot, encode_message(StreamFrame(self._term, chunk, hints))
-        )
+        frame = StreamFrame(self._term, chunk, hints, None, self._machine.log_version)
+        return self._host.send_to_peer(self._peer, slot, encode_message(frame))

@@ -8,6 +8,7 @@ from operator import attrgetter
 
 from msgspec.structs import replace
 
+from cerise.config.cluster_version import MIN_CLUSTER_VERSION
 from cerise.reservations.records import MESSAGE_DTYPE
 from cerise.reservations.state.batch import Chunk, StreamFrame
 
@@ -26,6 +27,8 @@ class Inbox:
         self.latest_chunk: Chunk | None = None
         self.leadership = (-1, -1)
         self.leader_slot = -1
+        # The highest `StreamFrame.log_version` so far.
+        self.log_version = MIN_CLUSTER_VERSION
         self.last_contact_seconds = float("-inf")
         # When each of the peer's replicas last sent a failover notice, and when this one did.
         self.notice_seconds_by_slot: dict[int, float] = {}
@@ -33,6 +36,8 @@ class Inbox:
 
     def add_frame(self, slot: int, frame: StreamFrame, now_seconds: float) -> None:
         chunk = frame.chunk
+        if frame.log_version > self.log_version:
+            self.log_version = frame.log_version
         leadership = (chunk.epochs[0], frame.term)
         if leadership >= self.leadership:
             self.latest_chunk = chunk

@@ -28,7 +28,11 @@ def create_stage_histograms(registry: CollectorRegistry) -> dict[Stage, Histogra
 
 def describe_replica(replica: Replica) -> dict[str, object]:
     status = get_status(replica)
-    return {"leader": status.is_leader, **msgspec.to_builtins(status)}
+    return {
+        "leader": status.is_leader,
+        "log_version": replica.machine.log_version,
+        **msgspec.to_builtins(status),
+    }
 
 
 class ReplicaCollector(Collector):

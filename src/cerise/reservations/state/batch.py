@@ -4,6 +4,7 @@ import msgspec
 from msgspec.structs import replace
 
 from cerise.config.alliance import Alliance
+from cerise.config.cluster_version import FIRST_CLUSTER_VERSION, MAX_CLUSTER_VERSION
 from cerise.config.routes import Route, compute_routes
 from cerise.config.sharing import SharingSettings
 from cerise.errors import CeriseError
@@ -19,7 +20,8 @@ from cerise.reservations.records import (
 )
 from cerise.reservations.state import version_2
 
-FORMAT_VERSION = 4
+# An entry or snapshot has the cluster version of its log. This is the newest.
+FORMAT_VERSION = MAX_CLUSTER_VERSION
 _MIN_READABLE_FORMAT = 2
 # Kinds 32 and 33 carried the messages of earlier versions.
 STREAM_FRAME_KIND = 34
@@ -91,6 +93,8 @@ class StreamFrame(msgspec.Struct, frozen=True, array_like=True, gc=False):
     hints: dict[int, bytes] | None = None
     # In a frame of its own (`leader/peer_clocks.py`).
     clock: ClockReading | None = None
+    # The version of the sender's log. The receiver logs the chunk under that or a later one.
+    log_version: int = FIRST_CLUSTER_VERSION
 
 
 class Directive(msgspec.Struct, frozen=True, array_like=True, gc=False):

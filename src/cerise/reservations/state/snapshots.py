@@ -12,11 +12,7 @@ from cerise.reservations.kernels.site_usage import dump_site_rows, load_site_row
 from cerise.reservations.node.host import FileStorage
 from cerise.reservations.records import ROW_DTYPE
 from cerise.reservations.state import version_2
-from cerise.reservations.state.batch import (
-    FORMAT_VERSION,
-    Configuration,
-    check_format_version,
-)
+from cerise.reservations.state.batch import Configuration, check_format_version
 from cerise.reservations.state.hints import dump_allowances, load_allowances
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.state.streams import StreamImage
@@ -59,7 +55,7 @@ def create_image(machine: StateMachine) -> Image:
     """Copy all state but the files. The live table must just have been frozen."""
     lines = machine.lines
     return Image(
-        FORMAT_VERSION,
+        machine.log_version,
         machine.configuration,
         tuple(machine.register_array.view(np.int64).tolist()),
         list(lines.initial_limits_kw.items()),

@@ -5,6 +5,7 @@ Applying reads nothing but the batch and its log time, so every replica reaches 
 
 import numpy as np
 
+from cerise.config.cluster_version import MIN_CLUSTER_VERSION
 from cerise.config.routes import MAX_ROUTE_LENGTH
 from cerise.config.sharing import UNLIMITED_PERCENT
 from cerise.protocol.codes import (
@@ -135,6 +136,11 @@ class StateMachine:
 
     def _set_register(self, name: str, value: int) -> None:
         self._register_values[_REGISTER_INDEXES[name]] = value
+
+    @property
+    def log_version(self) -> int:
+        """The cluster version of what this state writes and sends: that of the last entry."""
+        return max(self.get_register("entry_version"), MIN_CLUSTER_VERSION)
 
     def select_retained(self) -> Selection:
         """Return the selection of all shifts that are not forgotten."""

@@ -26,9 +26,10 @@ class LogReplica:
         self.raft = raft
         self.changes = ChangeSignal()
         self.log = RoundLog(raft, self.changes.notify_waiters, time.monotonic)
+        self.log.active_version = context.alliance.active_version
         self.roster = create_roster(context.alliance)
         self._certificate_by_epoch: dict[int, EpochCertificate] = {}
-        context.on_alliance_change(self._update_roster)
+        context.on_alliance_change(self._update_alliance)
 
     @property
     def state(self) -> LogState:
@@ -83,7 +84,8 @@ class LogReplica:
             )
         return self._certificate_by_epoch[epoch]
 
-    def _update_roster(self, _alliance: object) -> None:
+    def _update_alliance(self, _alliance: object) -> None:
+        self.log.active_version = self.context.alliance.active_version
         self.roster = create_roster(self.context.alliance)
 
 

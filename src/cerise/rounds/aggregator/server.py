@@ -156,6 +156,7 @@ def _expose_status(context: NodeContext, replica: LogReplica, chunks: ChunkServi
         lambda: {
             "leader": replica.raft.is_leader,
             "applied_index": replica.log.applied_index,
+            "log_version": replica.log.log_version,
             "latest_model_round": get_latest_model_round(),
             "has_model_chunks": chunks.is_restored,
             "key_epoch": get_key_epoch(),

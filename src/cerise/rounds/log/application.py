@@ -5,6 +5,7 @@ from enum import Enum
 
 import msgspec
 
+from cerise.config.cluster_version import MAX_CLUSTER_VERSION, MIN_CLUSTER_VERSION
 from cerise.errors import CeriseError
 from cerise.raft.interface import Entry, RaftHandle, Snapshot
 from cerise.rounds.log.commands import Command
@@ -12,8 +13,6 @@ from cerise.rounds.log.state import LogState
 from cerise.rounds.log.transitions import apply_command
 from cerise.rounds.refusals import RefusedError
 
-# Version 2 only adds commands and fields.
-FORMAT_VERSION = 2
 _MAX_LOG_TIME_LAG_SECONDS = 1.0
 _MAX_BATCH_SIZE = 4 << 20
 _SNAPSHOT_ENTRY_COUNT = 512
@@ -47,6 +46,8 @@ class RoundLog:
     ) -> None:
         self.state = LogState()
         self.applied_index = 0
+        # The manifest's cluster version. The owner keeps it current.
+        self.active_version = MIN_CLUSTER_VERSION
         self._raft = raft
         self._on_change = on_change
         self._get_monotonic_seconds = get_monotonic_seconds
@@ -58,6 +59,11 @@ class RoundLog:
         self._next_ticket = 0
         self._queue: list[tuple[int, msgspec.Raw]] = []
         self._callbacks: dict[tuple[int, int], ResultCallback] = {}
+
+    @property
+    def log_version(self) -> int:
+        """The cluster version of the last entry, and so of a snapshot."""
+        return max(self.state.entry_version, MIN_CLUSTER_VERSION)
 
     def submit_command(self, command: Command, callback: ResultCallback) -> None:
         """Propose `command`. `callback` is called exactly once."""
@@ -86,7 +92,9 @@ class RoundLog:
         batch, self._queue = self._queue[:command_count], self._queue[command_count:]
         if self._queue:
             self._raft.request_proposal()
-        return _encode_versioned(batch) if batch else None
+        # The log is ahead of the manifest if an earlier leader had a later revision.
+        version = max(self.active_version, self.log_version)
+        return _encode_versioned(version, batch) if batch else None
 
     def apply_entries(self, entries: Sequence[Entry]) -> None:
         for entry in entries:
@@ -100,7 +108,8 @@ class RoundLog:
             or self._byte_count_since_snapshot >= _SNAPSHOT_BYTE_COUNT
         ):
             self._snapshot_index, self._byte_count_since_snapshot = self.applied_index, 0
-            self._raft.save_snapshot(Snapshot(self.applied_index, _encode_versioned(self.state)))
+            data = _encode_versioned(self.log_version, self.state)
+            self._raft.save_snapshot(Snapshot(self.applied_index, data))
         self._on_change()
 
     def restore_snapshot(self, snapshot: Snapshot) -> None:
@@ -115,7 +124,9 @@ class RoundLog:
         self._on_change()
 
     def _apply_batch(self, entry: Entry) -> None:
-        for ticket, command in _batch_decoder.decode(_strip_version(entry.payload)):
+        batch = _batch_decoder.decode(_strip_version(entry.payload))
+        self.state.entry_version = entry.payload[0]
+        for ticket, command in batch:
             result: Outcome | RefusedError = Outcome.APPLIED
             try:
                 apply_command(self.state, command, entry.time_ms)
@@ -125,15 +136,16 @@ class RoundLog:
                 callback(result)
 
 
-def _encode_versioned(value: object) -> bytes:
-    return bytes([FORMAT_VERSION]) + msgspec.msgpack.encode(value)
+def _encode_versioned(version: int, value: object) -> bytes:
+    return bytes([version]) + msgspec.msgpack.encode(value)
 
 
 def _strip_version(data: bytes) -> memoryview:
-    if not 1 <= data[0] <= FORMAT_VERSION:
+    # Up to version 4, each only adds commands and fields.
+    if not 1 <= data[0] <= MAX_CLUSTER_VERSION:
         # Not a StorageError, which would have the snapshot and the log replaced as damaged.
         raise CeriseError(
             f"the round log has format version {data[0]} and this release reads "
-            f"{FORMAT_VERSION}; upgrade cerise"
+            f"{MAX_CLUSTER_VERSION}; upgrade cerise"
         )
     return memoryview(data)[1:]

@@ -84,6 +84,8 @@ class LogState(msgspec.Struct):
     # The latest round whose model differs from its parent, and when it was published.
     last_learned_round: int | None = None
     last_learned_ms: int | None = None
+    # The version of the entry that is being applied, which selects the rules.
+    entry_version: int = 0
 
     def find_epoch(self, round_number: int) -> StoredEpoch | None:
         """Return the highest epoch whose first round is at most `round_number`."""

@@ -1,0 +1,28 @@
+"""The versions of the wire formats, stored formats and decision rules that this release speaks.
+
+The manifest names the active one. docs/changing-formats.md says how to add the next.
+"""
+
+from cerise import __version__
+from cerise.errors import InputError
+
+# The version of a manifest that names none. Earlier numbers are entry versions of 0.1.0 and 0.2.0.
+FIRST_CLUSTER_VERSION = 4
+# A release speaks its own version and at most its predecessor's.
+MIN_CLUSTER_VERSION = 4
+MAX_CLUSTER_VERSION = 4
+
+
+def check_active_version(active_version: int) -> None:
+    """Raise InputError unless this release speaks the alliance's `active_version`."""
+    if active_version > MAX_CLUSTER_VERSION:
+        raise InputError(
+            f"the alliance has activated cluster version {active_version}, and release "
+            f"{__version__} speaks at most {MAX_CLUSTER_VERSION}; upgrade cerise"
+        )
+    if active_version < MIN_CLUSTER_VERSION:
+        raise InputError(
+            f"the alliance's active cluster version is {active_version}, and release {__version__} "
+            f"speaks at least {MIN_CLUSTER_VERSION}; first upgrade every node to a release that "
+            f"speaks version {active_version + 1}, and run its `cerise member activate`"
+        )

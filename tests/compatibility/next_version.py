@@ -1,0 +1,130 @@
+"""Builds a next release to upgrade to: a copy of the source with a later cluster version.
+
+    python -m tests.compatibility.next_version OUTPUT_DIRECTORY
+
+It follows docs/changing-formats.md. The new version changes three formats, none of which this
+release can read, and one rule:
+
+- a request in a log entry grows from 64 to 72 bytes;
+- a message in a stream frame grows from 48 to 56 bytes;
+- a snapshot stores the open rows in reverse byte order;
+- an operator's share of a line is at most `MAX_OPERATOR_PERCENT`.
+
+No module that a kernel imports changes, so the copy reuses the compiled kernels.
+"""
+
+import shutil
+import sys
+from pathlib import Path
+
+import cerise
+from cerise.config.cluster_version import MAX_CLUSTER_VERSION, MIN_CLUSTER_VERSION
+from cerise.kernel_cache import _list_cache_directories
+
+NEXT_VERSION = MAX_CLUSTER_VERSION + 1
+NEXT_RELEASE = f"{cerise.__version__}+next"
+MAX_OPERATOR_PERCENT = 75
+
+_CONVERSIONS = f"""
+def resize_records(data, old_size, new_size):
+    import numpy as np
+
+    records = np.frombuffer(data, np.uint8).reshape(-1, old_size)
+    resized = np.zeros((len(records), new_size), np.uint8)
+    resized[:, : min(old_size, new_size)] = records[:, :new_size]
+    return memoryview(resized.tobytes())
+
+
+def encode_requests(requests, version):
+    size = REQUEST_DTYPE.itemsize
+    if version < {NEXT_VERSION} or not requests:
+        return memoryview(requests)
+    return resize_records(requests, size, size + 8)
+
+
+def resize_messages(frame, old_padding, new_padding):
+    size, messages = MESSAGE_DTYPE.itemsize, frame.chunk.messages
+    if frame.log_version < {NEXT_VERSION} or not messages:
+        return frame
+    messages = resize_records(messages, size + old_padding, size + new_padding)
+    return replace(frame, chunk=replace(frame.chunk, messages=messages))
+
+
+def decode_stream_frame(payload, decode=msgspec.msgpack.Decoder(StreamFrame).decode):
+    return resize_messages(decode(payload), 8, 0)
+
+"""
+_DECODE_REQUESTS = f"""
+    if batch.format_version == {NEXT_VERSION} and batch.requests:
+        size = REQUEST_DTYPE.itemsize
+        return replace(batch, requests=resize_records(batch.requests, size + 8, size))
+    if batch.format_version in ({MAX_CLUSTER_VERSION}, {NEXT_VERSION}):
+"""
+_SHARE_RULE = f"""
+        if batch.format_version >= {NEXT_VERSION}:
+            percent = min(self.configuration.sharing.operator_percent, {MAX_OPERATOR_PERCENT})
+            self._set_register("operator_share_percent", percent)
+        previous_interval = self.lines.current_interval
+"""
+_DECODE_ROWS = f"""
+    image = msgspec.msgpack.decode(data, type=Image)
+    if image.format_version >= {NEXT_VERSION}:
+        image = msgspec.structs.replace(image, open_rows=image.open_rows[::-1])
+    return image
+"""
+_ENCODE_ROWS = f"""
+    if image.format_version >= {NEXT_VERSION}:
+        image = msgspec.structs.replace(image, open_rows=image.open_rows[::-1])
+    return zlib.compress("""
+
+# File -> the text that must occur in it exactly once -> its replacement.
+PATCHES = {
+    "__init__.py": {cerise.__version__: NEXT_RELEASE},
+    "config/cluster_version.py": {
+        f"MAX_CLUSTER_VERSION = {MAX_CLUSTER_VERSION}": f"MAX_CLUSTER_VERSION = {NEXT_VERSION}",
+        f"MIN_CLUSTER_VERSION = {MIN_CLUSTER_VERSION}": (
+            f"MIN_CLUSTER_VERSION = {MAX_CLUSTER_VERSION}"
+        ),
+    },
+    "reservations/state/batch.py": {
+        "decode_stream_frame = msgspec.msgpack.Decoder(StreamFrame).decode\n": _CONVERSIONS,
+        "\n    if batch.format_version == FORMAT_VERSION:\n": _DECODE_REQUESTS,
+    },
+    "reservations/leader/leader.py": {
+        "    encode_message,\n": "    encode_message,\n    encode_requests,\n",
+        " memoryview(requests),\n": " encode_requests(requests, self._entry_version),\n",
+    },
+    "reservations/leader/peer_channel.py": {
+        "StreamFrame, encode_message\n": "StreamFrame, encode_message, resize_messages\n",
+        "encode_message(frame)": "encode_message(resize_messages(frame, 0, 8))",
+    },
+    "reservations/state/snapshots.py": {
+        "\n    return zlib.compress(": _ENCODE_ROWS,
+        "\n    return msgspec.msgpack.decode(data, type=Image)\n": _DECODE_ROWS,
+    },
+    "reservations/state/state_machine.py": {
+        "\n        previous_interval = self.lines.current_interval\n": _SHARE_RULE,
+    },
+}
+
+
+def build_next_version(output_directory: Path) -> None:
+    """Write the next release to `output_directory`/src, with the kernels that are compiled now."""
+    package = output_directory / "src" / "cerise"
+    shutil.copytree(
+        Path(cerise.__file__).parent, package, ignore=shutil.ignore_patterns("__pycache__")
+    )
+    (package / "__pycache__").mkdir()
+    for cache_directory in _list_cache_directories():
+        for path in cache_directory.glob("*.kernel"):
+            shutil.copy(path, package / "__pycache__")
+    for name, replacements in PATCHES.items():
+        source = (package / name).read_text()
+        for old, new in replacements.items():
+            assert source.count(old) == 1, f"{name} must contain {old!r} once; update PATCHES"
+            source = source.replace(old, new)
+        (package / name).write_text(source)
+
+
+if __name__ == "__main__":
+    build_next_version(Path(sys.argv[1]))
