@@ -6,6 +6,9 @@ from cerise.protocol.codes import Reason, Status
 from cerise.protocol.overload import KIND_OFFSET, URGENT_KINDS
 from cerise.protocol.wire import ANSWER_REASON_OFFSET, ANSWER_STATUS_OFFSET
 
+_REJECTED, _CANCELLING = Status.REJECTED.value, Status.CANCELLING.value
+_OVERLOADED = Reason.OVERLOADED.value
+
 
 class Retry(msgspec.Struct, gc=False):
     """A request that its first copy did not settle."""
@@ -25,7 +28,7 @@ class Retry(msgspec.Struct, gc=False):
         """Return whether the request may end as `overloaded` before its deadline."""
         return (
             bool(self.answer)
-            and self.answer[ANSWER_REASON_OFFSET] == Reason.OVERLOADED
+            and self.answer[ANSWER_REASON_OFFSET] == _OVERLOADED
             and not (self.is_uncertain or self.is_persistent)
             and self.record[KIND_OFFSET] not in URGENT_KINDS
         )
@@ -33,10 +36,10 @@ class Retry(msgspec.Struct, gc=False):
     def record_failure(self, answer: bytes) -> None:
         """Take the answer to one copy, which is empty if its connection closed."""
         self.failure_count += 1
-        if answer and answer[ANSWER_STATUS_OFFSET] == Status.REJECTED:
+        if answer and answer[ANSWER_STATUS_OFFSET] == _REJECTED:
             if not self.is_uncertain:
                 self.answer = answer
             return
         self.is_uncertain = True
-        if not self.answer or self.answer[ANSWER_STATUS_OFFSET] != Status.CANCELLING:
+        if not self.answer or self.answer[ANSWER_STATUS_OFFSET] != _CANCELLING:
             self.answer = answer

@@ -7,8 +7,9 @@ code. docs/site-protocol.md states its rules, and journal/client-failover.md the
 import functools
 import itertools
 import struct
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from random import Random
+from typing import Any
 
 import msgspec
 
@@ -24,6 +25,7 @@ from cerise.protocol.frames import FrameError
 from cerise.protocol.outcomes import DECISIONS, TRANSIENT_REASONS, is_final
 from cerise.protocol.overload import (
     KIND_OFFSET,
+    URGENT_KINDS,
     count_urgent_records,
     split_urgent_records,
 )
@@ -50,6 +52,7 @@ _ANSWER_SIZE = wire.ANSWER_RECORD.size
 _REQUESTS = SiteFrame.REQUESTS.value
 _ANSWERS = SiteFrame.ANSWERS.value
 _OVERLOADED = Reason.OVERLOADED.value
+_NO_LEADER = Reason.NO_LEADER.value
 _RESPONSIVE = LinkState.RESPONSIVE
 _HEADER_SIZE = wire.FRAME_HEADER.size
 _LONE_REQUEST_SIZE = wire.REQUEST_RECORD.size
@@ -150,13 +153,12 @@ class SiteSession:
         if link.state is not _RESPONSIVE:
             self._handle_link_change(link, now)
 
-    def discard_requests(self, tags: Iterable[int]) -> None:
+    def discard_requests(self, tags: Collection[int]) -> None:
         """Stop repeating these requests, and ignore their answers."""
-        for tag in tags:
-            self._retries.pop(tag, None)
-            self._unsent.pop(tag, None)
-            for link in self.pool.links:
-                link.pending.pop(tag, None)
+        tables: list[dict[int, Any]] = [self._retries, self._unsent]
+        for table in tables + [link.pending for link in self.pool.links]:
+            for tag in table.keys() & tags:
+                del table[tag]
 
     def handle_connected(self, link: Link, now: float) -> None:
         """Authenticate on a connection whose TLS handshake is complete."""
@@ -236,8 +238,12 @@ class SiteSession:
         tags = memoryview(answers).cast("I")[ANSWER_TAG_WORD :: _ANSWER_SIZE // 4]
         frames = [pending.pop(tag, None) for tag in tags]
         are_decisions = not answers[ANSWER_STATUS_OFFSET::_ANSWER_SIZE].translate(None, DECISIONS)
-        if (
-            (are_decisions or self._handle_overload(answers, frames, now))
+        if are_decisions and all(frames):
+            if self._retries:
+                self.discard_requests(tags)
+            self._driver.deliver_answers(answers)
+        elif (
+            self._handle_overload(answers, frames, now)
             and self._retries.keys().isdisjoint(tags)
             and all(frames)
         ):
@@ -257,43 +263,48 @@ class SiteSession:
             is_rejected = map(_OVERLOADED.__eq__, reasons)
             kinds = bytes(itertools.compress(answers[KIND_OFFSET::_ANSWER_SIZE], is_rejected))
             self.throttle.start_pause(rejection, kinds, now)
-        return reasons.count(_OVERLOADED) == len(reasons) and not self._is_overload_retried(
-            answers, any(frame.is_persistent for frame in frames if frame), now
-        )
-
-    def _is_overload_retried(self, answers: bytes, is_persistent: bool, now: float) -> bool:
-        return self._retries_overload and (
-            is_persistent
-            or self.throttle.can_retry(answers[KIND_OFFSET::_ANSWER_SIZE], now)
-            or count_urgent_records(answers, _ANSWER_SIZE) > 0
+        return reasons.count(_OVERLOADED) == len(reasons) and not (
+            self._retries_overload
+            and (
+                self.throttle.can_retry(answers[KIND_OFFSET::_ANSWER_SIZE], now)
+                or count_urgent_records(answers, _ANSWER_SIZE)
+                or any(frame.is_persistent for frame in frames if frame)
+            )
         )
 
     def _resolve_answers(
         self, link: Link, answers: bytes, frames: list[SentFrame | None], now: float
     ) -> None:
         """Deliver the final answers and repeat the other requests. A frame is None if settled."""
-        final_answers, failed = [], []
-        has_leader = True
+        final_answers, final_tags, failed = [], [], []
+        has_leader, kinds = True, answers[KIND_OFFSET::_ANSWER_SIZE]
+        can_retry = self.throttle.can_retry(kinds, now)
         for index, frame in enumerate(frames):
             if frame is None:
                 continue
             answer = answers[index * _ANSWER_SIZE : (index + 1) * _ANSWER_SIZE]
             tag, reason, status, _, defect = wire.ANSWER_VERDICT.unpack(answer)
             retry = self._retries.get(tag)
-            has_other_copy = retry is not None and (retry.is_uncertain or self._is_in_flight(tag))
-            is_retried = (
-                self._is_overload_retried(answer, (retry or frame).is_persistent, now)
-                if reason == _OVERLOADED
-                else reason in TRANSIENT_REASONS
-            )
-            if is_retried or not is_final(status, reason, defect, has_other_copy):
-                failed.append(self._get_retry(tag, frame))
+            if reason == _OVERLOADED:
+                is_retried = self._retries_overload and (
+                    can_retry or kinds[index] in URGENT_KINDS or (retry or frame).is_persistent
+                )
+            else:
+                is_retried = reason in TRANSIENT_REASONS
+            if is_retried or not is_final(
+                status,
+                reason,
+                defect,
+                has_other_copy=retry is not None
+                and (retry.is_uncertain or self._is_in_flight(tag)),
+            ):
+                failed.append(retry or self._get_retry(tag, frame))
                 failed[-1].record_failure(answer)
-                has_leader &= reason != Reason.NO_LEADER
+                has_leader &= reason != _NO_LEADER
             else:
                 final_answers.append(answer)
-                if retry is not None:
-                    self.discard_requests([tag])
+                final_tags.append(tag)
+        self.discard_requests(final_tags)
         if not has_leader:
             self.pool.mark_silent(link, now)
         if failed:
@@ -328,7 +339,8 @@ class SiteSession:
         for retry in retries:
             is_expired = retry.deadline <= retry_time or (is_long_wait and retry.is_sheddable())
             (expired if is_expired else timely).append(retry)
-        self._expire_requests(expired, now)
+        if expired:
+            self._expire_requests(expired, now)
         if timely:
             self._driver.call_at(retry_time, functools.partial(self._resend_requests, timely))
 
@@ -360,16 +372,16 @@ class SiteSession:
 
     def _expire_requests(self, retries: list[Retry], _now: float) -> None:
         """End these requests, except those of which a copy still awaits its answer."""
-        answers = []
-        for retry in retries:
-            if retry.tag in self._retries and not self._is_in_flight(retry.tag):
-                self.discard_requests([retry.tag])
-                if retry.answer:
-                    answers.append(retry.answer)
-                else:
-                    self._driver.abandon_request(retry.tag, retry.is_uncertain)
-        if answers:
-            self._driver.deliver_answers(b"".join(answers))
+        tags = self._retries.keys() & {retry.tag for retry in retries}
+        for link in self.pool.links:
+            tags -= link.pending.keys() & tags
+        expired = [retry for retry in retries if retry.tag in tags]
+        self.discard_requests(tags)
+        for retry in expired:
+            if not retry.answer:
+                self._driver.abandon_request(retry.tag, retry.is_uncertain)
+        if answers := b"".join(retry.answer for retry in expired):
+            self._driver.deliver_answers(answers)
 
     def _handle_link_change(self, link: Link, now: float) -> None:
         if link.state is LinkState.CLOSED and link.pending:
