@@ -8,7 +8,7 @@ from cerise.config.failover import derive_failover_timers
 from cerise.config.reservations import ReservationSettings
 from cerise.protocol.codes import Kind
 from cerise.reservations.node.host import ReplicaHost
-from cerise.reservations.node.inbox import Inbox
+from cerise.reservations.node.inbox import NO_LEADERSHIP, Inbox
 from cerise.reservations.records import (
     MESSAGE_DTYPE,
 )
@@ -118,7 +118,10 @@ class PeerChannel:
                 self._host.record_latency("peer", now - self._sample[1])
                 self._sample = None
         if self._inbox.leadership != self._known_leadership:
-            self._known_leadership, self._election_seconds = self._inbox.leadership, now
+            # The first leader that this replica hears of may have led for a long time.
+            if self._known_leadership != NO_LEADERSHIP:
+                self._election_seconds = now
+            self._known_leadership = self._inbox.leadership
             self.rewind(self._inbox.leader_slot)
             self._send_outbox(self._inbox.leader_slot, now, is_heartbeat_due=True)
 

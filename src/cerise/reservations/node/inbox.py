@@ -12,6 +12,7 @@ from cerise.config.cluster_version import MIN_CLUSTER_VERSION
 from cerise.reservations.records import MESSAGE_DTYPE
 from cerise.reservations.state.batch import Chunk, StreamFrame
 
+NO_LEADERSHIP = (-1, -1)
 _MAX_BUFFERED_BYTE_COUNT = 32 << 20
 _MESSAGE_SIZE = MESSAGE_DTYPE.itemsize
 _get_first_sequence = attrgetter("first_sequence")
@@ -25,7 +26,7 @@ class Inbox:
         self._byte_count = 0
         # What the peer's latest known leader last sent, and that leader's (epoch, term).
         self.latest_chunk: Chunk | None = None
-        self.leadership = (-1, -1)
+        self.leadership = NO_LEADERSHIP
         self.leader_slot = -1
         # The highest `StreamFrame.log_version` so far.
         self.log_version = MIN_CLUSTER_VERSION
