@@ -20,7 +20,7 @@ def create_overloaded_site(pause_ms):
     return network, gateway, site
 
 
-@pytest.mark.parametrize("pause_ms", [0, 10, 500])
+@pytest.mark.parametrize("pause_ms", [10, 500])
 @pytest.mark.parametrize("batch_size", [1, 50])
 def test_overload_adds_at_most_a_tenth_to_the_frames_and_rejects_in_time(pause_ms, batch_size):
     network, gateway, site = create_overloaded_site(pause_ms)
@@ -33,6 +33,30 @@ def test_overload_adds_at_most_a_tenth_to_the_frames_and_rejects_in_time(pause_m
     assert gateway.frame_counts[SiteFrame.REQUESTS] <= (25 if pause_ms == 500 else 225)
     assert Counter(site.statuses.values()) == {Status.REJECTED: 200 * batch_size}
     assert max(site.latencies.values()) < 0.2
+
+
+@pytest.mark.parametrize("kind", [Kind.RESERVE, Kind.LOOKUP])
+def test_rejection_without_a_pause_is_repeated_until_the_timeout(kind):
+    network, gateway, site = create_overloaded_site(pause_ms=0)
+    for _ in range(10):
+        site.submit_requests(kinds=[kind])
+        network.advance_time(0.3)
+    gateway.outcome = ACCEPTED
+
+    network.advance_time(1)
+
+    assert list(site.statuses.values()) == [Status.ACCEPTED] * 10
+
+
+def test_rejections_without_a_pause_keep_a_bounded_number_of_requests_waiting():
+    network, gateway, site = create_overloaded_site(pause_ms=0)
+
+    for _ in range(200):
+        site.submit_requests(100)
+        network.advance_time(0.01)
+
+    assert len(site.send_times) - len(site.statuses) <= 1000
+    assert gateway.frame_counts[SiteFrame.REQUESTS] < 60
 
 
 def test_short_pause_delays_requests_and_rejects_none():

@@ -211,6 +211,7 @@ class SiteSession:
         """Reject the requests of `frame` without sending them, or send them after the pause."""
         answers = self.throttle.create_rejections(frame.records, wire.REQUEST_SIZES[frame.kind])
         kinds = answers[KIND_OFFSET::_ANSWER_SIZE]
+        frame.is_persistent |= self.throttle.can_wait(len(self._retries) + len(kinds))
         if not (frame.is_persistent or self.throttle.is_pause_short(kinds, now)):
             self._driver.deliver_answers(answers)
             return
@@ -263,6 +264,9 @@ class SiteSession:
             is_rejected = map(_OVERLOADED.__eq__, reasons)
             kinds = bytes(itertools.compress(answers[KIND_OFFSET::_ANSWER_SIZE], is_rejected))
             self.throttle.start_pause(rejection, kinds, now)
+            if self.throttle.can_wait(len(self._retries) + len(kinds)):
+                for frame in filter(None, frames):
+                    frame.is_persistent = True
         return reasons.count(_OVERLOADED) == len(reasons) and not (
             self._retries_overload
             and (
@@ -286,6 +290,8 @@ class SiteSession:
             tag, reason, status, _, defect = wire.ANSWER_VERDICT.unpack(answer)
             retry = self._retries.get(tag)
             if reason == _OVERLOADED:
+                if retry is not None:
+                    retry.is_persistent |= frame.is_persistent
                 is_retried = self._retries_overload and (
                     can_retry or kinds[index] in URGENT_KINDS or (retry or frame).is_persistent
                 )

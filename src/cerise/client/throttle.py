@@ -17,6 +17,7 @@ _EXHAUSTED_DELAY_RANGE_SECONDS = (0.1, 0.5)
 # Sites that were paused together must not resume together.
 _MAX_JITTER_FACTOR = 1.2
 _MAX_PAUSE_SECONDS = 1.0
+_MAX_WAITING_COUNT = 500
 _LOOKUP = bytes([Kind.LOOKUP])
 
 
@@ -58,6 +59,15 @@ class Throttle:
     def is_pause_short(self, kinds: bytes, now: float) -> bool:
         """Return whether requests can wait for the end of their pause and still be timely."""
         return self.get_pause_end_time(kinds) - now <= MAX_WAIT_SECONDS
+
+    def can_wait(self, request_count: int) -> bool:
+        """Return whether `request_count` requests may be repeated until their timeout.
+
+        A rejection without a pause is the leader's, which also has other causes than load, such
+        as a full disk or a file under repair.
+        """
+        has_pause = PAUSE_FIELD.unpack_from(self._rejection, PAUSE_OFFSET)[0]
+        return not has_pause and request_count <= _MAX_WAITING_COUNT
 
     def can_retry(self, kinds: bytes, now: float) -> bool:
         """Return whether reservations or lookups that were just rejected may be repeated."""
