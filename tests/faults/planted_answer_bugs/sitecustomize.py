@@ -7,18 +7,18 @@ from cerise.protocol.codes import Kind, Reason, Status
 
 
 def _expire_lookups():
-    from cerise.gateway.site_connection import SiteConnection
+    from cerise.gateway.dispatcher import Dispatcher
 
-    send_answers = SiteConnection._send_answers
+    handle_answers = Dispatcher.handle_answers
 
-    def send_altered_answers(connection, records):
+    def handle_altered_answers(dispatcher, records, now):
         data = bytearray(records)
         for offset in range(0, len(data), 64):
             if (data[offset + 30], data[offset + 48]) == (Kind.LOOKUP, Status.ACCEPTED):
                 data[offset + 48], data[offset + 37] = Status.REFUSED, Reason.EXPIRED
-        send_answers(connection, bytes(data))
+        handle_answers(dispatcher, bytes(data), now)
 
-    SiteConnection._send_answers = send_altered_answers
+    Dispatcher.handle_answers = handle_altered_answers
 
 
 def _inflate_totals():
