@@ -290,3 +290,8 @@ def forge_settlement_total(record):
 @register_forgery
 def forge_no_recovery(record):
     record.observations.recovery_failures.append("north-replica-0 is not ready")
+
+
+@register_forgery
+def forge_unfounded_attestation(record):
+    record.observations.attested_numbers.append(int(find_booking(record)[1]["number"][0]))

@@ -3,6 +3,7 @@
 import os
 import subprocess
 import sys
+import threading
 import time
 
 import pytest
@@ -50,6 +51,14 @@ def test_clock_offset_moves_the_wall_clock(tmp_path):
 def test_write_delay_slows_snapshots_and_the_log(tmp_path):
     result = run_with_switch(tmp_path, Switch.WRITE_DELAY_SECONDS, 0.2)
     assert float(result.stdout.split()[1]) >= 0.2
+
+
+def test_hung_disk_blocks_writes_until_it_is_released(tmp_path):
+    release = threading.Timer(2, map_switches(tmp_path).__setitem__, (Switch.IS_DISK_HUNG, 0))
+    release_time = time.time() + 2
+    release.start()
+    result = run_with_switch(tmp_path, Switch.IS_DISK_HUNG, 1)
+    assert float(result.stdout.split()[0]) >= release_time
 
 
 def test_full_disk_fails_writes(tmp_path):

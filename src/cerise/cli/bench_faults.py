@@ -126,8 +126,11 @@ def command(
     """
     if context.invoked_subcommand is not None:
         return
-    if cluster_directory is not None and (kinds or topology_path):
-        raise InputError("--kind and --topology need a local cluster; omit them or --cluster")
+    if cluster_directory is not None and (set(kinds) - {"mass-curtailment"} or topology_path):
+        raise InputError(
+            "--topology and every --kind but mass-curtailment need a local cluster; "
+            "omit them or --cluster"
+        )
     if cluster_directory is None and fault_count * gap_seconds > MAX_RUN_SECONDS / 2:
         raise InputError(
             f"--faults {fault_count} at --gap {gap_seconds:g} take over {MAX_RUN_SECONDS // 2} s; "
@@ -155,7 +158,9 @@ def command(
             options, topology_path, fault_count, gap_seconds, kinds or FAULT_KINDS
         )
     else:
-        record = record_running_cluster(options, cluster_directory, duration_seconds)
+        record = record_running_cluster(
+            options, cluster_directory, duration_seconds, should_curtail=bool(kinds)
+        )
     _print_report(record, should_check_times)
 
 

@@ -3,6 +3,7 @@
 from concurrent.futures import ThreadPoolExecutor
 
 from cerise.bench.checker import line_checks, operator_checks, shift_checks
+from cerise.bench.checker.attestation_checks import check_attestation_events
 from cerise.bench.checker.history import ShiftHistory
 from cerise.bench.checker.model_checks import check_models
 from cerise.bench.checker.replacement_checks import check_replacements
@@ -17,9 +18,11 @@ _HISTORY_CHECKS = (
     shift_checks.check_disks,
     check_replacements,
     operator_checks.check_events,
+    check_attestation_events,
     operator_checks.check_settlement,
     line_checks.check_closures_and_quotas,
     line_checks.check_line_totals,
+    line_checks.check_line_readings,
     line_checks.check_line_updates,
     line_checks.check_refusals,
 )

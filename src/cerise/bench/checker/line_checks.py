@@ -4,6 +4,7 @@ from collections.abc import Iterator
 
 import numpy as np
 
+from cerise.bench.checker.attestation_checks import compute_release_times
 from cerise.bench.checker.history import ShiftHistory, is_any
 from cerise.bench.checker.line_loads import (
     EVENT_DTYPE,
@@ -15,6 +16,7 @@ from cerise.bench.checker.line_loads import (
 from cerise.bench.checker.violations import Violation, report_shifts
 from cerise.bench.load.record import (
     ROUTE_PADDING,
+    LineReading,
     LineUpdate,
     Observations,
     Rows,
@@ -56,20 +58,32 @@ def _create_limit_events(observations: Observations) -> Rows:
     return np.array(events, EVENT_DTYPE)
 
 
+def _iterate_loads(history: ShiftHistory, is_counted: Rows) -> Iterator[tuple[Rows, Rows]]:
+    """Yield grants with their release times. One that may be attested has a row for each line."""
+    is_split = is_counted & (history.final_status == Status.REVOKED)
+    is_split &= bool(history.observations.attestations)
+    is_whole = is_counted & ~is_split
+    yield select_rows(history.grants, is_whole), history.release_time[is_whole]
+    grants = select_rows(history.grants, is_split)
+    for direction in range(history.observations.topology.direction_count):
+        rows = select_rows(grants, (grants["route"] == direction).any(axis=1))
+        rows["route"] = [direction, *[ROUTE_PADDING] * 9]
+        yield rows, compute_release_times(history, rows, direction)
+
+
 def _find_overloads(
     check: str, history: ShiftHistory, is_counted: Rows | bool, limit_kw: Rows, *changes: Rows
 ) -> Iterator[Violation]:
+    releases, acceptances = [], []
     is_counted = is_counted & (history.accept_time < history.release_time)
-    is_released = is_counted & np.isfinite(history.release_time)
+    for rows, release_times in _iterate_loads(history, is_counted):
+        accept_times = history.accept_time[rows["number"]]
+        has_run = accept_times < release_times
+        is_released = has_run & np.isfinite(release_times)
+        releases += [create_events(select_rows(rows, is_released), release_times[is_released], -1)]
+        acceptances += [create_events(select_rows(rows, has_run), accept_times[has_run])]
     # At equal times, a release comes first.
-    parts = [
-        create_events(
-            select_rows(history.grants, is_released), history.release_time[is_released], -1
-        ),
-        *changes,
-        create_events(select_rows(history.grants, is_counted), history.accept_time[is_counted]),
-    ]
-    events = concatenate_rows(parts, EVENT_DTYPE)
+    events = concatenate_rows([*releases, *changes, *acceptances], EVENT_DTYPE)
     if (excess_kw := apply_events(history.observations, limit_kw, events)).any():
         time, _, start, _, route = events[excess_kw.argmax()].item()
         yield Violation(
@@ -148,6 +162,36 @@ def check_line_totals(history: ShiftHistory) -> Iterator[Violation]:
         if len(cells := np.argwhere(table)):
             detail = f"direction and interval {cells[:3].tolist()}: {table[table != 0][:3]} kW"
             yield Violation(check, len(cells), detail)
+
+
+def check_line_readings(history: ShiftHistory) -> Iterator[Violation]:
+    """A line reserves at least the load that sites may run on it throughout the read.
+
+    Unlike `check_limits`, this finds an early release even if no other shift takes the capacity.
+    """
+    readings_by_range: dict[tuple[int, int, int], list[LineReading]] = {}
+    for reading in history.observations.line_readings:
+        key = reading.direction, reading.start, reading.start + len(reading.reserved_kw)
+        readings_by_range.setdefault(key, []).append(reading)
+    for (direction, start, end), readings in readings_by_range.items():
+        grants = history.grants
+        is_in_range = (grants["start"] < end) & (grants["start"] + grants["interval_count"] > start)
+        grants = select_rows(grants, is_in_range)
+        grants = select_rows(grants, (grants["route"] == direction).any(axis=1))
+        accept_times = history.accept_time[grants["number"]]
+        release_times = compute_release_times(history, grants, direction)
+        firsts = grants["start"].astype(np.int64) - start
+        bounds = np.clip([firsts, firsts + grants["interval_count"]], 0, end - start)
+        for reading in readings:
+            is_running = accept_times < reading.sent_time
+            is_running &= release_times > reading.response_time
+            increases_kw, decreases_kw = (
+                np.bincount(each[is_running], grants["power_kw"][is_running], end - start + 1)
+                for each in bounds
+            )
+            load_kw = np.cumsum(increases_kw - decreases_kw)[:-1].astype(np.int64)
+            if (load_kw > reading.reserved_kw).any():
+                yield Violation("released_early", 1, f"{reading}, expected {load_kw.tolist()}")
 
 
 def check_line_updates(history: ShiftHistory) -> Iterator[Violation]:

@@ -3,10 +3,12 @@
 import os
 import random
 import shutil
+import threading
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from pathlib import Path
 
 import numpy as np
 
@@ -23,6 +25,23 @@ from cerise.errors import UnavailableError
 
 # The leader fences a member 0.2 s after its process ends, which takes a commit.
 _FENCE_SECONDS = 2.0
+_POLL_SECONDS = 0.02
+_PAGE_SIZE = 4096
+
+
+def _corrupt_page(directory: Path, generator: random.Random) -> Path | None:
+    """Overwrite part of a page after the header of a sealed file. Return its path, if any."""
+    paths = [path for kind in ("accepted", "overlay") for path in directory.glob(f"{kind}-*")]
+    if not paths:
+        return None
+    path = generator.choice(sorted(paths))
+    with suppress(FileNotFoundError), path.open("r+b") as file:
+        page_count = file.seek(0, os.SEEK_END) // _PAGE_SIZE
+        if page_count > 1:
+            file.seek(generator.randrange(1, page_count) * _PAGE_SIZE + generator.randrange(64))
+            file.write(generator.randbytes(16))
+            return path
+    return None
 
 
 class FaultActions:
@@ -37,6 +56,7 @@ class FaultActions:
         self._cluster = cluster
         self._alliance = cluster.alliance
         self.block_links = network.block_links
+        self.curtail_all_lines = session.curtail_all_lines
         self._session = session
 
     @contextmanager
@@ -114,27 +134,61 @@ class FaultActions:
         """Restart one replica while another is dead. The region must resume without that one."""
         dead, second = group[:2]
         with self.kill_nodes([dead]):
-            self._require_leader(dead)
+            self._require_commit([dead])
             time.sleep(_FENCE_SECONDS)
             with self.stop_node(second) if is_graceful else self.kill_nodes([second]):
                 yield
-            self._require_leader(dead)
+            self._require_commit([dead])
 
     @contextmanager
-    def evict_page_cache(self, group: list[Node]) -> Iterator[None]:
-        """Evict a region's files under its running replicas, and restart the first of them."""
-        with self.kill_nodes(group[:1]):
-            for node in group:
-                for path in self._cluster.get_node_directory(node.name).raft_directory.glob("*/*"):
+    def pause_beside_faulty_disks(self, group: list[Node], switch: Switch) -> Iterator[None]:
+        """Pause one replica while the disks of a largest minority fail.
+
+        Once it resumes, the region must commit without those disks.
+        """
+        faulty_nodes = group[-(len(group) // 2) :]
+        with self.set_switch(faulty_nodes, switch, 1):
+            with self.pause_nodes([group[1]]):
+                yield
+            self._require_commit(faulty_nodes)
+
+    @contextmanager
+    def evict_page_cache(self, group: list[Node], restart_count: int) -> Iterator[None]:
+        """Keep a region's files out of the page cache, and restart its first `restart_count`."""
+        directories = [self._cluster.get_node_directory(node.name).raft_directory for node in group]
+        has_ended = threading.Event()
+
+        def evict_until_ended() -> None:
+            while not has_ended.wait(_POLL_SECONDS):
+                for path in [path for each in directories for path in each.glob("*/*")]:
                     with suppress(FileNotFoundError, IsADirectoryError), path.open("rb") as file:
                         os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+        with self.kill_nodes(group[:restart_count]):
+            threading.Thread(target=evict_until_ended, daemon=True).start()
             yield
+            has_ended.set()
 
     @contextmanager
-    def curtail_all_lines(self) -> Iterator[None]:
-        self._session.run_call(self._session.control_room.set_cleared(True))
+    def corrupt_pages(self, nodes: list[Node], generator: random.Random) -> Iterator[None]:
+        """Corrupt a page of a sealed file under each running replica, which must replace it."""
+        paths: list[Path] = []
+        deadline = time.monotonic() + RECOVERY_TIMEOUT_SECONDS
+        for node in nodes:
+            directory = self._cluster.get_node_directory(node.name).raft_directory / "files"
+            while not (path := _corrupt_page(directory, generator)) and time.monotonic() < deadline:
+                time.sleep(_POLL_SECONDS)
+            paths += filter(None, [path])
         yield
-        self._session.run_call(self._session.control_room.set_cleared(False))
+        while paths := [path for path in paths if path.exists()]:
+            if time.monotonic() > deadline:
+                self._session.observations.recovery_failures.append(f"{paths} were not repaired")
+                return
+            # A replica exits once if its event loop needs the page, as documented.
+            for node in nodes:
+                if self._cluster.get_pid(node.name) is None:
+                    self._cluster.start_node(node.name, wait=False)
+            time.sleep(_POLL_SECONDS)
 
     @contextmanager
     def corrupt_disk(self, node: Node, generator: random.Random) -> Iterator[None]:
@@ -164,13 +218,13 @@ class FaultActions:
         yield
         self._session.load.set_phase("load")
 
-    def _require_leader(self, dead: Node) -> None:
+    def _require_commit(self, faulty_nodes: list[Node]) -> None:
+        call = self._session.control_room.repeat_limit(faulty_nodes[0].region_index)
         try:
-            self._cluster.wait_for_leader(
-                dead.region_index, timeout_seconds=RECOVERY_TIMEOUT_SECONDS
-            )
+            self._session.run_call(call, RECOVERY_TIMEOUT_SECONDS)
         except UnavailableError:
-            self._session.observations.recovery_failures.append(f"no leader without {dead.name}")
+            names = [node.name for node in faulty_nodes]
+            self._session.observations.recovery_failures.append(f"no commit without {names}")
 
     def _delete_disk(self, node: Node) -> None:
         if node in list_trainers(self._cluster):

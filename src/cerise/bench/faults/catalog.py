@@ -38,12 +38,15 @@ FAULT_KINDS = (
     "cold-cache",
     "second-restart",
     "faulty-operator",
+    "corrupt-page",
+    "disk-and-pause",
 )
 # These run only on request: one takes a minute, and the other weakens some promises.
 OPTIONAL_KINDS = ("long-outage", "forced-recovery")
 # These start in a healthy cluster, and no other fault starts meanwhile.
-EXCLUSIVE_KINDS = ("second-restart", "forced-recovery")
-DISK_LOSS_KINDS = ("corrupt-disk", "old-disk", "wipe-disk")
+EXCLUSIVE_KINDS = ("second-restart", "disk-and-pause", "forced-recovery")
+DISK_LOSS_KINDS = ("corrupt-disk", "corrupt-page", "old-disk", "wipe-disk")
+_GROUP_KINDS = ("pause-machine", "clock-jump-majority", "cold-cache", "corrupt-page")
 
 
 @dataclass(frozen=True)
@@ -72,15 +75,18 @@ class FaultCatalog:
         """Choose the target of a fault of `kind`. Leaders are those of this moment."""
         if kind == "retry-storm":
             nodes = self._alliance.list_nodes(Role.GATEWAY)
-            return PlannedFault(nodes, self._actions.repeat_requests(), frozenset([kind]), "sites")
+            return PlannedFault(
+                nodes, self._actions.repeat_requests(), frozenset(["sites"]), "sites"
+            )
         if kind == "mass-curtailment":
-            return PlannedFault([], self._actions.curtail_all_lines(), frozenset([kind]), "lines")
+            action = self._actions.curtail_all_lines(generator)
+            return PlannedFault([], action, frozenset(["sites"]), "lines")
         if kind == "long-outage":
             outage = generator.choice(("kill-region", "isolate-region", "pause", "kill-all"))
             fault = self.plan_fault(outage, generator)
             target = f"{outage} {fault.target or fault.nodes[0].name}"
             return replace(fault, claims=fault.claims | {kind}, target=target)
-        if kind in ("pause-machine", "clock-jump-majority", "cold-cache", *EXCLUSIVE_KINDS):
+        if kind in (*_GROUP_KINDS, *EXCLUSIVE_KINDS):
             return self._plan_group_fault(kind, generator)
         if kind in ("isolate-region", "cut-regions", "one-way-regions", "kill-region"):
             return self._plan_region_fault(kind, generator)
@@ -137,7 +143,11 @@ class FaultCatalog:
             action = actions.set_switch(nodes, Switch.CLOCK_OFFSET_SECONDS, _draw_offset(generator))
             return PlannedFault(nodes, action, _get_names([*group, gateway]))
         action = {
-            "cold-cache": actions.evict_page_cache(group),
+            "cold-cache": actions.evict_page_cache(group, generator.randint(0, 1)),
+            "corrupt-page": actions.corrupt_pages(group[: generator.randint(1, 2)], generator),
+            "disk-and-pause": actions.pause_beside_faulty_disks(
+                group, generator.choice((Switch.IS_DISK_HUNG, Switch.IS_DISK_FULL))
+            ),
             "second-restart": actions.restart_second(group, is_graceful=generator.random() < 0.5),
             "forced-recovery": actions.force_recovery(group),
         }[kind]

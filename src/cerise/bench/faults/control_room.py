@@ -1,4 +1,4 @@
-"""The control room of a run: it changes limits, closures and quotas."""
+"""The control room of a run: it changes limits, closures and quotas, and attests revocations."""
 
 import asyncio
 import contextlib
@@ -12,10 +12,7 @@ from msgspec.structs import replace
 
 from cerise.bench.load.contended_mix import CONTENDED_INTERVAL_COUNT, WINDOW_INTERVAL_COUNT
 from cerise.bench.load.line_state import get_interval_time
-from cerise.bench.load.record import (
-    LineUpdate,
-    Observations,
-)
+from cerise.bench.load.record import Attestation, LineReading, LineUpdate, Observations
 from cerise.client import AsyncClient
 from cerise.config.alliance import load_alliance
 from cerise.errors import UnavailableError
@@ -27,11 +24,14 @@ from cerise.protocol.changes import (
     LimitConfirmation,
     LineChange,
     QuotaChange,
+    SiteAttestation,
 )
 from cerise.protocol.codes import INTERVAL_SECONDS
 from cerise.protocol.lines import LineStatus
 
 _Result = TypeVar("_Result")
+_POLL_SECONDS = 0.2
+_POLL_COUNT = 10
 _HORIZON_INTERVAL_COUNT = 570
 # The window starts this far ahead, so that no interval passes during a run.
 _LEAD_INTERVAL_COUNT = 48
@@ -61,7 +61,7 @@ async def retry_call(call: Callable[[], Awaitable[_Result]]) -> _Result:
     while True:
         with contextlib.suppress(UnavailableError):
             return await call()
-        await asyncio.sleep(0.2)
+        await asyncio.sleep(_POLL_SECONDS)
 
 
 class ControlRoom:
@@ -71,6 +71,7 @@ class ControlRoom:
         self._directory = cluster_directory
         self._observations = observations
         self._topology = observations.topology
+        self._initial_limits_kw = observations.initial_lines.limit_kw
         self._directions = range(self._topology.direction_count)
         self._locks = [asyncio.Lock() for _ in self._directions]
 
@@ -80,21 +81,33 @@ class ControlRoom:
             *(self._change_direction(each, seed, gap_seconds) for each in self._directions)
         )
 
-    async def set_cleared(self, is_cleared: bool) -> None:
-        """Curtail every shift in the second half of the window, or restore the limits there."""
-        offset, count = _CLEARED_INTERVALS
+    async def curtail_all_lines(self, generator: random.Random) -> None:
+        """Curtail every shift in the second half of the window. Half of the owners then attest."""
+        updates = [self._create_cleared_update(each, 0) for each in self._directions]
+        attested_directions = generator.sample(self._directions, len(self._directions) // 2)
+        await asyncio.gather(*(self._apply_as_owner(each, poll_count=3) for each in updates))
+        await asyncio.gather(*map(self._attest_revocations, attested_directions))
 
-        async def set_limit(direction: int) -> None:
-            limit_kw = (
-                0 if is_cleared else self._observations.initial_lines.limit_kw[direction][offset]
-            )
-            start = self._observations.first_interval + offset
-            async with self._connect_owner(direction) as client:
-                await self._apply_update(
-                    client, LineUpdate("limit", direction, start, count, limit_kw)
-                )
+        async def poll_update(update: LineUpdate) -> None:
+            async with self._connect_owner(update.direction) as client:
+                await self._poll_update(client, update, 3)
 
-        await asyncio.gather(*map(set_limit, self._directions))
+        await asyncio.gather(*map(poll_update, updates))
+
+    async def restore_all_lines(self) -> None:
+        """Undo the limits of `curtail_all_lines`."""
+        limits_kw = [each[_CLEARED_INTERVALS[0]] for each in self._initial_limits_kw]
+        updates = map(self._create_cleared_update, self._directions, limits_kw)
+        await asyncio.gather(*map(self._apply_as_owner, updates))
+
+    async def repeat_limit(self, region: int) -> None:
+        """Have `region` commit a change: the limit that one of its directions already has."""
+        direction = self._list_directions(region)[0]
+        async with self._connect_owner(direction) as client, self._locks[direction]:
+            initial = self._create_initial_limit(direction)
+            key = "limit", initial.start, 0
+            latest = self._get_latest_updates(direction).get(key, initial)
+            await self._send_update(client, replace(latest, in_force_time=None), True)
 
     async def suspend_changes(self, region: int) -> None:
         """Change no direction that leaves `region` until `repeat_and_confirm`."""
@@ -104,13 +117,8 @@ class ControlRoom:
     async def repeat_and_confirm(self, region: int) -> None:
         """After a forced recovery, repeat the last change of each setting, and reopen the lines."""
         for direction in self._list_directions(region):
-            latest = {
-                (each.kind, each.start, each.operator_index): each
-                for each in self._observations.line_updates
-                if each.direction == direction and each.status != "refused"
-            }
             async with self._connect_owner(direction) as client:
-                for update in latest.values():
+                for update in self._get_latest_updates(direction).values():
                     await self._send_update(client, replace(update, in_force_time=None), True)
                 line = await self._read_line(
                     client, direction, self._observations.first_interval, 1
@@ -122,11 +130,10 @@ class ControlRoom:
 
     async def _change_direction(self, direction: int, seed: int, gap_seconds: float) -> None:
         generator = random.Random(f"{seed}-{direction}")
-        first, count = self._observations.first_interval, CONTENDED_INTERVAL_COUNT
-        initial_kw = self._observations.initial_lines.limit_kw[direction][0]
+        first, initial_kw = self._observations.first_interval, self._initial_limits_kw[direction][0]
         offset, closed_count = _CLOSED_INTERVALS
         # Applying these restores the direction.
-        limit = LineUpdate("limit", direction, first, count, initial_kw)
+        limit = self._create_initial_limit(direction)
         closure = LineUpdate("closure", direction, first + offset, closed_count, 0)
         quota = LineUpdate("quota", direction, first, WINDOW_INTERVAL_COUNT, -1)
         restrictions = [(closure, 1)]
@@ -147,6 +154,39 @@ class ControlRoom:
                     await self._apply_update(client, replace(release, value=value))
             for update in (limit, *releases):
                 await self._apply_update(client, update, curtail=False)
+
+    def _create_initial_limit(self, direction: int) -> LineUpdate:
+        first, limit_kw = self._observations.first_interval, self._initial_limits_kw[direction][0]
+        return LineUpdate("limit", direction, first, CONTENDED_INTERVAL_COUNT, limit_kw)
+
+    def _create_cleared_update(self, direction: int, limit_kw: int) -> LineUpdate:
+        offset, count = _CLEARED_INTERVALS
+        start = self._observations.first_interval + offset
+        return LineUpdate("limit", direction, start, count, limit_kw)
+
+    def _get_latest_updates(self, direction: int) -> dict[tuple[str, int, int], LineUpdate]:
+        return {
+            (each.kind, each.start, each.operator_index): each
+            for each in self._observations.line_updates
+            if each.direction == direction and each.status != "refused"
+        }
+
+    async def _attest_revocations(self, direction: int) -> None:
+        async def attest_operator(client: AsyncClient, operator_index: int) -> None:
+            name = self._topology.operators[operator_index].name
+            while True:
+                attestation = Attestation(direction, operator_index, time.monotonic())
+                self._observations.attestations.append(attestation)
+                change = SiteAttestation(operator=name, site_index=None)
+                attestation.status = await self._change_line(client, direction, change)
+                attestation.response_time = time.monotonic()
+                if attestation.status != "pending":
+                    return
+                await asyncio.sleep(_POLL_SECONDS)
+
+        async with self._connect_owner(direction) as client:
+            operator_indexes = range(len(self._topology.operators))
+            await asyncio.gather(*(attest_operator(client, each) for each in operator_indexes))
 
     async def _wait_unless_ended(self, delay_seconds: float) -> bool:
         end_time = time.monotonic() + delay_seconds
@@ -180,13 +220,19 @@ class ControlRoom:
         names, change = self._get_names(direction), replace(change, reason="Fault benchmark")
         return (await retry_call(lambda: client.change_line(*names, change))).status
 
+    async def _apply_as_owner(self, update: LineUpdate, poll_count: int = _POLL_COUNT) -> None:
+        async with self._connect_owner(update.direction) as client, self._locks[update.direction]:
+            await self._send_update(client, update, True, poll_count)
+
     async def _apply_update(
         self, client: AsyncClient, update: LineUpdate, *, curtail: bool = True
     ) -> None:
         async with self._locks[update.direction]:
             await self._send_update(client, update, curtail)
 
-    async def _send_update(self, client: AsyncClient, update: LineUpdate, curtail: bool) -> None:
+    async def _send_update(
+        self, client: AsyncClient, update: LineUpdate, curtail: bool, poll_count: int = _POLL_COUNT
+    ) -> None:
         start, end = (get_interval_time(update.start + each) for each in (0, update.interval_count))
         operator = self._topology.operators[update.operator_index].name
         changes: dict[str, LineChange] = {
@@ -201,18 +247,30 @@ class ControlRoom:
         update.status = await self._change_line(client, update.direction, changes[update.kind])
         if update.status == "applied":
             update.in_force_time = time.monotonic()
-        for _ in range(10):
+        await self._poll_update(client, update, poll_count)
+
+    async def _poll_update(self, client: AsyncClient, update: LineUpdate, poll_count: int) -> None:
+        """Read the line until `update` is no longer pending, at most `poll_count` times."""
+        operator = self._topology.operators[update.operator_index].name
+        for _ in range(poll_count):
+            sent_time = time.monotonic()
             line = await self._read_line(
                 client, update.direction, update.start, update.interval_count
             )
+            now = time.monotonic()
+            if update.kind == "limit":
+                reserved_kw = [each.booked_kw + each.held_kw for each in line.intervals]
+                self._observations.line_readings.append(
+                    LineReading(update.direction, update.start, sent_time, now, reserved_kw)
+                )
             update.observed_value = {
                 "limit": line.intervals[0].limit_kw,
                 "closure": int(line.intervals[0].closed),
                 "quota": line.quota_kw_by_operator.get(operator, -1),
             }[update.kind]
-            if update.status != "pending":
+            if update.status != "pending" or update.in_force_time is not None:
                 return
             if not any(interval.pending for interval in line.intervals):
-                update.in_force_time = time.monotonic()
+                update.in_force_time = now
                 return
-            await asyncio.sleep(0.2)
+            await asyncio.sleep(_POLL_SECONDS)

@@ -20,6 +20,7 @@ from typing import Any
 from cerise.raft.storage.ring_syncer import RingSyncer
 
 STARTUP_DIRECTORY = Path(__file__).with_name("startup")
+_POLL_SECONDS = 0.02
 
 
 class Switch(enum.IntEnum):
@@ -27,6 +28,7 @@ class Switch(enum.IntEnum):
     WRITE_DELAY_SECONDS = 1
     IS_DISK_FULL = 2
     IS_UPLOAD_CORRUPT = 3
+    IS_DISK_HUNG = 4
 
 
 def map_switches(node_directory: Path) -> "memoryview[float]":
@@ -77,6 +79,8 @@ def _wrap_disk(switches: "memoryview[float]", data_directory: str) -> None:
         def call_after_delay(*arguments: Any) -> Any:
             if delay_seconds := switches[Switch.WRITE_DELAY_SECONDS]:
                 time.sleep(delay_seconds)
+            while switches[Switch.IS_DISK_HUNG]:
+                time.sleep(_POLL_SECONDS)
             return function(*arguments)
 
         return call_after_delay
@@ -115,7 +119,9 @@ def _wrap_ring_syncer(switches: "memoryview[float]") -> None:
     write_durably = RingSyncer.write_durably
 
     def write_after_delay(*arguments: Any) -> None:
-        if delay_seconds := switches[Switch.WRITE_DELAY_SECONDS]:
+        if switches[Switch.IS_DISK_HUNG]:
+            asyncio.get_running_loop().call_later(_POLL_SECONDS, write_after_delay, *arguments)
+        elif delay_seconds := switches[Switch.WRITE_DELAY_SECONDS]:
             asyncio.get_running_loop().call_later(delay_seconds, write_durably, *arguments)
         else:
             write_durably(*arguments)

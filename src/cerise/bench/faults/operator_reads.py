@@ -36,8 +36,12 @@ class OperatorReader:
                 cursor = batch.cursor
                 for event in batch.events:
                     marker, number = divmod(parse_shift_id(event.shift.id)[1], 2**32)
-                    if marker == self._observations.marker:
+                    if marker != self._observations.marker:
+                        continue
+                    if event.attested_line is None:
                         events.append((number, event.shift.status == "accepted"))
+                    else:
+                        self._observations.attested_numbers.append(number)
                 if not batch.has_more:
                     if was_settled and not batch.unavailable_regions:
                         return

@@ -53,6 +53,8 @@ def _count_coverage(history: ShiftHistory) -> dict[str, int]:
         "events": sum(map(len, observations.events_by_operator.values())),
         "settlement_totals": int(np.count_nonzero(observations.settled_mwh)),
         "limit_changes": len(observations.line_updates),
+        "line_readings": len(observations.line_readings),
+        "attestations": len(observations.attested_numbers),
         "disk_audits": len(record.disk_audits),
         "final_disks": len(observations.disk_digests),
         "published_rounds": outcomes["published"],

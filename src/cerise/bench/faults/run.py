@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import random
 import tempfile
 import time
 from contextlib import ExitStack
@@ -62,11 +63,21 @@ def run_local_faults(
 
 
 def record_running_cluster(
-    options: RunOptions, cluster_directory: Path, duration_seconds: float
+    options: RunOptions,
+    cluster_directory: Path,
+    duration_seconds: float,
+    *,
+    should_curtail: bool = False,
 ) -> Record:
+    """Inject no fault, except one mass curtailment in the middle if `should_curtail`."""
     with ExitStack() as stack:
         session = ClientSession(stack, cluster_directory, options)
-        time.sleep(duration_seconds)
+        end_time = time.monotonic() + duration_seconds
+        if should_curtail:
+            time.sleep(duration_seconds / 2)
+            with session.curtail_all_lines(random.Random(options.seed)):
+                time.sleep(1)
+        time.sleep(max(end_time - time.monotonic(), 0))
         return _keep_record(session.finish_run(), options)
 
 

@@ -2,12 +2,13 @@
 
 import asyncio
 import math
+import random
 import tempfile
 import threading
 import time
-from collections.abc import Coroutine
+from collections.abc import Coroutine, Iterator
 from concurrent.futures import Future
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, TypeVar
@@ -115,6 +116,15 @@ class ClientSession:
         )
         observations.start = time.monotonic() + 0.1
         self.load.start_load(observations)
+
+    @contextmanager
+    def curtail_all_lines(self, generator: random.Random) -> Iterator[None]:
+        """Curtail and attest, while the sites are slow to acknowledge their revocations."""
+        self.load.set_phase("slow-stop")
+        self.run_call(self.control_room.curtail_all_lines(generator))
+        self.load.set_phase("load")
+        yield
+        self.run_call(self.control_room.restore_all_lines())
 
     def finish_run(self) -> Record:
         """End the load, once every fault is repaired, and record what the cluster then holds."""

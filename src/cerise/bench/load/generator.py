@@ -39,7 +39,7 @@ from cerise.protocol.codes import SITE_INDEX_BITS, Kind
 
 # In a storm, every site reconnects and then sends each request five times. `verify` looks up a
 # sample of the shifts, and `exit` writes the log.
-Phase = Literal["connect", "load", "storm", "drain", "verify", "exit"]
+Phase = Literal["connect", "load", "storm", "slow-stop", "drain", "verify", "exit"]
 
 _KIND_BY_ACTION = np.full(len(Action), Kind.RESERVE, np.uint8)
 _KIND_BY_ACTION[Action.CANCEL] = Kind.CANCEL
@@ -140,8 +140,6 @@ class Generator:
         keys = compute_site_keys(sites, len(topology.operators)) << 8 | sites % len(
             topology.regions
         )
-        # Sites of a fault run keep running a revoked shift for up to this long.
-        self.max_stop_seconds = 0.0
         self._schedules: Iterable[Rows]
         if workload is None:
             self._schedules = [np.fromfile(Path(plan.directory, "schedule"), REQUEST_DTYPE)]
@@ -149,7 +147,6 @@ class Generator:
         elif workload.mix is Mix.CONTENDED:
             schedules = ContendedMix(workload, topology, plan.partition).iterate_schedules()
             self._schedules = itertools.takewhile(lambda _: self.phase != "drain", schedules)
-            self.max_stop_seconds = 0.5
         else:
             generate_rows = generate_flood if plan.partition.is_flood else generate_schedule
             rows = generate_rows(workload, topology, plan.partition)
@@ -162,6 +159,13 @@ class Generator:
             plan.partition.is_flood, len(keys), disconnected_count=len(keys)
         )
         self._chunks: Iterator[tuple[Rows, Rows]] | None = None
+
+    @property
+    def max_stop_seconds(self) -> float:
+        """How long a site may keep running a revoked shift before it acknowledges."""
+        if self.plan.workload is None or self.plan.workload.mix is not Mix.CONTENDED:
+            return 0.0
+        return 5.0 if self.phase == "slow-stop" else 0.5
 
     def execute_command(self, command: Command) -> None:
         """Enter the command's phase. Repeating a command has no effect."""

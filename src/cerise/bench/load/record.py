@@ -145,6 +145,27 @@ class LineUpdate(msgspec.Struct):
     in_force_time: float | None = None
 
 
+class Attestation(msgspec.Struct):
+    """An owner's call that frees its direction of all revoked shifts of one operator."""
+
+    direction: int
+    operator_index: int
+    sent_time: float
+    # None until the response arrives.
+    response_time: float | None = None
+    status: str = "unknown"
+
+
+class LineReading(msgspec.Struct, frozen=True):
+    """The booked and held power of a direction, in the intervals from `start`."""
+
+    direction: int
+    start: int
+    sent_time: float
+    response_time: float
+    reserved_kw: list[int]
+
+
 class LineState(msgspec.Struct, frozen=True):
     """Tables indexed by `[direction][interval - first_interval]`."""
 
@@ -251,7 +272,11 @@ class Observations(msgspec.Struct, kw_only=True):
     details: dict[str, Any] = {}
     faults: list[Fault] = []
     line_updates: list[LineUpdate] = []
-    # The shift number of each event, and whether it is an acceptance.
+    attestations: list[Attestation] = []
+    line_readings: list[LineReading] = []
+    # The shift number of each attestation event in the feeds of `events_by_operator`.
+    attested_numbers: list[int] = []
+    # The shift number of each other event, and whether it is an acceptance.
     events_by_operator: dict[int, list[tuple[int, bool]]] = {}
     # By operator, the settlement total of the run's intervals.
     settled_mwh: list[float] = []
