@@ -123,8 +123,9 @@ class SiteProcess:
         wait_until(lambda: self.get_remote_kw() == 100 * self.job_count)
         with Client(self.cluster.path, self.directory.load_token()) as client:
             shifts = client.list_shifts("north").shifts
-        now = time.time()
-        running = [each for each in shifts if each.start.timestamp() <= now < each.end.timestamp()]
+        # The running interval's power depends on how far into it the job arrived.
+        start = datetime.fromisoformat(self.call_api("setpoints")["setpoints"][-1]["start"])
+        running = [each for each in shifts if each.start <= start < each.end]
         assert sum(each.power_kw for each in running) >= 100 * self.job_count
 
     def run_past_expiry(self):
