@@ -185,7 +185,17 @@ def run_group_restarts_with_wrong_clocks() -> None:
     finish_scenario(scenario)
 
 
+def run_majority_of_clocks_steps_ahead() -> None:
+    scenario = Scenario()
+    scenario.start_load()
+    for node in scenario.list_nodes_leader_first()[:2]:
+        node.clock_offset_ms = DAY_MS
+    scenario.run_for(0.5)
+    finish_scenario(scenario)
+
+
 TRAPS = [
+    (run_majority_of_clocks_steps_ahead, planted_bugs.follow_majority_clock_step),
     (run_group_restarts_with_wrong_clocks, planted_bugs.trust_clocks_after_restart),
     (run_deposed_leader_serves_read, planted_bugs.read_without_quorum),
     (run_deposed_leader_overwrites_acknowledged_entry, planted_bugs.ignore_term_of_append),

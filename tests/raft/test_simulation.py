@@ -30,7 +30,6 @@ def test_same_seed_gives_same_run() -> None:
         planted_bugs.vote_for_shorter_log,
         planted_bugs.skip_recovery,
         planted_bugs.use_leader_clock,
-        planted_bugs.follow_majority_clock_step,
         planted_bugs.let_log_time_decrease,
     ],
 )
