@@ -16,6 +16,7 @@ from cerise.bench.load.line_state import get_interval_time
 from cerise.bench.load.record import (
     NO_GATEWAY,
     ROUTE_PADDING,
+    Action,
     Origin,
     Rows,
     compute_connection_keys,
@@ -82,7 +83,9 @@ class LibraryGenerator(Generator):
             : REQUEST_RECORD.size
         ]
         shift = await self._call_client(request)
-        if shift.status in ("unknown", "cancelling"):
+        # Only that lookup tells the checker that a replaced shift has ended.
+        is_acknowledgement = request["action"][0] == Action.ACKNOWLEDGE
+        if is_acknowledgement or shift.status in ("unknown", "cancelling"):
             while shift.status in ("unknown", "cancelling", "rejected") and (
                 shift.reason not in ("not_found", "invalid")
             ):
