@@ -2,7 +2,7 @@
 
 import pytest
 
-from cerise.raft.core.timing import RaftOptions
+from cerise.raft.core.timing import EntryPacer, RaftOptions
 from tests.raft.scenario import Scenario
 
 INTERVAL_SECONDS = RaftOptions().entry_interval_seconds
@@ -41,6 +41,20 @@ def test_only_a_majority_writes_at_each_entry_interval(member_count: int) -> Non
     assert 95 <= leader_count <= 101
     assert sum(follower_counts) < 0.7 * leader_count * len(follower_counts)
     scenario.check_progress()
+
+
+@pytest.mark.parametrize(
+    ("kilobyte_counts", "expected_factor"),
+    [([8] * 99, 1), ([8] * 99 + [1000], 1), ([32] * 99, 2), ([128] * 99, 4), ([768] * 99, 1)],
+)
+def test_entry_interval_follows_sustained_load(
+    kilobyte_counts: list[int], expected_factor: int
+) -> None:
+    pacer = EntryPacer(RaftOptions())
+
+    intervals_seconds = [pacer.record_entry(count << 10) for count in kilobyte_counts]
+
+    assert intervals_seconds[-1] == pytest.approx(expected_factor * INTERVAL_SECONDS, rel=0.01)
 
 
 def test_idle_leader_proposes_at_once() -> None:

@@ -13,6 +13,11 @@ _STALL_TIMEOUT_FACTOR = 2.0
 # deadline. The limit is lifted by two false alarms within the window.
 _OCCASIONAL_STALL_TIMEOUT_FACTOR = 1.5
 _FALSE_ALARM_WINDOW_SECONDS = 10.0
+# Entries are one interval apart for each this many bytes (journal/batch-throughput.md).
+_BYTES_PER_ENTRY_INTERVAL = 16 << 10
+_MAX_ENTRY_INTERVAL_FACTOR = 4
+# Beyond this size the spacing shrinks again, so that it does not limit the throughput.
+_LARGE_ENTRY_BYTES = 192 << 10
 _ABSENCE_TIMEOUT_FACTOR = 3
 _MIN_ABSENCE_HEARTBEAT_COUNT = 24
 _DEFAULT_TIMERS = derive_failover_timers()
@@ -80,6 +85,26 @@ WIDE_AREA_OPTIONS = RaftOptions(
     catch_up_window_bytes=1 << 20,
     max_retained_bytes=64 << 20,
 )
+
+
+class EntryPacer:
+    """Spaces entries further apart under sustained load, which spreads their fixed cost."""
+
+    def __init__(self, options: RaftOptions) -> None:
+        self._interval_seconds = options.entry_interval_seconds
+        self._mean_byte_count = 0.0
+
+    def record_entry(self, byte_count: int) -> float:
+        """Return the least time until the next entry."""
+        # One large entry, such as a site's batch, must not delay the requests that follow it.
+        byte_count = min(byte_count, _BYTES_PER_ENTRY_INTERVAL + 2 * int(self._mean_byte_count))
+        self._mean_byte_count += (byte_count - self._mean_byte_count) / 8
+        mean_byte_count = max(self._mean_byte_count, 1.0)
+        factor = min(
+            mean_byte_count / _BYTES_PER_ENTRY_INTERVAL,
+            _MAX_ENTRY_INTERVAL_FACTOR * min(_LARGE_ENTRY_BYTES / mean_byte_count, 1.0),
+        )
+        return max(factor, 1.0) * self._interval_seconds
 
 
 class FailureDetector:

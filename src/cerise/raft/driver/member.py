@@ -23,7 +23,7 @@ from cerise.raft.core.messages import (
 from cerise.raft.core.reads import ReadQueue
 from cerise.raft.core.slowdown import SlowdownDetector
 from cerise.raft.core.state import MemberState
-from cerise.raft.core.timing import RaftOptions
+from cerise.raft.core.timing import EntryPacer, RaftOptions
 from cerise.raft.driver.entry_reader import EntryReader
 from cerise.raft.driver.snapshot_manager import SnapshotManager
 from cerise.raft.driver.step_timer import StepTimer
@@ -86,6 +86,7 @@ class RaftMember:
         self._suspended_seconds = host.get_suspended_seconds()
         self._write_count = 0
         self._write_seconds = 0.0
+        self._pacer = EntryPacer(options)
         self._step_timer = StepTimer()
         self._reads = ReadQueue()
         self._adopt_state(load_state(log_store, self.snapshot_store, options.max_cached_bytes))
@@ -420,7 +421,7 @@ class RaftMember:
         if len(payload) > MAX_ENTRY_BYTES:
             raise ValueError(f"entry of {len(payload)} bytes exceeds {MAX_ENTRY_BYTES}")
         leader.append_entry(payload)
-        self._next_proposal_time = self.state.now + self._options.entry_interval_seconds
+        self._next_proposal_time = self.state.now + self._pacer.record_entry(len(payload))
 
     def _answer_reads(self) -> None:
         if self.core.leader is None or not self.is_leader:
