@@ -68,6 +68,8 @@ def test_row_takes_at_most_40_bytes(file):
         ({"operator_index": 3}, 0.08),
         ({"site_key": 3 << SITE_INDEX_BITS | 7}, 0.12),
         ({"start_interval": 6_000_300, "end_interval": 6_000_301}, 0.15),
+        ({"operator_index": 3, "start_interval": 6_000_300, "end_interval": 6_000_301}, 0.03),
+        ({"operator_index": 35, "start_interval": 6_000_300, "end_interval": 6_000_301}, 0),
         ({"direction": 21}, 0.01),
     ],
 )
