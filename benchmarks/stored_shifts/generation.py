@@ -11,9 +11,10 @@ from cerise.cluster.local import LocalCluster
 from cerise.config.alliance import Role
 from cerise.protocol.codes import INTERVAL_MS, SITE_INDEX_BITS, Kind
 from cerise.protocol.records import REQUEST_DTYPE, Records, join_records
-from cerise.raft.core.messages import LogPosition
-from cerise.raft.driver.driver import initialize_storage
+from cerise.raft.core.log import HardState
+from cerise.raft.core.messages import DiskState, LogPosition
 from cerise.raft.storage.directory import MemberDirectory
+from cerise.raft.storage.segments import append_hard_state
 from cerise.raft.storage.snapshots import SnapshotStore
 from cerise.reservations.store.directory import DirectoryStorage
 from tests.reservations.scripted import ScriptedGrid, ScriptedRegion
@@ -51,7 +52,9 @@ def _install_snapshot(cluster: LocalCluster, region: ScriptedRegion, directory: 
     position = LogPosition(_LOG_INDEX, 1, region.grid.time_ms)
     for node in cluster.alliance.list_nodes(Role.REPLICA, region.index):
         member = MemberDirectory(cluster.get_node_directory(node.name).raft_directory)
-        initialize_storage(member.path)
+        member.create()
+        # A new disk counts only while it is empty.
+        append_hard_state(member.log_directory, HardState(disk_state=DiskState.ESTABLISHED))
         for name in snapshot.file_names:
             os.link(directory / name, member.files_directory / name)
         metadata = SnapshotStore(member).save_snapshot(0, position, snapshot, metadata).metadata
