@@ -9,7 +9,7 @@ from cerise.reservations.kernels import residency, table
 from cerise.reservations.kernels.reference import create_reference
 from cerise.reservations.kernels.scanning import Selection
 from cerise.reservations.records import KEY_DTYPE, MESSAGE_DTYPE, ROW_DTYPE
-from cerise.reservations.store.kernels import groups, lookup, pages, totals, zones
+from cerise.reservations.store.kernels import group_scans, groups, lookup, pages, totals, zones
 from cerise.reservations.store.shift_store import create_table
 
 
@@ -37,7 +37,9 @@ def load_store_kernels() -> None:
     groups.gather_rows(rows, words, groups.compute_cluster_keys(rows, words, 0, False), 0)
     groups.index_rows(rows, no_pages, words, no_zones)
     groups.get_first_entries(no_pages)
-    groups.scan_groups((no_path.ctypes.data, 0), group, np.ones(1, np.bool_), Selection(), rows)
+    group_scans.scan_groups(
+        (no_path.ctypes.data, 0), group, np.ones(1, np.bool_), Selection(), rows
+    )
     lookup.search_files(files, rows)
     searcher = create_reference(lookup.create_searcher(1, False))
     lookup.search_memory(searcher, reference, files, rows, (0, 0.0), np.empty(0, np.bool_))

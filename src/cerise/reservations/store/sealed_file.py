@@ -23,7 +23,7 @@ from cerise.raft.host import is_disk_full_error
 from cerise.reservations.kernels.scanning import Selection
 from cerise.reservations.node.host import FileStorage, Payload, Result
 from cerise.reservations.records import ROW_DTYPE, join_rows
-from cerise.reservations.store.kernels import groups, pages
+from cerise.reservations.store.kernels import group_scans, groups, pages
 from cerise.reservations.store.kernels.groups import RowCategory
 from cerise.reservations.store.kernels.pages import Words
 from cerise.reservations.store.kernels.zones import ZONE_DTYPE, Zone, merge_zones
@@ -197,7 +197,7 @@ class SealedFile:
         selected = self.groups[first_index : first_index + len(is_read)]
         rows = np.empty(int(selected["record_count"].max()) + spare_count, ROW_DTYPE)
         file = (self._path_address, self.info.file_id)
-        row_count, page_count = groups.scan_groups(file, selected, is_read, selection, rows)
+        row_count, page_count = group_scans.scan_groups(file, selected, is_read, selection, rows)
         if row_count < 0:
             self.report_damage()
         rows.resize(row_count, refcheck=False)

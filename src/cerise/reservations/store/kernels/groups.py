@@ -1,4 +1,4 @@
-"""Encodes, scans and searches groups: the rows of one key range in a sealed file.
+"""Encodes and searches groups: the rows of one key range in a sealed file.
 
 A group's pages are, in order:
 
@@ -20,50 +20,34 @@ from cerise.protocol.codes import SITE_INDEX_BITS, STAMP_COUNTER_BITS, Status
 from cerise.protocol.records import Records
 from cerise.reservations.kernels.memory import Record, mix_word
 from cerise.reservations.kernels.scanning import (
-    ANY,
     GATHER_DISTANCE,
-    Selection,
-    is_selected,
     prefetch_row,
 )
 from cerise.reservations.kernels.shifts import get_id_time_ms, get_last_stamp, is_open
 from cerise.reservations.records import ROW_DTYPE
 from cerise.reservations.store.kernels.page_cache import (
     PageCache,
-    close_open_files,
-    create_page_cache,
     load_page,
 )
 from cerise.reservations.store.kernels.pages import (
     FIRST_COLUMN_POSITION,
-    PAGE_WORD_COUNT,
     Words,
-    close_file,
     create_columns,
-    decode_page,
     get_record_count,
     locate_column,
-    open_file,
-    read_pages,
     read_value,
-    request_pages,
     unpack_records,
 )
 from cerise.reservations.store.kernels.zones import (
     ZONE_DTYPE,
     ZONE_FIELDS,
-    Zone,
     add_row,
-    may_match,
 )
 
 # A sort key ends with the row's index in its group.
 _INDEX_BITS = 16
 MAX_GROUP_ROW_COUNT = 1 << _INDEX_BITS
-_DIGEST_BITS = 15
-_MAX_SCAN_PAGE_COUNT = 1024
-# A scan in which less than one row of this many matches reads as many groups ahead.
-_READ_AHEAD_GROUP_COUNT = 64
+DIGEST_BITS = 15
 # `refused` files expire first. `overlay` files hold later transitions of old shifts, whose IDs
 # would otherwise stretch the key range of every `accepted` file over the whole booking horizon.
 # `open` files hold the open shifts for which the live table has no room.
@@ -111,21 +95,15 @@ ROW_COLUMNS = create_columns(
     },
 )
 ZONE_COLUMNS = create_columns(ZONE_DTYPE, {})
-# Each field has two columns. An interval fits the first.
-_START_INTERVAL_COLUMN, _END_INTERVAL_COLUMN, _OPERATOR_MASK_COLUMN = (
-    2 * Zone._fields.index(name) for name in ("start_interval", "end_interval", "operator_mask")
-)
 GROUP_COLUMNS = create_columns(GROUP_DTYPE, {})
-ENTRY_COLUMNS = create_columns(ENTRY_DTYPE, {"digest": _DIGEST_BITS})
+ENTRY_COLUMNS = create_columns(ENTRY_DTYPE, {"digest": DIGEST_BITS})
 
 
 @compile_subroutine
 def compute_digest(seed: int, key: Record) -> Any:
     """A secret seed keeps a site from choosing IDs with one digest."""
     id_hash = mix_word(mix_word(seed, key.id_high), key.id_low)
-    return np.int64(key.site_key) << _DIGEST_BITS | np.int64(
-        id_hash >> np.uint64(64 - _DIGEST_BITS)
-    )
+    return np.int64(key.site_key) << DIGEST_BITS | np.int64(id_hash >> np.uint64(64 - DIGEST_BITS))
 
 
 @compile_kernel
@@ -218,7 +196,7 @@ def _locate_entry_columns(page: Words) -> Any:
 
 @compile_subroutine
 def _read_digest(page: Words, columns: Any, index: Any) -> Any:
-    return read_value(page, columns[1], index) << _DIGEST_BITS | read_value(page, columns[0], index)
+    return read_value(page, columns[1], index) << DIGEST_BITS | read_value(page, columns[0], index)
 
 
 @compile_subroutine
@@ -269,153 +247,3 @@ def read_indexed_rows(
             unpack_records(cache.pages[row_slot], ROW_COLUMNS, row_index, row)
             count += 1
     return count
-
-
-@compile_subroutine
-def _keep_selected(rows: Records, selection: Selection) -> int:
-    count = 0
-    for index in range(len(rows)):
-        if is_selected(rows[index], selection):
-            if count < index:
-                rows[count] = rows[index]
-            count += 1
-    return count
-
-
-@compile_subroutine
-def _locate_zone_column(page: Words, column_index: int) -> Any:
-    column = locate_column(page, FIRST_COLUMN_POSITION, ZONE_COLUMNS[0, 2])
-    for index in range(1, column_index + 1):
-        column = locate_column(page, column[4], ZONE_COLUMNS[index, 2])
-    return column
-
-
-@compile_kernel
-def _match_zones(page: Words, selection: Selection, is_match: NDArray[np.bool_]) -> None:
-    """Unpack only the zones that have the operator and the interval, unless most do."""
-    zones = np.empty(get_record_count(page), ZONE_DTYPE)
-    if selection.operator_index == ANY or selection.end_interval >= 2**31:
-        for index in range(decode_page(page, ZONE_COLUMNS, zones)):
-            is_match[index] = may_match(zones[index], selection)
-        return
-    half_index, bit_index = divmod(selection.operator_index & 63, 32)
-    operator_masks = _locate_zone_column(page, _OPERATOR_MASK_COLUMN + half_index)
-    starts = _locate_zone_column(page, _START_INTERVAL_COLUMN)
-    ends = _locate_zone_column(page, _END_INTERVAL_COLUMN)
-    for index in range(len(zones)):
-        is_match[index] = (
-            read_value(page, operator_masks, index) >> bit_index & 1 == 1
-            and read_value(page, starts, index) < selection.end_interval
-            and read_value(page, ends, index) > selection.start_interval
-        )
-        if is_match[index]:
-            unpack_records(page, ZONE_COLUMNS, index + 0, zones[:1].view(np.int64))
-            is_match[index] = may_match(zones[0], selection)
-
-
-@compile_kernel
-def _request_runs(
-    descriptor: int, file_id: int, group: Record, selection: Selection
-) -> tuple[bool, Words]:
-    """Start reading the row pages that may match.
-
-    Return whether the zone maps are intact, and the (first page, page count) of each run.
-    """
-    pages = np.empty((group.index_page - group.zone_page, PAGE_WORD_COUNT), np.int64)
-    is_match = np.zeros(group.zone_page - group.first_page + 1, np.bool_)
-    runs = np.empty((len(is_match), 2), np.int64)
-    if not read_pages(descriptor, file_id, group.zone_page, pages):
-        return False, runs[:0]
-    zone_count = run_count = start = 0
-    for index in range(len(pages)):
-        _match_zones(pages[index], selection, is_match[zone_count:])
-        zone_count += get_record_count(pages[index])
-    for end in range(len(is_match)):
-        if not is_match[end]:
-            if start < end:
-                runs[run_count, 0], runs[run_count, 1] = group.first_page + start, end - start
-                request_pages(descriptor, group.first_page + start, end - start)
-                run_count += 1
-            start = end + 1
-    return True, runs[:run_count]
-
-
-@compile_kernel
-def _scan_pages(
-    descriptor: int, file_id: int, group: Record, selection: Selection, output: Records
-) -> tuple[int, int]:
-    is_intact, runs = _request_runs(descriptor, file_id, group, selection)
-    count, page_count = 0, group.index_page - group.zone_page
-    for run in runs:
-        pages = np.empty((run[1], PAGE_WORD_COUNT), np.int64)
-        if not read_pages(descriptor, file_id, run[0], pages):
-            return -1, 0
-        for index in range(run[1]):
-            row_count = decode_page(pages[index], ROW_COLUMNS, output[count:])
-            count += _keep_selected(output[count : count + row_count], selection)
-        page_count += run[1]
-    return count if is_intact else -1, page_count
-
-
-@compile_kernel
-def _request_groups(descriptor: int, file_id: int, groups: Records, selection: Selection) -> None:
-    """Have the disk read the selected pages of all `groups` at once, in two round trips."""
-    for group in groups:
-        if may_match(group, selection):
-            request_pages(descriptor, group.zone_page, group.index_page - group.zone_page)
-    for group in groups:
-        if may_match(group, selection):
-            _request_runs(descriptor, file_id, group, selection)
-
-
-@compile_kernel
-def _scan_group(
-    descriptor: int, file: tuple[int, int], group: Record, selection: Selection, output: Records
-) -> tuple[int, int]:
-    # A site with more rows than this is cheaper to scan for.
-    max_count = count = (group.zone_page - group.first_page) // 4
-    if selection.site_key != ANY and max_count > 0:
-        digests = (selection.site_key << _DIGEST_BITS, (selection.site_key + 1) << _DIGEST_BITS)
-        cache = create_page_cache(1, True)
-        count = read_indexed_rows(cache, file, group, digests, output[:max_count])
-        close_open_files(cache)
-    if count < 0:
-        return -1, 0
-    if count < max_count:
-        return _keep_selected(output[:count], selection), count + 2
-    return _scan_pages(descriptor, file[1], group, selection, output)
-
-
-@compile_kernel
-def scan_groups(
-    file: tuple[int, int],
-    groups: Records,
-    is_read: NDArray[np.bool_],
-    selection: Selection,
-    output: Records,
-) -> tuple[int, int]:
-    """Read the selected rows of the groups that are not marked `is_read`, and mark them.
-
-    `file` is the path's address and the file's ID. Stop once most rows match, or `output` has no
-    room for a group. Return the row count, or -1 for damage, and about how many pages were read.
-    """
-    descriptor = open_file(file[0])
-    row_count = page_count = scanned_count = requested_index = 0
-    for index, group in enumerate(groups):
-        is_sparse = 2 * row_count <= scanned_count and page_count < _MAX_SCAN_PAGE_COUNT
-        if row_count + group.record_count > len(output) or not is_sparse:
-            break
-        if not is_read[index] and may_match(group, selection):
-            is_ahead_useful = _READ_AHEAD_GROUP_COUNT * row_count < scanned_count
-            if is_ahead_useful and index >= requested_index and selection.site_key == ANY:
-                requested_index = index + _READ_AHEAD_GROUP_COUNT
-                _request_groups(descriptor, file[1], groups[index:requested_index], selection)
-            counts = _scan_group(descriptor, file, group, selection, output[row_count:])
-            if counts[0] < 0:
-                row_count = -1
-                break
-            row_count, page_count = row_count + counts[0], page_count + counts[1]
-            scanned_count += group.record_count
-        is_read[index] = True
-    close_file(descriptor)
-    return row_count, page_count

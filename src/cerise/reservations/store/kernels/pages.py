@@ -53,6 +53,12 @@ def create_columns(dtype: np.dtype[Any], split_bits: Mapping[str, int]) -> Words
     return np.array([(start // 64, start % 64, end - start) for start, end in bounds], np.int64)
 
 
+def find_column_index(columns: Words, dtype: np.dtype[Any], name: str) -> int:
+    """Return the index of the column with the lowest bits of the field `name`."""
+    first_bits = (64 * columns[:, 0] + columns[:, 1]).tolist()
+    return int(first_bits.index(8 * dtype.fields[name][1]))  # type: ignore[index]
+
+
 @compile_subroutine
 def _write_bits(page: Words, position: int, value: Any) -> None:
     word_index, shift = position >> 6, position & 63
@@ -192,6 +198,15 @@ def locate_column(page: Words, position: Any, bit_count: Any) -> Any:
     base = _read_bits(page, position + _WIDTH_BITS + 1, bit_count)
     start = position + _WIDTH_BITS + 1 + bit_count
     return start, header >> 1, header & 1, base, start + get_record_count(page) * (header >> 1)
+
+
+@compile_subroutine
+def seek_column(page: Words, columns: Words, column_index: int) -> Any:
+    """Like `locate_column`, by the column's index."""
+    column = locate_column(page, FIRST_COLUMN_POSITION, columns[0, 2])
+    for index in range(1, column_index + 1):
+        column = locate_column(page, column[4], columns[index, 2])
+    return column
 
 
 @compile_subroutine
