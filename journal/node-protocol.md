@@ -17,4 +17,4 @@ The manifest port accepts every release, so that revocations always spread. Comm
 certificate, so an aggregator cannot refuse an old operator at the handshake. It refuses the calls that only an
 operator's process makes.
 
-A test runs the gateway of each release against new replicas.
+A test runs the gateway of each release against new replicas. [rolling-upgrade.md](rolling-upgrade.md) builds on the range.

@@ -1,0 +1,60 @@
+# Upgrading one machine at a time
+
+## Problem
+The upgrade to 0.2.0 needed 14 companies to stop in one window. One late machine kept its region down, and going back
+meant restoring a copy, which lost every booking since. Two things stood in the way of mixed releases: nodes
+spoke exactly one protocol, and a node wrote its newest formats as soon as it started. Whatever lets the
+next release roll in must already be in this one.
+
+## Decisions
+
+**One number.** The cluster version is the ALPN protocol, and the version of the entries and snapshots of both logs.
+Kernels already selected their rules by the entry's version, so they need nothing new. The round log went from 2 to 4, and the
+unreleased protocol from 3 to 4. A table from cluster versions to each format's version was only considered: every
+reader would translate, and no format is ever activated alone.
+
+**The authority activates, in the manifest.** It is signed, reaches nodes without a log, spreads to nodes that were down, and
+passes between all releases. Released clients ignore the new field.
+
+| Option, only considered | Why not |
+| --- | --- |
+| Activate automatically when the last node is upgraded, as etcd does | The last member to upgrade would end everybody's way back, possibly by accident |
+| A vote in each log | Seven separate decisions, and gateways and operators are in none |
+| Two phases, in which each node first promises durably not to go back | It closes one race: a node that goes back between the check and the manifest's arrival. That node now exits with a message and loses nothing, whereas a promise needs an abort protocol |
+
+**A region follows a frame of a later version.** Regions get the manifest at different times, tens of seconds apart if
+the command dies and gossip has to spread it. A message of the new version must not enter an entry of the old one,
+whose rules would misread it.
+
+| Option | Outcome |
+| --- | --- |
+| Hold the frames until the manifest arrives | Considered. The sender's shifts time out meanwhile |
+| Activate at a wall-clock time in the manifest | Considered. Clocks differ, and a region may lack the manifest at that time |
+| Put the version in the log's `Configuration` | The first plan. It ties the version to a manifest revision, which a region that follows a frame does not have |
+| **The frame carries its log's version, and the receiver's next entry has at least that** | Chosen. One byte, and no pause. It trusts other regions' replicas, as the commit protocol does. A version that the release does not speak is refused |
+
+A leader's version is the maximum of its log's, its manifest's and its peers' frames', so a successor without the manifest does
+not return to the old one.
+
+**A handshake tells a node's version.** `member list`, the dashboard and the activation offer many versions by ALPN on the
+manifest port, and the node selects its newest. The certificate authenticates the answer, and the caller needs no
+credential, which the dashboard does not have. A call on that port would also return the release's name, but needs a
+certificate. So two releases with the same cluster version look alike there; `cerise_build_info` tells them apart.
+
+No older wire code was left to delete, because nodes already refused 0.1.0 and 0.2.0 at the handshake.
+
+## Evidence
+The test's next release changes the request record in entries, the message record in frames, the snapshot and the
+operator's share. Its rule is a register that Python sets and the kernels apply: a patched kernel would be closer to a real
+release, but compiling all kernels took 108 s on a busy machine, longer than the whole test.
+
+Three planted faults were each caught:
+
+| Fault | Caught by |
+| --- | --- |
+| The next release writes its snapshots before activation | The machine that goes back cannot start |
+| It applies its rule before activation | 300 MW granted instead of 400 |
+| A leader ignores the version of frames | The simulation, with each of three seeds |
+
+One run with training (four regions, 37 nodes, 500 requests a second, a round every 2 s) rolled every node and activated
+after 117 s. It had no violation, and published 94 rounds in 200 s. The machine was overloaded, so its times say nothing.
