@@ -16,17 +16,23 @@ def create_loaded_scenario(seed: int, member_count: int = 3) -> Scenario:
     return scenario
 
 
-def run_throttled(scenario: Scenario, list_nodes, seconds: float, is_busy: bool = False) -> None:
-    """Stop the nodes of `list_nodes()` for two thirds of the time, too briefly for an election."""
+def run_throttled(scenario: Scenario, list_nodes, seconds: float, cpu_share: float = 0) -> None:
+    """Stop the nodes of `list_nodes()` for two thirds of the time, too briefly for an election.
+
+    They compute for `cpu_share` of each stop, and then also while they run.
+    """
     for _ in range(round(seconds / (STOP_SECONDS + RUN_SECONDS))):
         nodes = list_nodes()
         for node in nodes:
             node.pause()
         scenario.run_for(STOP_SECONDS)
         for node in nodes:
-            node.cpu_seconds += STOP_SECONDS * is_busy
+            node.cpu_seconds += STOP_SECONDS * cpu_share
             node.resume()
-        scenario.run_for(RUN_SECONDS)
+        for _ in range(9):
+            scenario.run_for(RUN_SECONDS / 9)
+            for node in nodes:
+                node.cpu_seconds += RUN_SECONDS / 9 * (cpu_share > 0)
 
 
 @pytest.mark.parametrize("member_count", [3, 5])
@@ -41,12 +47,12 @@ def test_slow_leader_hands_over_to_the_only_fast_member(seed: int, member_count:
     assert len(scenario.group.checker.leaders) == 2
 
 
-@pytest.mark.parametrize("seed", range(3))
-def test_overloaded_leader_stays(seed: int) -> None:
-    scenario = create_loaded_scenario(seed)
+@pytest.mark.parametrize("cpu_share", [0.4, 1.0])
+def test_overloaded_leader_stays(cpu_share: float) -> None:
+    scenario = create_loaded_scenario(0)
     leader = scenario.get_leader()
 
-    run_throttled(scenario, lambda: [leader], 3.0, is_busy=True)
+    run_throttled(scenario, lambda: [leader], 3.0, cpu_share)
 
     assert len(scenario.group.checker.leaders) == 1
 

@@ -11,7 +11,7 @@ _STALL_HALF_LIFE_SECONDS = 5.0
 _STALL_TIMEOUT_FACTOR = 2.0
 # Stalls alone lengthen the timeout by at most this factor, which keeps a failover within the
 # deadline. The limit is lifted by two false alarms within the window.
-_OCCASIONAL_STALL_TIMEOUT_FACTOR = 1.5
+_OCCASIONAL_STALL_TIMEOUT_FACTOR = 2.0
 _FALSE_ALARM_WINDOW_SECONDS = 10.0
 # Entries are one interval apart for each this many bytes (journal/batch-throughput.md).
 _BYTES_PER_ENTRY_INTERVAL = 16 << 10

@@ -333,7 +333,9 @@ class RaftMember:
         if stall_seconds > 0 and self._options.replaces_slow_leader:
             # One long stall is no slow machine, and the election timeout handles it.
             stall_seconds = min(stall_seconds, self._options.election_timeout_seconds)
-            self._slowdown.record_stall(self.state.now, stall_seconds, self.is_leader)
+            self._slowdown.record_stall(
+                self.state.now, stall_seconds, self._timer_cpu_seconds, self.is_leader
+            )
 
     def _check_timeouts(self) -> None:
         if self.state.now >= self._next_check_time:
