@@ -16,7 +16,13 @@ from cerise.protocol.records import (
 from cerise.reservations.kernels import planning, scanning
 from cerise.reservations.kernels.clock import advance_log_time, compute_first_unfinished_interval
 from cerise.reservations.kernels.directives import apply_directives
+from cerise.reservations.kernels.early_answers import (
+    CHUNK_HEADER_DTYPE,
+    answer_on_votes,
+    block_shifts,
+)
 from cerise.reservations.kernels.hints import RUN_DTYPE, encode_runs
+from cerise.reservations.kernels.inheritance import inherit_holds
 from cerise.reservations.kernels.messages import apply_messages, receive_messages
 from cerise.reservations.kernels.rebuilding import resend_totals, revoke_undecided_shifts
 from cerise.reservations.kernels.reference import create_reference
@@ -45,6 +51,10 @@ def load_kernels() -> None:
     receive_messages(machine.arrays, 0, view_records(b"", MESSAGE_DTYPE), np.uint64(0))
     apply_messages(machine.arrays, 0, view_records(b"", MESSAGE_DTYPE))
     apply_directives(machine.arrays, int(Kind.TIME_OUT), 0, view_records(b"", KEY_DTYPE))
+    inherit_holds(machine.arrays)
+    block_shifts(machine.arrays, 0, view_records(b"", KEY_DTYPE))
+    headers, messages = view_records(b"", CHUNK_HEADER_DTYPE), view_records(b"", MESSAGE_DTYPE)
+    answer_on_votes(machine.arrays, 0, 0, True, headers, messages, operations)
     rows = sort_current_rows(select_rows(machine.store.live_rows, scanning.Selection()))
     revoke_undecided_shifts(machine.arrays, rows)
     move_times_to_stamps(rows)

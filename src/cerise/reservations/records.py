@@ -33,7 +33,9 @@ ROW_DTYPE = np.dtype(
     [
         *STATUS_FIELDS,
         # Counts the row's changes. It orders the copies that have the same stamps.
-        ("revision", "<u4"),
+        ("revision", "<u2"),
+        # The yes votes that an inherited hold lacks (`kernels/inheritance.py`). Otherwise 0.
+        ("missing_vote_mask", "<u2"),
         *STAMP_FIELDS,
         *TERMS_FIELDS,
         # Bit `i` is set while the source awaits the region at the end of `route[i]`.

@@ -31,6 +31,8 @@ class SiteShift:
     statuses: set = field(default_factory=set)
     first_answer: np.void | None = None
     answer_seconds: float | None = None
+    # The source's log time when it first sent `accepted`, or 0.
+    answer_time_ms: int = 0
     # From the last answer to an outstanding request. Any other answer may be an old, delayed one.
     last_status: Status | None = None
     route: tuple = ()
@@ -189,10 +191,14 @@ class Gateway:
         self._leader_slot = 0
         self._tag = 0
         self.unanswered = {}
+        # The requests that were sent after their site had heard of the shift's ending.
+        self._tags_after_ending = set()
 
     def submit(self, shift, kind):
         self._tag += 1
         self.unanswered[self._tag] = change_fields(shift.request, kind=kind, tag=self._tag)
+        if shift.statuses & _ENDINGS:
+            self._tags_after_ending.add(self._tag)
         self._repeat_request(self._tag)
 
     def reconnect(self):
@@ -251,8 +257,10 @@ class Gateway:
             history.record_answer(answer, simulation.now)
 
     def _finish_request(self, answer):
-        status = Status(answer["status"])
-        self._grid.history.shifts[int(answer["id_low"])].last_status = status
+        status, shift = Status(answer["status"]), self._grid.history.shifts[int(answer["id_low"])]
+        if shift.statuses & _ENDINGS and int(answer["tag"]) in self._tags_after_ending:
+            assert status != Status.ACCEPTED, "accepted after its ending"
+        shift.last_status = status
         is_retryable = answer["reason"] in (Reason.OVERLOADED, Reason.REBUILDING, Reason.NO_LEADER)
         if status not in (Status.PENDING, Status.CANCELLING) and not is_retryable:
             del self.unanswered[int(answer["tag"])]

@@ -18,6 +18,7 @@ from tests.reservations.simulation.clients import ControlRoom, Gateway, History,
 from tests.reservations.simulation.nodes import SimulatedReplica
 from tests.reservations.simulation.settlement import (
     SettlementChecker,
+    check_acceptances,
     check_attestations,
     check_replacements,
 )
@@ -58,6 +59,8 @@ class SimulatedGrid:
         self.acknowledges_revocations = True
         # With it, each new shift has its own site, which acknowledges late.
         self.attesting_room = ControlRoom(self, "attesting-room") if has_attestations else None
+        self.handle_early_answer = lambda _machine, _shift: None
+        self._has_recovered = False
         self._digests = {}
         self._settlement = SettlementChecker()
         if is_started:
@@ -123,6 +126,14 @@ class SimulatedGrid:
     def request_shift(self, *arguments, **options):
         return self.submit(self.create_shift(*arguments, **options))
 
+    def record_sent_answers(self, replica, answers):
+        """Note the log time of each first `accepted`, and report those that precede a commit."""
+        for id_low in answers["id_low"][answers["status"] == Status.ACCEPTED].tolist():
+            shift = self.history.shifts[id_low]
+            shift.answer_time_ms = shift.answer_time_ms or replica.leader.get_time_ms()
+            if replica.is_proposing:
+                self.handle_early_answer(replica.machine, shift)
+
     def check_agreement(self, replica):
         """Compare the replica's state with that of the first replica to apply the same entry."""
         machine = replica.machine
@@ -141,6 +152,7 @@ class SimulatedGrid:
     def force_recovery(self, region, survivor, old_disk):
         """Lose every disk of the region but an old copy of one, and recover from that."""
         self._settlement.record_exports(self.list_newest_machines(), region)
+        self._has_recovered = True
         group = self.groups[region]
         for node in group.nodes:
             node.wipe_disk()
@@ -214,6 +226,8 @@ class SimulatedGrid:
             for node in group.nodes:
                 _check_replica(node.application.machine, expected_ids, expected_kw)
         check_replacements(self.history.shifts.values(), self.list_newest_machines())
+        if not self._has_recovered:
+            check_acceptances(self.history.shifts, self.list_newest_machines())
         self._settlement.check_exports(self.list_newest_machines())
         if self.attesting_room is not None:
             check_attestations(self.history.shifts, self.list_newest_machines())

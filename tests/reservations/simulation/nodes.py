@@ -2,6 +2,8 @@
 
 import random
 
+from cerise.protocol.records import ANSWER_DTYPE, view_records
+from cerise.protocol.replica_wire import FrameKind
 from cerise.reservations.leader.leader import TICK_SECONDS
 from cerise.reservations.node.replica import Replica
 from cerise.reservations.queries.control_service import handle_call
@@ -43,6 +45,8 @@ class SimulatedHost:
         )
 
     def send_to_gateway(self, gateway_index, kind, payload):
+        if kind == FrameKind.ANSWERS:
+            self._grid.record_sent_answers(self.replica, view_records(payload, ANSWER_DTYPE))
         self._node.send(
             get_gateway_name(self._region, gateway_index), (kind, self._node.slot, bytes(payload))
         )
@@ -86,6 +90,13 @@ class SimulatedReplica(Replica):
         node.raft.snapshot_store.request_repair = host.files.damaged_names.add
         self._grid = grid
         self._node = node
+        self.is_proposing = False
+
+    def take_proposal(self):
+        self.is_proposing = True
+        payload = super().take_proposal()
+        self.is_proposing = False
+        return payload
 
     def handle_message(self, source_name, message):
         kind, *arguments = message

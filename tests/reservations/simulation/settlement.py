@@ -42,6 +42,17 @@ class SettlementChecker:
                 assert times_ms.get(id_low) == expected_ms, "two regions settle other held times"
 
 
+def check_acceptances(shifts_by_id, machines):
+    """Check that each shift is settled from the time at which its site could start it."""
+    exports = list(map(read_export, machines))
+    for id_low, shift in shifts_by_id.items():
+        if shift.answer_time_ms:
+            row = exports[shift.source].get(id_low)
+            assert row is not None, "the export lacks an accepted shift"
+            assert row.decided_ms <= shift.answer_time_ms, "settled from after its answer"
+            assert shift.grant[:1] in ((), (row.power_kw,)), "settled with another power"
+
+
 def check_attestations(shifts_by_id, machines):
     """Check that the feeds of owner and source have the same attestations, and no others."""
     source_events = [read_attestations(machine) for machine in machines]

@@ -103,7 +103,7 @@ def _create_record(state: State, shift: Record, hop: int) -> None:
     record.id_high = id_high
     record.decided_stamp = record.partner_id_high = record.partner_id_low = 0
     record.acceptance_offset_ms = record.ending_offset_ms = 0
-    record.flags = record.free_kw = record.awaited_mask = 0
+    record.flags = record.free_kw = record.awaited_mask = record.missing_vote_mask = 0
     _publish_record(state, record)
 
 

@@ -4,7 +4,7 @@ The leader only nominates shifts. Whether a directive changes anything depends o
 """
 
 from cerise.jit import compile_loop_kernel, compile_subroutine
-from cerise.protocol.codes import Kind, Reason, Status
+from cerise.protocol.codes import Kind, Reason
 from cerise.protocol.records import Records
 from cerise.reservations.kernels.attestation import apply_attestation_directive
 from cerise.reservations.kernels.capacity import Verdict, find_excess_interval
@@ -20,13 +20,17 @@ from cerise.reservations.kernels.ledger import (
     set_status,
 )
 from cerise.reservations.kernels.memory import Record, clear_record
-from cerise.reservations.kernels.outcomes import complete_revocation, curtail_shift, refuse_shift
+from cerise.reservations.kernels.outcomes import (
+    complete_revocation,
+    curtail_shift,
+    is_refusable,
+    refuse_shift,
+)
 from cerise.reservations.kernels.rebuilding import resend_as_participant, resend_as_source
 from cerise.reservations.kernels.shifts import (
     CURTAILING_FLAG,
     get_end_interval,
     is_holding,
-    is_in_doubt,
     is_unacknowledged,
 )
 from cerise.reservations.kernels.table import load_row
@@ -64,7 +68,7 @@ def _time_out(state: State, key: Record) -> None:
         return
     shift = state.table.rows[row_index]
     unfinished_interval = compute_first_unfinished_interval(state.registers)
-    if shift.status == Status.PENDING and not is_in_doubt(shift):
+    if is_refusable(shift):
         refuse_shift(state, shift, Reason.TIMEOUT.value)
     elif is_unacknowledged(shift) and get_end_interval(shift) <= unfinished_interval:
         complete_revocation(state, shift)

@@ -2,6 +2,8 @@
 
 from typing import Any
 
+import numpy as np
+
 from cerise.jit import compile_subroutine
 from cerise.protocol.codes import Kind, Reason, Status
 from cerise.reservations.kernels.capacity import Verdict
@@ -23,7 +25,7 @@ from cerise.reservations.kernels.shifts import (
     view_as_revoked,
 )
 from cerise.reservations.kernels.source_times import attach_times
-from cerise.reservations.kernels.table import initialize_shift
+from cerise.reservations.kernels.table import hash_key, initialize_shift
 from cerise.reservations.kernels.terms import copy_terms
 from cerise.reservations.records import (
     MAX_PUBLIC_REVISION,
@@ -132,7 +134,7 @@ def set_requester(record: Record, request: Record) -> None:
 
 
 @compile_subroutine
-def _append_answer(state: State, gateway_index: int) -> Record:
+def append_answer(state: State, gateway_index: int) -> Record:
     outputs = state.outputs
     outputs.answer_counts[gateway_index] += 1
     return outputs.answers[gateway_index, outputs.answer_counts[gateway_index] - 1]
@@ -164,7 +166,7 @@ def answer_with_shift(
     if state.registers[0].rebuilding_mask != 0 and _may_have_lost_ending(state, shift):
         answer_without_shift(state, request, Status.REJECTED.value, Reason.REBUILDING.value, 0)
     elif request.gateway_index < len(state.outputs.answers):
-        answer = _append_answer(state, request.gateway_index)
+        answer = append_answer(state, request.gateway_index)
         copy_to_answer(answer, shift)
         set_requester(answer, request)
         answer.reason = reason
@@ -178,12 +180,33 @@ def answer_waiter(state: State, shift: Record) -> None:
 
 
 @compile_subroutine
+def get_tally(state: State, key: Record) -> Record:
+    """Return the slot of `key`, which may hold another shift's tally."""
+    tallies = state.outputs.tallies
+    return tallies[np.int64(hash_key(0, key)) & (len(tallies) - 1)]
+
+
+@compile_subroutine
+def has_tally_key(tally: Record, key: Record) -> Any:
+    is_same_id = tally.id_high == key.id_high and tally.id_low == key.id_low
+    return is_same_id and tally.site_key == key.site_key
+
+
+@compile_subroutine
+def has_early_answer(state: State, shift: Record) -> Any:
+    """Return whether this replica has told the shift's waiter that it is accepted."""
+    tally = get_tally(state, shift)
+    is_same_waiter = tally.tag == shift.tag and tally.gateway_index == shift.gateway_index
+    return tally.is_answered != 0 and is_same_waiter and has_tally_key(tally, shift)
+
+
+@compile_subroutine
 def answer_without_shift(
     state: State, request: Record, status: int, reason: int, defect: int
 ) -> None:
     """Answer a request that found and changed nothing."""
     if request.gateway_index < len(state.outputs.answers):
-        answer = _append_answer(state, request.gateway_index)
+        answer = append_answer(state, request.gateway_index)
         initialize_shift(answer, request, state.registers[0].region)
         set_requester(answer, request)
         answer.status = status

@@ -16,6 +16,7 @@ from cerise.reservations.kernels.effects import (
     view_as_outcome,
     view_as_reply,
 )
+from cerise.reservations.kernels.inheritance import count_inherited_vote
 from cerise.reservations.kernels.layout import State
 from cerise.reservations.kernels.ledger import find_owned_direction, set_booking, set_status
 from cerise.reservations.kernels.memory import Record, clear_record, copy_prefix
@@ -36,9 +37,11 @@ from cerise.reservations.kernels.rebuilding import (
 from cerise.reservations.kernels.replacement import is_replaceable, load_base, pair_shifts
 from cerise.reservations.kernels.shifts import (
     CURTAILING_FLAG,
+    apply_grant,
     find_hop,
     is_flexible,
     is_holding,
+    is_inherited,
     is_replacement,
     set_limiting_line,
 )
@@ -175,7 +178,13 @@ def _apply_decision(state: State, source: int, decision: Record) -> None:
 def _apply_source_record(state: State, source: int, message: Record) -> None:
     """Apply a RELEASE or RESTORE."""
     row_index, outcome = load_row(state, message, source), read_outcome(state, source, message)
-    if row_index < 0 and outcome.acceptance_offset_ms != 0:
+    # A shift that was revoked while undecided may be running, on a hold that this region has lost.
+    is_lost_hold = (
+        message.kind == Kind.RESTORE
+        and state.registers[0].entry_version >= 4
+        and state.registers[0].rebuilding_mask >> source & 1 != 0
+    )
+    if row_index < 0 and (outcome.acceptance_offset_ms != 0 or is_lost_hold):
         if message.kind == Kind.RESTORE and not _admit_restored_shift(state, source, message):
             return
         row_index = insert_lost_shift(state, source, message, source)
@@ -203,7 +212,8 @@ def _admit_restored_shift(state: State, source: int, message: Record) -> Any:
 def _apply_reply(state: State, participant: int, message: Record) -> None:
     """Apply a participant's vote, release confirmation or revocation request."""
     region, reply = state.registers[0].region, view_as_reply(message)
-    if reply.kind == Kind.VOTE:
+    # Only an inherited hold counts votes after it has ended, and so may have left the live table.
+    if reply.kind == Kind.VOTE and state.registers[0].inherited_count == 0:
         row_index = find_live_row(state.table, message, region)
     else:
         row_index = load_row(state, message, region)
@@ -214,6 +224,8 @@ def _apply_reply(state: State, participant: int, message: Record) -> None:
     if hop < 0:
         return
     direction = shift.route[hop + 1] if hop + 1 < MAX_ROUTE_LENGTH else NO_DIRECTION
+    if reply.kind == Kind.VOTE and is_inherited(shift):
+        count_inherited_vote(state, shift, hop, reply)
     if reply.kind == Kind.REVOKE:
         curtail_shift(state, shift, direction, reply.limiting_interval)
     elif reply.kind == Kind.VOTE and shift.status == Status.PENDING:
@@ -222,8 +234,9 @@ def _apply_reply(state: State, participant: int, message: Record) -> None:
             set_limiting_line(shift, direction, reply.limiting_interval, reply.free_kw)
             refuse_for_line(state, shift, reply.reason + 0)
             return
-        if is_flexible(shift) and shift.min_power_kw <= reply.granted_kw < shift.power_kw:
-            set_booking(state, shift, shift.status + 0, shift.flags + 0, reply.granted_kw + 0)
+        power_kw = apply_grant(shift, shift.power_kw, reply.granted_kw)
+        if power_kw != shift.power_kw:
+            set_booking(state, shift, shift.status + 0, shift.flags + 0, power_kw)
         if shift.awaited_mask == 0:
             accept_shift(state, shift)
     elif reply.kind == Kind.RELEASED and shift.status == Status.CANCELLING:

@@ -1,5 +1,7 @@
 """The source region's decisions. Each takes a shift that is in the status its docstring names."""
 
+from typing import Any
+
 from cerise.jit import compile_cold_subroutine, compile_subroutine
 from cerise.protocol.codes import Kind, Reason, Status
 from cerise.reservations.kernels.backoff import record_collision, record_success
@@ -7,6 +9,7 @@ from cerise.reservations.kernels.choices import has_other_choice
 from cerise.reservations.kernels.effects import (
     announce_revocation,
     answer_waiter,
+    has_early_answer,
     send_to_participants,
 )
 from cerise.reservations.kernels.layout import State
@@ -20,6 +23,7 @@ from cerise.reservations.kernels.shifts import (
     count_hops,
     is_flexible,
     is_in_doubt,
+    is_inherited,
     is_replacement,
     set_limiting_line,
     was_accepted,
@@ -40,7 +44,8 @@ def accept_shift(state: State, shift: Record) -> None:
     set_status(state, shift, Status.ACCEPTED.value, 0)
     state.registers[0].accepted_count += 1
     send_to_participants(state, shift, Kind.COMMIT.value)
-    answer_waiter(state, shift)
+    if not has_early_answer(state, shift):
+        answer_waiter(state, shift)
     if is_replacement(shift):
         _end_replaced_shift(state, shift)
 
@@ -51,6 +56,12 @@ def _end_replaced_shift(state: State, replacement: Record) -> None:
     base_index = load_base(state, replacement, replacement.source + 0)
     if base_index >= 0 and state.table.rows[base_index].status == Status.ACCEPTED:
         revoke_shift(state, state.table.rows[base_index], Reason.REPLACED.value)
+
+
+@compile_subroutine
+def is_refusable(shift: Record) -> Any:
+    """Return whether the shift is undecided, and no site can have been told otherwise."""
+    return shift.status == Status.PENDING and not (is_in_doubt(shift) or is_inherited(shift))
 
 
 @compile_subroutine
@@ -121,7 +132,7 @@ def curtail_shift(state: State, shift: Record, direction: int, interval: int) ->
     """End a shift, in any status, that an over-booked line's owner has selected."""
     if shift.status == Status.PENDING or shift.status == Status.ACCEPTED:
         set_limiting_line(shift, direction, interval, 0)
-        if shift.status == Status.PENDING and not is_in_doubt(shift):
+        if is_refusable(shift):
             refuse_for_line(state, shift, Reason.CAPACITY.value)
         else:
             revoke_shift(state, shift, Reason.CURTAILED.value)

@@ -20,6 +20,7 @@ from cerise.reservations.kernels.effects import (
     start_message,
     view_as_outcome,
 )
+from cerise.reservations.kernels.inheritance import set_missing_votes
 from cerise.reservations.kernels.layout import State
 from cerise.reservations.kernels.ledger import set_status
 from cerise.reservations.kernels.memory import Record, clear_record, copy_prefix, get_address
@@ -38,6 +39,7 @@ from cerise.reservations.kernels.shifts import (
     has_waiter,
     is_holding,
     is_in_doubt,
+    is_inherited,
     is_replacement,
     was_accepted,
 )
@@ -77,8 +79,18 @@ def _send_outcome(state: State, participant: int, shift: Record) -> None:
 @compile_subroutine
 def resend_as_source(state: State, participant: int, key: Record) -> None:
     row_index = load_row(state, key, state.registers[0].region)
-    if row_index >= 0:
-        _send_outcome(state, participant, state.table.rows[row_index])
+    if row_index < 0:
+        return
+    shift = state.table.rows[row_index]
+    if is_inherited(shift):
+        # A repeated prepare could get a no vote for a shift that its site is running.
+        if shift.status == Status.PENDING and not is_in_doubt(shift):
+            revoke_shift(state, shift, Reason.REGION_RECOVERED.value)
+        hop = find_hop(state.routing.importers, shift.route, participant)
+        if shift.missing_vote_mask >> hop & 1:
+            # The vote is lost with the stream.
+            set_missing_votes(state, shift, 0)
+    _send_outcome(state, participant, shift)
 
 
 @compile_subroutine

@@ -40,6 +40,7 @@ from cerise.reservations.kernels.shifts import (
     get_end_interval,
     get_id_time_ms,
     has_waiter,
+    is_inherited,
     is_replacement,
     is_unacknowledged,
 )
@@ -189,6 +190,10 @@ def _decide_new_shift(state: State, request: Record) -> None:
     defect = find_base_defect(state, base_index)
     if is_replacement(request) and defect != Defect.NONE:
         _reject_invalid(state, request, defect)
+        return
+    if base_index >= 0 and is_inherited(state.table.rows[base_index]):
+        # The site may know that the base is accepted, so it must not be refused as undecided.
+        answer_without_shift(state, request, Status.REJECTED.value, Reason.NO_LEADER.value, 0)
         return
     shift = insert_row(state.table, request, registers.region)
     set_requester(shift, request)

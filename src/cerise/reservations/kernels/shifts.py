@@ -131,6 +131,19 @@ def is_in_doubt(shift: Record) -> Any:
 
 
 @compile_subroutine
+def is_inherited(shift: Record) -> Any:
+    """Return whether an earlier leader may have answered `accepted`, and votes are missing."""
+    return shift.missing_vote_mask != 0
+
+
+@compile_subroutine
+def apply_grant(shift: Record, power_kw: Any, granted_kw: Any) -> Any:
+    """Return what a yes vote for `granted_kw` leaves of the shift's `power_kw`."""
+    is_reduced = is_flexible(shift) and shift.min_power_kw <= granted_kw < power_kw
+    return np.int64(granted_kw if is_reduced else power_kw)
+
+
+@compile_subroutine
 def has_waiter(shift: Record) -> Any:
     """Return whether the shift's status is no final answer."""
     return shift.status == Status.PENDING or shift.status == Status.CANCELLING
@@ -139,7 +152,7 @@ def has_waiter(shift: Record) -> Any:
 @compile_subroutine
 def is_open(shift: Record) -> Any:
     """Return whether the shift awaits a message or a timer."""
-    return has_waiter(shift) or shift.flags != 0 or has_partner(shift)
+    return has_waiter(shift) or shift.flags != 0 or has_partner(shift) or is_inherited(shift)
 
 
 @compile_subroutine

@@ -12,7 +12,7 @@ from cerise.jit import (
     compile_subroutine,
 )
 from cerise.protocol.codes import NO_DIRECTION, Status
-from cerise.protocol.records import BOOKING_FIELDS, Records
+from cerise.protocol.records import BOOKING_FIELDS, KEY_FIELDS, Records
 from cerise.reservations.kernels.layout import Key, State, Table
 from cerise.reservations.kernels.memory import (
     Record,
@@ -29,6 +29,7 @@ from cerise.reservations.kernels.memory import (
 from cerise.reservations.kernels.shifts import get_id_time_ms, get_last_stamp, is_forgotten, is_open
 
 view_as_booking = create_record_cast(np.dtype(BOOKING_FIELDS))
+view_as_key = create_record_cast(np.dtype(KEY_FIELDS))
 _PREFETCH_DISTANCE = 8
 _CACHE_LINE_SIZE = 64
 
@@ -69,7 +70,7 @@ def compare_key(row: Record, key: Record, source: int) -> Any:
 
 
 @compile_subroutine
-def _hash_key(seed: Any, key: Record) -> Any:
+def hash_key(seed: Any, key: Record) -> Any:
     """Leaves out the source: at most one key for each region can collide on that account."""
     return mix_word(mix_word(mix_word(seed, key.id_high), key.id_low), key.site_key)
 
@@ -78,7 +79,7 @@ def _hash_key(seed: Any, key: Record) -> Any:
 def prefetch_slot(table: Table, keys: Records, key_index: int) -> None:
     """Start loading the hash slot of a later key. The cache miss would dominate its operation."""
     if key_index + _PREFETCH_DISTANCE < len(keys):
-        digest = _hash_key(table.header[0].hash_seed, keys[key_index + _PREFETCH_DISTANCE])
+        digest = hash_key(table.header[0].hash_seed, keys[key_index + _PREFETCH_DISTANCE])
         prefetch(table.slots[np.int64(digest) & (len(table.slots) - 1)])
 
 
@@ -93,7 +94,7 @@ def _probe(
     source: int,
 ) -> Record:
     """Return the slot that holds `key`, or the empty slot for it with its fingerprint set."""
-    digest = _hash_key(seed, key)
+    digest = hash_key(seed, key)
     fingerprint = np.uint32(digest >> np.uint64(32))
     slot_index = np.int64(digest) & (slot_count - 1)
     while True:
@@ -140,7 +141,7 @@ def allocate_row(table: Table, key: Record, source: Any) -> Any:
 @compile_subroutine
 def _probe_filter(address: Any, slot_count: Any, seed: Any, key: Record) -> tuple[Any, Any]:
     """Return the index of the key's slot, which may be empty, and the key's fingerprint."""
-    digest = mix_word(_hash_key(seed, key), 0)
+    digest = mix_word(hash_key(seed, key), 0)
     fingerprint = np.uint32(digest >> np.uint64(32)) | np.uint32(1)
     slot_index = (np.int64(digest) & 0xFFFFFFFF) * slot_count >> 32
     while True:

@@ -24,6 +24,7 @@ from cerise.reservations.kernels.reference import create_reference
 from cerise.reservations.leader.bulk_work import BulkWork, create_directives
 from cerise.reservations.leader.cold_messages import ColdMessages
 from cerise.reservations.leader.cold_requests import ColdRequests
+from cerise.reservations.leader.early_answers import EarlyAnswers
 from cerise.reservations.leader.intake import Intake
 from cerise.reservations.leader.peer_channel import FULL_CHUNK_BYTE_COUNT, PeerChannel, is_awaited
 from cerise.reservations.leader.peer_clocks import PeerClocks
@@ -83,6 +84,7 @@ class RegionLeader:
         self._timeouts = Timeouts(
             machine, settings.prepare_timeout_ms / 1000, host.get_monotonic_seconds()
         )
+        self.early_answers = EarlyAnswers(machine)
         self._bulk_work = BulkWork(machine, host)
         self._revocations = Revocations(machine, host)
         self._reader = reader = RowReader(machine, host)
@@ -135,6 +137,7 @@ class RegionLeader:
     def close(self) -> None:
         self._machine.set_gateway_count(0)
         self._cold_requests.close()
+        self.early_answers.close()
         self.queries.close()
         for callback in self._change_callbacks:
             callback(None)
@@ -225,23 +228,21 @@ class RegionLeader:
             self._reader.take_rows(),
             deferred_sequences,
             resumptions,
+            not self.early_answers.has_proposed,
         )
         self._changes = []
+        if self.early_answers.add_batch(batch):
+            self._send_answers()
         return encode_message(batch)
 
     def deliver_results(self, batch: Batch, change_results: list[ChangeResult]) -> None:
         """Answer the gateways and start the timeouts of a batch that has just been applied."""
         outputs = self._machine.outputs
-        answer_counts = outputs.answer_counts.tolist()
         revocation_count, hold_count = outputs.counts.item(0)
-        outputs.answer_counts.fill(0)
         outputs.counts.fill(0)
-        for gateway_index, count in enumerate(answer_counts):
-            if count > 0:
-                self._send_records(
-                    gateway_index, FrameKind.ANSWERS, outputs.answers[gateway_index, :count]
-                )
-            if revocation_count > 0:
+        self._send_answers()
+        if revocation_count > 0:
+            for gateway_index in range(len(outputs.answers)):
                 self._send_records(
                     gateway_index, FrameKind.REVOCATIONS, outputs.revocations[:revocation_count]
                 )
@@ -251,6 +252,7 @@ class RegionLeader:
                 self._timeouts.add_holds(outputs.new_holds[:hold_count], arrival_seconds)
         for result in change_results:
             self._change_callbacks.popleft()(result)
+        self.early_answers.finish_batch()
 
     def send_stream_messages(self) -> None:
         """Send what the entries that were just applied have put in the outboxes."""
@@ -356,7 +358,11 @@ class RegionLeader:
                 channel is None or channel.epochs != machine.streams.get_epochs(peer)
             ):
                 self._cold_messages[peer] = ColdMessages(
-                    machine.streams, peer, self._reader, self._raft.request_proposal
+                    machine.streams,
+                    peer,
+                    self._reader,
+                    self._raft.request_proposal,
+                    self.early_answers.block_unit,
                 )
                 self.channels[peer] = PeerChannel(
                     machine,
@@ -366,6 +372,16 @@ class RegionLeader:
                     replica_count=region.replica_count,
                     term=self.term,
                     settings=self._alliance.topology.reservations,
+                )
+
+    def _send_answers(self) -> None:
+        outputs = self._machine.outputs
+        answer_counts = outputs.answer_counts.tolist()
+        outputs.answer_counts.fill(0)
+        for gateway_index, count in enumerate(answer_counts):
+            if count > 0:
+                self._send_records(
+                    gateway_index, FrameKind.ANSWERS, outputs.answers[gateway_index, :count]
                 )
 
     def _send_records(self, gateway_index: int, kind: FrameKind, records: Records) -> None:

@@ -22,7 +22,7 @@ def handle_call(replica: Replica, call: control.ControlCall, reply: Reply) -> No
         reply(get_status(replica))
         return
 
-    def handle_read_index(is_current: bool) -> None:
+    def serve_call(is_current: bool) -> None:
         try:
             if (
                 not is_current
@@ -35,6 +35,12 @@ def handle_call(replica: Replica, call: control.ControlCall, reply: Reply) -> No
             _serve_call(replica.machine, replica.leader, call, reply)
         except (InputError, UnavailableError) as error:
             reply(error)
+
+    def handle_read_index(is_current: bool) -> None:
+        if is_current and replica.leader is not None:
+            replica.leader.early_answers.wait_until_applied(serve_call)
+        else:
+            serve_call(False)
 
     replica.raft.request_read(handle_read_index)
 
@@ -88,6 +94,11 @@ def _serve_call(
         reply(report_lines(machine, leader.curtailed_sites, call))
     elif isinstance(call, Query):
         _check_rebuilt(machine, "call" if isinstance(call, control.ReadEvents) else "export")
+        if not isinstance(call, control.ReadEvents) and leader.early_answers.has_inherited_holds():
+            raise UnavailableError(
+                "the region's new leader awaits the votes on shifts that may be accepted; repeat "
+                "the export once `cerise node status` shows every peer as reachable"
+            )
         leader.queries.add_query(
             _identify_caller(call.filter), lambda: create_job(machine, call), reply
         )

@@ -137,6 +137,8 @@ class Batch(msgspec.Struct, frozen=True, array_like=True, gc=False):
     deferred_sequences: dict[int, list[int]] = {}
     # Messages that earlier entries deferred. They are applied before `chunks`.
     resumptions: list[Resumption] = []
+    # True in a leader's first batch, which inherits the undecided holds (`kernels/inheritance.py`).
+    starts_term: bool = False
 
     def count_operations(self) -> int:
         """Return a bound on the batch's new live rows, revocations and messages to one peer."""

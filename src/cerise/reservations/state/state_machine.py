@@ -26,11 +26,13 @@ from cerise.protocol.records import (
 )
 from cerise.reservations.kernels.clock import advance_log_time, compute_first_unfinished_interval
 from cerise.reservations.kernels.directives import apply_directives
+from cerise.reservations.kernels.inheritance import inherit_holds
 from cerise.reservations.kernels.layout import (
     BACKOFF_DTYPE,
     OUTPUT_COUNTS_DTYPE,
     REGISTERS_DTYPE,
     RING_LENGTH,
+    TALLY_DTYPE,
     Outputs,
     Routing,
     SearchCache,
@@ -67,13 +69,14 @@ from cerise.reservations.store.view import select_rows, sort_current_rows
 _REGISTER_INDEXES = {name: field[1] // 8 for name, field in (REGISTERS_DTYPE.fields or {}).items()}
 
 
-def _create_outputs(gateway_count: int, capacity: int) -> Outputs:
+def _create_outputs(gateway_count: int, capacity: int, tallies: Records) -> Outputs:
     return Outputs(
         np.empty((gateway_count, capacity), ANSWER_DTYPE),
         np.empty(capacity, ANSWER_DTYPE),
         np.empty(capacity, KEY_DTYPE),
         np.zeros(gateway_count, np.int64),
         np.zeros(1, OUTPUT_COUNTS_DTYPE),
+        tallies,
     )
 
 
@@ -112,7 +115,7 @@ class StateMachine:
         self.lines = OwnedLines(region, self.streams.get_own_epoch)
         self.store = ShiftStore(np.empty(0, ROW_DTYPE), FileSet())
         self.routing = _create_routing(self.configuration)
-        self.outputs = _create_outputs(0, 0)
+        self.outputs = _create_outputs(0, 0, np.zeros(1, TALLY_DTYPE))
         self.refresh_arrays()
 
     def refresh_arrays(self) -> None:
@@ -128,8 +131,19 @@ class StateMachine:
 
     def set_gateway_count(self, gateway_count: int) -> None:
         """Record answers for this many gateways in `outputs`, which the caller must empty."""
-        self.outputs = _create_outputs(gateway_count, 0)
+        self.outputs = _create_outputs(gateway_count, 0, self.outputs.tallies)
         self.refresh_arrays()
+
+    def reset_tallies(self, slot_count: int) -> None:
+        self.outputs = self.outputs._replace(tallies=np.zeros(slot_count, TALLY_DTYPE))
+        self.refresh_arrays()
+
+    def reserve_outputs(self, record_count: int) -> None:
+        """Make room for `record_count` records in `outputs`, which must be empty."""
+        outputs = self.outputs
+        if record_count > len(outputs.new_holds):
+            self.outputs = _create_outputs(len(outputs.answers), 2 * record_count, outputs.tallies)
+            self.refresh_arrays()
 
     def get_register(self, name: str) -> int:
         return self._register_values[_REGISTER_INDEXES[name]]
@@ -174,7 +188,7 @@ class StateMachine:
         """Return the answers to `requests`, which change nothing, from their current `rows`."""
         table = create_table(len(rows))
         load_stored_rows(table, view_records(view_bytes(rows), ROW_DTYPE), 0)
-        outputs = _create_outputs(len(self.outputs.answers), len(requests))
+        outputs = _create_outputs(len(self.outputs.answers), len(requests), self.outputs.tallies)
         arrays, _ = create_references(self._arrays._replace(table=table, outputs=outputs))
         apply_requests(arrays, view_records(view_bytes(requests), REQUEST_DTYPE))
         counts = enumerate(outputs.answer_counts.tolist())
@@ -197,6 +211,8 @@ class StateMachine:
         self._set_register("entry_version", batch.format_version)
         if batch.configuration is not None:
             self.apply_configuration(batch.configuration)
+        if batch.starts_term:
+            inherit_holds(self.arrays)
         previous_interval = self.lines.current_interval
         self._advance_time(time_ms)
         operation_count = batch.count_operations()
@@ -264,9 +280,7 @@ class StateMachine:
         has_site_share = self.configuration.sharing.site_percent < UNLIMITED_PERCENT
         if has_site_share and self.lines.reserve_site_rows(operation_count):
             self.refresh_arrays()
-        if operation_count > len(self.outputs.new_holds):
-            self.outputs = _create_outputs(len(self.outputs.answers), 2 * operation_count)
-            self.refresh_arrays()
+        self.reserve_outputs(operation_count)
 
     def _start_rebuilding(self, epoch: int, previous_interval: int) -> None:
         """Begin the first batch after a forced recovery, which may have lost committed entries."""

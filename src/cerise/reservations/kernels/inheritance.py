@@ -1,0 +1,71 @@
+"""Holds that were undecided when a term started.
+
+An earlier leader may have answered `accepted` from votes that its log has since lost
+(`early_answers.py`). So only a no vote refuses such an inherited hold. Its votes are still counted
+after it has been cancelled or revoked, so that the export shows it if all of them are yes.
+"""
+
+from typing import Any
+
+from cerise.jit import compile_cold_subroutine, compile_loop_kernel, compile_subroutine
+from cerise.protocol.codes import STAMP_COUNTER_BITS, Kind, Reason, Status
+from cerise.reservations.kernels.effects import send_to_participants
+from cerise.reservations.kernels.layout import State
+from cerise.reservations.kernels.ledger import set_booking
+from cerise.reservations.kernels.memory import Record
+from cerise.reservations.kernels.merging import Outcome, merge_outcome
+from cerise.reservations.kernels.shifts import (
+    apply_grant,
+    is_holding,
+    is_inherited,
+    is_open,
+    is_replacement,
+    set_limiting_line,
+)
+from cerise.reservations.kernels.source_times import convert_to_offset
+from cerise.reservations.records import NO_RELEASE_OFFSET
+
+
+@compile_loop_kernel
+def inherit_holds(state: State) -> None:
+    """Mark the holds that await votes. Call it before log time advances to the new term's."""
+    for shift in state.table.rows[: state.table.header[0].row_count]:
+        # A participant's row, and a shift in doubt, await no vote.
+        awaits_vote = shift.status == Status.PENDING and shift.awaited_mask != 0
+        if awaits_vote and not is_inherited(shift) and not is_replacement(shift):
+            set_missing_votes(state, shift, shift.awaited_mask + 0)
+            # No early answer precedes this time, so settlement covers all that the site has run.
+            stamp = state.registers[0].log_time_ms << STAMP_COUNTER_BITS
+            shift.acceptance_offset_ms = convert_to_offset(shift, stamp)
+
+
+@compile_subroutine
+def set_missing_votes(state: State, shift: Record, missing_vote_mask: Any) -> None:
+    registers = state.registers[0]
+    registers.open_count -= is_open(shift)
+    registers.inherited_count -= is_inherited(shift)
+    shift.missing_vote_mask = missing_vote_mask
+    shift.revision += 1
+    registers.open_count += is_open(shift)
+    registers.inherited_count += is_inherited(shift)
+
+
+@compile_cold_subroutine
+def count_inherited_vote(state: State, shift: Record, hop: int, vote: Record) -> None:
+    """Count `vote` for an inherited hold. If that is PENDING, the caller decides it."""
+    is_yes = vote.reason == Reason.NONE
+    set_missing_votes(state, shift, shift.missing_vote_mask & ~(1 << hop) if is_yes else 0)
+    if shift.status == Status.PENDING or not is_yes:
+        return
+    power_kw = apply_grant(shift, shift.power_kw + 0, vote.granted_kw + 0)
+    set_booking(state, shift, shift.status + 0, shift.flags + 0, power_kw)
+    if is_inherited(shift):
+        return
+    direction, interval = shift.limiting_direction + 0, shift.limiting_interval + 0
+    acceptance_offset = shift.acceptance_offset_ms + 0
+    outcome = Outcome(acceptance_offset, 0, 0, power_kw, False, 0, NO_RELEASE_OFFSET)
+    if merge_outcome(state, shift, outcome):
+        set_limiting_line(shift, direction, interval, shift.free_kw + 0)
+        state.registers[0].accepted_count += 1
+        kind = Kind.RESTORE.value if is_holding(shift) else Kind.RELEASE.value
+        send_to_participants(state, shift, kind)
