@@ -1,0 +1,250 @@
+"""An `accepted` that precedes the outcome's commit stays true. Each case also runs with a bug."""
+
+import pytest
+
+from cerise.errors import UnavailableError
+from cerise.protocol.codes import Kind, Reason, Status
+from cerise.protocol.control import ScanShifts
+from cerise.protocol.records import SHIFT_DTYPE, view_records
+from cerise.reservations.queries.control_service import handle_call
+from tests.reservations.simulation import early_answer_bugs as bugs
+from tests.reservations.simulation.early_answer_scenario import run_random_scenario
+from tests.reservations.simulation.grid import SimulatedGrid
+from tests.reservations.simulation.test_deferral import force_deferrals
+from tests.reservations.support import CENTRAL, NORTH, NORTH_TO_CENTRAL, SOUTH
+
+
+def list_follower_names(grid, leader):
+    return [name for name in leader.group.node_names if name != leader.name]
+
+
+def cut_off_followers(grid, leader):
+    """Have NORTH elect a leader that hears neither `leader` nor SOUTH."""
+    others = [leader.name, *grid.groups[SOUTH].node_names]
+    grid.simulation.network.partition(list_follower_names(grid, leader), others)
+
+
+def accept_and_lose_votes(grid, power_kw=300_000, **options):
+    """Return a shift that its site runs, and for which the new leader lacks the vote of SOUTH."""
+    leader = grid.groups[NORTH].get_leader()
+    shift = grid.request_shift(NORTH, SOUTH, power_kw, **options)
+    grid.simulation.run_for(0.02)
+    grid.simulation.network.partition(
+        grid.groups[SOUTH].node_names, list_follower_names(grid, leader)
+    )
+    grid.simulation.network.should_hold = lambda packet: (
+        packet.source in grid.groups[SOUTH].node_names and packet.destination == leader.name
+    )
+    grid.simulation.run_for(0.03)
+    cut_off_followers(grid, leader)
+    grid.simulation.network.should_hold = None
+    grid.simulation.network.deliver_packets(grid.simulation.network.held_packets)
+    grid.simulation.run_for(0.6)
+    assert shift.is_running and grid.groups[NORTH].get_leader() is not leader
+    return shift
+
+
+def heal_and_check(grid):
+    grid.simulation.network.heal()
+    grid.check_final_state()
+
+
+def export_shifts(grid):
+    results = []
+    handle_call(grid.groups[NORTH].get_leader().application, ScanShifts(), results.append)
+    grid.simulation.run_until(lambda: results)
+    return results[0]
+
+
+def check_inherited_hold_awaits_its_votes(grid):
+    shift = accept_and_lose_votes(grid)
+    heal_and_check(grid)
+    assert shift.last_status == Status.ACCEPTED
+
+
+def check_reduced_grant_survives_a_cancellation(grid):
+    grid.request_shift(CENTRAL, SOUTH, 150_000)
+    grid.simulation.run_for(0.005)
+    shift = accept_and_lose_votes(grid, min_power_kw=1)
+    assert shift.grant[0] == 250_000, "another grant"
+    grid.submit(shift, Kind.CANCEL)
+    grid.simulation.run_for(0.1)
+    assert shift.last_status == Status.CANCELLING
+    heal_and_check(grid)
+
+
+def check_curtailment_revokes_an_inherited_hold(grid):
+    shift = accept_and_lose_votes(grid)
+    grid.control_room.set_limit(NORTH_TO_CENTRAL, 0)
+    grid.simulation.run_for(1)
+    assert Status.REVOKED in shift.statuses, "the site is not told to stop"
+    heal_and_check(grid)
+
+
+def check_recovered_participant_books_an_inherited_hold(grid):
+    grid.acknowledges_revocations = False
+    survivor = grid.groups[CENTRAL].nodes[0]
+    old_disk = survivor.copy_disk()
+    shift = accept_and_lose_votes(grid)
+    grid.force_recovery(CENTRAL, survivor, old_disk)
+    grid.simulation.run_for(1)
+    south = grid.groups[SOUTH].node_names
+    grid.simulation.network.heal()
+    grid.simulation.network.partition(south, grid.groups[NORTH].node_names)
+    grid.control_room.confirm_lines(CENTRAL)
+    grid.simulation.run_for(3)
+    rival = grid.request_shift(CENTRAL, SOUTH, 300_000)
+    grid.submit(shift, Kind.LOOKUP)
+    grid.simulation.run_for(0.2)
+    assert (shift.last_status, rival.first_answer["reason"]) == (Status.REVOKED, Reason.CAPACITY)
+    grid.acknowledges_revocations = True
+    heal_and_check(grid)
+
+
+def check_export_awaits_inherited_holds(grid):
+    accept_and_lose_votes(grid)
+    assert isinstance(export_shifts(grid), UnavailableError), "an export lacks a shift"
+    heal_and_check(grid)
+    assert len(export_shifts(grid).rows) == SHIFT_DTYPE.itemsize
+
+
+def check_export_awaits_the_answered_entry(grid):
+    for node in grid.groups[NORTH].nodes:
+        node.sync_seconds = 0.01
+    shift = grid.request_shift(NORTH, SOUTH, 1)
+    grid.simulation.run_until(lambda: shift.is_running)
+    assert len(grid.get_machine(NORTH).select_pending_shifts()) == 1
+    statuses = view_records(export_shifts(grid).rows, SHIFT_DTYPE)["status"]
+    assert statuses.tolist() == [Status.ACCEPTED], "an export lacks a shift"
+
+
+def check_replacement_is_answered_on_apply(grid):
+    base = grid.request_shift(NORTH, SOUTH, 1)
+    grid.simulation.run_for(0.1)
+    early_shifts = []
+    grid.handle_early_answer = lambda _machine, shift: early_shifts.append(shift)
+    replacement = grid.create_shift(NORTH, SOUTH, 2, replaces=base.request)
+    replacement.base = base
+    grid.submit(replacement)
+    grid.check_final_state()
+    assert replacement.is_running and not early_shifts, "answered before its base has ended"
+
+
+def check_deposed_leader_answers_no_later_request(grid):
+    network, leader = grid.simulation.network, grid.groups[NORTH].get_leader()
+    shift = grid.request_shift(NORTH, SOUTH, 1)
+    grid.simulation.run_for(0.01)
+    leader.pause()
+    stale_gateway = grid.gateways[NORTH][0]
+    network.partition([stale_gateway._endpoint.name], list_follower_names(grid, leader))
+    network.partition([leader.name], list_follower_names(grid, leader))
+    network.should_hold = lambda packet: (
+        packet.destination == leader.name and packet.source in grid.groups[SOUTH].node_names
+    )
+    grid.simulation.run_until(lambda: grid.groups[NORTH].get_leader() not in (None, leader))
+    shift.is_cancelled = True
+    grid.history.stop_load(shift)
+    grid.gateways[NORTH][1].submit(shift, Kind.CANCEL)
+    grid.simulation.run_until(lambda: Status.CANCELLING in shift.statuses)
+    stale_gateway.unanswered.clear()
+    stale_gateway.submit(shift, Kind.RESERVE)
+    grid.simulation.run_for(0.002)
+    network.deliver_packets(network.held_packets)
+    grid.simulation.run_for(0.001)
+    leader.resume()
+    grid.simulation.run_for(0.1)
+    heal_and_check(grid)
+
+
+def request_during_slow_commits(grid, handle_shift):
+    for node in grid.groups[NORTH].nodes:
+        node.sync_seconds = 0.003
+    grid.simulation.network.local_latency_seconds = 0.003
+    for index in range(40):
+        handle_shift(index, grid.request_shift(NORTH, SOUTH, 1))
+        grid.simulation.run_for(0.003)
+    grid.simulation.run_for(0.3)
+    grid.check_final_state()
+
+
+def check_cancellations_around_the_last_vote(grid):
+    request_during_slow_commits(
+        grid,
+        lambda index, shift: grid.simulation.call_later(
+            0.04 + index / 1000, grid.submit, shift, Kind.CANCEL
+        ),
+    )
+
+
+def check_timeouts_around_the_last_vote(grid):
+    def increase_latency(index, _shift):
+        grid.simulation.network.remote_latency_seconds = 0.06 + index / 2000
+
+    request_during_slow_commits(grid, increase_latency)
+
+
+CASES = [
+    (check_inherited_hold_awaits_its_votes, bugs.plant_timeout_by_later_term, "two decisions"),
+    (check_inherited_hold_awaits_its_votes, bugs.plant_late_acceptance_time, "settled from after"),
+    (
+        check_reduced_grant_survives_a_cancellation,
+        bugs.plant_votes_ignored_after_cancellation,
+        "export lacks",
+    ),
+    (check_curtailment_revokes_an_inherited_hold, bugs.plant_refusal_by_curtailment, "two deci"),
+    (
+        check_curtailment_revokes_an_inherited_hold,
+        bugs.plant_votes_ignored_after_revocation,
+        "export lacks",
+    ),
+    (check_recovered_participant_books_an_inherited_hold, bugs.plant_repeated_prepare, "two deci"),
+    (check_recovered_participant_books_an_inherited_hold, bugs.plant_unrestored_hold, "overloaded"),
+    (check_export_awaits_inherited_holds, bugs.plant_export_before_votes, "export lacks"),
+    (check_export_awaits_the_answered_entry, bugs.plant_export_before_apply, "export lacks"),
+    (check_replacement_is_answered_on_apply, bugs.plant_early_replacement, "before its base"),
+    (
+        check_deposed_leader_answers_no_later_request,
+        bugs.plant_answer_to_uncommitted_request,
+        "after its ending",
+    ),
+    (check_cancellations_around_the_last_vote, bugs.plant_ignored_cancellation, "export lacks"),
+    (check_timeouts_around_the_last_vote, bugs.plant_ignored_directive, "two decisions"),
+]
+
+
+@pytest.mark.parametrize("check_case", dict.fromkeys(case[0] for case in CASES))
+def test_early_answer_stays_true(check_case):
+    check_case(SimulatedGrid(0))
+
+
+@pytest.mark.parametrize(("check_case", "plant_bug", "expected_message"), CASES)
+def test_planted_bug_is_caught(check_case, plant_bug, expected_message, monkeypatch):
+    plant_bug(monkeypatch)
+
+    with pytest.raises(AssertionError, match=expected_message):
+        check_case(SimulatedGrid(0))
+
+
+def test_replacement_of_an_inherited_hold_waits_instead_of_being_refused():
+    grid = SimulatedGrid(0)
+    base = accept_and_lose_votes(grid, 1)
+    replacement = grid.create_shift(NORTH, CENTRAL, 1, replaces=base.request)
+    replacement.base = base
+    grid.submit(replacement)
+    grid.simulation.run_for(0.2)
+    assert not replacement.statuses
+
+    heal_and_check(grid)
+
+    assert replacement.is_running
+
+
+@pytest.mark.parametrize("seed", [0, 3, 4, 6])
+def test_promises_hold_when_answered_entries_are_lost(seed):
+    assert run_random_scenario(seed)["early_answers"] > 0
+
+
+def test_promises_hold_when_votes_are_deferred(monkeypatch):
+    force_deferrals(monkeypatch)
+
+    assert run_random_scenario(2)["early_answers"] > 0
