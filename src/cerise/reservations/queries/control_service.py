@@ -94,10 +94,12 @@ def _serve_call(
         reply(report_lines(machine, leader.curtailed_sites, call))
     elif isinstance(call, Query):
         _check_rebuilt(machine, "call" if isinstance(call, control.ReadEvents) else "export")
-        if not isinstance(call, control.ReadEvents) and leader.early_answers.has_inherited_holds():
+        # A listing shows an undecided shift as such, and the event feed reports it later.
+        is_export = not isinstance(call, control.ListShifts | control.ReadEvents)
+        if is_export and leader.early_answers.has_inherited_holds():
             raise UnavailableError(
-                "the region's new leader awaits the votes on shifts that may be accepted; repeat "
-                "the export once `cerise node status` shows every peer as reachable"
+                "the region's new leader awaits votes on shifts that may have been accepted; "
+                "repeat the export once the other regions are reachable"
             )
         leader.queries.add_query(
             _identify_caller(call.filter), lambda: create_job(machine, call), reply
