@@ -17,7 +17,7 @@ from tests.reservations.support import CENTRAL, CENTRAL_TO_SOUTH, NORTH, SOUTH
 class Leader:
     """The leader of NORTH, with one shift whose prepares CENTRAL and SOUTH are about to get."""
 
-    def __init__(self, power_kw=1, **options):
+    def __init__(self, power_kw=1, is_term_started=True, **options):
         self.grid = ScriptedGrid()
         self.north, self.central, self.south = (
             self.grid.regions[index] for index in (NORTH, CENTRAL, SOUTH)
@@ -27,6 +27,9 @@ class Leader:
         self.early_answers = EarlyAnswers(self.north.machine)
         self.answers = []
         self._batches = []
+        if is_term_started:
+            self.append_chunk(self.central.create_chunk(self.north))
+            self.apply_entries()
 
     def create_vote_chunk(self, participant):
         self.north.send_to(participant)
@@ -72,6 +75,15 @@ def test_last_vote_is_answered_once_and_as_a_lookup_would_be(is_first_vote_appli
     expected = leader.north.submit(leader.request)
     assert answer["status"] == Status.ACCEPTED
     assert all((answer[name] == expected[name]).all() for name in fields)
+
+
+def test_no_answer_is_early_until_the_first_entry_of_the_term_is_applied():
+    leader = Leader(is_term_started=False)
+    for participant in (leader.central, leader.south):
+        leader.append_chunk(leader.create_vote_chunk(participant))
+
+    assert not leader.answers
+    assert [answer["status"] for answer in leader.apply_entries()] == [Status.ACCEPTED]
 
 
 @pytest.mark.parametrize(("has_bug", "expected_kw"), [(False, 250_000), (True, 300_000)])

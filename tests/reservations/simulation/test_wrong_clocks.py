@@ -395,5 +395,6 @@ def test_clock_steps_find_a_missing_rule(monkeypatch, plant_bug):
     plant_bug(monkeypatch)
 
     with pytest.raises(AssertionError, match=r"overloaded line|released while its site runs it"):
-        for seed in CLOCK_SEEDS:
+        # About one seed in five finds the rarer bug, and the first that does ends the loop.
+        for seed in range(64):
             run_clock_scenario(seed)

@@ -51,8 +51,11 @@ class EarlyAnswers:
         self._machine = machine
         machine.reset_tallies(TALLY_COUNT)
         self._proposed_number = self._applied_number = 0
-        # The last entry that had early answers, and the last that may reset or halt a stream.
-        self._answering_number = self._suspending_number = 0
+        # The last entry that had early answers.
+        self._answering_number = 0
+        # There are none until this entry is applied: the last that may reset or halt a stream.
+        # The first may start a rebuild, and until it commits, a successor may run release 0.2.0.
+        self._suspending_number = 1
         self._blocked_keys: list[bytes | memoryview] = []
         self._hash_by_peer: dict[int, int] = {}
         # (entry number, callback) of the reads that wait for an entry.
@@ -77,8 +80,6 @@ class EarlyAnswers:
         """Take the next entry of the log. Return whether `machine.outputs` has answers to send."""
         machine = self._machine
         number = self._proposed_number = self._proposed_number + 1
-        if batch.epoch != machine.streams.get_own_epoch():
-            self._suspending_number = number
         if batch.directives or self._blocked_keys:
             self._block_shifts(batch)
         headers, messages, requests = _NO_HEADERS, _NO_MESSAGES, _NO_REQUESTS
