@@ -23,7 +23,6 @@ class ExportRow(NamedTuple):
     decided_ms: int
     ended_ms: int
     energy_mwh: float
-    power_kw: int
 
 
 def read_export(machine):
@@ -40,7 +39,6 @@ def read_export(machine):
                 int(row["decided_stamp"]) >> STAMP_COUNTER_BITS,
                 int(row["ended_stamp"]) >> STAMP_COUNTER_BITS,
                 float(energy_mwh),
-                int(row["power_kw"]),
             )
     return export
 

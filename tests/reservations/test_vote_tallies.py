@@ -35,8 +35,10 @@ class Leader:
         self.north.send_to(participant)
         return participant.create_chunk(self.north)
 
-    def append_chunk(self, chunk, **fields):
-        batch = Batch(FORMAT_VERSION, 0, None, 0, [chunk], [], [], memoryview(b""), **fields)
+    def append_chunk(self, chunk, directives=(), **fields):
+        batch = Batch(
+            FORMAT_VERSION, 0, None, 0, [chunk], directives, [], memoryview(b""), **fields
+        )
         self._batches.append(batch)
         self.early_answers.add_batch(batch)
         self.answers += self._take_answers()
@@ -119,6 +121,11 @@ def append_revocation_request(leader):
     leader.append_chunk(leader.central.create_chunk(leader.north))
 
 
+def append_timeout(leader):
+    directives = create_directives(Kind.TIME_OUT, NORTH, leader.request)
+    leader.append_chunk(leader.create_vote_chunk(leader.central), directives)
+
+
 def append_wrong_hash(leader):
     leader.append_chunk(replace(leader.create_vote_chunk(leader.central), running_hash=1))
 
@@ -145,6 +152,7 @@ def append_deferred_vote(leader):
     [
         (append_no_vote, bugs.plant_ignored_no_vote),
         (append_revocation_request, bugs.plant_ignored_revocation_request),
+        (append_timeout, bugs.plant_ignored_directive),
         (append_wrong_hash, bugs.plant_ignored_hash),
         (append_wrong_position, bugs.plant_ignored_stream_positions),
         (append_new_epoch_before_the_vote, bugs.plant_ignored_stream_positions),

@@ -50,7 +50,13 @@ def check_acceptances(shifts_by_id, machines):
             row = exports[shift.source].get(id_low)
             assert row is not None, "the export lacks an accepted shift"
             assert row.decided_ms <= shift.answer_time_ms, "settled from after its answer"
-            assert shift.grant[:1] in ((), (row.power_kw,)), "settled with another power"
+    for machine in machines:
+        for rows in machine.store.create_view(machine.select_retained()).iterate_pages():
+            for id_low, power_kw in rows[["id_low", "power_kw"]][
+                rows["decided_stamp"] != 0
+            ].tolist():
+                grant = shifts_by_id[id_low].grant if id_low in shifts_by_id else ()
+                assert grant[:1] in ((), (power_kw,)), "settled with another power"
 
 
 def check_attestations(shifts_by_id, machines):

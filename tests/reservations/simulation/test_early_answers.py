@@ -156,31 +156,16 @@ def check_deposed_leader_answers_no_later_request(grid):
     heal_and_check(grid)
 
 
-def request_during_slow_commits(grid, handle_shift):
+def check_cancellations_around_the_last_vote(grid):
     for node in grid.groups[NORTH].nodes:
         node.sync_seconds = 0.003
     grid.simulation.network.local_latency_seconds = 0.003
     for index in range(40):
-        handle_shift(index, grid.request_shift(NORTH, SOUTH, 1))
+        shift = grid.request_shift(NORTH, SOUTH, 1)
+        grid.simulation.call_later(0.04 + index / 1000, grid.submit, shift, Kind.CANCEL)
         grid.simulation.run_for(0.003)
     grid.simulation.run_for(0.3)
     grid.check_final_state()
-
-
-def check_cancellations_around_the_last_vote(grid):
-    request_during_slow_commits(
-        grid,
-        lambda index, shift: grid.simulation.call_later(
-            0.04 + index / 1000, grid.submit, shift, Kind.CANCEL
-        ),
-    )
-
-
-def check_timeouts_around_the_last_vote(grid):
-    def increase_latency(index, _shift):
-        grid.simulation.network.remote_latency_seconds = 0.06 + index / 2000
-
-    request_during_slow_commits(grid, increase_latency)
 
 
 CASES = [
@@ -208,7 +193,6 @@ CASES = [
         "after its ending",
     ),
     (check_cancellations_around_the_last_vote, bugs.plant_ignored_cancellation, "export lacks"),
-    (check_timeouts_around_the_last_vote, bugs.plant_ignored_directive, "two decisions"),
 ]
 
 

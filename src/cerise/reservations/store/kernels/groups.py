@@ -85,8 +85,9 @@ FILE_DTYPE = np.dtype(
 )
 ENTRY_DTYPE = np.dtype([("digest", "<i8"), ("page_index", "<u4"), ("row_index", "<u4")])
 
+# Files store `revision` and `missing_vote_mask` as one column of 32 bits.
 ROW_COLUMNS = create_columns(
-    ROW_DTYPE,
+    ROW_DTYPE[[name for name in ROW_DTYPE.names or () if name != "missing_vote_mask"]],
     {
         "id_high": 16,
         "site_key": SITE_INDEX_BITS,
