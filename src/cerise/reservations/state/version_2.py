@@ -60,6 +60,7 @@ def convert_rows(data: bytes | memoryview) -> Records:
     old_rows = np.frombuffer(data, SHIFT_DTYPE)
     rows = _resize_records(data, SHIFT_DTYPE.itemsize, SHIFT_DTYPE.itemsize, ROW_DTYPE)
     rows["revision"] = old_rows["revision"]
+    rows["missing_vote_mask"] = 0
     rows["awaited_mask"] = old_rows["reserved"]
     # The source's times were kept in the fields that the row's status left unused.
     has_acceptance = rows["status"] != Status.REFUSED
