@@ -96,7 +96,45 @@ exports the shift. Every fifth seed has a forced recovery. Every reservation sce
 each shift that was answered `accepted` is settled with that power, from no later than the answer, and that no request
 sent after an ending is answered `accepted`.
 
-RESULTS_SIM
+| Run | Result |
+| --- | --- |
+| 1,560 seeds of that scenario, before the rule for a term's first entry | 36,349 early answers, 4,487 cuts. Two seeds failed, see below |
+| 480 more seeds, with all rules | 11,851 early answers, 1,438 cuts. No violation |
+| 160 seeds of `flexible`, with its random faults | No violation |
+| 12 planted bugs in that scenario | Nine were caught by the first seed, and all within six |
+| `cerise bench faults`, 14 pauses, kills, cuts and curtailments; and 6 forced recoveries | No violation |
+| The same with 30 faults of both sorts | `event_feed` failed for three shifts. The record was not kept, so the cause is not known |
+
+Nineteen planted bugs have a directed test in `test_early_answers.py` or `test_vote_tallies.py`.
+
+In the two failed seeds, a partition kept an acceptance from every other region, and the source then lost
+its log. That is the documented loss of a forced recovery, but the check of replacements does not allow
+it. The scenario's seeds with a recovery now have no replacements. The `event_feed` check does not allow
+that loss either. It is the likely cause there, and a slow commit now widens its window.
+
+Two faults came from splitting `revision`, and the compatibility tests found both: it added a column to
+sealed pages, and rows converted from 0.1.0 kept other bytes in the mask.
 
 ## Measurements
-RESULTS_TIMING
+18 machines at 25,000 requests a second, in runs of 20 s that alternated with the parent commit.
+**Every run was disturbed:** the host withheld 0.9 to 1.9 cores. Runs differed by more than the effect, and
+**no gain shows between them.** So the comparison is within each run, with cancellations as the control,
+because they still take three commits. No run had a violation. Times are in ms.
+
+| Version | Accepted p50 | Cancelled p50 | Accepted p99 | Cancelled p99 | Lead at p99 | Late |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 81.1 | 81.3 | 128.5 | 128.6 | 0.1 | 0 |
+| Before | 65.4 | 65.4 | 97.9 | 98.2 | 0.3 | 0 |
+| Before | 74.9 | 75.2 | 149.5 | 150.3 | 0.8 | 1,588 |
+| Early answers | 72.2 | 79.2 | 112.7 | 124.0 | 11.3 | 0 |
+| Early answers | 80.1 | 87.6 | 157.1 | 178.1 | 21.0 | 1,338 |
+| Early answers | 69.7 | 75.9 | 116.9 | 131.3 | 14.4 | 479 |
+
+The floor, run in between, had a p50 of 62.9 and a p99 of 89.1. The control cannot show a cost that
+the change adds to both kinds of request.
+
+## Decision
+It is the default. The bar was 3 ms at p99, and that no single failure makes a decision late because of it.
+Acceptances lead the control by 6 to 8 ms at p50 and 11 to 21 ms at p99. A change of leader alone delays
+an inherited hold no more than before, since its votes arrive. That was tested in the simulator, and was
+not part of these runs.

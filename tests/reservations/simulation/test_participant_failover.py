@@ -36,7 +36,7 @@ def test_slow_election_refuses_nothing(region):
     def silence_leader():
         grid.groups[region].get_leader().crash(is_power_loss=True)
         for node in grid.groups[region].nodes:
-            node.sync_seconds = 0.03
+            node.sync_seconds = 0.035
 
     statuses, max_seconds = request_around_fault(grid, silence_leader)
 
