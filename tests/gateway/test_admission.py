@@ -6,7 +6,7 @@ from contextlib import ExitStack
 
 import pytest
 
-from cerise.gateway.admission import REGION_HEADROOM, AdmissionWindow
+from cerise.gateway.admission import REGION_HEADROOM, SUSPENSION_SECONDS, AdmissionWindow
 from cerise.gateway.kernels.admission import MAX_PAUSE_SECONDS
 from cerise.gateway.senders import Sender
 from cerise.protocol.codes import Kind
@@ -76,7 +76,7 @@ def test_connection_that_ignores_its_pause_is_not_read(delay_seconds, is_suspend
     harness.now += delay_seconds
     harness.submit_requests(range(1))
 
-    assert suspensions == pytest.approx([MAX_PAUSE_SECONDS] * is_suspended)
+    assert suspensions == [SUSPENSION_SECONDS] * is_suspended
 
 
 def run_window(window, start_time, duration_seconds, latency_seconds, delay_seconds=0.0):
@@ -115,7 +115,7 @@ def test_only_a_lasting_socket_delay_lowers_the_limit_below_the_load():
     assert window.limit > 2 * in_flight_count
     run_window(window, 1.05, 0.3, 0.04, delay_seconds=0.06)
     assert window.limit < in_flight_count
-    run_window(window, 1.35, 0.01, 0.04)
+    run_window(window, 1.35, 0.6, 0.04)
     assert window.limit > 2 * in_flight_count
 
 

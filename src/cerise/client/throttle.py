@@ -15,7 +15,7 @@ MAX_WAIT_SECONDS = 0.05
 _MIN_PAUSE_SECONDS = 0.01
 _EXHAUSTED_DELAY_RANGE_SECONDS = (0.1, 0.5)
 # Sites that were paused together must not resume together.
-_MAX_JITTER_FACTOR = 1.2
+_MAX_JITTER_FACTOR = 2.0
 _MAX_PAUSE_SECONDS = 1.0
 _MAX_WAITING_COUNT = 500
 _LOOKUP = bytes([Kind.LOOKUP])

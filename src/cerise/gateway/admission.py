@@ -42,11 +42,15 @@ _MAX_CONGESTED_DEADLINE_SHARE = 0.9
 # The gateway itself is saturated once the socket delay has stayed this high for this long.
 _SATURATED_DELAY_SECONDS = 0.03
 _SATURATION_SECONDS = 0.1
-# The limit is then the usual number in flight at the target delay, and falls by that number for
-# each _DELAY_RANGE_SECONDS of further delay.
-_TARGET_DELAY_SECONDS = 0.015
-_DELAY_RANGE_SECONDS = 0.05
-_MIN_SATURATED_SHARE = 0.3
+# The limit is then the usual number in flight, times (target / delay) ** exponent. A steeper
+# function pauses all sites at once, and they return at once.
+_TARGET_DELAY_SECONDS = 0.01
+_MIN_DELAY_SECONDS = 0.002
+_DELAY_EXPONENT = 0.3
+
+# How long a connection that ignores its pause is not read. It is less than a client's silence
+# timeout, after which it would repeat its requests on another gateway.
+SUSPENSION_SECONDS = 0.04
 
 # The requests that a site may execute beyond `kernels.admission.SITE_REQUESTS_PER_SECOND`.
 MAX_SITE_BURST = 1_000_000
@@ -161,9 +165,10 @@ class AdmissionWindow:
         elif now - self._shed_time < _OVERLOAD_MEMORY_SECONDS:
             seconds, headroom = seconds - _SHEDDING_MARGIN_SECONDS, _OVERLOADED_HEADROOM
         max_limit = math.inf
-        if is_saturated and self.socket_delay_seconds > _TARGET_DELAY_SECONDS:
-            share = 1 - (self.socket_delay_seconds - _TARGET_DELAY_SECONDS) / _DELAY_RANGE_SECONDS
-            max_limit = rate * self._usual_latency_seconds * max(share, _MIN_SATURATED_SHARE)
+        if is_saturated:
+            delay_seconds = max(self.socket_delay_seconds, _MIN_DELAY_SECONDS)
+            share = (_TARGET_DELAY_SECONDS / delay_seconds) ** _DELAY_EXPONENT
+            max_limit = rate * self._usual_latency_seconds * share
         self._set_limits(seconds, headroom / self._gateway_count, max_limit)
 
     def _set_limits(self, latency_seconds: float, headroom: float, max_limit: float) -> None:

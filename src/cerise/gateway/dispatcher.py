@@ -133,7 +133,7 @@ class Dispatcher:
             self._states, np.frombuffer(payload, _WORD), now, self.window.congested_seconds
         )
         if count:
-            self._deliver_outputs(output_count, now)
+            self._deliver_outputs(output_count)
             self.window.record_answers(count, timely_count, latency_seconds / count, now)
         if has_repeats and self._tick_time > now:
             self._tick_time = now
@@ -147,7 +147,7 @@ class Dispatcher:
             self._states, now, sends_receipts
         )
         if output_count:
-            self._deliver_outputs(output_count, now)
+            self._deliver_outputs(output_count)
         if has_repeats:
             self._tick_time = now
             while count := requests.collect_repeats(self._states, now):
@@ -166,9 +166,9 @@ class Dispatcher:
             self._tick_time = now + self.receipt_seconds
         if output_count:
             self.window.has_shed |= has_shed
-            self._deliver_outputs(output_count, now)
+            self._deliver_outputs(output_count)
 
-    def _deliver_outputs(self, count: int, now: float) -> None:
+    def _deliver_outputs(self, count: int) -> None:
         if not self.write_segments(self._segments, self._output_words, count):
             return
         # A callback may submit a request, which overwrites the outputs, so they are copied first.
@@ -185,7 +185,7 @@ class Dispatcher:
             elif frame and sender.send_receipt is not None:
                 sender.send_receipt()
             elif not frame and sender.suspend_reading is not None:
-                sender.suspend_reading(self.senders.get_pause_end_time(sender) - now)
+                sender.suspend_reading(admission.SUSPENSION_SECONDS)
 
 
 def _create_states(region_index: int, deadline_seconds: float) -> Any:

@@ -88,10 +88,5 @@ class SenderTable:
         """Return the number of the sender's unanswered requests."""
         return 0 if sender.index == NO_OWNER else int(self._fields["open_count"][sender.index])
 
-    def get_pause_end_time(self, sender: Sender) -> float:
-        if sender.index == NO_OWNER:
-            return sender.last_pause[1]
-        return float(self._fields["pause_end_time"][sender.index])
-
 
 _NO_SENDER = Sender(0, lambda _answers: None)

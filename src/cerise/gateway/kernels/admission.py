@@ -34,10 +34,10 @@ _USAGE_DECAY_INTERVAL_SECONDS = 0.1
 # Each pause of an operator's connections is one step longer than the last, which decays. With
 # N connections that are always paused, a pause converges to sqrt(N * step * decay time).
 # The step is the time that the rejected frame takes at the heaviest operator's rate.
-_MIN_PAUSE_STEP_SECONDS = 0.02
+_MIN_PAUSE_STEP_SECONDS = 0.015
 _MAX_PAUSE_STEP_SECONDS = 0.1
 _PAUSE_DECAY_SECONDS = 0.5
-MAX_PAUSE_SECONDS = 0.8
+MAX_PAUSE_SECONDS = 0.5
 # For this long after a pause starts, requests may have been sent before the client knew of it.
 _PAUSE_GRACE_SECONDS = 0.05
 
@@ -91,7 +91,7 @@ def pause_sender(state: State, sender_index: int, count: int, priority: Any, now
 
     After lookups it covers only lookups, and otherwise also reservations.
     A rejection costs almost as much as a decision, so one rejection must prevent many requests.
-    A sender that ignores its pause gets a longer one, during which it is not read.
+    A sender that ignores its pause is read less often, so that its frames share reads and writes.
     """
     sender, priority = state.senders[sender_index], min(priority, RESERVATION_PRIORITY)
     if now >= sender.pause_end_time or priority > sender.pause_priority:
@@ -107,8 +107,6 @@ def pause_sender(state: State, sender_index: int, count: int, priority: Any, now
         now - sender.pause_start_time > _PAUSE_GRACE_SECONDS + state.socket_delay_seconds
         and sender.can_suspend
     ):
-        seconds = min(2 * (sender.pause_end_time - sender.pause_start_time), MAX_PAUSE_SECONDS)
-        sender.pause_start_time, sender.pause_end_time = now, now + seconds
         add_segment(state, sender_index, int64(NO_DESCRIPTOR), int64(0))
     return sender.pause_end_time - now
 
