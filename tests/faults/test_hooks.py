@@ -32,11 +32,11 @@ print(time.time(), min(middle - start, time.monotonic() - middle))
 """
 
 
-def run_with_switch(tmp_path, switch, value):
+def run_with_switch(tmp_path, switch, value, program=PROGRAM):
     map_switches(tmp_path)[switch] = value
     paths = filter(None, (os.environ.get("PYTHONPATH"), str(STARTUP_DIRECTORY)))
     return subprocess.run(
-        [sys.executable, "-c", PROGRAM, "node", "run", str(tmp_path)],
+        [sys.executable, "-c", program, "node", "run", str(tmp_path)],
         env=os.environ | {"PYTHONPATH": os.pathsep.join(paths)},
         capture_output=True,
         text=True,
@@ -63,3 +63,11 @@ def test_hung_disk_blocks_writes_until_it_is_released(tmp_path):
 
 def test_full_disk_fails_writes(tmp_path):
     assert "No space left on device" in run_with_switch(tmp_path, Switch.IS_DISK_FULL, 1).stderr
+
+
+def test_faulty_operator_can_start(tmp_path):
+    directory = tmp_path / "operator-alder"
+    directory.mkdir()
+    program = "from cerise.crypto.precompile import compile_kernels; compile_kernels()"
+
+    assert run_with_switch(directory, Switch.IS_UPLOAD_CORRUPT, 1, program).returncode == 0

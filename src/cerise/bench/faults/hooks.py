@@ -55,13 +55,16 @@ def install_hooks() -> None:
 def _wrap_encryption(switches: "memoryview[float]") -> None:
     # The node sets this only after this import has loaded NumPy.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
-    from cerise.crypto import RoundCipher
+    from cerise.crypto import RoundCipher, precompile
 
     encrypt = RoundCipher.encrypt
 
     def encrypt_and_corrupt(*arguments: Any) -> Iterator[bytes]:
+        # At its start, an operator loads its kernels by verifying a ciphertext that is no upload.
+        is_upload = sys._getframe(1).f_globals["__name__"] != precompile.__name__
         for chunk in encrypt(*arguments):
-            yield bytes(chunk[:-64]) + bytes(64) if switches[Switch.IS_UPLOAD_CORRUPT] else chunk
+            is_corrupt = is_upload and switches[Switch.IS_UPLOAD_CORRUPT]
+            yield bytes(chunk[:-64]) + bytes(64) if is_corrupt else chunk
 
     RoundCipher.encrypt = encrypt_and_corrupt  # type: ignore[method-assign, assignment]
 
