@@ -72,3 +72,20 @@ def test_slowness_that_follows_the_leadership_does_not_rotate_it() -> None:
     run_throttled(scenario, lambda: [node for node in scenario.nodes if node.raft.is_leader], 10.0)
 
     assert len(scenario.group.checker.leaders) == 3
+
+
+@pytest.mark.parametrize(("full_entry_bytes", "expected_leader_count"), [(1, 1), (1 << 20, 2)])
+def test_stall_deposes_only_a_leader_without_a_backlog(
+    full_entry_bytes: int, expected_leader_count: int
+) -> None:
+    scenario = Scenario(0, 3, options=RaftOptions(full_entry_bytes=full_entry_bytes))
+    scenario.start_load(mean_gap_seconds=0.003)
+    scenario.run_for(0.1)
+    leader = scenario.get_leader()
+
+    leader.pause()
+    scenario.run_for(0.18)
+    leader.resume()
+    scenario.run_for(0.1)
+
+    assert len(scenario.group.checker.leaders) == expected_leader_count

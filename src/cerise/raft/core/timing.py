@@ -18,6 +18,12 @@ _BYTES_PER_ENTRY_INTERVAL = 16 << 10
 _MAX_ENTRY_INTERVAL_FACTOR = 4
 # Beyond this size the spacing shrinks again, so that it does not limit the throughput.
 _LARGE_ENTRY_BYTES = 192 << 10
+# A leader has a backlog once this many full entries follow each other at most the interval apart.
+# Its steps are then long, and a successor would get all unanswered requests again
+# (journal/overload.md).
+_BACKLOG_ENTRY_COUNT = 3
+_BACKLOG_INTERVAL_SECONDS = 1.0
+_BACKLOG_TIMEOUT_FACTOR = 8
 _ABSENCE_TIMEOUT_FACTOR = 3
 _MIN_ABSENCE_HEARTBEAT_COUNT = 24
 _DEFAULT_TIMERS = derive_failover_timers()
@@ -35,6 +41,8 @@ class RaftOptions:
     # of requests, so without it a leader is saturated at any rate (journal/replica-loop.md).
     # Unless it is 0, a new commit index waits for the next entry or heartbeat to carry it.
     entry_interval_seconds: float = 0.002
+    # An entry of this size shows that the application has more requests than one entry holds.
+    full_entry_bytes: float = 256 << 10
     # A member whose log write takes longer gives up leadership and does not campaign.
     disk_stall_seconds: float = 1.0
     # Whether a leader whose machine is slow hands over. The aggregators run at a low priority and
@@ -79,6 +87,7 @@ WIDE_AREA_OPTIONS = RaftOptions(
     max_election_timeout_seconds=5.0,
     entry_interval_seconds=0.0,
     disk_stall_seconds=5.0,
+    full_entry_bytes=math.inf,
     replaces_slow_leader=False,
     confirms_own_clock=True,
     transfer_retry_seconds=1.0,
@@ -119,6 +128,20 @@ class FailureDetector:
         self._stall_time = 0.0
         self._false_alarm_time = -math.inf
         self._is_starved = False
+        self._full_entry_count, self._full_entry_time = 0, -math.inf
+
+    def record_entry(self, now: float, byte_count: int) -> None:
+        """Record that an entry with `byte_count` bytes is applied."""
+        if byte_count >= self._options.full_entry_bytes:
+            is_recent = now - self._full_entry_time < _BACKLOG_INTERVAL_SECONDS
+            self._full_entry_count = self._full_entry_count * is_recent + 1
+            self._full_entry_time = now
+
+    def _has_backlog(self, now: float) -> bool:
+        return (
+            self._full_entry_count >= _BACKLOG_ENTRY_COUNT
+            and now - self._full_entry_time < _BACKLOG_INTERVAL_SECONDS
+        )
 
     def record_false_alarm(self, now: float, silence_seconds: float) -> None:
         """Record that a leader was alive although its silence had exceeded the timeout."""
@@ -139,9 +162,12 @@ class FailureDetector:
     def get_timeout_seconds(self, now: float) -> float:
         base_seconds = self._options.election_timeout_seconds
         timeout_seconds = max(base_seconds, _STALL_TIMEOUT_FACTOR * self._get_stall_seconds(now))
-        if self._is_starved:
-            return timeout_seconds
-        return min(timeout_seconds, _OCCASIONAL_STALL_TIMEOUT_FACTOR * base_seconds)
+        if not self._is_starved:
+            timeout_seconds = min(timeout_seconds, _OCCASIONAL_STALL_TIMEOUT_FACTOR * base_seconds)
+        if self._has_backlog(now):
+            max_seconds = self._options.max_election_timeout_seconds
+            return max(timeout_seconds, min(_BACKLOG_TIMEOUT_FACTOR * base_seconds, max_seconds))
+        return timeout_seconds
 
     def _get_max_stall_seconds(self) -> float:
         return self._options.max_election_timeout_seconds / _STALL_TIMEOUT_FACTOR

@@ -456,6 +456,8 @@ class RaftMember:
             Entry(log_index, record.term, record.time_ms, record.payload)
             for log_index, record in zip(log_indexes, records, strict=False)
         ]
+        for entry in entries:
+            self.state.detector.record_entry(self.state.now, len(entry.payload))
         self.applied_index += len(entries)
         self._application.apply_entries(entries)
         if not self.is_leader:

@@ -4,15 +4,16 @@ from collections import deque
 from collections.abc import Iterator
 
 from cerise.protocol.codes import Reason, Status
+from cerise.protocol.overload import split_urgent_records
 from cerise.protocol.records import REQUEST_DTYPE, Records, create_answers, view_bytes, view_records
 from cerise.protocol.replica_wire import FrameKind
 from cerise.reservations.node.host import ReplicaHost
 
 _RECORD_SIZE = REQUEST_DTYPE.itemsize
 _GATEWAY_INDEX_OFFSET = REQUEST_DTYPE.fields["gateway_index"][1]  # type: ignore[index]
-# Applying a batch must take much less than the election timeout. Frames are not split, so a batch
-# of one frame can be larger.
-_MAX_BATCH_BYTE_COUNT = 2**11 * _RECORD_SIZE
+# Applying a batch must take less than the election timeout, and a full one must reach
+# `RaftOptions.full_entry_bytes`. Frames are not split, so a batch of one frame can be larger.
+_MAX_BATCH_BYTE_COUNT = 2**12 * _RECORD_SIZE
 _MAX_UNAPPLIED_BYTE_COUNT = 2**17 * _RECORD_SIZE
 
 
@@ -48,10 +49,16 @@ class Intake:
         if self._byte_count == 0:
             return False
         oldest_seconds = (self._proposed or self._open)[0][0]
-        return (
-            self._byte_count > _MAX_UNAPPLIED_BYTE_COUNT
-            or now - oldest_seconds > self._max_delay_seconds
-        )
+        return self._is_full() or now - oldest_seconds > self._max_delay_seconds
+
+    def split_excess(self, payload: bytes, now: float) -> tuple[bytes, bytes]:
+        """Return the requests to add and those to reject. Urgent ones are rejected last."""
+        if not self.is_overloaded(now):
+            return payload, b""
+        return (b"", payload) if self._is_full() else split_urgent_records(payload, _RECORD_SIZE)
+
+    def _is_full(self) -> bool:
+        return self._byte_count > _MAX_UNAPPLIED_BYTE_COUNT
 
     def add_requests(self, gateway_index: int, payload: bytes, now: float) -> None:
         if not self._open or len(self._open[-1][1]) + len(payload) > _MAX_BATCH_BYTE_COUNT:

@@ -148,9 +148,9 @@ class RegionLeader:
         if self.clock_state in UNUSABLE_CLOCK_STATES:
             self._reject_requests(gateway_index, payload, Reason.NO_LEADER)
             return
-        if self._intake.is_overloaded(now):
-            self._reject_requests(gateway_index, payload, Reason.OVERLOADED)
-            return
+        payload, excess = self._intake.split_excess(payload, now)
+        if excess:
+            self._reject_requests(gateway_index, excess, Reason.OVERLOADED)
         if not self._has_storage():
             # A lookup stores no shift, and a site needs it to resolve an `unknown` answer.
             requests = view_records(payload, REQUEST_DTYPE)
