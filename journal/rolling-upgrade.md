@@ -41,7 +41,8 @@ manifest port, and the node selects its newest. The certificate authenticates th
 credential, which the dashboard does not have. A call on that port would also return the release's name, but needs a
 certificate. So two releases with the same cluster version look alike there; `cerise_build_info` tells them apart.
 
-No older wire code was left to delete, because nodes already refused 0.1.0 and 0.2.0 at the handshake.
+Nodes already refused 0.1.0 and 0.2.0 at the handshake, so the only older wire code left to delete was Raft's refusal of
+other message versions.
 
 ## Evidence
 The test's next release changes the request record in entries, the message record in frames, the snapshot and the

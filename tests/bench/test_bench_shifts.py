@@ -178,6 +178,7 @@ def test_shards_merge_into_one_report(cluster: LocalCluster, tmp_path: Path) -> 
         ("--duration 0", "--duration 0 is out of range"),
         ("--rate 1 --duration 1 --batch-size 500", "gives 1 requests"),
         ("--cluster . --round-trip-ms 30", "omit them or --cluster"),
+        ("--fault rolling-upgrade", "and --upgrade-to together"),
         ("--shard 1/2", "--shard needs --cluster"),
     ],
 )

@@ -76,13 +76,14 @@ def test_region_logs_no_message_under_an_earlier_version_than_its_sender(
     assert create_image(grid.get_machine(NORTH)).format_version == NEXT_VERSION
 
 
-def test_frame_of_a_later_version_does_not_reach_the_log():
+@pytest.mark.parametrize("version", [3, NEXT_VERSION])
+def test_frame_of_an_unknown_version_does_not_reach_the_log(version):
     grid = SimulatedGrid(0)
     replica = grid.groups[NORTH].get_leader().application
     chunk = replica._inboxes[CENTRAL].latest_chunk
-    payload = encode_message(StreamFrame(1, chunk, log_version=NEXT_VERSION))
+    payload = encode_message(StreamFrame(1, chunk, log_version=version))
 
-    with pytest.raises(ProtocolError, match=f"log_version={NEXT_VERSION}"):
+    with pytest.raises(ProtocolError, match=f"log_version={version}"):
         replica.handle_stream_frame(CENTRAL, 0, payload)
 
     grid.simulation.run_for(1)

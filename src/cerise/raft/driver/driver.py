@@ -33,7 +33,6 @@ from cerise.transport.timer import Timer
 
 # The frame kind is the version of the message encoding.
 _FRAME_KIND = 2
-_RESERVED_FRAME_KINDS = (1, *range(3, 32))
 _MAX_QUEUED_BYTES = 32 << 20
 _LINK_LIMITS = Limits(idle_timeout_seconds=5.0)
 _STOP_POLL_SECONDS = 0.002
@@ -230,7 +229,6 @@ class RaftDriver:
 
     def _register_handlers(self, router: Router) -> None:
         router.add_frame_handler(_FRAME_KIND, self._handle_frame)
-        router.add_frame_handler(_RESERVED_FRAME_KINDS, _refuse_other_version)
         router.add_close_handler(self._handle_close)
 
     def _greet_peer(self, connection: Connection) -> None:
@@ -280,9 +278,3 @@ class RaftDriver:
             del self._connections[slot]
             if self._is_started:
                 self._run_guarded(self.member.handle_disconnect, slot)
-
-
-def _refuse_other_version(_connection: Connection, kind: int, _payload: bytes) -> None:
-    raise ProtocolError(
-        f"Raft message version={kind} is not {_FRAME_KIND}; run the same release on both nodes"
-    )

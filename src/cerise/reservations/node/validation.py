@@ -1,6 +1,6 @@
 """Checks what other processes send before it can enter the log, where it would stay for good."""
 
-from cerise.config.cluster_version import MAX_CLUSTER_VERSION
+from cerise.config.cluster_version import FIRST_CLUSTER_VERSION, MAX_CLUSTER_VERSION
 from cerise.config.topology import MAX_OPERATOR_COUNT
 from cerise.errors import InputError
 from cerise.protocol.codes import MAX_POWER_KW, NO_DIRECTION, SITE_INDEX_BITS
@@ -35,8 +35,10 @@ def check_stream_frame(frame: StreamFrame, peer: int, machine: StateMachine) -> 
         raise ProtocolError(f"a replica of region {peer} sent a frame as region {chunk.sender}")
     if len(chunk.messages) % MESSAGE_DTYPE.itemsize or len(chunk.messages) > _MAX_CHUNK_BYTE_COUNT:
         raise ProtocolError(f"a stream chunk has an invalid length of {len(chunk.messages)} bytes")
-    if frame.log_version > MAX_CLUSTER_VERSION:
-        raise ProtocolError(f"region {peer} sent log_version={frame.log_version}; upgrade cerise")
+    if not FIRST_CLUSTER_VERSION <= frame.log_version <= MAX_CLUSTER_VERSION:
+        raise ProtocolError(
+            f"region {peer} sent log_version={frame.log_version}, which this release does not read"
+        )
     if chunk.running_hash < 0:
         raise ProtocolError(f"a stream chunk has running_hash={chunk.running_hash}")
     directions = machine.configuration.directions
