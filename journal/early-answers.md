@@ -99,7 +99,7 @@ sent after an ending is answered `accepted`.
 | Run | Result |
 | --- | --- |
 | 1,560 seeds of that scenario, before the rule for a term's first entry | 36,349 early answers, 4,487 cuts. Two seeds failed, see below |
-| 480 more seeds, with all rules | 11,851 early answers, 1,438 cuts. No violation |
+| 720 more seeds, with all rules | 17,703 early answers, 2,142 cuts. No violation |
 | 160 seeds of `flexible`, with its random faults | No violation |
 | 12 planted bugs in that scenario | Nine were caught by the first seed, and all within six |
 | `cerise bench faults`, 14 pauses, kills, cuts and curtailments; and 6 forced recoveries | No violation |
