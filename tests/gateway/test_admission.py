@@ -9,7 +9,7 @@ import pytest
 from cerise.gateway.admission import REGION_HEADROOM, SUSPENSION_SECONDS, AdmissionWindow
 from cerise.gateway.kernels.admission import MAX_PAUSE_SECONDS
 from cerise.gateway.senders import Sender
-from cerise.protocol.codes import Kind
+from cerise.protocol.codes import Kind, Reason
 from cerise.protocol.overload import PAUSE_FIELD, PAUSE_OFFSET
 from cerise.protocol.wire import REQUEST_RECORD
 from cerise.transport.socket_delay import SocketDelayProbe
@@ -51,6 +51,15 @@ def test_cancellations_do_not_exceed_their_operators_share():
 
     assert [answer.kind for answer in harness.answers] == [Kind.CANCEL]
     assert harness.sent[0]["site_key"].tolist() == [5 << 24]
+
+
+def test_full_window_without_a_leader_pauses_nobody():
+    harness = create_full_harness()
+    harness.dispatcher.set_leader(None)
+
+    assert read_pause_seconds(harness, SITE_KEY) == 0
+    harness.submit_requests(range(1))
+    assert [answer.reason for answer in harness.answers] == [Reason.NO_LEADER]
 
 
 def test_pause_grows_with_the_operators_rejected_connections_and_decays():

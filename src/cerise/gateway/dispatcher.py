@@ -122,7 +122,7 @@ class Dispatcher:
         The argument of `send` is valid only during the call.
         """
         self._send = send
-        self._states["send_cursor"] = 0
+        self._states["send_cursor"], self._states["has_leader"] = 0, send is not None
         self.flush_requests()
 
     def handle_answers(self, payload: bytes, now: float) -> None:

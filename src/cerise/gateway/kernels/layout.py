@@ -127,6 +127,7 @@ STATE_DTYPE = np.dtype(
         ("limits", "<f8", (3, 2)),
         ("socket_delay_seconds", "<f8"),
         ("congested_seconds", "<f8"),
+        ("has_leader", "<i8"),
         # The results of the call in progress.
         ("has_shed", "<i8"),
         ("answer_count", "<i8"),

@@ -107,14 +107,18 @@ def _submit_frame(
         and not (is_blocked and has_urgent_charged)
         and admit_frame(state, sender, urgent_count, urgent_count, URGENT_PRIORITY)
     )
-    pause_seconds = 0.0 if admits_all else pause_sender(state, sender_index, count, priority, now)
+    # Without a leader the window fills at any load, and a pause would outlast the outage.
+    reason, pause_seconds = int64(Reason.NO_LEADER.value), 0.0
+    if state.has_leader and not admits_all:
+        reason = int64(Reason.OVERLOADED.value)
+        pause_seconds = pause_sender(state, sender_index, count, priority, now)
 
     for index in range(count):
         record = words[index * record_word_count : (index + 1) * record_word_count]
         if admits_all or (admits_urgent and IS_URGENT[get_byte(record, int64(KIND_OFFSET))]):
             _admit_request(state, sender_index, record, now)
             continue
-        status, reason = int64(Status.REJECTED.value), int64(Reason.OVERLOADED.value)
+        status = int64(Status.REJECTED.value)
         answer = state.answers[add_local_answer(state, sender_index, record, status, reason)]
         answer[TAG_WORD] = record[REQUEST_TAG_WORD]
         add_to_field(answer, int64(PAUSE_OFFSET), math.ceil(1000 * pause_seconds))
