@@ -10,7 +10,7 @@ from cerise.bench.checker.arbiter import compute_serial_energy
 from cerise.bench.checker.checks import find_violations
 from cerise.bench.checker.history import ShiftHistory
 from cerise.bench.checker.statistics import Outcomes
-from cerise.bench.load.record import Action, LineUpdate, Record, select_rows
+from cerise.bench.load.record import Action, Fault, LineUpdate, Record, select_rows
 from cerise.bench.shifts.report import merge_shards
 from cerise.protocol.codes import Defect, Reason, Status
 from tests.bench.histories import (
@@ -292,6 +292,22 @@ def test_restriction_binds_shifts_while_it_is_in_force(
     record = create_record(create_request(send_ms), line_updates=updates)
 
     assert count_violations(record) == ({check: 1} if is_bound else {})
+
+
+@pytest.mark.parametrize(
+    ("reason", "is_lost"), [(Reason.REGION_RECOVERED, True), (Reason.NONE, False)]
+)
+def test_feed_may_lack_only_an_acceptance_that_a_forced_recovery_lost(
+    reason: Reason, is_lost: bool
+) -> None:
+    record = create_record(
+        create_request(0),
+        create_request(500, Status.REVOKED, reason=reason, **LOOKUP),
+        faults=[Fault("forced-recovery", 0.01, 0.4, regions=(0,))],
+        events_by_operator={0: [(0, False)]},
+    )
+
+    assert ("event_feed" not in count_violations(record)) == is_lost
 
 
 def test_serial_arbiter_books_what_fits_in_send_order() -> None:

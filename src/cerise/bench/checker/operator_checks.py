@@ -7,20 +7,24 @@ import numpy as np
 from cerise.bench.checker.history import ShiftHistory
 from cerise.bench.checker.violations import Violation, report_shifts
 from cerise.bench.load.record import select_rows
-from cerise.protocol.codes import SITE_INDEX_BITS, Status
+from cerise.protocol.codes import SITE_INDEX_BITS, Reason, Status
 
 _KW_INTERVALS_PER_MWH = 12_000
 
 
 def check_events(history: ShiftHistory) -> Iterator[Violation]:
     """The feed has each acceptance and each ending once. A forced recovery repeats events."""
+    # It also revokes a shift whose acceptance only the lost log had, and cannot restore that event.
+    rows = select_rows(history.stored, history.stored["reason"] == Reason.REGION_RECOVERED)
+    has_lost_acceptance = np.zeros(history.size, bool)
+    has_lost_acceptance[rows["number"]] = bool(history.recoveries)
     for operator_index, events in history.observations.events_by_operator.items():
         numbers, is_acceptance = np.array(events, np.int64).reshape(-1, 2).T
         is_own = history.shifts["site_key"] >> SITE_INDEX_BITS == operator_index
         was_accepted = is_own & np.isfinite(history.accept_time)
         is_booked = history.final_status == Status.ACCEPTED
         for kind, is_required, is_forbidden in (
-            (1, was_accepted, history.final_status == Status.REFUSED),
+            (1, was_accepted & ~has_lost_acceptance, history.final_status == Status.REFUSED),
             (0, was_accepted & ~is_booked, is_booked),
         ):
             counts = np.bincount(numbers[is_acceptance == kind], minlength=history.size)
