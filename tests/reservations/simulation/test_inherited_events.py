@@ -1,0 +1,33 @@
+"""The feed of a source has each event of an inherited hold once, and in order."""
+
+import pytest
+
+from cerise.protocol.codes import Kind, Status
+from cerise.protocol.control import ReadEvents
+from cerise.protocol.records import SHIFT_DTYPE, view_records
+from cerise.reservations.queries.jobs import create_job
+from tests.reservations.simulation.grid import SimulatedGrid
+from tests.reservations.simulation.test_early_answers import accept_and_lose_votes, heal_and_check
+from tests.reservations.support import NORTH, NORTH_TO_CENTRAL
+
+
+def read_statuses(grid, cursor):
+    page = create_job(grid.get_machine(NORTH), ReadEvents(cursor=cursor))()
+    return view_records(page.rows, SHIFT_DTYPE)["status"].tolist(), page.next_cursor
+
+
+@pytest.mark.parametrize("ending", [Status.CANCELLED, Status.REVOKED])
+def test_ending_before_the_last_vote_is_reported_once(ending):
+    grid = SimulatedGrid(0)
+    shift = accept_and_lose_votes(grid)
+    if ending == Status.CANCELLED:
+        grid.submit(shift, Kind.CANCEL)
+    else:
+        grid.control_room.set_limit(NORTH_TO_CENTRAL, 0)
+    grid.simulation.run_for(1)
+    early_statuses, cursor = read_statuses(grid, 0)
+
+    heal_and_check(grid)
+
+    assert early_statuses + read_statuses(grid, cursor)[0] == [Status.ACCEPTED, ending]
+    assert read_statuses(grid, 0)[0] == [Status.ACCEPTED, ending]
