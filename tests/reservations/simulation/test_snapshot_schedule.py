@@ -58,7 +58,7 @@ def test_replicas_fill_their_tables_at_different_entries(snapshots_by_replica, m
     assert len({each[0][0] for each in snapshots_by_replica.values()}) == 3
 
 
-@pytest.mark.parametrize(("operation_count", "uses_spare"), [(1, True), (2**16, False)])
+@pytest.mark.parametrize(("operation_count", "uses_spare"), [(1, True), (2**18, False)])
 def test_snapshot_takes_the_spare_table_if_the_next_entry_fits(operation_count, uses_spare):
     north = ScriptedGrid().regions[NORTH]
     north.take_snapshot()

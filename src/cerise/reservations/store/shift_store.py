@@ -25,7 +25,8 @@ from cerise.reservations.store.totals import TableRecords, TotalsView
 from cerise.reservations.store.view import StoreView, select_rows, widen_selection
 
 # A table is never rehashed. A full one is frozen, and its successor is sized from it.
-MIN_TABLE_CAPACITY = 2**15
+# The least one lasts through a sudden load until a thread has prepared a larger one.
+MIN_TABLE_CAPACITY = 2**17
 _MAX_TABLE_CAPACITY = 2**19
 # A new table takes over the undecided shifts and this many other open ones. The rest are sealed.
 MAX_CARRIED_ROW_COUNT = 8192
@@ -151,8 +152,12 @@ class ShiftStore:
         row_count = len(sealed.records.rows)
         # A table that has filled up means rising load, and so the live one may fill up too.
         growth_factor = 4 if 3 * row_count > 2 * len(sealed.table.rows) else 1
-        row_count = max(growth_factor * row_count, len(self.table.rows) // 4)
-        capacity = min(max(2 * row_count, MIN_TABLE_CAPACITY), _MAX_TABLE_CAPACITY)
+        # A timed snapshot soon after a full table says nothing about the load.
+        row_count = max(
+            growth_factor * row_count, *(len(x.records.rows) for x in self._sealed_tables)
+        )
+        capacity = max(2 * row_count, len(self.table.rows) // 2, MIN_TABLE_CAPACITY)
+        capacity = min(capacity, _MAX_TABLE_CAPACITY)
         return partial(_create_resident_table, capacity, 5 * row_count // 4)
 
     def set_spare_table(self, table: Table) -> None:
