@@ -287,9 +287,9 @@ def test_budget_report_matches_the_rounds_in_which_blocks_were_eligible(round_nu
     assert all(0 < budget.epsilon_spent <= 3 for budget in budgets)
 
 
-@pytest.mark.parametrize(("lost_name", "expected_count"), [("depot", 1), ("site-1", 2)])
+@pytest.mark.parametrize("lost_name", ["depot", "site-1"])
 def test_forwarded_meter_gets_no_budget_if_it_may_be_a_lost_one(
-    tmp_path: Path, lost_name: str, expected_count: int
+    tmp_path: Path, lost_name: str
 ) -> None:
     history = generate_history("a", "north", START_SECONDS, 1, 40)
     (meter,) = (series for series in history if series.kind == "load")
@@ -300,4 +300,4 @@ def test_forwarded_meter_gets_no_budget_if_it_may_be_a_lost_one(
         producer = UpdateProducer(tmp_path, create_schedule(unit="site"), LedgerConfirmation(True))
         producer.compute_update(STATE, round_number)
 
-    assert len(load_ledger(tmp_path).schedule.first_round_by_site) == expected_count
+    assert len(load_ledger(tmp_path).schedule.first_round_by_site) == 1

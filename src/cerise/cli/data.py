@@ -247,9 +247,9 @@ def rename_meter(old_name: str, new_name: str, directory: NodeDirectory) -> None
     from cerise.learning.privacy.ledger import load_ledger
 
     ledger = load_ledger(directory.data_directory)
-    site_ids = ledger.schedule.first_round_by_site if ledger else {}
+    first_rounds = ledger.schedule.first_round_by_site if ledger else {}
     HistoryStore(directory.data_directory / DIRECTORY_NAME).rename_meter(
-        old_name, new_name, lambda name: compute_site_id(name) in site_ids
+        old_name, new_name, lambda name: first_rounds.get(compute_site_id(name))
     )
     document = {"old_name": old_name, "new_name": new_name}
     print_result(document, lambda: f"Moved the readings of {old_name} to {new_name}.")

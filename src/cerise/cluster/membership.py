@@ -136,7 +136,7 @@ def _revise_manifest(
         # A release that is too old would drop the fields that it does not know.
         check_active_version(current.active_version)
         authority = Authority(key, current.ca_certificate_pem)
-        revised = _record_departures(revise(authority, current))
+        revised = _record_additions(current, _record_departures(revise(authority, current)))
         if admin_key is not None:
             fingerprint = compute_key_fingerprint(admin_key.public_key())
             revised = replace(revised, admin_key_fingerprint=fingerprint)
@@ -163,6 +163,18 @@ def _record_departures(alliance: Alliance) -> Alliance:
         if not operator.active
     }
     return replace(alliance, departure_rounds=departure_rounds)
+
+
+def _record_additions(current: Alliance, revised: Alliance) -> Alliance:
+    """Note the new operators, whose meters may have trained under another operator's name."""
+    if not current.topology.training.enabled:
+        return revised
+    old_indexes, new_indexes = (
+        {index for index, operator in enumerate(each.topology.operators) if operator.active}
+        for each in (current, revised)
+    )
+    added_indexes = {*current.added_operator_indexes, *(new_indexes - old_indexes)}
+    return replace(revised, added_operator_indexes=tuple(sorted(added_indexes)))
 
 
 def _collect_fingerprints(alliance: Alliance) -> set[str]:

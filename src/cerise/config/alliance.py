@@ -93,6 +93,8 @@ class Alliance(msgspec.Struct, frozen=True):
     revoked_key_fingerprints: tuple[str, ...] = ()
     # The round in which each former operator left, by operator index.
     departure_rounds: dict[int, int] = {}
+    # The operators that became active after training was enabled.
+    added_operator_indexes: tuple[int, ...] = ()
     # The cluster version whose formats and decision rules the nodes use. It never decreases.
     active_version: int = FIRST_CLUSTER_VERSION
 

@@ -4,22 +4,29 @@ A new name may be an old meter, which would then spend a second budget. Such a n
 *unconfirmed*: it is stored but does not train. See journal/meter-names.md.
 """
 
+import math
 import re
 import sqlite3
 import time
 from collections.abc import Callable, Collection, Iterable
 
+from cerise.learning.history.overlap import list_disjoint_names
+
 FORWARDED_NAME_PREFIX = "site-"
 # Earlier releases lacked these tables, so each is created if missing.
 SCHEMA = (
-    # The empty name stands for a meter that is gone, and that any forwarded one could be.
+    # It also holds the two markers below.
     "CREATE TABLE IF NOT EXISTS unconfirmed (name TEXT PRIMARY KEY)",
     "CREATE TABLE IF NOT EXISTS ledger_names (name TEXT PRIMARY KEY, ledger_name TEXT NOT NULL)",
     # Has one row once an operator has trained on the store.
     "CREATE TABLE IF NOT EXISTS trained_by (operator_id TEXT NOT NULL)",
 )
-_LOST_METER = ""
+# A meter that any forwarded one could be is gone for good, or until the ledger's are all stored.
+_LOST_METER, _MISSING_METER = "", "\n"
 _FORWARDED_NAME = re.compile(rf"{FORWARDED_NAME_PREFIX}(0|[1-9][0-9]*)")
+
+FirstRoundLookup = Callable[[str], int | None]
+"""Returns the first round of a ledger name, or None if the ledger has no entry for it."""
 
 
 def is_forwarded_name(name: str) -> bool:
@@ -65,12 +72,16 @@ class MeterNames:
         self._connection.executemany("DELETE FROM unconfirmed WHERE name = ?", zip(names))
 
     def has_lost_meter(self) -> bool:
-        query = "SELECT 1 FROM unconfirmed WHERE name = ?"
-        return self._connection.execute(query, (_LOST_METER,)).fetchone() is not None
+        return self._has_marker(_LOST_METER) or self._has_marker(_MISSING_METER)
 
     def record_lost_meter(self) -> None:
         """Make every later forwarded name unconfirmed."""
         self.mark_unconfirmed([_LOST_METER])
+
+    def set_missing_meter(self, is_missing: bool) -> None:
+        """Make new forwarded names unconfirmed while `is_missing`. Writes only a change."""
+        if is_missing != self._has_marker(_MISSING_METER):
+            (self.mark_unconfirmed if is_missing else self.mark_confirmed)([_MISSING_METER])
 
     def record_additions(self, previous: dict[str, str], is_forwarded: bool) -> None:
         """Review the loads that were added since `get_ledger_names` returned `previous`."""
@@ -91,8 +102,15 @@ class MeterNames:
             spellings.add(_normalize_name(name))
             if name in used_ledger_names:
                 # A renamed series has taken this name's entry with it.
-                self._set_ledger_name(name, f"{name}\n{time.time_ns()}")
+                self.set_ledger_name(name, f"{name}\n{time.time_ns()}")
                 self.mark_unconfirmed([name])
+        if not is_forwarded:
+            unconfirmed = self.list_unconfirmed()
+            self.mark_unconfirmed(
+                list_disjoint_names(
+                    self._connection, set(new_names) - unconfirmed, previous.keys() - unconfirmed
+                )
+            )
 
     def record_removal(self, names: Collection[str]) -> None:
         """Call this before the series `names` are deleted."""
@@ -102,30 +120,35 @@ class MeterNames:
             self.record_lost_meter()
         self._forget_names(names)
 
-    def record_rename(self, old_name: str, new_name: str, has_entry: Callable[[str], bool]) -> None:
-        """Call this before the load moves. It keeps the ledger name that has spent a budget."""
+    def record_rename(
+        self, old_name: str, new_name: str, get_first_round: FirstRoundLookup
+    ) -> None:
+        """Call this before the load moves. It keeps the ledger name that has spent the most."""
         ledger_names, unconfirmed = self.get_ledger_names(), self.list_unconfirmed()
-        kept_name = old_name
-        if new_name in ledger_names:
-            if has_entry(ledger_names[new_name]) or not (
-                has_entry(ledger_names[old_name]) or old_name not in unconfirmed
-            ):
-                kept_name = new_name
-        elif (
-            has_entry(new_name)
-            and not has_entry(ledger_names[old_name])
-            and new_name not in ledger_names.values()
-        ):
-            # The readings return to the name of a removed or lost series.
-            kept_name = new_name
+
+        def rank_name(name: str) -> tuple[float, bool, bool]:
+            first_round = get_first_round(ledger_names.get(name, name))
+            start = math.inf if first_round is None else first_round
+            return start, name not in ledger_names, name in unconfirmed
+
+        # A removed or lost name counts too, unless a renamed series has taken its entry.
+        taken_names = set(ledger_names.values()) - ledger_names.keys()
+        kept_name = min(
+            (name for name in (old_name, new_name) if name not in taken_names), key=rank_name
+        )
         self._forget_names([old_name, new_name])
-        self._set_ledger_name(new_name, ledger_names.get(kept_name, kept_name))
+        self.set_ledger_name(new_name, ledger_names.get(kept_name, kept_name))
         if kept_name in unconfirmed:
             self.mark_unconfirmed([new_name])
 
-    def _set_ledger_name(self, name: str, ledger_name: str) -> None:
+    def set_ledger_name(self, name: str, ledger_name: str) -> None:
+        """`ledger_name` must not be that of another stored load."""
         statement = "INSERT OR REPLACE INTO ledger_names VALUES (?, ?)"
         self._connection.execute(statement, (name, ledger_name))
+
+    def _has_marker(self, marker: str) -> bool:
+        query = "SELECT 1 FROM unconfirmed WHERE name = ?"
+        return self._connection.execute(query, (marker,)).fetchone() is not None
 
     def _forget_names(self, names: Collection[str]) -> None:
         self.mark_confirmed(names)

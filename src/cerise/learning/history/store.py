@@ -3,7 +3,7 @@
 import math
 import sqlite3
 import time
-from collections.abc import Callable, Collection, Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from contextlib import closing, contextmanager
 from dataclasses import dataclass, replace
 from pathlib import Path
@@ -13,7 +13,7 @@ import numpy as np
 from cerise.config.units import format_time
 from cerise.errors import InputError, StorageError
 from cerise.learning.history import duplicates, meter_names, shapes
-from cerise.learning.history.meter_names import MeterNames
+from cerise.learning.history.meter_names import FirstRoundLookup, MeterNames
 from cerise.learning.history.series import Series, SeriesKind, Values
 
 FORMAT_VERSION = 2
@@ -184,12 +184,13 @@ class HistoryStore:
             names.record_additions(previous_names, is_forwarded)
             return results
 
-    def rename_meter(self, old_name: str, new_name: str, has_entry: Callable[[str], bool]) -> None:
+    def rename_meter(self, old_name: str, new_name: str, get_first_round: FirstRoundLookup) -> None:
         """Move a load and its ledger entry to `new_name`, whose own readings take precedence.
 
-        `has_entry` returns whether the ledger has an entry for a ledger name.
+        One of the two names may exist only in the ledger.
         """
-        self._check_names([old_name])
+        if get_first_round(old_name) is None or new_name not in self._list_names():
+            self._check_names([old_name])
         if old_name == new_name or not new_name.strip():
             raise InputError(f"new_name={new_name!r} must not be blank or equal the old name")
         with self._open_transaction("IMMEDIATE") as connection:
@@ -199,7 +200,7 @@ class HistoryStore:
             for part in parts:
                 if part.kind is not SeriesKind.LOAD:
                     raise InputError(f"series {part.name!r} is a {part.kind}; expected a load")
-            MeterNames(connection).record_rename(old_name, new_name, has_entry)
+            MeterNames(connection).record_rename(old_name, new_name, get_first_round)
             for table in ("series", "chunks", "fingerprints", "shapes"):
                 connection.execute(f"DELETE FROM {table} WHERE name = ?", (old_name,))
             detector = duplicates.DuplicateDetector(connection)
@@ -227,8 +228,11 @@ class HistoryStore:
             # SQLite gives its write-ahead log the mode of the database file.
             self.path.touch(mode=0o600)
 
+    def _list_names(self) -> set[str]:
+        return {summary.name for summary in self.list_series()}
+
     def _check_names(self, names: Collection[str]) -> None:
-        if unknown_names := set(names) - {summary.name for summary in self.list_series()}:
+        if unknown_names := set(names) - self._list_names():
             raise InputError(
                 f"no stored series is named {min(unknown_names)!r}; see `cerise data list`"
             )

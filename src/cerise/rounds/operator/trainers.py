@@ -84,6 +84,9 @@ def create_trainer(
             'with parameter_set="secure"'
         )
     has_former_operator = any(alliance.operator_public_keys[i] for i in alliance.departure_rounds)
-    membership = Membership(f"{alliance.cluster_id}/{operator_index}", has_former_operator)
+    is_added = operator_index in alliance.added_operator_indexes
+    membership = Membership(
+        f"{alliance.cluster_id}/{operator_index}", has_former_operator, is_added
+    )
     schedule = create_privacy_schedule(alliance)
     return UpdateProducer(data_directory, schedule, confirmation, membership)

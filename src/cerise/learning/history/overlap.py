@@ -1,0 +1,61 @@
+"""Finds loads that have no day in common, so that the duplicate check cannot compare them."""
+
+import functools
+import sqlite3
+from collections.abc import Collection
+
+import numpy as np
+from numpy.typing import NDArray
+
+_CHUNK_DAY_COUNT = 28
+# Above a half, so that two successive files cannot both cover the day on which they meet.
+_MIN_DAY_COVERAGE = 0.75
+
+
+def list_disjoint_names(
+    connection: sqlite3.Connection, new_names: Collection[str], known_names: Collection[str]
+) -> list[str]:
+    """Return the `new_names` that share no day with a known name, or with an accepted new one.
+
+    The latest readings are accepted first, so that a closed meter excludes no current one.
+    A load that covers no day is ignored.
+    """
+    if not new_names:
+        return []
+    index_by_name = {name: index for index, name in enumerate([*known_names, *new_names])}
+    starts_by_index: list[list[int]] = [[] for _ in index_by_name]
+    for name, start in connection.execute("SELECT name, start FROM chunks ORDER BY start DESC"):
+        if name in index_by_name:
+            starts_by_index[index_by_name[name]].append(start)
+
+    @functools.cache
+    def read_covered_days(start: int) -> NDArray[np.int64]:
+        """Return a bit for each day of the chunk at `start`, for each name."""
+        masks = np.zeros(len(index_by_name), np.int64)
+        query = 'SELECT "values" FROM chunks WHERE name = ? AND start = ?'
+        for name, index in index_by_name.items():
+            for (data,) in connection.execute(query, (name, start)):
+                is_present = np.isfinite(np.frombuffer(data, "<f8")).reshape(_CHUNK_DAY_COUNT, -1)
+                is_covered = is_present.mean(axis=1) >= _MIN_DAY_COVERAGE
+                masks[index] = is_covered @ (1 << np.arange(_CHUNK_DAY_COUNT))
+        return masks
+
+    def has_covered_day(index: int) -> bool:
+        return any(read_covered_days(start)[index] for start in starts_by_index[index])
+
+    is_accepted = np.zeros(len(index_by_name), np.bool_)
+    is_accepted[: len(known_names)] = list(map(has_covered_day, range(len(known_names))))
+    disjoint_names = []
+    for (name,) in connection.execute('SELECT name FROM series ORDER BY "end" DESC, rowid'):
+        index = index_by_name.get(name, -1)
+        if index < len(known_names) or not has_covered_day(index):
+            continue
+        is_disjoint = is_accepted.copy()
+        for masks in map(read_covered_days, starts_by_index[index]):
+            is_disjoint &= (masks & masks[index]) == 0
+            if not is_disjoint.any():
+                is_accepted[index] = True
+                break
+        else:
+            disjoint_names.append(name)
+    return disjoint_names
