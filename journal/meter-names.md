@@ -33,10 +33,8 @@ to a new membership without its ledger is noticed too. `data rename` keeps a ser
 ledger, so no entry changes and the encrypted copy needs no new field.
 
 ## What remains
-- Names that differ by more than case and punctuation, all imported before the first training, with
-  readings that do not overlap.
-- A company that starts under its new name with an empty disk *before* its old name is deactivated.
-- A wrong confirmation, and one meter at two operators.
+A wrong confirmation, and one meter at two operators or under two site numbers. This design left two more
+cases open; [the review](privacy-review.md) closed them and found three others.
 
 ## Smaller leaks
 
