@@ -210,6 +210,38 @@ Twelve shifts were accepted up to 24 ms after a closure had returned. They alrea
 ordered before the closure, like booked ones. Only the manual changed. In one recovery a shift that had been
 `refused` became `revoked` with `region_recovered`, because refusals are not restored; the site runs neither.
 
+## Attestations, page repair and the new fencing rules
+Release 0.3.0 promised four things that no fault run exercised.
+
+| Promise | Fault | Check | Planted bug that fails it |
+| --- | --- | --- | --- |
+| An attestation frees one line of one operator's revoked shifts | `mass-curtailment`, now with slow sites and attesting owners | `released_early`, `attestation_lost`, `unfounded_attestation` | The owner acknowledges instead. The last check has only forged records |
+| A replica repairs a corrupt page while it serves | `corrupt-page` | The file is replaced | A repair that starts after the timeout |
+| A hung or full disk gets no paused member fenced | `disk-and-pause` | The region commits without that disk | A member that stalls after its pause |
+| A message whose row is on disk is deferred | `cold-cache`, which now evicts throughout the fault | All others | None. The run does not count deferrals |
+
+**`limit_exceeded` cannot see an attestation that frees too much.** Under a limit of zero nothing takes the freed
+capacity, and the other lines stay `pending` for their own shifts. So each read of a line is now compared with the load
+that sites may run. Sites that never acknowledge were only considered: a delay of up to 5 s needed no second kind of site.
+A site does not see when it is revoked, so the checker lets an attestation cover every shift of the operator that was
+requested before its response and revoked at any time. That misses an attestation which covers a later revocation.
+
+`second-restart` required only a leader, and now requires a commit. Token renewal, the HTTP API and the site daemon are
+still outside the load. Retry budgets are inside, because its sites use the client's sessions, but only answer times show them.
+
+The first campaigns found one bug in the system, and three in the checker:
+
+1. **The feed reported an ending twice** (3 of 835,000 requests, at 4,000 a second on 8 cores). A shift that a new leader had
+   [inherited](early-answers.md) was cancelled before its last vote, which then added the acceptance and stamped the ending again.
+   The source's feed now omits an ending while votes are missing. A transit region does not know that they are, so a line's
+   feed can still repeat one. Omitting every ending without an acceptance was only considered: an owner needs those revocations.
+2. `event_feed` required an acceptance that only a lost log had, although a forced recovery is documented to lose it.
+3. `faulty-operator` also corrupted the ciphertext with which a starting operator loads its kernels, so that operator exited.
+4. The compiled gateway bypassed the method in which a test planted its bug. The test failed, as it should.
+
+A local cluster takes its ports from 10,000 to 32,767, and assumes that ephemeral ports begin above. On machines where they begin at
+16,384, the proxies took a node's port in four starts of seven. The campaigns there allocate from 10,000.
+
 ## Bugs found
 1. **A leader with a nearly full disk stopped its region.** Preallocated segments kept its log
    writable, so it stayed leader and rejected every shift: a fault of 2 s gave a gap of 2,075 ms with
