@@ -35,11 +35,11 @@ def resize_records(data, old_size, new_size):
     return memoryview(resized.tobytes())
 
 
-def encode_requests(requests, version):
-    size = REQUEST_DTYPE.itemsize
-    if version < {NEXT_VERSION} or not requests:
-        return memoryview(requests)
-    return resize_records(requests, size, size + 8)
+def encode_batch(batch):
+    if batch.format_version >= {NEXT_VERSION} and batch.requests:
+        size = REQUEST_DTYPE.itemsize
+        batch = replace(batch, requests=resize_records(batch.requests, size, size + 8))
+    return encode_message(batch)
 
 
 def resize_messages(frame, old_padding, new_padding):
@@ -91,8 +91,8 @@ PATCHES = {
         "\n    if batch.format_version == FORMAT_VERSION:\n": _DECODE_REQUESTS,
     },
     "reservations/leader/leader.py": {
-        "    encode_message,\n": "    encode_message,\n    encode_requests,\n",
-        " memoryview(requests),\n": " encode_requests(requests, self._entry_version),\n",
+        "    encode_message,\n": "    encode_batch,\n",
+        "encode_message(batch)": "encode_batch(batch)",
     },
     "reservations/leader/peer_channel.py": {
         "StreamFrame, encode_message\n": "StreamFrame, encode_message, resize_messages\n",
