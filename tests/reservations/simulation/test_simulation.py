@@ -359,5 +359,4 @@ def test_booking_against_unconfirmed_limits_is_caught(monkeypatch):
     monkeypatch.setattr("cerise.reservations.state.lines.UNCONFIRMED_BIT", 0)
 
     with pytest.raises(AssertionError, match="overloaded"):
-        for seed in range(9, 400, 10):
-            run_random_scenario(seed)
+        test_lost_limit_is_not_exceeded_before_or_after_the_confirmation()
