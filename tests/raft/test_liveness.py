@@ -13,6 +13,7 @@ from tests.raft.scenario import NO_SNAPSHOTS, Scenario
 from tests.raft.scripting import finish_scenario
 from tests.raft.test_fencing import has_fence
 from tests.simulation.events import InvariantError
+from tests.simulation.liveness import MinorityFaults
 from tests.simulation.simulation import SIMULATION_OPTIONS, Simulation
 
 # The real code passes these seeds, so a failure among them is due to the planted bug.
@@ -24,18 +25,26 @@ def test_majority_commits_and_returning_members_cause_no_election():
     assert sum(count["returns_without_election"] for count in counts) > 0.9 * SEED_COUNT
 
 
-@pytest.mark.parametrize(
-    ("plant_bug", "expected_message"),
-    [
-        (planted_bugs.fence_after_disk_fault, "no progress"),
-        (planted_bugs.skip_pre_vote, "causes an election"),
-    ],
-)
-def test_liveness_mode_catches_planted_bug(plant_bug, expected_message, monkeypatch):
-    plant_bug(monkeypatch)
-    with pytest.raises(InvariantError, match=expected_message):
+def test_liveness_mode_catches_a_fence_after_a_disk_fault(monkeypatch):
+    planted_bugs.fence_after_disk_fault(monkeypatch)
+    with pytest.raises(InvariantError, match="no progress"):
         for seed in range(SEED_COUNT):
             run_random_scenario(seed)
+
+
+def test_liveness_mode_catches_a_missing_pre_vote(monkeypatch):
+    def run_with_isolated_minority():
+        scenario = Scenario()
+        scenario.start_load(mean_gap_seconds=0.015)
+        faults = MinorityFaults(scenario.simulation, mean_gap_seconds=0.2)
+        faults._inject_fault = lambda _kind, _node: None
+        faults._choose_permanent_fault = lambda node: lambda: scenario.network.isolate([node.name])
+        faults.check_liveness(lambda: require_commits(scenario))
+
+    run_with_isolated_minority()
+    planted_bugs.skip_pre_vote(monkeypatch)
+    with pytest.raises(InvariantError, match="causes an election"):
+        run_with_isolated_minority()
 
 
 @pytest.mark.parametrize("pause_seconds", [0.3, 3.0])
