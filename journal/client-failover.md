@@ -65,3 +65,40 @@ One quiet 32-core machine, 25,000 requests a second, 9,000 sites, no rounds. Eac
 | Rolling restart of every replica and gateway, 14 generators | 0 of 3 million | With six generators, an earlier loop and a busy host: 94,095 |
 | 9,000 further sites reconnect at once | 0 | They need 8.5 s |
 | Every node is killed and restarted, 14 generators | 9,040 of those sent after the regions serve | All within 2.1 s, while generators lagged by up to 0.5 s. The target is none |
+
+## TCP's acknowledgement as a receipt
+With a shorter election timeout, the late decisions of [the trials](failover-budget.md) were no longer those around the
+cut. They were spread over the whole outage, and nearly all had two copies: each idle site found the silence alone,
+after 83 ms, and then needed a whole decision. A few took 0.6 to 2.1 s. Late receipts, about 48,000 in 90 s, had probably used
+up those sites' five repeats, so they waited for the next token.
+
+| Option | Outcome |
+| --- | --- |
+| **Repeat after 50 ms without a TCP acknowledgement, outside the budget** | Chosen. It costs the gateway nothing, and the client one `getsockopt` for a request that is open after 50 ms. A kernel acknowledges for an overloaded gateway too, so the rule cannot move overload around |
+| The same after 30 ms | Considered. Only Linux 6.15 bounds the delayed acknowledgement to 20 ms, and a proxy has its own kernel |
+| A first receipt after 15 ms | Considered. A second write for every request |
+| The surviving gateway tells its standby connections | Considered. 1,500 writes at its worst moment, and gateways would have to watch each other |
+| Always send on both connections | Built; below |
+
+The rule needs a request that was sent after the last acknowledgement. A busy site whose open requests had all been
+acknowledged still needs the budget; four such requests took 1.3 to 2.1 s in a run with two stolen cores.
+
+## The return
+All sites of a silent gateway went back within a second of its first PING reply. A connection that was silent now has a
+hold-down of a random 1 to 10 s. That also keeps sites off a slow gateway for most of the time. A hold-down that grows with
+each silence was considered. The gain was not measured alone: a machine that returns after a power loss gets new connections,
+which were already spread.
+
+## Always sending on both connections
+Substation networks do this (IEC 62439-3). The leader merges copies with equal site, ID, kind and fields before the log, and
+answers both gateways. The code is `experiments/dual_send.patch`. One run of each on the 18 machines, one after the other, with rounds
+and the same six machines cut off in turn:
+
+| Client | Late in each trial | Late in the whole 54 s | Acceptance p50, p99, ms | Most steal time, cores |
+| --- | --- | --- | --- | --- |
+| Failover on silence | 7, 6, 1, 15, 0, 42 | 74 | 73, 130 | 0.81 |
+| Both connections | 0, 43, 131, 0, 1, 623 | 3,678 | 77, 151 | 0.30 |
+
+It does remove the discovery, but that is now only 50 ms, and it does nothing for the election. Its doubled load made stalls
+without a fault worse, in the quieter of the two runs. It also halves what a gateway can carry. The merge is in Python, so a
+compiled one would narrow the difference.

@@ -19,3 +19,18 @@ A region that acknowledged a message in the last 90 ms is slow rather than cut o
 In the simulator, a paused leader in the source, the transit region or the destination delays no decision
 beyond 160 ms. With syncs of 30 ms the election takes over 200 ms, and every shift is still accepted. With two
 of three replicas silent, every shift is refused within 185 ms.
+
+## The winner sends no notice
+On 18 machines up to 25 shifts that fitted were still refused in a trial. A notice came only from a replica without a leader, so the
+winner of the election and then its voter stopped sending them, just when the new leader was slowest.
+
+| Option | Outcome |
+| --- | --- |
+| Accept one notice | Did not help (a figure from the design review), and one replica of three must give a refusal in time |
+| Wait unless the whole region is silent | Considered. A region with one replica left, or a full disk, is never silent, so its refusals would be late |
+| **The winner sends notices until its first commit, and a new leader that is still heard has the long timeout for 450 ms** | Chosen. Both prove a majority |
+
+The first version took the first leader that a replica heard of for a new one. For 450 ms after a start, a region with a full
+disk was then refused after 370 ms. Only a leader that replaces a known one counts now.
+
+The source sends to every replica after 35 ms of silence instead of 50, so that the prepares are there when the shorter election ends.

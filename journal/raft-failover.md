@@ -102,3 +102,7 @@ recorded. Three possible ones are now gone:
 After their start, those nine machines had no election in the 120 s at 15,000 requests a second for which
 their terms were read, 100 s of them with 1% packet loss. A machine that stops for longer than the election
 timeout still loses its leadership, because that cannot be told from a failure within the deadline.
+
+## Since then
+The timeout is now 32 ms, and the exit threads are gone: a late reset costs no more than that timeout.
+[failover-budget.md](failover-budget.md) has the reasons and figures. The threads' code is `raft/driver/exit_order.py` in 107a49e.

@@ -55,3 +55,21 @@ The handover changed leaders without a fault, its gain was never established, an
 corrections. It answered a leader that had no slack at any load, which is better fixed in the loop.
 `cerise_cpu_steal_ratio` still shows a busy host, and a restart moves the leadership. The code is in
 `experiments/steal_handover.patch`.
+
+## A handover on stalls
+The problem stayed: a leader that lost 1.5 of 4 cores once made 690,000 decisions late in 74 s (a figure from the design review).
+Its pauses are shorter than any election timeout.
+
+| Signal | Outcome |
+| --- | --- |
+| Steal time, as above | Not measured again. Steal time cannot be produced on demand, and a stopped or throttled process has none, so it cannot react to `--fault slow-machine` |
+| Commit or write latency | Considered. Overload raises it too, and two pauses in three fall between writes |
+| **The time by which the member's timers are late, less the processor time that it used meanwhile** | Chosen. It covers a busy host, a CPU quota and other processes, and not the leader's own work |
+
+A leader hands over once that is a quarter of the last half second, to a follower that reports under 8%. A member that was a slow
+leader is no successor for 30 s, so slowness that follows the leadership moves it at most twice.
+
+Two corrections came from tests. A follower's timer was up to 16 ms ahead, so it missed most pauses of 18 ms and looked fast; it is
+now at most 10 ms ahead. And under the flood of lookups that ends a benchmark, leadership moved in three of six runs, up to twice in a second in one region. Probably the leader's own traffic kept the machine's other processes busy. A leader that uses over half a core now stays, and no later run had such a handover.
+
+Left: a processor that is merely slower looks like overload, and moves nothing. [failover-budget.md](failover-budget.md) has the results.
