@@ -35,9 +35,9 @@ class Leader:
         self.north.send_to(participant)
         return participant.create_chunk(self.north)
 
-    def append_chunk(self, chunk, directives=(), **fields):
+    def append_chunk(self, chunk, directives=(), epoch=0, **fields):
         batch = Batch(
-            FORMAT_VERSION, 0, None, 0, [chunk], directives, [], memoryview(b""), **fields
+            FORMAT_VERSION, epoch, None, 0, [chunk], directives, [], memoryview(b""), **fields
         )
         self._batches.append(batch)
         self.early_answers.add_batch(batch)
@@ -86,6 +86,19 @@ def test_no_answer_is_early_until_the_first_entry_of_the_term_is_applied():
 
     assert not leader.answers
     assert [answer["status"] for answer in leader.apply_entries()] == [Status.ACCEPTED]
+
+
+@pytest.mark.parametrize("has_bug", [False, True])
+def test_first_entry_that_starts_a_rebuild_prevents_the_answer(has_bug, monkeypatch):
+    if has_bug:
+        bugs.plant_answer_before_first_entry(monkeypatch)
+    leader = Leader(is_term_started=False)
+    for participant in (leader.central, leader.south):
+        leader.append_chunk(leader.create_vote_chunk(participant), epoch=1)
+    leader.apply_entries()
+
+    assert len(leader.north.machine.select_pending_shifts()) == 1
+    assert len(leader.answers) == has_bug
 
 
 @pytest.mark.parametrize(("has_bug", "expected_kw"), [(False, 250_000), (True, 300_000)])

@@ -41,6 +41,8 @@ class SiteShift:
     # The shift that this one asks to replace, and the accepted replacement of this one.
     base: "SiteShift | None" = None
     replacement: "SiteShift | None" = None
+    # Whether only the source had stored the acceptance when it lost its log.
+    is_acceptance_lost: bool = False
     # The site runs the load from an acceptance until it decides to stop.
     is_running: bool = False
     has_stopped: bool = False
@@ -124,7 +126,8 @@ class History:
             and destination in (request["destination"], *alternatives)
         ), "a grant that was not requested"
         if shift.base is not None:
-            assert shift.base.replacement is None or shift.base.replacement is shift, (
+            other = shift.base.replacement
+            assert other is None or other is shift or other.is_acceptance_lost, (
                 "two replacements of one shift"
             )
             shift.base.replacement = shift
@@ -140,7 +143,7 @@ class History:
     def check_final_answers(self):
         """Check that nothing a site was told has been undone, given a last lookup of each shift."""
         for shift in self.shifts.values():
-            if shift.replacement is not None:
+            if shift.replacement is not None and not shift.replacement.is_acceptance_lost:
                 assert shift.last_status != Status.ACCEPTED, "a replaced shift is booked"
             if shift.is_running:
                 assert shift.last_status in (Status.ACCEPTED, Status.REVOKED), (

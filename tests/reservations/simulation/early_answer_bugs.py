@@ -108,6 +108,24 @@ def plant_unrestored_hold(monkeypatch):
     _wrap_function(monkeypatch, StateMachine, "_apply_chunk", apply_chunk)
 
 
+def plant_refused_replacement(monkeypatch):
+    def apply_batch(original, machine, batch, time_ms):
+        rows = machine.store.live_rows
+        base_ids = view_records(batch.requests, REQUEST_DTYPE)["replaced_id_low"]
+        _clear_inheritance(machine, np.isin(rows["id_low"], base_ids))
+        return original(machine, batch, time_ms)
+
+    _wrap_function(monkeypatch, StateMachine, "apply_batch", apply_batch)
+
+
+def plant_answer_before_first_entry(monkeypatch):
+    def initialize(original, answers, machine):
+        original(answers, machine)
+        answers._suspending_number = 0
+
+    _wrap_function(monkeypatch, EarlyAnswers, "__init__", initialize)
+
+
 def plant_export_before_votes(monkeypatch):
     monkeypatch.setattr(EarlyAnswers, "has_inherited_holds", lambda _: False)
 

@@ -129,12 +129,9 @@ def run_random_scenario(seed):
         grid.simulation.network.local_latency_seconds = (0.0005, 0.002)[seed // 2 % 2]
         faults = _Faults(grid)
         grid.handle_early_answer = faults.handle_early_answer
-        # A partition can keep a decision from every other region until a recovery loses it. The
-        # checks allow that for a shift, but not for a replacement, whose base then stands again.
-        has_recovery = seed % 5 == 4
-        generate_requests(grid, faults.end_seconds, is_flexible=seed % 4 >= 2 and not has_recovery)
+        generate_requests(grid, faults.end_seconds, is_flexible=seed % 4 >= 2)
         faults.cancel_undecided_shifts()
-        if has_recovery:
+        if seed % 5 == 4:
             _recover_region(grid, faults)
         grid.simulation.run_for(max(faults.end_seconds + 0.8 - grid.simulation.now, 0))
         grid.check_final_state()

@@ -151,7 +151,8 @@ class SimulatedGrid:
 
     def force_recovery(self, region, survivor, old_disk):
         """Lose every disk of the region but an old copy of one, and recover from that."""
-        self._settlement.record_exports(self.list_newest_machines(), region)
+        for id_low in self._settlement.record_exports(self.list_newest_machines(), region):
+            self.history.shifts[id_low].is_acceptance_lost = True
         self._has_recovered = True
         group = self.groups[region]
         for node in group.nodes:

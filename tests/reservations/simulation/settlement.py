@@ -14,7 +14,10 @@ class SettlementChecker:
         self._endings = {}
 
     def record_exports(self, machines, lost_region):
-        """Record the sources' exports, without the transitions that only `lost_region` has."""
+        """Record the sources' exports, without the transitions that only `lost_region` has.
+
+        Return the `id_low` of each shift whose acceptance is such a transition.
+        """
         exports = list(map(read_export, machines))
         for region, export in enumerate(exports):
             for id_low, row in export.items() if region != lost_region else ():
@@ -22,6 +25,8 @@ class SettlementChecker:
                 self._acceptances.setdefault(id_low, source_row)
                 if row.ended_ms:
                     self._endings.setdefault(id_low, source_row)
+        own_ids = {id_low for id_low, x in exports[lost_region].items() if x.source == lost_region}
+        return own_ids - self._acceptances.keys()
 
     def check_exports(self, machines):
         """Check the exports of regions that have nothing left to do."""
@@ -77,15 +82,16 @@ def check_replacements(shifts, machines):
     exports = list(map(read_export, machines)) if replaced else []
     for shift in replaced:
         export = exports[shift.source]
-        old, new_id = (
-            export[shift.request["id_low"].item()],
-            shift.replacement.request["id_low"].item(),
-        )
-        if new_id in export:
-            assert 0 < old.ended_ms <= export[new_id].decided_ms, "settled beyond its replacement"
+        old = export.get(shift.request["id_low"].item())
+        new = export.get(shift.replacement.request["id_low"].item())
+        if new is not None:
+            assert 0 < old.ended_ms <= new.decided_ms, "settled beyond its replacement"
         else:
-            # Only the old shift's route had heard of the decision when the source lost its log.
-            assert old.ended_ms and old.reason == Reason.REPLACED, "settled beyond its replacement"
+            # The source has lost the decision. The old shift ends if its route had heard of it.
+            is_replaced = old is not None and old.ended_ms and old.reason == Reason.REPLACED
+            assert is_replaced or shift.replacement.is_acceptance_lost, (
+                "settled beyond its replacement"
+            )
             assert _is_ended_during_rebuild(machines[shift.source], shift.replacement), (
                 "a replacement is lost"
             )

@@ -130,6 +130,17 @@ def check_replacement_is_answered_on_apply(grid):
     assert replacement.is_running and not early_shifts, "answered before its base has ended"
 
 
+def check_replacement_of_an_inherited_hold_waits(grid):
+    base = accept_and_lose_votes(grid, 1)
+    replacement = grid.create_shift(NORTH, CENTRAL, 1, replaces=base.request)
+    replacement.base = base
+    grid.submit(replacement)
+    grid.simulation.run_for(0.2)
+    assert not replacement.statuses, "decided before its base"
+    heal_and_check(grid)
+    assert replacement.is_running
+
+
 def check_deposed_leader_answers_no_later_request(grid):
     network, leader = grid.simulation.network, grid.groups[NORTH].get_leader()
     shift = grid.request_shift(NORTH, SOUTH, 1)
@@ -187,6 +198,7 @@ CASES = [
     (check_export_awaits_inherited_holds, bugs.plant_export_before_votes, "export lacks"),
     (check_export_awaits_the_answered_entry, bugs.plant_export_before_apply, "export lacks"),
     (check_replacement_is_answered_on_apply, bugs.plant_early_replacement, "before its base"),
+    (check_replacement_of_an_inherited_hold_waits, bugs.plant_refused_replacement, "its base"),
     (
         check_deposed_leader_answers_no_later_request,
         bugs.plant_answer_to_uncommitted_request,
@@ -209,18 +221,40 @@ def test_planted_bug_is_caught(check_case, plant_bug, expected_message, monkeypa
         check_case(SimulatedGrid(0))
 
 
-def test_replacement_of_an_inherited_hold_waits_instead_of_being_refused():
-    grid = SimulatedGrid(0)
-    base = accept_and_lose_votes(grid, 1)
-    replacement = grid.create_shift(NORTH, CENTRAL, 1, replaces=base.request)
+def recover_source_after_replacement(grid, is_cut_off):
+    """Return a replacement whose source has accepted it, and has then lost that entry."""
+    base = grid.request_shift(NORTH, SOUTH, 300_000)
+    grid.simulation.run_for(0.2)
+    survivor = grid.groups[NORTH].nodes[0]
+    old_disk = survivor.copy_disk()
+    replacement = grid.create_shift(NORTH, SOUTH, 400_000, replaces=base.request)
     replacement.base = base
     grid.submit(replacement)
-    grid.simulation.run_for(0.2)
-    assert not replacement.statuses
+    grid.simulation.run_for(0.02)
+    for region in (CENTRAL, SOUTH) if is_cut_off else ():
+        names = grid.groups[NORTH].node_names, grid.groups[region].node_names
+        grid.simulation.network.partition(*names, True)
+    grid.simulation.run_for(0.6)
+    assert replacement.is_running
+    grid.force_recovery(NORTH, survivor, old_disk)
+    grid.history.excuse_lost_answers(NORTH)
+    grid.control_room.confirm_lines(NORTH)
+    return replacement
+
+
+@pytest.mark.parametrize(
+    ("is_cut_off", "expected_statuses"),
+    [(False, (Status.REVOKED, Status.ACCEPTED)), (True, (Status.ACCEPTED, Status.REVOKED))],
+)
+def test_forced_recovery_loses_only_a_replacement_that_no_peer_has_heard_of(
+    is_cut_off, expected_statuses
+):
+    grid = SimulatedGrid(0)
+    replacement = recover_source_after_replacement(grid, is_cut_off)
 
     heal_and_check(grid)
 
-    assert replacement.is_running
+    assert (replacement.base.last_status, replacement.last_status) == expected_statuses
 
 
 @pytest.mark.parametrize("seed", [0, 3, 4, 6])

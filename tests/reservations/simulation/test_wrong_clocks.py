@@ -21,7 +21,8 @@ from tests.reservations.simulation.grid import SimulatedGrid
 from tests.reservations.support import CENTRAL, CENTRAL_TO_SOUTH, NORTH, NORTH_TO_CENTRAL, SOUTH
 from tests.simulation.faults import DAY_MS
 
-CLOCK_SEEDS = range(16)
+# The seeds that must pass are those that must find each planted bug.
+CLOCK_SEEDS = range(64)
 
 
 @pytest.fixture
@@ -395,6 +396,5 @@ def test_clock_steps_find_a_missing_rule(monkeypatch, plant_bug):
     plant_bug(monkeypatch)
 
     with pytest.raises(AssertionError, match=r"overloaded line|released while its site runs it"):
-        # About one seed in five finds the rarer bug, and the first that does ends the loop.
-        for seed in range(64):
+        for seed in CLOCK_SEEDS:
             run_clock_scenario(seed)
