@@ -10,7 +10,7 @@ from cerise.bench.checker.arbiter import compute_serial_energy
 from cerise.bench.checker.checks import find_violations
 from cerise.bench.checker.history import ShiftHistory
 from cerise.bench.checker.statistics import Outcomes
-from cerise.bench.load.record import Action, Fault, LineUpdate, Record, select_rows
+from cerise.bench.load.record import STORED_DTYPE, Action, Fault, LineUpdate, Record, select_rows
 from cerise.bench.shifts.report import merge_shards
 from cerise.protocol.codes import Defect, Reason, Status
 from tests.bench.histories import (
@@ -295,17 +295,22 @@ def test_restriction_binds_shifts_while_it_is_in_force(
 
 
 @pytest.mark.parametrize(
-    ("reason", "is_lost"), [(Reason.REGION_RECOVERED, True), (Reason.NONE, False)]
+    ("recovered_region", "start_seconds", "decided_stamp", "is_lost"),
+    [(0, 0.01, 0, True), (0, 0.01, 1, False), (1, 0.01, 0, False), (0, 2.0, 0, False)],
 )
 def test_feed_may_lack_only_an_acceptance_that_a_forced_recovery_lost(
-    reason: Reason, is_lost: bool
+    recovered_region: int, start_seconds: float, decided_stamp: int, is_lost: bool
 ) -> None:
     record = create_record(
         create_request(0),
-        create_request(500, Status.REVOKED, reason=reason, **LOOKUP),
-        faults=[Fault("forced-recovery", 0.01, 0.4, regions=(0,))],
+        create_request(3000, Status.REVOKED, reason=Reason.REGION_RECOVERED, **LOOKUP),
+        faults=[Fault("forced-recovery", start_seconds, 2.5, regions=(recovered_region,))],
         events_by_operator={0: [(0, False)]},
     )
+    record.stored = np.zeros(1, STORED_DTYPE)
+    for name in set(STORED_DTYPE.names or ()) & set(record.answers.dtype.names or ()):
+        record.stored[name] = record.answers[name][-1]
+    record.stored["decided_stamp"] = decided_stamp
 
     assert ("event_feed" not in count_violations(record)) == is_lost
 

@@ -82,6 +82,19 @@ class ShiftHistory:
         """Return when each shift was first reported with one of `statuses`."""
         return self._get_first_times(self.answers, is_any(self._statuses, *statuses))
 
+    def find_lost_acceptances(self) -> Rows:
+        """Return which shifts were accepted just before their source lost its log, and are stored
+        without that acceptance. No other region had heard of it, so nothing could restore it.
+        """
+        is_lost = np.zeros(self.size, bool)
+        for fault in self.recoveries if self.record.stored is not None else ():
+            rows = select_rows(self.stored, self.stored["source"] == fault.regions[0])
+            numbers = rows["number"][rows["decided_stamp"] == 0]
+            times = self.accept_time[numbers]
+            is_recent = times > fault.start - _MAX_REPLICATION_LAG_SECONDS
+            is_lost[numbers[is_recent & (times < fault.end)]] = True
+        return is_lost
+
     def get_answer_field(self, field: str, indexes: Rows, default: float = 0) -> Rows:
         """Return `field` of `record.answers[indexes]`, and `default` for the index -1."""
         values = self.record.answers[field]

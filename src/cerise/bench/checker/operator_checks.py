@@ -7,17 +7,14 @@ import numpy as np
 from cerise.bench.checker.history import ShiftHistory
 from cerise.bench.checker.violations import Violation, report_shifts
 from cerise.bench.load.record import select_rows
-from cerise.protocol.codes import SITE_INDEX_BITS, Reason, Status
+from cerise.protocol.codes import SITE_INDEX_BITS, Status
 
 _KW_INTERVALS_PER_MWH = 12_000
 
 
 def check_events(history: ShiftHistory) -> Iterator[Violation]:
     """The feed has each acceptance and each ending once. A forced recovery repeats events."""
-    # It also revokes a shift whose acceptance only the lost log had, and cannot restore that event.
-    rows = select_rows(history.stored, history.stored["reason"] == Reason.REGION_RECOVERED)
-    has_lost_acceptance = np.zeros(history.size, bool)
-    has_lost_acceptance[rows["number"]] = bool(history.recoveries)
+    has_lost_acceptance = history.find_lost_acceptances()
     for operator_index, events in history.observations.events_by_operator.items():
         numbers, is_acceptance = np.array(events, np.int64).reshape(-1, 2).T
         is_own = history.shifts["site_key"] >> SITE_INDEX_BITS == operator_index
