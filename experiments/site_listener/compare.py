@@ -4,6 +4,7 @@
 
 Each server answers a 40-byte request with 72 bytes. Three client processes keep one request in
 flight on each of 2,400 connections. The figure is requests per second of server CPU time.
+It runs on commit e84b890.
 """
 
 import asyncio
