@@ -235,7 +235,7 @@ The first campaigns found one bug in the system, and three in the checker:
    [inherited](early-answers.md) was cancelled before its last vote, which then added the acceptance and stamped the ending again.
    The source's feed now omits an ending while votes are missing. A transit region does not know that they are, so a line's
    feed can still repeat one. Omitting every ending without an acceptance was only considered: an owner needs those revocations.
-2. `event_feed` required an acceptance that only a lost log had, although a forced recovery is documented to lose it.
+2. `event_feed` and `replacement_settlement` required an acceptance that only a lost log had, although a forced recovery is documented to lose it.
 3. `faulty-operator` also corrupted the ciphertext with which a starting operator loads its kernels, so that operator exited.
 4. The compiled gateway bypassed the method in which a test planted its bug. The test failed, as it should.
 

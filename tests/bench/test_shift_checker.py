@@ -315,6 +315,27 @@ def test_feed_may_lack_only_an_acceptance_that_a_forced_recovery_lost(
     assert ("event_feed" not in count_violations(record)) == is_lost
 
 
+@pytest.mark.parametrize(("recovered_region", "is_lost"), [(0, True), (1, False)])
+def test_replacement_may_lack_its_time_only_if_a_forced_recovery_lost_it(
+    recovered_region: int, is_lost: bool
+) -> None:
+    record = create_record(
+        create_request(0),
+        create_request(50, replaces=0),
+        create_request(3000, Status.REVOKED, **REPLACED),
+        create_request(
+            3000, Status.REVOKED, reason=Reason.REGION_RECOVERED, **LOOKUP | {"number": 1}
+        ),
+        faults=[Fault("forced-recovery", 0.01, 2.5, regions=(recovered_region,))],
+    )
+    record.stored = np.zeros(2, STORED_DTYPE)
+    for name in set(STORED_DTYPE.names or ()) & set(record.answers.dtype.names or ()):
+        record.stored[name] = record.answers[name][-2:]
+    record.stored["ended_stamp"] = 1 << 30
+
+    assert ("replacement_settlement" not in count_violations(record)) == is_lost
+
+
 def test_serial_arbiter_books_what_fits_in_send_order() -> None:
     record = create_record(
         create_request(0),

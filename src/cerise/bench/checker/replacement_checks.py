@@ -30,4 +30,6 @@ def check_replacements(history: ShiftHistory) -> Iterator[Violation]:
         decided_ms[stored["number"]] = stored["decided_stamp"] >> STAMP_COUNTER_BITS
         ended_ms[stored["number"]] = stored["ended_stamp"] >> STAMP_COUNTER_BITS
         is_wrong = is_accepted & is_replaced[old] & (ended_ms[old] != decided_ms[new])
+        # Such a replacement is not settled at all.
+        is_wrong &= ~history.find_lost_acceptances()[new]
         yield from report_shifts("replacement_settlement", old[is_wrong])
