@@ -29,6 +29,7 @@ Batches of 500: all replicas on four cores, 1,200 sites. A burst lasts 4 s.
 
 **The machine's speed varied by a factor of two between minutes**, with little steal time: one
 version's peak was 15,000 and 30,000 a second. Single runs below only show large effects.
+A patched copy of the benchmark pinned the processes and gave operators the old retry rules.
 
 ## Mistakes
 | Version | Result | Cause and change |
@@ -41,5 +42,46 @@ version's peak was 15,000 and 30,000 a second. Single runs below only show large
 | The usual latency was the lowest of a minute | 7 ms | Connecting sites send only lookups. It is now a median |
 | Saturation from 50 ms of socket delay, with a target of 30 | 21,500 against 44,100 | Sites take the gateway for silent, and repeat on the other |
 | A leader's rejection also used up the budget | A lone lookup failed while a file was repaired | Without a pause in the answer, up to 500 requests wait until their timeout |
+| Pauses within 20% of each other, and a limit that fell steeply with the delay | 14,000 to 34,000 in successive half seconds | Sites returned together. Pauses now vary by a factor of two: 20,000 to 31,000 after the first second |
+| A connection that ignored its pause was not read for up to 800 ms | With one old operator: 20,600 and 18,900, and that operator got 60% of its share; 22,300 without the rule | Old clients repeated on the other gateway. With 40 ms: 28,900, and 1,800 for that operator against 1,900 to 2,500. It is now 15 ms |
+| Shedding itself kept the limit low | 46,100 and 47,500 of 50,000, all of which another run decided without the socket rule | The low limits now also need a high delay or latency. The gain was not measured alone |
+| A limit for 90 ms instead of 70 while shedding | 218,000 and an election | Kept at 70 ms |
+| Elections in batches | 4 to 10 | 4 with the longer timeout, and 0 in three runs once a stalled leader also did not hand over |
 
+Entries hold 4,096 requests, not 2,048: at the longest spacing, 2,048 would by calculation limit a
+region to 256,000 a second.
 
+## Results
+Timely decisions a second in the burst. In every run of the final version the load was decided in
+full from 1 s after the burst, and no run had a violation. The peak was not measured beside each run.
+A steady 300,000 in batches was already partly shed, and single requests saturated between 26,000
+and 50,000.
+
+| Load | Version | Timely | Neither decided nor rejected in 200 ms | Elections |
+| --- | --- | --- | --- | --- |
+| Batches, 600,000 | Final | 369,000, 329,000 | 2%, 6% | 0, **1** |
+| The same, `--traffic real` | Final | 317,000 | 3% | 0 |
+| The same, `--traffic young` | Before the last change | 298,000; 329,000 with one old operator | 10%; 7% | 0; 0 |
+| Singles, 60,000 | Final | 29,200, 28,300 | 9%, 10% | 0, 0 |
+| Singles, 50,000 | Target delay of 10 ms | 24,500, 23,400 | 4%, 5% | 0, 0 |
+| The same, all sites with the retry rules of 0.2.0 | Suspensions of 40 ms, 15 ms, none | 4,000, 4,700, 10,400 | 91%, 90%, 79% | 0 |
+
+So the client's rules are what keeps the service up. With only old clients, the generators saturate
+and the load had not recovered 2 s after the burst. **Reading less made that case worse**, and its
+gain against a single flooding connection is unmeasured. So is that of the window's latency term,
+which only has a simulated test. The servers of 0.2.0 were not run under this generator.
+
+A flood of 25,000 a second beside 8,000 ordinary requests, unpinned, one run each:
+
+| Flood | None | `unfit` | `plain` | `lookups` | `cancellations` |
+| --- | --- | --- | --- | --- | --- |
+| Acceptance p99, ms | 48 | 50 | 54 | **63** | **77** |
+
+The last two miss the target of 1.25 times. They stay below the window, so no rule here acts on them.
+
+Every server was also killed, its files dropped from the page cache, and restarted under 8,000
+requests a second, 4,000 lookups of stored shifts a second and 3,600 reconnecting sites. Requests of
+sites that were connected again were late for 1 s after the regions served (980), and for 0.75 s
+(1,391) once a gateway without a leader paused nobody. **The target of none is missed.** Over half
+of the second run's were sent late by a generator. The others probably met the requests that had
+queued in the clients during the outage.

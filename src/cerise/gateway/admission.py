@@ -18,8 +18,8 @@ _HALF_LIFE_SECONDS = 0.3
 # The throughput is the highest mean over this period. A shorter one mistakes the answers after a
 # stall for capacity.
 _RATE_SECONDS = 0.2
-# While requests are shed, the heaviest operator's limit is for this much less than the target
-# latency, which leaves room for the others and for urgent requests.
+# While requests are shed and answers exceed the target latency, the heaviest operator's limit is
+# for this much less, which leaves room for the others and for urgent requests.
 _SHEDDING_MARGIN_SECONDS = 0.03
 # An operator without recent usage may exceed the limit by this period's throughput.
 _PRIORITY_SECONDS = 0.12
@@ -44,13 +44,13 @@ _SATURATED_DELAY_SECONDS = 0.03
 _SATURATION_SECONDS = 0.1
 # The limit is then the usual number in flight, times (target / delay) ** exponent. A steeper
 # function pauses all sites at once, and they return at once.
-_TARGET_DELAY_SECONDS = 0.01
+_TARGET_DELAY_SECONDS = 0.015
 _MIN_DELAY_SECONDS = 0.002
 _DELAY_EXPONENT = 0.3
 
-# How long a connection that ignores its pause is not read. It is less than a client's silence
+# How long a connection that ignores its pause is not read. It is far less than a client's silence
 # timeout, after which it would repeat its requests on another gateway.
-SUSPENSION_SECONDS = 0.04
+SUSPENSION_SECONDS = 0.015
 
 # The requests that a site may execute beyond `kernels.admission.SITE_REQUESTS_PER_SECOND`.
 MAX_SITE_BURST = 1_000_000
@@ -74,6 +74,8 @@ class AdmissionWindow:
         self._decision_count = 0
         self._peak_rate = self._peak_time = 0.0
         self._shed_time = self._slow_time = self._saturated_time = -math.inf
+        # When answers last exceeded the target. Shedding alone must not keep the limit low.
+        self._late_time = -math.inf
         self._delay_start_time = math.inf
         self._latency_samples: deque[float] = deque(maxlen=_SAMPLE_COUNT)
         self._sample_start_time = self._sample_sum_seconds = 0.0
@@ -104,6 +106,8 @@ class AdmissionWindow:
         self._peak_time = now
         if latency_seconds > _FAST_TARGET_SHARE * self.target_seconds:
             self._slow_time = now
+        if latency_seconds > self.target_seconds:
+            self._late_time = now
         self._update_limit(now)
 
     def record_socket_delay(self, delay_seconds: float, now: float) -> None:
@@ -156,14 +160,16 @@ class AdmissionWindow:
         is_saturated = now - self._saturated_time < _OVERLOAD_MEMORY_SECONDS
         if self.has_shed:
             self.has_shed, self._shed_time = False, now
-            if is_saturated:
+            if is_saturated and self.socket_delay_seconds > _TARGET_DELAY_SECONDS:
                 self._saturated_time = now
         rate, headroom = self._peak_rate, REGION_HEADROOM
         seconds = self.target_seconds
         if now - self._slow_time > _OVERLOAD_MEMORY_SECONDS:
             seconds *= _FAST_FACTOR
         elif now - self._shed_time < _OVERLOAD_MEMORY_SECONDS:
-            seconds, headroom = seconds - _SHEDDING_MARGIN_SECONDS, _OVERLOADED_HEADROOM
+            headroom = _OVERLOADED_HEADROOM
+            if now - self._late_time < _RATE_SECONDS:
+                seconds -= _SHEDDING_MARGIN_SECONDS
         max_limit = math.inf
         if is_saturated:
             delay_seconds = max(self.socket_delay_seconds, _MIN_DELAY_SECONDS)
