@@ -62,7 +62,7 @@ and 50,000.
 | Batches, 600,000 | Final | 369,000, 329,000 | 2%, 6% | 0, **1** |
 | The same, `--traffic real` | Final | 317,000 | 3% | 0 |
 | The same, `--traffic young` | Before the last change | 298,000; 329,000 with one old operator | 10%; 7% | 0; 0 |
-| Singles, 60,000 | Final | 29,200, 28,300 | 9%, 10% | 0, 0 |
+| Singles, 60,000 | Final | 29,200, 28,300, 30,100 | 9%, 10%, 2% | 0, 0, 0 |
 | Singles, 50,000 | Target delay of 10 ms | 24,500, 23,400 | 4%, 5% | 0, 0 |
 | The same, all sites with the retry rules of 0.2.0 | Suspensions of 40 ms, 15 ms, none | 4,000, 4,700, 10,400 | 91%, 90%, 79% | 0 |
 
