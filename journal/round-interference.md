@@ -30,3 +30,7 @@ signs. It was not measured alone.
 ## Tried and dropped
 `SCHED_IDLE` for operators and aggregators starved rounds for minutes on a machine with other work,
 before any gain was measured. They stay at nice 10. An I/O priority was only considered.
+
+A later prototype left `SCHED_IDLE` when its threads waited 8 times as long as they ran, which needs root or
+`LimitNICE`. Beside a busy loop on its core, on a loaded machine, it took 8 s to do so and stalled for 2 s
+meanwhile, longer than an aggregator's election timeout. Its gain was not measured with it.

@@ -65,6 +65,21 @@ also why a replica whose apply itself needs the page cannot repair it, and takes
 The simulator found a deadlock in 2 of 600 seeds: after a power loss, a leader with a damaged file needed a
 member that needed its snapshot, and a repair needs commits. Such a leader now resigns after 2 s without one.
 
+## Later: `--at` and a wiped replica
+On 40 million shifts and 8 cores, scanning one interval for 14 operators with a cold cache took 0.70, 0.73 and 0.67 s, and
+then 0.43, 0.41 and 0.43 s. The whole command took 2.2 s and then 1.5 s, in one run each.
+
+| Change | Gain alone |
+| --- | --- |
+| Request the pages of 64 groups at once, and unpack only the zones that may match | 0.63, 0.90 and 0.92 s became 0.44, 0.58 and 0.57 s, with no gain on a warm cache. The wrong guess was that zones were the CPU cost |
+| Unpack only a page's candidate rows. Two of three pages lay between two operators and had none | 112 µs for a group became 22, on a busy machine |
+
+Nine days extrapolate to 27 s, so the target of 5 s needs clustering over more than one group.
+
+A wiped replica of that store counted again after 11.9, 11.7 and 11.0 s, and with readahead for the served chunks after 11.5,
+11.3 and 13.4 s, so that was dropped. The leader's loop was 97% busy: each 256 KiB chunk costs it two steps and a thread.
+Larger requests would need a new message, and were not built.
+
 ## Later: repairing pages, not groups
 With a different corrupt page on each replica, nothing was ever repaired. A replica dropped the whole group of
 up to 65,536 rows and asked one peer for all of it, and every peer failed on its own page. It now keeps the

@@ -13,7 +13,7 @@ _STALL_TIMEOUT_FACTOR = 2.0
 # deadline. The limit is lifted by two false alarms within the window.
 _OCCASIONAL_STALL_TIMEOUT_FACTOR = 2.0
 _FALSE_ALARM_WINDOW_SECONDS = 10.0
-# Entries are one interval apart for each this many bytes (journal/batch-throughput.md).
+# Entries are one interval apart for each this many bytes (journal/snapshot-stalls.md).
 _BYTES_PER_ENTRY_INTERVAL = 16 << 10
 _MAX_ENTRY_INTERVAL_FACTOR = 4
 # Beyond this size the spacing shrinks again, so that it does not limit the throughput.
