@@ -59,3 +59,12 @@ Three planted faults were each caught:
 
 One run with training (four regions, 37 nodes, 500 requests a second, a round every 2 s) rolled every node and activated
 after 117 s. It had no violation, and published 94 rounds in 200 s. The machine was overloaded, so its times say nothing.
+
+On the same machine, a roll of the default 30 servers at 1,000 requests a second had no violation and 194 of 160,000 answers late, 187 of
+them during the activation command. Two activations alone (20 servers, 3,000 a second) made 3 and 0 late. Adopting the
+manifest took each node's loop 2 to 4 ms, and the entry with the new configuration up to 23 ms, as for any revision.
+The rest was not traced; all the nodes share one disk and react at once.
+
+A mistake in the patch showed what activation does not protect against. It widened the requests before the leader had
+finished reading them, so every leader crashed at its first new entry, with no way back. New-version code first runs
+at activation, which is why [Changing a format](../docs/changing-formats.md) asks for a roll under load before a release.
