@@ -7,16 +7,20 @@ The *initial plan* is what was sketched, and tried in throwaway prototypes, befo
 restates what it takes from that plan. Its figures were not measured on this code. The *floor* is a plain
 CPython program with the product's processes, TLS sockets and synced writes, and no logic.
 
+Language models wrote the code and these entries. Every *review* was by a model too, and none is an audit.
+
 ## Load shifts
 
 - [Old shifts that are not in the page cache](cold-shifts.md)
 - [Commit protocol between regions](commit-protocol.md)
 - [Curtailment, and what an owner believes](curtailment.md)
+- [Answering on the votes](early-answers.md)
 - [Sending the prepare before the hold commits](early-prepare.md)
 - [Flexible requests](flexible-requests.md)
 - [One or several logs per region](logs-per-region.md)
 - [Limits lost in a forced recovery](lost-limits.md)
 - [Millions of open shifts](open-shifts.md)
+- [An owner enforces its limit](owner-attestation.md)
 - [A participant's failover](participant-failover.md)
 - [Records](records.md)
 - [Settlement after a forced recovery](restored-times.md)
@@ -34,6 +38,7 @@ CPython program with the product's processes, TLS sockets and synced writes, and
 - [The replica's loop](replica-loop.md)
 - [Rounds beside the reservation logs](round-interference.md)
 - [Separate machines](scale.md)
+- [Snapshots and sealed rows under load](snapshot-stalls.md)
 - [A leader whose host withholds its cores](starved-leader.md)
 - [TLS between nodes](transport.md)
 
@@ -44,17 +49,22 @@ CPython program with the product's processes, TLS sockets and synced writes, and
 - [Admission control](gateway-admission.md)
 - [Sites that collect on one gateway](gateway-balance.md)
 - [The gateway's listener and request path](gateway-event-loop.md)
+- [The gateway's request path in kernels](gateway-kernels.md)
+- [Overload](overload.md)
 - [A rolling restart without late answers](rolling-restart.md)
 
 ## Replication
 
 - [Review of fencing, resumption, log time and direct writes](consensus-review.md)
+- [A cheap change of leader](failover-budget.md)
+- [A healthy majority keeps deciding](healthy-majority.md)
 - [Log time under wrong clocks](log-time.md)
 - [Failover](raft-failover.md)
 - [Where the log write runs](raft-fsync-placement.md)
 - [Raft log layout](raft-log-layout.md)
 - [Recovery from old, empty and damaged disks](raft-recovery.md)
 - [Restarting a member while another is down](second-restart.md)
+- [Transferring a large snapshot](snapshot-transfer.md)
 
 ## Training and privacy
 
@@ -62,11 +72,15 @@ CPython program with the product's processes, TLS sockets and synced writes, and
 - [Speed of the cryptography](crypto-speed.md)
 - [Differential privacy: what gets noise, and for how long](differential-privacy.md)
 - [Key generation over an untrusted relay](key-generation.md)
+- [One privacy budget for each meter](meter-names.md)
 - [Model distribution](model-distribution.md)
+- [Recovering from a bad model](model-recovery.md)
 - [Simulating real operators and aggregators](operator-simulator.md)
-- [Privacy review](privacy-review.md)
+- [Review of the training schedule](privacy-review.md)
 - [The round protocol](round-protocol.md)
 - [Moving ciphertexts and models](round-transfers.md)
+- [A schedule that keeps the model learning](training-schedule.md)
+- [What an operator releases, and who sets the step](update-release.md)
 
 ## Sites and the policy
 
@@ -74,6 +88,8 @@ CPython program with the product's processes, TLS sockets and synced writes, and
 - [Planner: constraints that no forecast can break](planner.md)
 - [Policy training: task, optimizer and tuning](policy-training.md)
 - [Quantile forecasts and the blend at the site](quantile-policy.md)
+- [Sites: energy accounts, and time inside an interval](site-accounts.md)
+- [Sites: bookings that match the load](site-bookings.md)
 - [When a site may use a model](site-freshness.md)
 - [Readings from a site to its operator](site-readings.md)
 - [Sites: partial grants, alternatives and replacements](site-requests.md)
@@ -82,13 +98,16 @@ CPython program with the product's processes, TLS sockets and synced writes, and
 
 - [Design review](design-review.md)
 - [An independent checker](fault-checker.md)
+- [The load generator's cost](generator-cost.md)
 - [Identity: keys, manifest and revocation](identity.md)
 - [Revoking keys for clients and the administrator](key-revocation.md)
 - [Running a local cluster](local-cluster.md)
 - [What a node assumes about its machine](node-environment.md)
+- [Nodes of different releases](node-protocol.md)
 - [One load generator and one checker](one-harness.md)
+- [The benchmark's traffic, and what its report explains](real-traffic.md)
+- [Upgrading one machine at a time](rolling-upgrade.md)
 - [Security review](security-review.md)
 - [The load-shift benchmark and its checker](shift-benchmark.md)
-- [Transferring a large snapshot](snapshot-transfer.md)
 - [The time of `make test` on two cores](test-time.md)
-- [What an operator releases, and who sets the step](update-release.md)
+- [Token renewal](token-renewal.md)
