@@ -164,7 +164,7 @@ class ClientMachine:
 
     def _write_files(self, files: DiskCopy) -> None:
         for path, (data, modification_time_ns) in files.items():
-            path.parent.mkdir(exist_ok=True)
+            path.parent.mkdir(parents=True, exist_ok=True)
             path.write_bytes(data)
             os.utime(path, ns=(0, modification_time_ns))
 
