@@ -336,6 +336,24 @@ def test_replacement_may_lack_its_time_only_if_a_forced_recovery_lost_it(
     assert ("replacement_settlement" not in count_violations(record)) == is_lost
 
 
+@pytest.mark.parametrize(
+    ("power_kw", "expected"), [(300_000, {}), (300_001, {"closure_ignored": 1})]
+)
+def test_closure_lets_a_replacement_keep_the_power_of_an_unanswered_shift(
+    power_kw: int, expected: dict[str, int]
+) -> None:
+    record = create_record(
+        create_request(0, Status.UNKNOWN),
+        create_request(150, replaces=0, power_kw=power_kw),
+        create_request(500, Status.REVOKED, **REPLACED),
+        line_updates=[
+            LineUpdate("closure", CENTRAL_TO_SOUTH, 2, 1, 1, sent_time=0.05, in_force_time=0.1)
+        ],
+    )
+
+    assert count_violations(record) == expected
+
+
 def test_serial_arbiter_books_what_fits_in_send_order() -> None:
     record = create_record(
         create_request(0),

@@ -109,7 +109,10 @@ def check_closures_and_quotas(history: ShiftHistory) -> Iterator[Violation]:
     """
     observations, grants = history.observations, history.grants
     is_new_load = np.isfinite(history.accept_time)
-    powers_kw = grants["power_kw"]
+    # A site may hear of a shift only once it is replaced.
+    powers_kw = grants["power_kw"].copy()
+    replaced = select_rows(history.stored, history.stored["reason"] == Reason.REPLACED)
+    powers_kw[replaced["number"]] = replaced["power_kw"]
     is_new_load[history.replacements] &= (
         powers_kw[history.replacements] > powers_kw[history.replaced]
     )
