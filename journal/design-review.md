@@ -1,6 +1,6 @@
 # Design review
 
-The packages were written in parallel, so I expected repeated logic, leftovers and uneven names. I
+A review by a model, not an audit. The packages were written in parallel, so I expected repeated logic, leftovers and uneven names. I
 read `reservations/`, the gateway's and the client's request path and the manual in full. For the
 other packages I read an outline of every module, and the functions that looked alike. A detector of
 repeated lines found 95 pairs, 89 of them by shape alone (option lists and struct fields); the real
@@ -73,7 +73,7 @@ step at which it kills itself after `restore_nodes` had found it alive. The test
 that operator to be dead before it restores the nodes. The cause was inferred and not reproduced.
 
 ## Second review
-It covered the changes since the first, which nobody else had read: the catch-up window, earlier
+It covered the changes since the first, which had had no review: the catch-up window, earlier
 timeouts and `cancelling` answers, unconfirmed lines, key revocation (which removes the second caveat
 above), confidential prices and the detection of copied meters. I also read the request path and the
 largest files again.

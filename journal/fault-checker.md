@@ -196,7 +196,7 @@ Seed 62's timeline put its one cut 2.9 s too early, so the two checks of a cut s
 manual's figures for it were recomputed from the exported first attempts: no miss in 123,935 requests.
 
 ## Promises outside the checker
-A second reviewer checked three of them at c567858 with separate scripts, through the Python client and the
+Another model checked three of them at c567858 with separate scripts, through the Python client and the
 command line. The clusters were local, with at most 500 new shifts a second, no delay and no partition.
 Forged records failed each check, as did a real run that confirmed lines without repeating the lost changes.
 

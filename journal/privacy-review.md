@@ -1,7 +1,8 @@
-# Independent review of the training schedule
+# Review of the training schedule
 
 The [schedule](training-schedule.md), the [meter names](meter-names.md) and the
-[checkpoints](model-recovery.md) were checked against the code, with tools written for the review.
+[checkpoints](model-recovery.md) were checked against the code by a model that had not written it, with its own
+scripts. It is not an audit.
 
 ## Accounting
 `tests/learning/test_independent_accounting.py` composes the privacy loss of both neighbouring directions by

@@ -54,8 +54,8 @@ by the sixth round, and every pair lets over 150 of 200 rounds publish, not coun
 The simulator found that an unreachable aggregator counted as tried, so a few that altered sums made
 honest operators suspects. A holder now reports a failure only if most aggregators return the same sum.
 
-## Independent review
-A review confirmed the mechanism: sensitivity at most 1.000004 in 96 extreme cases, epsilon 2.978 by
+## Review
+A review by another model confirmed the mechanism: sensitivity at most 1.000004 in 96 extreme cases, epsilon 2.978 by
 another accountant, and a canary's AUC of 0.649 where the bound predicts 0.638. It found three faults,
 now fixed: a ledger replaced under a running operator, all operators restored together, and a trainer
 that raises on one site, whose missing updates showed when it was sampled. One meter under two names
