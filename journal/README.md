@@ -8,6 +8,8 @@ restates what it takes from that plan. Its figures were not measured on this cod
 CPython program with the product's processes, TLS sockets and synced writes, and no logic.
 
 Language models wrote the code and these entries. Every *review* was by a model too, and none is an audit.
+Where an entry quotes a review's figure, the script that measured it is usually not in this repository.
+[Performance](../docs/performance/README.md) lists the targets.
 
 ## Load shifts
 

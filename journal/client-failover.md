@@ -3,7 +3,7 @@
 ## Problem
 A machine that is cut off or loses power sends no reset, so its sites waited 0.7 s before they moved. In
 ten trials on 18 machines, each silent machine made 705 to 4,505 decisions late, by up to 1.3 s. A timeout
-of 0.25 s still left 1,530 (both figures are from the design review).
+of 0.25 s still left 1,530 (both figures are from a review, and were not repeated here).
 
 An acceptance takes 40 to 100 ms, so the second copy must leave within 100 ms, on a connection that is
 already open.

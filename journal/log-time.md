@@ -40,7 +40,7 @@ loses what any forced recovery loses, including the line changes, which is why t
 their owners confirm them.
 
 ## Safety without a right clock
-The rules above make a wrong log time rare, but the limits still relied on them. Independent tests of 107a49e
+The rules above make a wrong log time rare, but the limits still relied on them. A review's tests of 107a49e
 overloaded a line in two ways:
 
 | Steps | Result | Cause |

@@ -26,7 +26,7 @@ winner of the election and then its voter stopped sending them, just when the ne
 
 | Option | Outcome |
 | --- | --- |
-| Accept one notice | Did not help (a figure from the design review), and one replica of three must give a refusal in time |
+| Accept one notice | Did not help (in a review's trial, not repeated here), and one replica of three must give a refusal in time |
 | Wait unless the whole region is silent | Considered. A region with one replica left, or a full disk, is never silent, so its refusals would be late |
 | **The winner sends notices until its first commit, and a new leader that is still heard has the long timeout for 450 ms** | Chosen. Both prove a majority |
 

@@ -57,7 +57,7 @@ corrections. It answered a leader that had no slack at any load, which is better
 `experiments/steal_handover.patch`.
 
 ## A handover on stalls
-The problem stayed: a leader that lost 1.5 of 4 cores once made 690,000 decisions late in 74 s (a figure from the design review).
+The problem stayed: a leader that lost 1.5 of 4 cores once made 690,000 decisions late in 74 s (in a review's trial, not repeated here).
 Its pauses are shorter than any election timeout.
 
 | Signal | Outcome |
