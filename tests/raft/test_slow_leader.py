@@ -48,8 +48,9 @@ def test_slow_leader_hands_over_to_the_only_fast_member(seed: int, member_count:
 
 
 @pytest.mark.parametrize("cpu_share", [0.4, 1.0])
-def test_overloaded_leader_stays(cpu_share: float) -> None:
-    scenario = create_loaded_scenario(0)
+@pytest.mark.parametrize("seed", range(3))
+def test_overloaded_leader_stays(seed: int, cpu_share: float) -> None:
+    scenario = create_loaded_scenario(seed)
     leader = scenario.get_leader()
 
     run_throttled(scenario, lambda: [leader], 3.0, cpu_share)

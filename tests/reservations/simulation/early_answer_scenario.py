@@ -5,10 +5,11 @@ from unittest.mock import patch
 
 from cerise.errors import UnavailableError
 from cerise.protocol.codes import Kind, Status
-from cerise.protocol.control import ScanShifts
+from cerise.protocol.control import ReadEvents, ScanShifts
 from cerise.protocol.records import SHIFT_DTYPE, view_records
 from cerise.reservations.leader import early_answers
 from cerise.reservations.queries.control_service import handle_call
+from cerise.reservations.queries.jobs import create_job
 from cerise.reservations.state import streams
 from cerise.reservations.store import shift_store
 from tests.reservations.simulation.grid import SimulatedGrid
@@ -97,6 +98,33 @@ class _Faults:
             grid.simulation.call_later(grid.generator.expovariate(20), self.cancel_undecided_shifts)
 
 
+class _FeedReader:
+    """Follows the events of one region's own shifts."""
+
+    def __init__(self, grid, region):
+        self._grid, self._region = grid, region
+        self._cursor = 0
+        self.events = []
+
+    def read_events(self):
+        machine, has_more = self._grid.list_newest_machines()[self._region], True
+        while has_more:
+            page = create_job(machine, ReadEvents(cursor=self._cursor))()
+            rows = view_records(page.rows, SHIFT_DTYPE)
+            self.events += rows[rows["source"] == self._region][["id_low", "status"]].tolist()
+            self._cursor, has_more = page.next_cursor, page.has_more
+
+    def poll_events(self):
+        self.read_events()
+        self._grid.simulation.call_later(0.2, self.poll_events)
+
+    def check_events(self):
+        late_reader = _FeedReader(self._grid, self._region)
+        late_reader.read_events()
+        self.read_events()
+        assert self.events == late_reader.events, "the feed depends on when it is read"
+
+
 def _recover_region(grid, faults):
     generator, simulation = grid.generator, grid.simulation
     faults.spared_region = region = generator.randrange(len(grid.groups))
@@ -131,9 +159,16 @@ def run_random_scenario(seed):
         grid.handle_early_answer = faults.handle_early_answer
         generate_requests(grid, faults.end_seconds, is_flexible=seed % 4 >= 2)
         faults.cancel_undecided_shifts()
+        # A forced recovery repeats events.
+        regions = () if seed % 5 == 4 else range(len(grid.groups))
+        readers = [_FeedReader(grid, region) for region in regions]
+        for reader in readers:
+            reader.poll_events()
         if seed % 5 == 4:
             _recover_region(grid, faults)
         grid.simulation.run_for(max(faults.end_seconds + 0.8 - grid.simulation.now, 0))
         grid.check_final_state()
+        for reader in readers:
+            reader.check_events()
     shifts = grid.history.shifts.values()
     return faults.counts + Counter(f"{Status(x.last_status).name.lower()}_shifts" for x in shifts)

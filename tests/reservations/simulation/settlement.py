@@ -84,8 +84,11 @@ def check_replacements(shifts, machines):
         export = exports[shift.source]
         old = export.get(shift.request["id_low"].item())
         new = export.get(shift.replacement.request["id_low"].item())
+        assert old is not None or shift.is_acceptance_lost, "the export lacks a replaced shift"
         if new is not None:
-            assert 0 < old.ended_ms <= new.decided_ms, "settled beyond its replacement"
+            assert old is None or 0 < old.ended_ms <= new.decided_ms, (
+                "settled beyond its replacement"
+            )
         else:
             # The source has lost the decision. The old shift ends if its route had heard of it.
             is_replaced = old is not None and old.ended_ms and old.reason == Reason.REPLACED

@@ -11,7 +11,7 @@ from cerise.jit import compile_cold_subroutine, compile_loop_kernel, compile_sub
 from cerise.protocol.codes import STAMP_COUNTER_BITS, Kind, Reason, Status
 from cerise.reservations.kernels.effects import send_to_participants
 from cerise.reservations.kernels.layout import State
-from cerise.reservations.kernels.ledger import set_booking
+from cerise.reservations.kernels.ledger import set_booking, take_stamp
 from cerise.reservations.kernels.memory import Record
 from cerise.reservations.kernels.merging import Outcome, merge_outcome
 from cerise.reservations.kernels.shifts import (
@@ -22,7 +22,7 @@ from cerise.reservations.kernels.shifts import (
     is_replacement,
     set_limiting_line,
 )
-from cerise.reservations.kernels.source_times import convert_to_offset
+from cerise.reservations.kernels.source_times import convert_to_offset, get_ending_offset
 from cerise.reservations.records import NO_RELEASE_OFFSET
 
 
@@ -51,11 +51,23 @@ def set_missing_votes(state: State, shift: Record, missing_vote_mask: Any) -> No
 
 
 @compile_cold_subroutine
+def stop_counting_votes(state: State, shift: Record) -> None:
+    """End the inheritance of a hold that can no longer get all of its yes votes."""
+    set_missing_votes(state, shift, 0)
+    if shift.ended_stamp != 0:
+        # The event feed has omitted the ending so far, and a cursor may have passed its stamp.
+        shift.ending_offset_ms = get_ending_offset(shift)
+        shift.ended_stamp = take_stamp(state)
+
+
+@compile_cold_subroutine
 def count_inherited_vote(state: State, shift: Record, hop: int, vote: Record) -> None:
     """Count `vote` for an inherited hold. If that is PENDING, the caller decides it."""
-    is_yes = vote.reason == Reason.NONE
-    set_missing_votes(state, shift, shift.missing_vote_mask & ~(1 << hop) if is_yes else 0)
-    if shift.status == Status.PENDING or not is_yes:
+    if vote.reason != Reason.NONE:
+        stop_counting_votes(state, shift)
+        return
+    set_missing_votes(state, shift, shift.missing_vote_mask & ~(1 << hop))
+    if shift.status == Status.PENDING:
         return
     power_kw = apply_grant(shift, shift.power_kw + 0, vote.granted_kw + 0)
     set_booking(state, shift, shift.status + 0, shift.flags + 0, power_kw)

@@ -20,7 +20,7 @@ from cerise.reservations.kernels.effects import (
     start_message,
     view_as_outcome,
 )
-from cerise.reservations.kernels.inheritance import set_missing_votes
+from cerise.reservations.kernels.inheritance import stop_counting_votes
 from cerise.reservations.kernels.layout import State
 from cerise.reservations.kernels.ledger import set_status
 from cerise.reservations.kernels.memory import Record, clear_record, copy_prefix, get_address
@@ -89,7 +89,7 @@ def resend_as_source(state: State, participant: int, key: Record) -> None:
         hop = find_hop(state.routing.importers, shift.route, participant)
         if shift.missing_vote_mask >> hop & 1:
             # The vote is lost with the stream.
-            set_missing_votes(state, shift, 0)
+            stop_counting_votes(state, shift)
     _send_outcome(state, participant, shift)
 
 

@@ -34,8 +34,7 @@ def _expand_events(rows: Records, after_stamp: int, last_stamp: int) -> Records:
         return rows.take(np.flatnonzero((rows[field] > after_stamp) & (rows[field] <= last_stamp)))
 
     decisions, endings = select_stamped("decided_stamp"), select_stamped("ended_stamp")
-    # The last yes vote for an inherited hold stamps its acceptance, and then its ending again.
-    # After a no vote it was never accepted, so a cursor that has passed its ending skips no load.
+    # An inherited hold's ending gets a new stamp, after any acceptance, once no vote is missing.
     endings = endings.compress(endings["missing_vote_mask"] == 0)
     has_ended = decisions["ended_stamp"] != 0
     original_values = {
