@@ -125,3 +125,45 @@ One run each, on a busy machine.
 | A leader or a follower stops 0.25 s after another member is paused | Each stop took 1 s, and the member rejoined |
 | Every replica's wall and boot clock advance by 3 h, through a hook | All were `synchronized` after 2.2 s, and a shift was accepted. No machine was really suspended |
 | `cerise demo` on four cores | Two full grants, a refusal, a partial grant and a later start |
+
+## Third review: early answers and slow leaders
+It covered [early answers](early-answers.md), and the Raft changes from df99fea to e3e4999. No execution was found
+in which a site that was told `accepted` is refused, or a line is overloaded.
+
+### The failures that were left open
+| Failure | Cause | Change |
+| --- | --- | --- |
+| `event_feed`, with forced recoveries | The source lost acceptances that no other region had heard of. Seed 41 then passed, with one such shift outside the followed feed. Eight recoveries at 1,500 requests a second (seed 42) lost 14, and the original check failed for two. Each shift was revoked as `region_recovered`, or cancelled by its site | The check. It excuses a shift only if its source was recovered around the time of its acceptance, and stores it without one. 50849bb had excused every `region_recovered`, and no cancellation |
+| `event_feed`, without one | An inherited hold's ending appeared before and after its acceptance. The unrecorded run may have had either cause | The system: e2d85be omits the ending while votes are missing |
+| New, after that fix | If the count ended with a no vote or a participant's recovery, a cursor that had passed the ending never got it, although the site may have run the shift | The system: the ending gets a new stamp then too. The scenario now compares a reader that follows the feed with one that starts at the end of the run; one of 55 seeds failed before the fix |
+| Seed 3000034 of `early-answers` | The source lost a replacement's acceptance during a partition | The check. It allows that only for a shift that no other region's export had at the loss. The seeds with a recovery have their flexible requests again |
+| Seed 3000354 | It lost the replaced shift's acceptance | The same |
+
+Later commits changed those two seeds' executions, so they were reproduced on the code of their time, where both pass
+the new check. A script now reaches the first loss. It is independent of early answers, since replacements get none.
+
+### Tests changed
+| Change | Judgement |
+| --- | --- |
+| The slow election syncs in 35 ms, not 30 | As strict. With 30 nothing is refused either, but the slowest answer takes 194 ms, and the test requires over 200 |
+| An acceptance without votes may also be caught by its settlement time | Accepted: that is a true violation, and other planted bugs need each of the two former messages |
+| The planted clock bugs got 64 seeds, and the correct system 16 | Weaker: seed 47 is the first that finds one of them. Both run 64 now |
+| No planted bug for a term's first entry, or for replacing an inherited hold | Both added |
+| The overloaded leader had one seed instead of three, and another load | Three again. The former test passes too |
+| The step of most clocks moved from random seeds to a script | As strict |
+
+### Costs that remain
+All are from reading the code.
+
+| Cost | Judgement |
+| --- | --- |
+| After a change of leader beside a cut-off participant, all of the source's exports are unavailable | Accepted. It takes two faults within about one prepare timeout, the error says what to do, and the alternative is an export that lacks a running shift. Blocking only the intervals of inherited holds was considered |
+| Such a hold is settled from before the change, even if its site only ever read `unknown` | As for any lost answer. The site's cancellation ends it |
+| A participant on release 0.2.0 does not book a revoked, undecided shift while it rebuilds | It needs a forced recovery and a lost entry during a rolling upgrade |
+| Three full entries, each within a second of the last, raise the election timeout to 256 ms | A silent leader then makes decisions late. A site that keeps sending large batches can cause that state |
+| A slow leader's handover restarts the 30 s before a fence | It only delays the fence |
+
+The slowdown detector only triggers the ordinary transfer, and a voter's last index is verified by the first Append,
+so neither affects safety. New seeds that passed: 300 each of `raft`, `fencing` and `liveness`; 80 each of
+`reservations`, `flexible` and `reservations-liveness`; 240 of `early-answers` with both a recovery and flexible
+requests. Those preceded the fix of the feed, and 200 more of `early-answers` followed it.

@@ -103,14 +103,13 @@ sent after an ending is answered `accepted`.
 | 160 seeds of `flexible`, with its random faults | No violation |
 | 12 planted bugs in that scenario | Nine were caught by the first seed, and all within six |
 | `cerise bench faults`, 14 pauses, kills, cuts and curtailments; and 6 forced recoveries | No violation |
-| The same with 30 faults of both sorts | `event_feed` failed for three shifts. The record was not kept, so the cause is not known |
+| The same with 30 faults of both sorts | `event_feed` failed for three shifts. The record was not kept |
 
-Nineteen planted bugs have a directed test in `test_early_answers.py` or `test_vote_tallies.py`.
+Twenty-one planted bugs have a directed test in `test_early_answers.py` or `test_vote_tallies.py`.
 
 In the two failed seeds, a partition kept an acceptance from every other region, and the source then lost
-its log. That is the documented loss of a forced recovery, but the check of replacements does not allow
-it. The scenario's seeds with a recovery now have no replacements. The `event_feed` check does not allow
-that loss either. It is the likely cause there, and a slow commit now widens its window.
+its log. That is the documented loss of a forced recovery, whose window a slow commit now widens. The
+[third review](consensus-review.md#third-review-early-answers-and-slow-leaders) corrected both checks, and found a fault in the event feed.
 
 Two faults came from splitting `revision`, and the compatibility tests found both: it added a column to
 sealed pages, and rows converted from 0.1.0 kept other bytes in the mask.
