@@ -227,9 +227,9 @@ class SimulatedGrid:
             for node in group.nodes:
                 _check_replica(node.application.machine, expected_ids, expected_kw)
         check_replacements(self.history.shifts.values(), self.list_newest_machines())
+        self._settlement.check_exports(self.list_newest_machines())
         if not self._has_recovered:
             check_acceptances(self.history.shifts, self.list_newest_machines())
-        self._settlement.check_exports(self.list_newest_machines())
         if self.attesting_room is not None:
             check_attestations(self.history.shifts, self.list_newest_machines())
 
