@@ -79,3 +79,29 @@ def test_group_that_needs_a_download_does_not_stay_with_a_damaged_leader(seed: i
     scenario.run_until(scenario.group.is_healthy)
 
     assert wiped.raft.get_status().installed_snapshot_count == 1
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_restarted_member_succeeds_a_damaged_leader_that_campaigns_first(seed: int) -> None:
+    scenario = create_idle_scenario(seed)
+    damaged, restarted, lagging = scenario.list_nodes_leader_first()
+    scenario.network.partition([lagging.name], [damaged.name, restarted.name])
+    scenario.start_load()
+    scenario.run_until(
+        lambda: damaged.raft.state.log.base.log_index > lagging.raft.state.log.last_index
+    )
+    scenario.stop_load()
+    scenario.run_for(0.1)
+    names = damaged.application.state.file_names
+    damaged.raft.snapshot_store.request_repair = lambda _name: None
+    damaged.files.update({x: bytes(len(damaged.files[x])) for x in names if x in damaged.files})
+    restarted.crash()
+    restarted.start()
+    # After stalls, a member's election timeout is longer than that of the others.
+    timeout_seconds = 4 * restarted.raft.state.options.election_timeout_seconds
+    restarted.raft.state.detector.get_timeout_seconds = lambda _now: timeout_seconds
+    scenario.network.heal()
+
+    scenario.run_until(scenario.group.is_converged, 20)
+
+    assert lagging.raft.get_status().installed_snapshot_count == 1

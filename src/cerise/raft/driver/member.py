@@ -351,7 +351,8 @@ class RaftMember:
             self._write_start_time is not None
             and self.state.now - self._write_start_time > self._options.disk_stall_seconds
         )
-        core.is_eligible = not (self.state.is_stopping or self._is_disk_stalled)
+        is_abstaining = self.state.now < self._snapshots.abstention_end_time
+        core.is_eligible = not (self.state.is_stopping or self._is_disk_stalled or is_abstaining)
         self.state.is_fit_to_lead = (
             core.is_eligible
             and self._host.has_free_disk()

@@ -26,6 +26,8 @@ _ACTIVE_RETRY_COUNT = 8
 _MAX_SAVE_DELAY_SECONDS = 120.0
 # For a follower that is catching up, the leader retains this many times the usual limit.
 _CATCH_UP_FACTOR = 16
+# Longer than the longest election timeout in a region.
+_ABSTENTION_SECONDS = 4.0
 
 _logger = structlog.get_logger(__name__)
 
@@ -56,6 +58,8 @@ class SnapshotManager:
         self._unsaved_name_lists: list[Iterable[str]] = []
         # While a file of the stored snapshot awaits its repair: a commit index, and since when.
         self._damage: tuple[int, float] | None = None
+        # Until then, this member does not campaign, because it could not send its snapshot.
+        self.abstention_end_time = float("-inf")
         self._pending: Snapshot | None = None
         self._pending_time = 0.0
         self._is_saving = False
@@ -210,7 +214,10 @@ class SnapshotManager:
         if self._damage is None or self._damage[0] != state.commit_index:
             self._damage = (state.commit_index, state.now)
         elif not self._is_recent(self._damage[1]) and self._core.leader is not None:
-            self._damage = (state.commit_index, state.now)
+            # Otherwise it can win every election before a restarted member. It may be the only one
+            # with a current log, so it campaigns again if no other member has won by then.
+            self.abstention_end_time = state.now + _ABSTENTION_SECONDS
+            self._damage = (state.commit_index, self.abstention_end_time)
             self._core.leader.resign()
 
     def _advance_download(self, download: Download) -> None:
