@@ -229,15 +229,20 @@ requested before its response and revoked at any time. That misses an attestatio
 `second-restart` required only a leader, and now requires a commit. Token renewal, the HTTP API and the site daemon are
 still outside the load. Retry budgets are inside, because its sites use the client's sessions, but only answer times show them.
 
-The first campaigns found one bug in the system, and three in the checker:
+The first campaigns found two bugs in the system. The other failures were in the checker and the simulators.
 
 1. **The feed reported an ending twice** (3 of 835,000 requests, at 4,000 a second on 8 cores). A shift that a new leader had
    [inherited](early-answers.md) was cancelled before its last vote, which then added the acceptance and stamped the ending again.
    The source's feed now omits an ending while votes are missing. A transit region does not know that they are, so a line's
    feed can still repeat one. Omitting every ending without an acceptance was only considered: an owner needs those revocations.
-2. `event_feed` and `replacement_settlement` required an acceptance that only a lost log had, although a forced recovery is documented to lose it.
-3. `faulty-operator` also corrupted the ciphertext with which a starting operator loads its kernels, so that operator exited.
-4. The compiled gateway bypassed the method in which a test planted its bug. The test failed, as it should.
+2. **A region stopped for good** (seed 7100081 of the `reservations` simulator). Its leader had a corrupt page, one follower had
+   restarted, and the other needed the snapshot. A repair needs commits, so the leader resigned, but it won all 59 following elections.
+   It now does not campaign for 4 s. Abstaining until the repair was only considered: it may have the only current log.
+3. `event_feed` and `replacement_settlement` required an acceptance that only a lost log had, although a forced recovery is documented to lose it.
+4. `closure_ignored` took a replaced shift for 0 kW if its acceptance had not reached the site.
+5. The `operators` simulator could not restore a disk with a checkpoint.
+6. `faulty-operator` also corrupted the ciphertext with which a starting operator loads its kernels, so that operator exited.
+7. The compiled gateway bypassed the method in which a test planted its bug. The test failed, as it should.
 
 A local cluster takes its ports from 10,000 to 32,767, and assumes that ephemeral ports begin above. On machines where they begin at
 16,384, the proxies took a node's port in four starts of seven. The campaigns there allocate from 10,000.
