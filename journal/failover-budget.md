@@ -45,6 +45,34 @@ Steal is the most cores that the host withheld from a load machine, or from a se
 | And the voter's index, on 1c66065. Two servers lost 2 of their 4 cores | 1,441, 13 f, 662, 405, 266, 2,529, 10,090 f | 34 and 4,642 in the last two | 0.8-2.2 | 192 |
 | The same, ten minutes later | 7, 6, 1, 15, 0, 42 f | None | 0.4-1.2 | 130 |
 
+## Results
+[Faults](../docs/faults.md#what-clients-see) has the 24 trials, the slow machines, the rolling restart and the packet loss at d61cf51, which
+answers on the votes. Their steal also covers south. Every target is missed. Only three trials were undisturbed, all of a follower's
+machine, with 449, 36 and 109 late; a server of another region was losing 0.9 cores during each.
+
+Two more runs, for completeness:
+
+| Run | Late | Refused although they fitted | Steal |
+| --- | --- | --- | --- |
+| d61cf51 without rounds; central's second machine lost 1.6 cores throughout | 12,201, 473, 0, 1, 0, 74, 2,465 f, 1,345 f, 1 f | 3,823, 1,565 and 1,123 in the three largest | 1.6-1.7 |
+| The same with 1% loss | 152 of 430,000 (0.035%) | 15 | 1.5 |
+| Before answers on the votes: two slow leaders | 316 and 7,023 in the first second, then 0 and 1 | 0, 99 | 0.5 for the run |
+| The same: a slow follower | 0, then 2 | None | |
+| The same: a rolling restart, without the leader last | 271 of 1.2 million | None | 0.55 |
+| The same: 1% loss | 6,178 of 750,000; 5,137 of them in one burst | 487 | 0.7 |
+
+**The bottleneck** is no longer the takeover. It took 45 to 138 ms in the 18 leaders' trials at d61cf51, with a median of 60. It is
+the tail without a fault, a p99 of 130 to 150 ms against a floor of about 75 (a figure from the design review), to which any failover adds 50 to 60 ms. In the second run with rounds, the two
+largest bursts came 4 s or more after a cut.
+
+## Left
+- Needless elections remain. In the 460 s of the four runs at d61cf51 there were three: one in the rolling restart and two under packet loss. One 32-core machine had
+  one in a run with rounds.
+- An election under packet loss made 640 decisions late. Probably that is because the new leader has no spare connections yet.
+- Several times most requests of a region waited 0.3 to 0.6 s without an election, once 0.4 s after a takeover. The cause was not found.
+- A slow gateway's `overloaded` pauses a site for the whole region, although its other gateway may be idle.
+- A replacement of a shift that was never recorded stays open until its ID expires after 60 s, if one of its copies was uncertain. Five did.
+
 ## A wrong guess
 I expected the election to cause most late decisions. With the old timers, most already came from two other causes: bursts of up to 2,000 that no fault
 explained, and sites that found the silent gateway one by one throughout the outage.
