@@ -12,6 +12,7 @@ import msgspec
 
 from cerise.errors import StorageError
 from cerise.identity.principal import Principal
+from cerise.versioning import prepare_database
 
 FORMAT_VERSION = 1
 _FILE_NAME = "tokens.sqlite3"
@@ -32,13 +33,7 @@ def _open_database(path: Path) -> Iterator[sqlite3.Connection]:
     try:
         path.touch(mode=0o600)
         with closing(sqlite3.connect(path)) as connection, connection:
-            # A commit deletes the rollback journal, and only EXTRA syncs that deletion.
-            connection.execute("PRAGMA synchronous = EXTRA")
-            (version,) = connection.execute("PRAGMA user_version").fetchone()
-            if version == 0:
-                connection.executescript(_SCHEMA)
-            elif version != FORMAT_VERSION:
-                raise StorageError(f"{path}: format version {version} is unknown; upgrade cerise")
+            prepare_database(connection, path, _SCHEMA, FORMAT_VERSION)
             yield connection
     except (sqlite3.Error, OSError) as error:
         raise StorageError(f"{path}: {error}; repair it, or move it away if damaged") from None

@@ -14,6 +14,7 @@ from cerise.errors import InputError, StorageError
 from cerise.learning.history.series import Series, SeriesKind, Values
 from cerise.learning.history.store import AppendResult, HistoryStore
 from cerise.rounds.distribution.readings import MAX_POWER_KW, STEP_SECONDS
+from cerise.versioning import prepare_database
 
 FORMAT_VERSION = 1
 _MAX_DURATION_SECONDS = 3600
@@ -94,13 +95,7 @@ def store_readings(
     path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
     try:
         with closing(sqlite3.connect(path, isolation_level=None)) as connection:
-            # A commit deletes the rollback journal, and only EXTRA syncs that deletion.
-            connection.execute("PRAGMA synchronous = EXTRA")
-            (version,) = connection.execute("PRAGMA user_version").fetchone()
-            if version == 0:
-                connection.executescript(_SCHEMA)
-            elif version != FORMAT_VERSION:
-                raise StorageError(f"{path}: format version {version} is unknown; upgrade cerise")
+            prepare_database(connection, path, _SCHEMA, FORMAT_VERSION)
             connection.execute("BEGIN IMMEDIATE")
             connection.execute(
                 "DELETE FROM readings WHERE received < ?", (now - _RETENTION_SECONDS,)
