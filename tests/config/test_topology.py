@@ -180,6 +180,8 @@ def test_additions_keep_the_default_regions_and_owners() -> None:
         ("[reservations]\ndeadline_ms = 100\nprepare_timeout_ms = 70", (8, 32)),
         ("[reservations]\ndeadline_ms = 60_000", (250, 1000)),
         ("[reservations]\ndeadline_ms = 500\n[raft]\nelection_timeout_ms = 60", (8, 60)),
+        ("[raft]\nheartbeat_ms = 10", (10, 40)),
+        ("[raft]\nheartbeat_ms = 5", (5, 32)),
     ],
 )
 def test_raft_timers_follow_the_deadline_unless_given(

@@ -18,12 +18,15 @@ class RaftSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_o
 
     heartbeat_ms: Annotated[int, msgspec.Meta(ge=1, le=MAX_HEARTBEAT_MS)] = _DEFAULTS.heartbeat_ms
     # A follower starts an election after this long without its leader, or longer after stalls.
-    election_timeout_ms: Annotated[int, msgspec.Meta(ge=10, le=1500)] = (
-        _DEFAULTS.election_timeout_ms
-    )
+    # If it is omitted, it follows `heartbeat_ms`.
+    election_timeout_ms: Annotated[int, msgspec.Meta(ge=10, le=1500)] = 0
 
     def __post_init__(self) -> None:
-        if self.election_timeout_ms < MIN_HEARTBEATS_PER_TIMEOUT * self.heartbeat_ms:
+        min_timeout_ms = MIN_HEARTBEATS_PER_TIMEOUT * self.heartbeat_ms
+        if not self.election_timeout_ms:
+            timeout_ms = max(min_timeout_ms, _DEFAULTS.election_timeout_ms)
+            msgspec.structs.force_setattr(self, "election_timeout_ms", timeout_ms)
+        elif self.election_timeout_ms < min_timeout_ms:
             raise ValueError(
                 f"election_timeout_ms={self.election_timeout_ms} must be at least "
                 f"{MIN_HEARTBEATS_PER_TIMEOUT} times heartbeat_ms={self.heartbeat_ms}"

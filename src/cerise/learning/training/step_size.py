@@ -20,7 +20,7 @@ INITIAL_SOLO_ALLOWANCE = 288.0
 TRAINED_SOLO_ALLOWANCE = 0.5
 _ALLOWANCE_CHANGE_PER_STEP = 0.03
 
-# The count of a full batch, in standard deviations of its noise: 525 sites by default.
+# The count of a full batch, in standard deviations of its noise: about 1,070 sites by default.
 _FULL_COUNT = 4.8
 _SMOOTHING_RATE = 0.1
 _ACTIVITY_DEVIATION = math.sqrt(_SMOOTHING_RATE / (2 - _SMOOTHING_RATE)) / _FULL_COUNT
