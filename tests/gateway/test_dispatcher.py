@@ -312,7 +312,8 @@ def test_admission_limit_follows_the_throughput_and_bounds_the_total() -> None:
         admit_requests(operator_index, 1000)
     assert REGION_HEADROOM < dispatcher.in_flight_count <= 2 * REGION_HEADROOM
 
-    dispatcher.window.record_answers(60_000, 60_000, 0.1, now=1.0)
+    # The rate is measured over 0.2 s, so this is 20,000 decisions in the target latency of 0.1 s.
+    dispatcher.window.record_answers(40_000, 40_000, 0.1, now=1.0)
     assert admit_requests(0, 4096)
     dispatcher.window.record_answers(1, 1, 0.1, now=3.0)
     assert not admit_requests(0, 1)

@@ -324,7 +324,7 @@ def plant_limit_in_force_before_acknowledgement(monkeypatch):
 @pytest.mark.parametrize(
     ("plant_bug", "expected_message"),
     [
-        (plant_acceptance_without_votes, "two decisions|overloaded|settled from after its answer"),
+        (plant_acceptance_without_votes, "two decisions|overloaded"),
         (plant_double_release, "overloaded|ledger"),
         (plant_routing_on_local_state, "diverge"),
         (plant_snapshot_without_open_shifts, "diverge"),
