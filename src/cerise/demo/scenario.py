@@ -64,7 +64,7 @@ def run_demo(duration_seconds: float, scale: Scale, narrate: Narrate) -> report.
     training = scale.topology.training
     if scale.note:
         narrate(scale.note)
-    narrate("compiling kernels (about half a minute on the first run)")
+    narrate("compiling kernels (up to a few minutes on the first run)")
     precompile_kernels(Role)
     with tempfile.TemporaryDirectory(prefix="cerise-demo-") as directory:
         path = Path(directory) / "cluster"
