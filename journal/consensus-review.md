@@ -1,6 +1,6 @@
 # Review of fencing, resumption, log time and direct writes
 
-An independent reading of the rules, with each plausible counterexample scripted in the simulator.
+A reading of the rules by a model that had not written them, with each plausible counterexample scripted in the simulator.
 
 ## Faults found
 The random simulations had found none of them.
