@@ -33,7 +33,7 @@ NEXT_VERSION = MAX_CLUSTER_VERSION + 1
 def next_release(monkeypatch):
     for name in (
         "reservations.state.batch.FORMAT_VERSION",
-        "reservations.node.validation.MAX_CLUSTER_VERSION",
+        "reservations.state.validation.MAX_CLUSTER_VERSION",
         "rounds.log.application.MAX_CLUSTER_VERSION",
     ):
         monkeypatch.setattr(f"cerise.{name}", NEXT_VERSION)

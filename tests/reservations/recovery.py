@@ -1,7 +1,7 @@
 """The steps of a forced recovery in a ScriptedGrid."""
 
 from cerise.protocol.control import ConfirmLimits
-from cerise.reservations.node.validation import check_change
+from cerise.reservations.state.validation import check_change
 from tests.reservations.support import create_change
 
 

@@ -8,9 +8,9 @@ from cerise.protocol.codes import INTERVAL_MS, Flag, Kind, Reason, Status
 from cerise.protocol.control import AttestStopped, ScanShifts, SetLimit
 from cerise.protocol.records import SHIFT_DTYPE
 from cerise.reservations.leader.bulk_work import create_directives
-from cerise.reservations.node import validation
+from cerise.reservations.node.stopped_loads import _create_search
 from cerise.reservations.queries.jobs import create_job
-from cerise.reservations.queries.stopped_loads import _create_search
+from cerise.reservations.state import validation
 from tests.reservations.exports import check_totals, read_attestations, read_totals
 from tests.reservations.recovery import force_recovery, resend_records
 from tests.reservations.scripted import START_INTERVAL, ScriptedGrid

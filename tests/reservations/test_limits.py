@@ -12,9 +12,9 @@ from cerise.protocol.control import (
     SetLimit,
     SetQuota,
 )
-from cerise.reservations.node import validation
-from cerise.reservations.node.validation import check_change
+from cerise.reservations.state import validation
 from cerise.reservations.state.lines import MAX_CHANGE_COUNT
+from cerise.reservations.state.validation import check_change
 from tests.reservations.scripted import START_INTERVAL, ScriptedGrid
 from tests.reservations.support import CENTRAL_TO_SOUTH, NORTH_TO_CENTRAL, SOUTH, create_change
 

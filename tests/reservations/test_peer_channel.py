@@ -2,8 +2,8 @@
 
 import pytest
 
+from cerise.reservations.leader.inbox import Inbox
 from cerise.reservations.leader.peer_channel import PeerChannel
-from cerise.reservations.node.inbox import Inbox
 from cerise.reservations.records import MESSAGE_DTYPE
 from cerise.reservations.state.batch import StreamFrame, decode_stream_frame
 from tests.reservations.scripted import ScriptedGrid

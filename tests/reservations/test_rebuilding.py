@@ -5,8 +5,8 @@ import pytest
 from cerise.errors import InputError
 from cerise.protocol.codes import INTERVAL_MS, Kind, Reason, Status
 from cerise.protocol.control import SetClosed, SetLimit
-from cerise.reservations.node.validation import check_change
 from cerise.reservations.state.batch import create_configuration
+from cerise.reservations.state.validation import check_change
 from tests.reservations.exports import read_export
 from tests.reservations.recovery import (
     confirm_direction,
@@ -319,7 +319,7 @@ def test_line_that_was_lost_with_its_limit_returns_unconfirmed(grid):
 
 
 def test_full_audit_trail_admits_only_an_awaited_confirmation(grid, monkeypatch):
-    monkeypatch.setattr("cerise.reservations.node.validation.MAX_CHANGE_COUNT", 0)
+    monkeypatch.setattr("cerise.reservations.state.validation.MAX_CHANGE_COUNT", 0)
     central = grid.regions[CENTRAL]
     recover_without_loss(grid, central)
 

@@ -13,7 +13,7 @@ DELAY_SECONDS = 5
 
 
 def _acknowledge_instead_of_attesting():
-    from cerise.reservations.queries import stopped_loads
+    from cerise.reservations.node import stopped_loads
 
     create_directives = stopped_loads.create_directives
     own_region = ("north", "central", "south").index(_get_replica_name().partition("-")[0])
@@ -23,8 +23,8 @@ def _acknowledge_instead_of_attesting():
 
 
 def _delay_repairs():
+    from cerise.reservations.state.repair import Repairer
     from cerise.reservations.store.maintenance import Maintenance
-    from cerise.reservations.store.repair import Repairer
 
     advance, call_times = Repairer.advance, []
 

@@ -8,7 +8,7 @@ from cerise.protocol.codes import Kind, Status
 from cerise.protocol.control import ReadEvents, ScanShifts
 from cerise.protocol.records import SHIFT_DTYPE, view_records
 from cerise.reservations.leader import early_answers
-from cerise.reservations.queries.control_service import handle_call
+from cerise.reservations.node.control_service import handle_call
 from cerise.reservations.queries.jobs import create_job
 from cerise.reservations.state import streams
 from cerise.reservations.store import shift_store

@@ -5,9 +5,9 @@ import random
 from cerise.protocol.records import ANSWER_DTYPE, view_records
 from cerise.protocol.replica_wire import FrameKind
 from cerise.reservations.leader.leader import TICK_SECONDS
+from cerise.reservations.node.control_service import handle_call
 from cerise.reservations.node.replica import Replica
-from cerise.reservations.queries.control_service import handle_call
-from cerise.reservations.store.repair import serve_fetch
+from cerise.reservations.state.repair import serve_fetch
 from tests.reservations.support import MemoryStorage
 
 

@@ -3,7 +3,7 @@
 import pytest
 
 from cerise.protocol.codes import Kind
-from cerise.reservations.queries import stopped_loads
+from cerise.reservations.node import stopped_loads
 from tests.reservations.simulation.grid import SimulatedGrid
 from tests.reservations.simulation.scenario import run_random_scenario
 from tests.reservations.simulation.test_simulation import isolate_region

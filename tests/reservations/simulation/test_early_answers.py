@@ -6,7 +6,7 @@ from cerise.errors import UnavailableError
 from cerise.protocol.codes import Kind, Reason, Status
 from cerise.protocol.control import ScanShifts
 from cerise.protocol.records import SHIFT_DTYPE, view_records
-from cerise.reservations.queries.control_service import handle_call
+from cerise.reservations.node.control_service import handle_call
 from tests.reservations.simulation import early_answer_bugs as bugs
 from tests.reservations.simulation.early_answer_scenario import run_random_scenario
 from tests.reservations.simulation.grid import SimulatedGrid

@@ -1,6 +1,6 @@
 """A leader's status says when it rejects every request."""
 
-from cerise.reservations.queries.control_service import get_status
+from cerise.reservations.node.control_service import get_status
 from tests.reservations.simulation.grid import SimulatedGrid
 from tests.reservations.support import NORTH
 

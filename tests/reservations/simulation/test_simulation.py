@@ -15,7 +15,7 @@ from cerise.protocol.records import (
 )
 from cerise.protocol.replica_wire import FrameKind
 from cerise.reservations.leader.leader import RegionLeader
-from cerise.reservations.queries.control_service import handle_call
+from cerise.reservations.node.control_service import handle_call
 from cerise.reservations.records import convert_to_public
 from cerise.reservations.state import snapshotter
 from cerise.reservations.state.lines import OwnedLines

@@ -7,7 +7,7 @@ import pytest
 from cerise.protocol.codes import INTERVAL_MS, Kind, Reason, Status
 from cerise.protocol.control import SetLimit
 from cerise.raft.core import clock
-from cerise.reservations.queries import control_service
+from cerise.reservations.node import control_service
 from cerise.reservations.state.losses import compute_unexpirable_id_time_ms, open_loss
 from cerise.reservations.state.state_machine import StateMachine
 from tests.reservations.scripted import START_INTERVAL, ScriptedGrid

@@ -14,9 +14,9 @@ from cerise.protocol.records import (
     copy_prefixes,
     view_bytes,
 )
+from cerise.reservations.host import ReplicaHost
 from cerise.reservations.kernels.scanning import REFUSED_MASK, Selection
 from cerise.reservations.leader.curtailment import create_victim_scan
-from cerise.reservations.node.host import ReplicaHost
 from cerise.reservations.records import (
     KEY_DTYPE,
     TOTAL_MESSAGE_DTYPE,

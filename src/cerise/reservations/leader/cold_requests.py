@@ -15,10 +15,10 @@ from cerise.protocol.codes import Kind
 from cerise.protocol.records import REQUEST_DTYPE, Records, view_bytes, view_records
 from cerise.protocol.replica_wire import FrameKind
 from cerise.raft.interface import RaftHandle
+from cerise.reservations.host import ReplicaHost
 from cerise.reservations.kernels import residency
 from cerise.reservations.leader.intake import reject_requests, split_by_gateway
 from cerise.reservations.leader.stored_rows import RowReader
-from cerise.reservations.node.host import ReplicaHost
 from cerise.reservations.state.state_machine import StateMachine
 
 _REQUEST_SIZE = REQUEST_DTYPE.itemsize

@@ -7,7 +7,7 @@ from cerise.protocol.codes import Reason, Status
 from cerise.protocol.overload import split_urgent_records
 from cerise.protocol.records import REQUEST_DTYPE, Records, create_answers, view_bytes, view_records
 from cerise.protocol.replica_wire import FrameKind
-from cerise.reservations.node.host import ReplicaHost
+from cerise.reservations.host import ReplicaHost
 
 _RECORD_SIZE = REQUEST_DTYPE.itemsize
 _GATEWAY_INDEX_OFFSET = REQUEST_DTYPE.fields["gateway_index"][1]  # type: ignore[index]

@@ -19,12 +19,14 @@ from cerise.protocol.records import (
 from cerise.protocol.replica_wire import MAX_REQUESTS_PER_FRAME, FrameKind
 from cerise.raft.core.clock import UNUSABLE_CLOCK_STATES
 from cerise.raft.interface import RaftHandle
+from cerise.reservations.host import ReplicaHost
 from cerise.reservations.kernels.planning import add_route_hints
 from cerise.reservations.kernels.reference import create_reference
 from cerise.reservations.leader.bulk_work import BulkWork, create_directives
 from cerise.reservations.leader.cold_messages import ColdMessages
 from cerise.reservations.leader.cold_requests import ColdRequests
 from cerise.reservations.leader.early_answers import EarlyAnswers
+from cerise.reservations.leader.inbox import Inbox
 from cerise.reservations.leader.intake import Intake
 from cerise.reservations.leader.peer_channel import FULL_CHUNK_BYTE_COUNT, PeerChannel, is_awaited
 from cerise.reservations.leader.peer_clocks import PeerClocks
@@ -32,8 +34,6 @@ from cerise.reservations.leader.revocations import Revocations
 from cerise.reservations.leader.search_queues import SearchQueues
 from cerise.reservations.leader.stored_rows import ColdDirectives, RowReader
 from cerise.reservations.leader.timeouts import Timeouts
-from cerise.reservations.node.host import ReplicaHost
-from cerise.reservations.node.inbox import Inbox
 from cerise.reservations.queries.curtailed_sites import CurtailedSites
 from cerise.reservations.queries.scheduler import QueryScheduler
 from cerise.reservations.state.batch import (

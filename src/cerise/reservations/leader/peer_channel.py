@@ -7,8 +7,8 @@ from msgspec.structs import replace
 from cerise.config.failover import derive_failover_timers
 from cerise.config.reservations import ReservationSettings
 from cerise.protocol.codes import Kind
-from cerise.reservations.node.host import ReplicaHost
-from cerise.reservations.node.inbox import NO_LEADERSHIP, Inbox
+from cerise.reservations.host import ReplicaHost
+from cerise.reservations.leader.inbox import NO_LEADERSHIP, Inbox
 from cerise.reservations.records import (
     MESSAGE_DTYPE,
 )

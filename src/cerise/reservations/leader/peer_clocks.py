@@ -3,7 +3,7 @@
 from cerise.config.alliance import Alliance
 from cerise.raft.core.clock import ClockReading
 from cerise.raft.interface import RaftHandle
-from cerise.reservations.node.host import ReplicaHost
+from cerise.reservations.host import ReplicaHost
 from cerise.reservations.state.batch import Chunk, StreamFrame, encode_message
 
 _EXCHANGE_SECONDS = 0.1

@@ -5,10 +5,10 @@ import numpy as np
 from cerise.protocol.codes import Flag, Status
 from cerise.protocol.records import ANSWER_DTYPE, Records, view_bytes
 from cerise.protocol.replica_wire import FrameKind
+from cerise.reservations.host import ReplicaHost
 from cerise.reservations.kernels.clock import compute_first_unfinished_interval
 from cerise.reservations.kernels.residency import refresh_rows
 from cerise.reservations.kernels.scanning import Selection
-from cerise.reservations.node.host import ReplicaHost
 from cerise.reservations.records import ROW_DTYPE, convert_to_public
 from cerise.reservations.state.losses import compute_unexpirable_id_time_ms
 from cerise.reservations.state.state_machine import StateMachine

@@ -12,9 +12,9 @@ from numpy.typing import NDArray
 
 from cerise.protocol.codes import SITE_INDEX_BITS
 from cerise.protocol.records import REQUEST_DTYPE, Records, view_bytes
+from cerise.reservations.host import ReplicaHost
 from cerise.reservations.kernels.planning import estimate_work
 from cerise.reservations.leader.intake import reject_requests
-from cerise.reservations.node.host import ReplicaHost
 from cerise.reservations.state.state_machine import StateMachine
 
 # A token bucket of estimated CPU time. It refills in one tick, and its size bounds an entry.

@@ -14,9 +14,9 @@ from numpy.typing import NDArray
 
 from cerise.protocol.codes import Kind
 from cerise.protocol.records import Records, view_bytes, view_records
+from cerise.reservations.host import ReplicaHost
 from cerise.reservations.kernels import residency
 from cerise.reservations.kernels.reference import create_reference
-from cerise.reservations.node.host import ReplicaHost
 from cerise.reservations.records import KEY_DTYPE, ROW_DTYPE
 from cerise.reservations.state.batch import Directive
 from cerise.reservations.state.state_machine import StateMachine

@@ -8,9 +8,9 @@ from prometheus_client import CollectorRegistry, Histogram
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from cerise.reservations.node.host import Stage
+from cerise.reservations.host import Stage
+from cerise.reservations.node.control_service import get_status
 from cerise.reservations.node.replica import Replica
-from cerise.reservations.queries.control_service import get_status
 
 _STAGE_BOUNDS_MS = (0.25, 0.5, 1, 1.5, 2, 3, 4, 6, 8, 12, 16, 24, 32, 34, 36, 40, 48, 64, 100, 200)
 

@@ -17,10 +17,9 @@ from cerise.protocol.records import (
 )
 from cerise.protocol.replica_wire import MAX_REQUESTS_PER_FRAME, FrameKind, Leadership
 from cerise.raft.interface import Entry, RaftHandle, Snapshot
+from cerise.reservations.host import ReplicaHost
+from cerise.reservations.leader.inbox import Inbox
 from cerise.reservations.leader.leader import TICK_SECONDS, RegionLeader
-from cerise.reservations.node.host import ReplicaHost
-from cerise.reservations.node.inbox import Inbox
-from cerise.reservations.node.validation import check_stream_frame
 from cerise.reservations.state.batch import (
     FAILOVER_NOTICE,
     decode_batch,
@@ -30,6 +29,7 @@ from cerise.reservations.state.batch import (
 from cerise.reservations.state.snapshots import restore_machine
 from cerise.reservations.state.snapshotter import Snapshotter
 from cerise.reservations.state.state_machine import StateMachine
+from cerise.reservations.state.validation import check_stream_frame
 from cerise.transport import ProtocolError
 
 _TICKS_PER_ANNOUNCEMENT = 2

@@ -18,9 +18,10 @@ from cerise.protocol.control import ControlCall
 from cerise.protocol.replica_wire import CONTROL_CALL_METHOD, FrameKind
 from cerise.raft.core.clock import UNUSABLE_CLOCK_STATES
 from cerise.raft.driver.node import create_driver
+from cerise.reservations.host import THREAD_COUNTS, JobQueue, Payload, Result, Stage
 from cerise.reservations.leader.leader import TICK_SECONDS
 from cerise.reservations.node.allocator import retain_freed_memory
-from cerise.reservations.node.host import THREAD_COUNTS, JobQueue, Payload, Result, Stage
+from cerise.reservations.node.control_service import handle_call
 from cerise.reservations.node.metrics import (
     ReplicaCollector,
     create_stage_histograms,
@@ -28,11 +29,10 @@ from cerise.reservations.node.metrics import (
 )
 from cerise.reservations.node.replica import Replica
 from cerise.reservations.precompile import load_kernels
-from cerise.reservations.queries.control_service import handle_call
 from cerise.reservations.state.batch import STREAM_FRAME_KIND, encode_message
+from cerise.reservations.state.repair import serve_fetch
 from cerise.reservations.store.directory import DirectoryStorage
 from cerise.reservations.store.precompile import load_store_kernels
-from cerise.reservations.store.repair import serve_fetch
 from cerise.runtime.context import NodeContext
 from cerise.transport import Connection, Link, Listener, Router
 from cerise.transport.redundant_link import RedundantLink

@@ -4,8 +4,8 @@ import numpy as np
 
 from cerise.protocol.codes import Flag
 from cerise.protocol.records import Records
+from cerise.reservations.host import ReplicaHost
 from cerise.reservations.kernels.scanning import Selection
-from cerise.reservations.node.host import ReplicaHost
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.store.sealed_file import run_file_job
 

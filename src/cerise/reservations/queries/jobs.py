@@ -14,12 +14,12 @@ from cerise.protocol.codes import INTERVAL_SECONDS, STAMP_COUNTER_BITS
 from cerise.protocol.records import SHIFT_DTYPE, Records, view_bytes
 from cerise.reservations.kernels.scanning import ANY, MAX_INTEGER, REFUSED_MASK, Selection
 from cerise.reservations.kernels.source_times import encode_release_times, move_times_to_stamps
-from cerise.reservations.node.validation import check_range
 from cerise.reservations.queries.events import read_events
 from cerise.reservations.queries.scheduler import Job
 from cerise.reservations.queries.settlement import read_totals_page
 from cerise.reservations.records import ATTESTATION_STATUS, convert_to_public, encode_terms
 from cerise.reservations.state.state_machine import StateMachine
+from cerise.reservations.state.validation import check_range
 from cerise.reservations.store.sealed_file import MIN_KEY, Key
 
 Query = control.ScanShifts | control.ReadEvents | control.ReadTotals

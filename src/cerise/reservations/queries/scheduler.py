@@ -7,7 +7,7 @@ from typing import NamedTuple
 import msgspec
 
 from cerise.errors import CeriseError, InputError, UnavailableError
-from cerise.reservations.node.host import THREAD_COUNTS, ReplicaHost
+from cerise.reservations.host import THREAD_COUNTS, ReplicaHost
 
 Result = msgspec.Struct | CeriseError
 Reply = Callable[[Result], None]

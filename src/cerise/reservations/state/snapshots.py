@@ -8,21 +8,21 @@ import numpy as np
 from cerise.protocol.control import ChangeRecord
 from cerise.protocol.records import view_bytes
 from cerise.raft.interface import Snapshot
+from cerise.reservations.host import FileStorage
 from cerise.reservations.kernels.site_usage import dump_site_rows, load_site_rows
-from cerise.reservations.node.host import FileStorage
 from cerise.reservations.records import ROW_DTYPE
 from cerise.reservations.state import version_2
 from cerise.reservations.state.batch import Configuration, check_format_version
 from cerise.reservations.state.hints import dump_allowances, load_allowances
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.state.streams import StreamImage
+from cerise.reservations.state.version_2_files import OldFileInfo, convert_files
 from cerise.reservations.store.file_set import FileSet
 from cerise.reservations.store.kernels.zones import ZONE_DTYPE
 from cerise.reservations.store.retention import StoreTimes
 from cerise.reservations.store.row_files import read_filters
 from cerise.reservations.store.sealed_file import FileInfo, SealedFile
 from cerise.reservations.store.shift_store import ShiftStore
-from cerise.reservations.store.version_2 import OldFileInfo, convert_files
 
 _MAX_COMPRESSED_ROW_BYTE_COUNT = 256 << 10
 

@@ -10,13 +10,13 @@ from functools import partial
 from typing import NamedTuple
 
 from cerise.raft.interface import RaftHandle, Snapshot
-from cerise.reservations.node.host import FileStorage, ReplicaHost
+from cerise.reservations.host import FileStorage, ReplicaHost
+from cerise.reservations.state.repair import Repairer
 from cerise.reservations.state.snapshots import Image, create_image, encode_image
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.store.file_set import FileChange, FileSet
 from cerise.reservations.store.maintenance import Maintenance
 from cerise.reservations.store.outbox_files import OutboxSegment
-from cerise.reservations.store.repair import Repairer
 from cerise.reservations.store.retention import StoreTimes
 from cerise.reservations.store.sealed_file import FileWriter, SealedFile, run_file_job
 from cerise.reservations.store.sealing import seal_table

@@ -12,8 +12,8 @@ from cerise.protocol.records import (
     Records,
     view_bytes,
 )
+from cerise.reservations.host import ReplicaHost
 from cerise.reservations.kernels.layout import STREAM_DTYPE, Outboxes
-from cerise.reservations.node.host import ReplicaHost
 from cerise.reservations.records import (
     MESSAGE_DTYPE,
     TERMS_MESSAGE_DTYPE,

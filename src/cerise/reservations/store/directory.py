@@ -6,7 +6,7 @@ from collections.abc import Iterable
 from pathlib import Path
 
 from cerise.files import sync_directory, write_in_steps
-from cerise.reservations.node.host import Payload
+from cerise.reservations.host import Payload
 
 _SYNC_BYTE_COUNT = 1 << 20
 

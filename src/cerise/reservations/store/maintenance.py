@@ -4,7 +4,7 @@ import contextlib
 from collections.abc import Sequence
 from functools import partial
 
-from cerise.reservations.node.host import FileStorage
+from cerise.reservations.host import FileStorage
 from cerise.reservations.store.compaction import merge_files, plan_merges
 from cerise.reservations.store.file_set import FileChange, FileSet
 from cerise.reservations.store.retention import StoreTimes

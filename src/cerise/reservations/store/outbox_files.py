@@ -5,7 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from cerise.protocol.records import Records
-from cerise.reservations.node.host import ReplicaHost
+from cerise.reservations.host import ReplicaHost
 from cerise.reservations.records import MESSAGE_DTYPE
 from cerise.reservations.store.kernels.pages import create_columns, encode_pages
 from cerise.reservations.store.kernels.zones import Zone

@@ -20,8 +20,8 @@ from cerise.errors import CeriseError, StorageError, UnavailableError
 from cerise.files import is_resource_error
 from cerise.protocol.records import Records, view_bytes
 from cerise.raft.host import is_disk_full_error
+from cerise.reservations.host import FileStorage, Payload, Result
 from cerise.reservations.kernels.scanning import Selection
-from cerise.reservations.node.host import FileStorage, Payload, Result
 from cerise.reservations.records import ROW_DTYPE, join_rows
 from cerise.reservations.store.kernels import group_scans, groups, pages
 from cerise.reservations.store.kernels.groups import RowCategory

@@ -9,7 +9,7 @@ import numpy as np
 
 from cerise.protocol.codes import STAMP_COUNTER_BITS
 from cerise.protocol.records import Records
-from cerise.reservations.node.host import FileStorage
+from cerise.reservations.host import FileStorage
 from cerise.reservations.store.file_set import FileChange, FileSet
 from cerise.reservations.store.kernels.groups import RowCategory, classify_rows
 from cerise.reservations.store.kernels.pages import Words

@@ -16,8 +16,8 @@ import structlog
 
 from cerise.protocol.codes import Status
 from cerise.protocol.records import Records, join_records, view_bytes
+from cerise.reservations.host import ReplicaHost
 from cerise.reservations.kernels.scanning import ANY, MAX_INTEGER, REFUSED_MASK, Selection
-from cerise.reservations.node.host import ReplicaHost
 from cerise.reservations.records import ROW_DTYPE
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.store.file_set import Catalog, FileChange

@@ -12,8 +12,8 @@ import numpy as np
 from cerise.errors import StorageError
 from cerise.protocol.codes import HORIZON_INTERVAL_COUNT, INTERVAL_MS, STAMP_COUNTER_BITS, Status
 from cerise.protocol.records import SHIFT_DTYPE, Records
+from cerise.reservations.host import FileStorage
 from cerise.reservations.kernels.scanning import MAX_INTEGER, REFUSED_MASK, Selection
-from cerise.reservations.node.host import FileStorage
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.state.version_2 import convert_rows, verify_rows
 from cerise.reservations.store.file_set import Catalog, FileSet

@@ -10,16 +10,16 @@ from cerise.protocol.codes import (
 from cerise.reservations.kernels.layout import CLOSED_BIT, NO_QUOTA_KW, PAST_INTERVAL_COUNT
 from cerise.reservations.leader.curtailment import create_victim_scan
 from cerise.reservations.leader.leader import RegionLeader
-from cerise.reservations.node.validation import check_range
-from cerise.reservations.queries.curtailed_sites import CurtailedSites
-from cerise.reservations.queries.scheduler import Caller, Job, Reply
-from cerise.reservations.queries.stopped_loads import (
+from cerise.reservations.node.stopped_loads import (
     LEADER_CHANGED,
     acknowledge_for_site,
     attest_for_site,
 )
+from cerise.reservations.queries.curtailed_sites import CurtailedSites
+from cerise.reservations.queries.scheduler import Caller, Job, Reply
 from cerise.reservations.state.lines import FUTURE_INTERVAL_COUNT
 from cerise.reservations.state.state_machine import StateMachine
+from cerise.reservations.state.validation import check_range
 
 _REPORTED_CHANGE_COUNT = 100
 _LISTED_VICTIM_COUNT = 10_000

@@ -8,12 +8,12 @@ from cerise.protocol import control
 from cerise.protocol.codes import INTERVAL_MS
 from cerise.raft.core.clock import MAX_TIME_ERROR_MS, UNUSABLE_CLOCK_STATES
 from cerise.reservations.leader.leader import RegionLeader
+from cerise.reservations.node.line_service import report_lines, serve_change
 from cerise.reservations.node.replica import Replica
-from cerise.reservations.node.validation import check_change
 from cerise.reservations.queries.jobs import Query, create_job
-from cerise.reservations.queries.line_service import report_lines, serve_change
 from cerise.reservations.queries.scheduler import Caller, Reply
 from cerise.reservations.state.state_machine import StateMachine
+from cerise.reservations.state.validation import check_change
 
 
 def handle_call(replica: Replica, call: control.ControlCall, reply: Reply) -> None:
