@@ -86,7 +86,7 @@ def measure_request_ns(
         start_ns = time.thread_time_ns()
         machine.apply_batch(batch, TIME_MS)
         durations_ns.append(time.thread_time_ns() - start_ns)
-        machine.outputs.answer_counts.fill(0)
+        machine.outputs.response_counts.fill(0)
         machine.outputs.counts.fill(0)
     is_refused = full_interval_count > max_delay_intervals or quota_kw > 0
     if machine.get_register("refused_count") != is_refused * len(durations_ns) * BATCH_SIZE:

@@ -29,7 +29,7 @@ from cerise.identity.tls import NodeTls, get_server_name
 from cerise.protocol import wire
 from cerise.protocol.codes import Kind, Reason, Status
 from cerise.protocol.frames import SiteFrameParser
-from cerise.protocol.records import REQUEST_DTYPE, create_answers
+from cerise.protocol.records import REQUEST_DTYPE, create_responses
 from cerise.protocol.replica_wire import FrameKind, Leadership
 from cerise.runtime.process import raise_file_limit
 from cerise.transport import Listener, Router
@@ -45,7 +45,7 @@ from tests.support.clusters import create_cluster, format_topology, issue_test_t
 GATEWAY_NAME, LEADER_NAME = "north-gateway-0", "north-replica-0"
 CONNECTION_COUNT, WARMUP_SECONDS, DURATION_SECONDS = 1500, 2.0, 3.0
 _ACCEPTED = Status.ACCEPTED.value
-_HEADER_SIZE, _ANSWER_SIZE = wire.FRAME_HEADER.size, wire.ANSWER_RECORD.size
+_HEADER_SIZE, _RESPONSE_SIZE = wire.FRAME_HEADER.size, wire.RESPONSE_RECORD.size
 _FRAME_SIZE = _HEADER_SIZE + wire.REQUEST_RECORD.size
 
 
@@ -68,8 +68,8 @@ async def serve_as_leader(cluster: LocalCluster) -> None:
                 )
             if requests:
                 records = np.frombuffer(requests, REQUEST_DTYPE)
-                answers = create_answers(records, 0, Status.ACCEPTED, Reason.NONE)
-                connection.send(FrameKind.ANSWERS, answers.tobytes())
+                responses = create_responses(records, 0, Status.ACCEPTED, Reason.NONE)
+                connection.send(FrameKind.ANSWERS, responses.tobytes())
 
 
 def read_stream(stream: TlsStream) -> bytes:
@@ -96,7 +96,7 @@ async def serve_as_relay(cluster: LocalCluster) -> None:
         poller.register(descriptor, select.EPOLLIN)
     parser = FrameParser()
     suffix_size = REQUEST_DTYPE.itemsize - wire.REQUEST_RECORD.size
-    header = wire.encode_frame(wire.SiteFrame.ANSWERS, bytes(_ANSWER_SIZE))[:_HEADER_SIZE]
+    header = wire.encode_frame(wire.SiteFrame.ANSWERS, bytes(_RESPONSE_SIZE))[:_HEADER_SIZE]
     while True:
         requests = b""
         for descriptor, _ in poller.poll():
@@ -107,11 +107,11 @@ async def serve_as_relay(cluster: LocalCluster) -> None:
                     requests += data[start + _HEADER_SIZE : start + _FRAME_SIZE] + suffix
                 continue
             for kind, payload in parser.parse_frames(data):
-                for start in range(0, len(payload) * (kind == FrameKind.ANSWERS), _ANSWER_SIZE):
-                    answer = payload[start : start + _ANSWER_SIZE]
+                for start in range(0, len(payload) * (kind == FrameKind.ANSWERS), _RESPONSE_SIZE):
+                    response = payload[start : start + _RESPONSE_SIZE]
                     # The client's tag is still where a gateway would put the site key.
-                    frame = header + answer[:32] + answer[16:20] + answer[36:]
-                    streams[int.from_bytes(answer[32:36], "little")].write(frame)
+                    frame = header + response[:32] + response[16:20] + response[36:]
+                    streams[int.from_bytes(response[32:36], "little")].write(frame)
         if requests:
             leader.write(encode_header(FrameKind.REQUESTS, len(requests)) + requests)
             time.sleep(0.0005)
@@ -177,7 +177,7 @@ def send_load(cluster: LocalCluster, options, rate: float, barrier, results) -> 
         for _, payload in parsers[descriptor].parse_frames(bytes(received[start:end])):
             latencies += (
                 elapsed - offsets[tag]
-                for tag, _, status, _, _ in wire.ANSWER_VERDICT.iter_unpack(payload)
+                for tag, _, status, _, _ in wire.RESPONSE_STATUS_FIELDS.iter_unpack(payload)
                 if status == _ACCEPTED and offsets[tag] >= 0
             )
     results.put(np.array(latencies))

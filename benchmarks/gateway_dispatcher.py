@@ -12,9 +12,9 @@ from cerise.gateway.senders import Sender
 from cerise.protocol.codes import Kind, Reason, Status
 from cerise.protocol.records import (
     REQUEST_DTYPE,
-    create_answers,
+    create_responses,
 )
-from cerise.protocol.wire import ANSWER_RECORD, REQUEST_RECORD
+from cerise.protocol.wire import REQUEST_RECORD, RESPONSE_RECORD
 
 BATCH_COUNT = 3000
 
@@ -37,11 +37,11 @@ def measure_batches(frame_count: int, frame_size: int) -> float:
         dispatcher.flush_requests()
         seconds += time.perf_counter() - start_time
         operations = np.frombuffer(sent.pop(), REQUEST_DTYPE)
-        answers = create_answers(operations, 0, Status.ACCEPTED, Reason.NONE).tobytes()
+        responses = create_responses(operations, 0, Status.ACCEPTED, Reason.NONE).tobytes()
         start_time = time.perf_counter()
-        dispatcher.handle_answers(answers, now)
+        dispatcher.handle_responses(responses, now)
         seconds += time.perf_counter() - start_time
-        last_tags = [ANSWER_RECORD.unpack(each[-ANSWER_RECORD.size :])[8] for each in received]
+        last_tags = [RESPONSE_RECORD.unpack(each[-RESPONSE_RECORD.size :])[8] for each in received]
         if last_tags != [frame_size - 1] * frame_count:
             raise RuntimeError("a sender got the wrong answers")
         received.clear()

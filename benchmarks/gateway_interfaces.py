@@ -29,8 +29,8 @@ from cerise.identity.tls import create_site_context, get_server_name
 from cerise.protocol import wire
 from cerise.protocol.codes import INTERVAL_SECONDS, Kind, Status
 from cerise.protocol.records import (
-    ANSWER_DTYPE,
     REQUEST_DTYPE,
+    RESPONSE_DTYPE,
 )
 
 OPERATOR_COUNT = 14
@@ -75,9 +75,9 @@ def book_shifts(cluster: LocalCluster, operator_index: int, count: int) -> int:
             ]
             connection.sendall(wire.encode_frame(wire.SiteFrame.REQUESTS, records.tobytes()))
             payload = b""
-            while len(payload) < FRAME_SIZE * ANSWER_DTYPE.itemsize:
+            while len(payload) < FRAME_SIZE * RESPONSE_DTYPE.itemsize:
                 payload += read_payload()
-            statuses = np.frombuffer(payload, ANSWER_DTYPE)["status"]
+            statuses = np.frombuffer(payload, RESPONSE_DTYPE)["status"]
             if np.any(statuses == Status.UNKNOWN):
                 raise RuntimeError("a request was not decided in time; use a quieter machine")
             accepted_count += np.count_nonzero(statuses == Status.ACCEPTED)

@@ -25,7 +25,7 @@ MODULE_BY_SCENARIO = {
     "reservations-liveness": "tests.reservations.simulation.liveness_scenario",
     "reservations": "tests.reservations.simulation.scenario",
     "flexible": "tests.reservations.simulation.scenario",
-    "early-answers": "tests.reservations.simulation.early_answer_scenario",
+    "early-answers": "tests.reservations.simulation.early_response_scenario",
     "rounds": "tests.rounds.simulated_log",
     "operators": "tests.rounds.simulation.scenario",
 }

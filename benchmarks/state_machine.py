@@ -57,7 +57,7 @@ def measure_apply(batch_size, batch_count, limit_kw, max_delay_intervals=0):
             machine.refresh_arrays()
         machine.apply_batch(batch, time_ms)
         elapsed_ns[machine.region] += time.perf_counter_ns() - start_ns
-        machine.outputs.answer_counts.fill(0)
+        machine.outputs.response_counts.fill(0)
         machine.outputs.counts.fill(0)
 
     source, *participants = machines

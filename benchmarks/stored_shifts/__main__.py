@@ -110,7 +110,7 @@ class Run:
         print(name, json.dumps(figures), flush=True)
 
 
-def check_answers(counts: dict[str, int], *expected: str) -> dict[str, int]:
+def check_responses(counts: dict[str, int], *expected: str) -> dict[str, int]:
     if not set(counts) <= {*expected, "overloaded", "no_leader", "unknown"}:
         raise RuntimeError(f"stored shifts got the answers {counts}; expected {expected}")
     return counts
@@ -126,12 +126,12 @@ def run_lookups(run: Run) -> None:
     with closing(StoredSites(run.cluster, run.sample)) as sites:
         with run.measure_phase("lookups") as figures:
             counts = sites.send_requests(requests, Kind.LOOKUP, LOOKUP_RATE)
-            figures["stored"] = check_answers(counts, "accepted")
+            figures["stored"] = check_responses(counts, "accepted")
         with run.measure_phase("cancellations") as figures:
             requests = run.take_requests(CANCELLATION_RATE)
             counts = sites.send_requests(requests, Kind.CANCEL, CANCELLATION_RATE)
             # A shift whose window has passed stays accepted.
-            figures["stored"] = check_answers(counts, "cancelling", "cancelled", "accepted")
+            figures["stored"] = check_responses(counts, "cancelling", "cancelled", "accepted")
 
 
 def run_polling(run: Run) -> None:
@@ -214,7 +214,7 @@ def run_revocations(run: Run) -> None:
     ):
         requests = run.take_requests(CANCELLATION_RATE)
         counts = sites.send_requests(requests, Kind.ACKNOWLEDGE_REVOCATION, CANCELLATION_RATE)
-        figures["stored"] = check_answers(counts, "revoked")
+        figures["stored"] = check_responses(counts, "revoked")
         figures["open_count"] = run.count_open_shifts()
 
 
@@ -226,7 +226,7 @@ def run_dead_region(run: Run) -> None:
     ):
         requests = run.take_requests(CANCELLATION_RATE)
         counts = sites.send_requests(requests, Kind.CANCEL, CANCELLATION_RATE)
-        figures["stored"] = check_answers(counts, "cancelling")
+        figures["stored"] = check_responses(counts, "cancelling")
         figures["open_count"] = run.count_open_shifts()
     with run.measure_phase("south_returns"):
         for name in run.list_names(SOUTH):

@@ -118,10 +118,10 @@ class _Site(asyncio.Protocol):
             if kind == wire.SiteFrame.WELCOME:
                 self.welcome.set_result(None)
             elif kind == wire.SiteFrame.ANSWERS:
-                for fields in wire.ANSWER_RECORD.iter_unpack(payload):
-                    answer = wire.Answer(*fields)
-                    is_rejected = answer.status == Status.REJECTED
-                    code = Reason(answer.reason) if is_rejected else Status(answer.status)
+                for fields in wire.RESPONSE_RECORD.iter_unpack(payload):
+                    response = wire.ShiftResponse(*fields)
+                    is_rejected = response.status == Status.REJECTED
+                    code = Reason(response.reason) if is_rejected else Status(response.status)
                     self._counts[code.name.lower()] += 1
 
 

@@ -45,7 +45,7 @@ def send_prepares_early() -> None:
     send_records = RegionLeader._send_records
     # (log index, sequences after the requests, answers) of each applied, uncommitted entry.
     uncommitted = deque()
-    request_sequences, answers = [], None
+    request_sequences, responses = [], None
 
     def apply_requests_first(machine, batch, time_ms):
         if batch.requests:
@@ -61,10 +61,10 @@ def send_prepares_early() -> None:
         channel._streams = _ReleasedStreams(machine.streams, next_sequence)
 
     def defer_records(leader, gateway_index, kind, records):
-        if answers is None:
+        if responses is None:
             send_records(leader, gateway_index, kind, records)
         else:
-            answers.append((gateway_index, kind, records.copy()))
+            responses.append((gateway_index, kind, records.copy()))
 
     def release_messages(leader, sequences):
         now = leader._host.get_monotonic_seconds()
@@ -78,26 +78,26 @@ def send_prepares_early() -> None:
         if leader is None and uncommitted:
             raise RuntimeError("leadership ended with applied entries that may never commit")
         while uncommitted and uncommitted[0][0] <= member.state.commit_index:
-            for answer in uncommitted.popleft()[2]:
-                send_records(leader, *answer)
+            for response in uncommitted.popleft()[2]:
+                send_records(leader, *response)
         apply_committed_entries(member)
         if (leader := member._application.leader) is not None:
             sequences = uncommitted[0][1] if uncommitted else _list_next_sequences(leader._machine)
             release_messages(leader, sequences)
 
     def run_step_and_apply_proposal(member):
-        nonlocal answers
+        nonlocal responses
         run_step(member)
         replica = member._application
         while replica.leader is not None and member.applied_index < member._log.last_index:
             member.applied_index += 1
             record = member._log.get_records(member.applied_index, MAX_ENTRY_BYTES)[0][0]
-            answers = []
+            responses = []
             replica.apply_entries(
                 [Entry(member.applied_index, record.term, record.time_ms, record.payload)]
             )
-            uncommitted.append((member.applied_index, request_sequences[:], answers))
-            answers = None
+            uncommitted.append((member.applied_index, request_sequences[:], responses))
+            responses = None
             release_messages(replica.leader, uncommitted[0][1])
 
     def update_channels(leader):

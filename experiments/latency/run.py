@@ -59,7 +59,7 @@ def describe_windows(directory: Path, start_seconds: float, is_alternating: bool
     """Return the acceptances' p99 in each window, or how the patched windows differ."""
     rows = np.concatenate([map_rows(path, REQUEST_DTYPE) for path in directory.glob("*.history")])
     rows = rows[(rows["action"] == Action.RESERVE) & (rows["status"] == Status.ACCEPTED)]
-    latencies_ms = (rows["answer_us"] - rows["send_us"]) / 1000
+    latencies_ms = (rows["response_us"] - rows["send_us"]) / 1000
     windows, offsets = np.divmod(start_seconds + rows["send_us"] / 1e6, WINDOW_SECONDS)
     if is_alternating:
         windows[offsets > WINDOW_SECONDS - _SWITCH_MARGIN_SECONDS] = np.nan

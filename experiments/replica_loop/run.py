@@ -41,9 +41,9 @@ def main() -> None:
     for name in ("write", "commit", "answer"):
         percentiles_ms = 1000 * np.percentile(select_samples(name)[:, 1], [50, 99, 100])
         print(f" {name}", "/".join(f"{value:.1f}" for value in percentiles_ms), end="")
-    answers = select_samples("answer")
-    bins = answers[:, 0] // BIN_SECONDS
-    p95_ms = (1000 * np.percentile(answers[bins == each, 1], 95) for each in np.unique(bins))
+    responses = select_samples("answer")
+    bins = responses[:, 0] // BIN_SECONDS
+    p95_ms = (1000 * np.percentile(responses[bins == each, 1], 95) for each in np.unique(bins))
     print("\n answer p95 over time:", *map(round, p95_ms), end="")
     stalls = select_samples("stall")
     total_ms, running_ms, queued_ms = (1000 * stalls[:, 1:].sum(axis=0)).round()

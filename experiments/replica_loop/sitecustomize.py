@@ -92,7 +92,7 @@ def install_probes():
         original(server, connection, kind, payload)
 
     @wrap_method(ReplicaServer, "send_to_gateway")
-    def time_answers(original, server, gateway_index, kind, payload):
+    def time_responses(original, server, gateway_index, kind, payload):
         original(server, gateway_index, kind, payload)
         for shift_id in list(filter(bytes(payload).__contains__, arrival_times)):
             record_sample("answer", time.monotonic() - arrival_times.pop(shift_id))

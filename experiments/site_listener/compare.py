@@ -32,7 +32,7 @@ from cerise.transport import tls_server
 from cerise.transport.tls_server import AcceptedStream, TlsServer
 
 HOST = "127.0.0.1"
-REQUEST, ANSWER = bytes(40), bytes(72)
+REQUEST, RESPONSE = bytes(40), bytes(72)
 CLIENT_COUNT, CONNECTIONS_PER_CLIENT, SECONDS = 3, 800, 2.0
 
 
@@ -41,7 +41,7 @@ class PlainProtocol(asyncio.Protocol):
         self.transport = transport
 
     def data_received(self, data):
-        self.transport.write(ANSWER)
+        self.transport.write(RESPONSE)
 
 
 class SharedBufferProtocol(asyncio.BufferedProtocol):
@@ -55,7 +55,7 @@ class SharedBufferProtocol(asyncio.BufferedProtocol):
 
     def buffer_updated(self, nbytes):
         bytes(self.buffer[:nbytes])
-        self.transport.write(ANSWER)
+        self.transport.write(RESPONSE)
 
 
 class StreamHandler:
@@ -67,7 +67,7 @@ class StreamHandler:
         if self.is_new:
             self.is_new = False
             self.stream.mark_authenticated()
-        self.stream.write(ANSWER)
+        self.stream.write(RESPONSE)
 
     def handle_close(self) -> None:
         pass
@@ -107,7 +107,7 @@ def serve_ssl_sockets(port: int, context: ssl.SSLContext) -> None:
                 sockets[connection.fileno()] = connection
                 poller.register(connection, select.EPOLLIN)
             elif connection.recv(16_384):
-                connection.send(ANSWER)
+                connection.send(RESPONSE)
 
 
 def run_client(port, context, server_name, barrier, counts) -> None:
@@ -123,7 +123,7 @@ def run_client(port, context, server_name, barrier, counts) -> None:
     count, end_time = 0, time.monotonic() + SECONDS
     while time.monotonic() < end_time:
         for descriptor, _ in poller.poll(1, 128):
-            if sockets[descriptor].recv(128) != ANSWER:
+            if sockets[descriptor].recv(128) != RESPONSE:
                 raise RuntimeError("wrong answer")
             sockets[descriptor].send(REQUEST)
             count += 1

@@ -5,8 +5,8 @@ from typing import Any
 import numpy as np
 
 from cerise.bench.load.record import (
-    ANSWER_DTYPE,
     REQUEST_DTYPE,
+    RESPONSE_DTYPE,
     ROUTE_PADDING,
     Action,
     LineState,
@@ -55,12 +55,12 @@ def create_request(
     replaces: int | None = None,
     latency_ms: float = 30,
     route: tuple[int, ...] = (NORTH_TO_CENTRAL, CENTRAL_TO_SOUTH),
-    answer: dict[str, int] | None = None,
+    response: dict[str, int] | None = None,
     **fields: Any,
 ) -> tuple[dict[str, Any], dict[str, Any]]:
     """Describe a request for 300 MW from north to south, and its answer.
 
-    `number` and `replaces` are indexes of requests. `answer` has the fields that differ.
+    `number` and `replaces` are indexes of requests. `response` has the fields that differ.
     """
     request = {
         "time": send_ms / 1000,
@@ -80,12 +80,12 @@ def create_request(
         "status": status,
         "route": route + (ROUTE_PADDING,) * (10 - len(route)),
         "origin": Origin.GATEWAY | Origin.RESULT * is_result,
-        **(answer or {}),
+        **(response or {}),
     }
 
 
 def create_record(*exchanges: tuple[dict[str, Any], dict[str, Any]], **fields: Any) -> Record:
-    tables = np.zeros(len(exchanges), REQUEST_DTYPE), np.zeros(len(exchanges), ANSWER_DTYPE)
+    tables = np.zeros(len(exchanges), REQUEST_DTYPE), np.zeros(len(exchanges), RESPONSE_DTYPE)
     for index, exchange in enumerate(exchanges):
         for table, values in zip(tables, exchange, strict=True):
             for name, value in ({"number": index, "request": index} | values).items():

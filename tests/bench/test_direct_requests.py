@@ -3,7 +3,7 @@
 import numpy as np
 
 from cerise.bench.load.direct_requests import DirectRequests, Message, encode_messages
-from cerise.bench.load.record import ANSWER_DTYPE, REQUEST_DTYPE
+from cerise.bench.load.record import REQUEST_DTYPE, RESPONSE_DTYPE
 from cerise.protocol.codes import Status
 from cerise.protocol.wire import SiteFrame, encode_frame
 from cerise.transport.batch.segments import SEGMENT_DTYPE, Outcome
@@ -82,19 +82,19 @@ def test_unacknowledged_request_is_handed_over_before_the_silence() -> None:
 
 
 def test_only_whole_reads_of_decisions_on_open_requests_bypass_the_session() -> None:
-    def encode_answer(tag: int, status: Status) -> bytes:
-        answer = np.zeros(1, ANSWER_DTYPE)
-        answer["tag"], answer["status"] = tag, status
-        return encode_frame(SiteFrame.ANSWERS, answer.tobytes()[:64])
+    def encode_response(tag: int, status: Status) -> bytes:
+        response = np.zeros(1, RESPONSE_DTYPE)
+        response["tag"], response["status"] = tag, status
+        return encode_frame(SiteFrame.ANSWERS, response.tobytes()[:64])
 
     direct, receipt = create_direct_requests(), encode_frame(SiteFrame.RECEIPT)
-    decision = encode_answer(10, Status.ACCEPTED)
+    decision = encode_response(10, Status.ACCEPTED)
     reads = [
         receipt + decision,
         decision,
-        encode_answer(11, Status.REFUSED) + encode_answer(12, Status.UNKNOWN),
-        encode_answer(14, Status.ACCEPTED)[:-8],
-        encode_answer(2**31, Status.ACCEPTED),
+        encode_response(11, Status.REFUSED) + encode_response(12, Status.UNKNOWN),
+        encode_response(14, Status.ACCEPTED)[:-8],
+        encode_response(2**31, Status.ACCEPTED),
     ]
     segments = np.array(
         [(900_000, 0, 256 * i, len(read), 0, Outcome.RECEIVED) for i, read in enumerate(reads)],

@@ -17,11 +17,11 @@ from cerise.bench.load.record import REQUEST_DTYPE, Action
 def test_rejected_lookup_is_repeated_only_for_a_replaced_shift(action, expected_status):
     sites, request = mock.MagicMock(), np.zeros(1, REQUEST_DTYPE)
     request["action"] = action
-    answers = [
+    responses = [
         SimpleNamespace(status=each, reason="overloaded") for each in ("rejected", "revoked")
     ]
-    sites._call_client = mock.AsyncMock(side_effect=answers)
+    sites._call_client = mock.AsyncMock(side_effect=responses)
 
     asyncio.run(library_sites.LibraryGenerator._resolve_request(sites, request))
 
-    assert sites._encode_answer.call_args.args[1].status == expected_status
+    assert sites._encode_response.call_args.args[1].status == expected_status

@@ -12,7 +12,7 @@ from cerise.bench.checker.history import ShiftHistory
 from cerise.bench.checker.statistics import Outcomes
 from cerise.bench.load.record import STORED_DTYPE, Action, Fault, LineUpdate, Record, select_rows
 from cerise.bench.shifts.report import merge_shards
-from cerise.protocol.codes import Defect, Reason, Status
+from cerise.protocol.codes import InvalidField, Reason, Status
 from tests.bench.histories import (
     CENTRAL_TO_SOUTH,
     NORTH_TO_CENTRAL,
@@ -25,8 +25,8 @@ CANCEL: dict[str, Any] = {"action": Action.CANCEL, "number": 0}
 RETRY: dict[str, Any] = {"action": Action.RETRY, "number": 0}
 LOOKUP: dict[str, Any] = {"action": Action.LOOKUP, "number": 0}
 REPLACED: dict[str, Any] = {"action": Action.ACKNOWLEDGE, "number": 0, "reason": Reason.REPLACED}
-PARTIAL: dict[str, Any] = {"min_power_kw": 50_000, "answer": {"power_kw": 100_000}}
-TO_CENTRAL: dict[str, Any] = {"route": (NORTH_TO_CENTRAL,), "answer": {"destination": 1}}
+PARTIAL: dict[str, Any] = {"min_power_kw": 50_000, "response": {"power_kw": 100_000}}
+TO_CENTRAL: dict[str, Any] = {"route": (NORTH_TO_CENTRAL,), "response": {"destination": 1}}
 
 
 def count_violations(record: Record) -> dict[str, int]:
@@ -37,7 +37,7 @@ VALID_HISTORIES = {
     "expired, then not found and cancelled without power": [
         create_request(0, Status.REFUSED, reason=Reason.EXPIRED),
         create_request(50, Status.REJECTED, reason=Reason.NOT_FOUND, **LOOKUP),
-        create_request(100, Status.CANCELLED, answer={"power_kw": 0}, **CANCEL),
+        create_request(100, Status.CANCELLED, response={"power_kw": 0}, **CANCEL),
     ],
     "refusal": [create_request(0), create_request(1, Status.REFUSED, reason=Reason.CAPACITY)],
     "exact fit": [create_request(0), create_request(1, power_kw=100_000)],
@@ -62,7 +62,7 @@ VALID_HISTORIES = {
         create_request(500, Status.REJECTED, reason=Reason.NOT_FOUND, **LOOKUP),
     ],
     "partial grant": [create_request(0), create_request(1, **PARTIAL)],
-    "later start": [create_request(0), create_request(1, max_delay=3, answer={"start": 3})],
+    "later start": [create_request(0), create_request(1, max_delay=3, response={"start": 3})],
     "second destination": [create_request(0, alternative_count=1, alternatives=1, **TO_CENTRAL)],
     "replacement that shares its capacity": [
         create_request(0),
@@ -130,12 +130,12 @@ INVALID_HISTORIES = [
         "unfounded_refusal",
         [create_request(0, Status.REFUSED, reason=Reason.CAPACITY, free_kw=300_000)],
     ),
-    ("shift_fields", [create_request(0, answer={"power_kw": 2})]),
-    ("answer_identity", [create_request(0, Status.REFUSED, answer={"id_high": 2})]),
+    ("shift_fields", [create_request(0, response={"power_kw": 2})]),
+    ("answer_identity", [create_request(0, Status.REFUSED, response={"id_high": 2})]),
     # Grants outside the request's terms.
-    ("shift_fields", [create_request(0, min_power_kw=3, answer={"power_kw": 2})]),
-    ("shift_fields", [create_request(0, min_power_kw=3, answer={"power_kw": 300_001})]),
-    ("shift_fields", [create_request(0, max_delay=3, answer={"start": 4})]),
+    ("shift_fields", [create_request(0, min_power_kw=3, response={"power_kw": 2})]),
+    ("shift_fields", [create_request(0, min_power_kw=3, response={"power_kw": 300_001})]),
+    ("shift_fields", [create_request(0, max_delay=3, response={"start": 4})]),
     ("shift_fields", [create_request(0, alternatives=1, **TO_CENTRAL)]),
     (
         "shift_fields",
@@ -154,7 +154,7 @@ INVALID_HISTORIES = [
                 1,
                 Status.REJECTED,
                 reason=Reason.INVALID,
-                defect=Defect.ID_CONFLICT,
+                validation_error=InvalidField.ID_CONFLICT,
                 **PARTIAL,
                 **RETRY,
             ),
@@ -201,7 +201,7 @@ INVALID_HISTORIES = [
     (
         "stale_answer",
         [
-            create_request(0, latency_ms=600, answer={"origin": 6}),
+            create_request(0, latency_ms=600, response={"origin": 6}),
             create_request(50, replaces=0),
             create_request(500, Status.REVOKED, **REPLACED),
         ],
@@ -236,7 +236,7 @@ def test_overload_is_found_across_shards() -> None:
     assert count_violations(record) == {}
 
     record.requests["time"][21] += 0.05
-    record.answers["time"][21] += 0.05
+    record.responses["time"][21] += 0.05
 
     assert count_violations(record) == {"limit_exceeded": 1}
 
@@ -244,8 +244,8 @@ def test_overload_is_found_across_shards() -> None:
 @pytest.mark.parametrize(("copy_count", "expected"), [(1, {"answer_identity": 2}), (2, {})])
 def test_each_copy_of_a_request_gets_one_answer(copy_count: int, expected: dict[str, int]) -> None:
     record = create_record(create_request(0, copy_count=copy_count))
-    record.answers = select_rows(record.answers, [0, 0])
-    record.answers["origin"][1] = 1
+    record.responses = select_rows(record.responses, [0, 0])
+    record.responses["origin"][1] = 1
 
     assert count_violations(record) == expected
 
@@ -295,11 +295,11 @@ def test_restriction_binds_shifts_while_it_is_in_force(
 
 
 @pytest.mark.parametrize(
-    ("recovered_region", "start_seconds", "decided_stamp", "is_lost"),
+    ("recovered_region", "start_seconds", "decided_timestamp", "is_lost"),
     [(0, 0.01, 0, True), (0, 0.01, 1, False), (1, 0.01, 0, False), (0, 2.0, 0, False)],
 )
 def test_feed_may_lack_only_an_acceptance_that_a_forced_recovery_lost(
-    recovered_region: int, start_seconds: float, decided_stamp: int, is_lost: bool
+    recovered_region: int, start_seconds: float, decided_timestamp: int, is_lost: bool
 ) -> None:
     record = create_record(
         create_request(0),
@@ -308,9 +308,9 @@ def test_feed_may_lack_only_an_acceptance_that_a_forced_recovery_lost(
         events_by_operator={0: [(0, False)]},
     )
     record.stored = np.zeros(1, STORED_DTYPE)
-    for name in set(STORED_DTYPE.names or ()) & set(record.answers.dtype.names or ()):
-        record.stored[name] = record.answers[name][-1]
-    record.stored["decided_stamp"] = decided_stamp
+    for name in set(STORED_DTYPE.names or ()) & set(record.responses.dtype.names or ()):
+        record.stored[name] = record.responses[name][-1]
+    record.stored["decided_timestamp"] = decided_timestamp
 
     assert ("event_feed" not in count_violations(record)) == is_lost
 
@@ -329,9 +329,9 @@ def test_replacement_may_lack_its_time_only_if_a_forced_recovery_lost_it(
         faults=[Fault("forced-recovery", 0.01, 2.5, regions=(recovered_region,))],
     )
     record.stored = np.zeros(2, STORED_DTYPE)
-    for name in set(STORED_DTYPE.names or ()) & set(record.answers.dtype.names or ()):
-        record.stored[name] = record.answers[name][-2:]
-    record.stored["ended_stamp"] = 1 << 30
+    for name in set(STORED_DTYPE.names or ()) & set(record.responses.dtype.names or ()):
+        record.stored[name] = record.responses[name][-2:]
+    record.stored["ended_timestamp"] = 1 << 30
 
     assert ("replacement_settlement" not in count_violations(record)) == is_lost
 

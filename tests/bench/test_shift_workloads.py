@@ -10,8 +10,8 @@ from cerise.bench.checker.arbiter import compute_serial_energy
 from cerise.bench.load.flood import find_flood_site, generate_flood
 from cerise.bench.load.generator import find_message_starts, view_options
 from cerise.bench.load.record import (
-    ANSWER_DTYPE,
     REQUEST_DTYPE,
+    RESPONSE_DTYPE,
     Action,
     Record,
     Rows,
@@ -56,7 +56,7 @@ def test_share_of_energy_that_fits(mix: Mix, min_share: float, max_share: float)
     requested_energy = np.where(rows["action"] == Action.CANCEL, -energies, energies).sum()
 
     energy = compute_serial_energy(
-        Record(create_observations(load_topology()), rows, np.zeros(0, ANSWER_DTYPE))
+        Record(create_observations(load_topology()), rows, np.zeros(0, RESPONSE_DTYPE))
     )
 
     assert min_share <= energy / requested_energy <= max_share

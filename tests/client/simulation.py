@@ -15,7 +15,7 @@ from cerise.protocol.codes import Kind, Reason, Status
 from cerise.protocol.frames import SiteFrameParser
 from cerise.protocol.overload import PAUSE_FIELD, PAUSE_OFFSET
 from cerise.protocol.wire import SiteFrame, encode_frame
-from tests.support.answers import encode_answers
+from tests.support.responses import encode_responses
 
 RECEIPT_SECONDS = 0.05
 
@@ -160,10 +160,12 @@ class Connection:
         if status != Status.REJECTED:
             requests = wire.REQUEST_RECORD.iter_unpack(records)
             self._network.logged_ids.update(fields[1] for fields in requests)
-        answers = bytearray(encode_answers(records, status, reason))
-        for offset in range(PAUSE_OFFSET, len(answers), wire.ANSWER_RECORD.size):
-            PAUSE_FIELD.pack_into(answers, offset, gateway.pause_ms)
-        self._network.call_at(now + seconds, lambda _: self.send_frame(SiteFrame.ANSWERS, answers))
+        responses = bytearray(encode_responses(records, status, reason))
+        for offset in range(PAUSE_OFFSET, len(responses), wire.RESPONSE_RECORD.size):
+            PAUSE_FIELD.pack_into(responses, offset, gateway.pause_ms)
+        self._network.call_at(
+            now + seconds, lambda _: self.send_frame(SiteFrame.ANSWERS, responses)
+        )
 
 
 class Site:
@@ -195,8 +197,8 @@ class Site:
     def open_connection(self, link):
         return Connection(self, link)
 
-    def deliver_answers(self, records):
-        for tag, _, status, _, _ in wire.ANSWER_VERDICT.iter_unpack(records):
+    def deliver_responses(self, records):
+        for tag, _, status, _, _ in wire.RESPONSE_STATUS_FIELDS.iter_unpack(records):
             self._record_result(tag, status)
 
     def abandon_request(self, tag, is_uncertain):

@@ -7,7 +7,7 @@ import pytest
 
 from cerise.client.export import ExportQuery, create_shift_table
 from cerise.config.topology_file import load_topology
-from cerise.protocol.codes import NO_DIRECTION, STAMP_COUNTER_BITS, Status
+from cerise.protocol.codes import NO_DIRECTION, TIMESTAMP_COUNTER_BITS, Status
 from cerise.protocol.control import ShiftPage
 from cerise.protocol.records import SHIFT_DTYPE, TERMS_DTYPE
 from cerise.protocol.shifts import ShiftCodec, create_shift_id, parse_shift_id
@@ -25,9 +25,9 @@ def create_page(status: Status, decided_minute: float | None, ended_minute: floa
     row = np.zeros(1, SHIFT_DTYPE)
     row["status"], row["power_kw"], row["route"] = status, 60_000, NO_DIRECTION
     row["start_interval"], row["interval_count"] = START.timestamp() // 300, 12
-    for name, minute in (("decided_stamp", decided_minute), ("ended_stamp", ended_minute)):
+    for name, minute in (("decided_timestamp", decided_minute), ("ended_timestamp", ended_minute)):
         if minute is not None:
-            row[name] = int(get_time(minute).timestamp() * 1000) << STAMP_COUNTER_BITS | 5
+            row[name] = int(get_time(minute).timestamp() * 1000) << TIMESTAMP_COUNTER_BITS | 5
     return row.tobytes()
 
 

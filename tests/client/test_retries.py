@@ -15,13 +15,13 @@ from cerise.cluster.local import LocalCluster
 from cerise.errors import InputError
 from cerise.identity.tls import NodeTls
 from cerise.protocol import wire
-from cerise.protocol.codes import Defect, Flag, Kind, Reason, Status
+from cerise.protocol.codes import Flag, InvalidField, Kind, Reason, Status
 from cerise.protocol.frames import SiteFrameParser
-from cerise.protocol.records import ANSWER_DTYPE
+from cerise.protocol.records import RESPONSE_DTYPE
 from cerise.protocol.wire import SiteFrame, encode_frame
 from cerise.transport.tls_server import AcceptedStream, TlsServer
-from tests.support.answers import encode_answers
 from tests.support.clusters import create_cluster, format_topology, issue_test_token
+from tests.support.responses import encode_responses
 
 Result = TypeVar("Result")
 # The fields of an answer, or a fault. The last step repeats for ever.
@@ -65,40 +65,44 @@ class ScriptedConnection:
         elif step == "accept on a new connection":
             fields = {"reason": Reason.NO_LEADER} if self._is_used else ACCEPTED
             self._stream.write(
-                encode_frame(SiteFrame.ANSWERS, self._create_answer(request, fields))
+                encode_frame(SiteFrame.ANSWERS, self._create_response(request, fields))
             )
         elif step == "accept after goaway":
             self._stream.write(encode_frame(SiteFrame.GOAWAY))
-            answer = encode_frame(SiteFrame.ANSWERS, self._create_answer(request, ACCEPTED))
-            asyncio.get_running_loop().call_later(0.3, self._stream.write, answer)
+            response = encode_frame(SiteFrame.ANSWERS, self._create_response(request, ACCEPTED))
+            asyncio.get_running_loop().call_later(0.3, self._stream.write, response)
         elif step == "accept late":
-            answer = encode_frame(SiteFrame.ANSWERS, self._create_answer(request, ACCEPTED))
-            asyncio.get_running_loop().call_later(0.3, self._stream.write, answer)
+            response = encode_frame(SiteFrame.ANSWERS, self._create_response(request, ACCEPTED))
+            asyncio.get_running_loop().call_later(0.3, self._stream.write, response)
         elif step in ("replace and accept", "replace and time out"):
-            revocation = self._create_answer(request[48:] + request[16:32], REPLACED)
+            revocation = self._create_response(request[48:] + request[16:32], REPLACED)
             self._stream.write(encode_frame(SiteFrame.REVOCATIONS, revocation))
-            answer = self._create_answer(request[:32], ACCEPTED if "accept" in step else UNKNOWN)
-            frames = encode_frame(SiteFrame.ANSWERS, answer)
+            response = self._create_response(
+                request[:32], ACCEPTED if "accept" in step else UNKNOWN
+            )
+            frames = encode_frame(SiteFrame.ANSWERS, response)
             asyncio.get_running_loop().call_later(0.3, self._stream.write, frames)
         elif step == "accept and revoke":
             self._stream.write(
-                encode_frame(SiteFrame.REVOCATIONS, self._create_answer(request, REVOKED) * 2)
-                + encode_frame(SiteFrame.ANSWERS, self._create_answer(request, ACCEPTED))
+                encode_frame(SiteFrame.REVOCATIONS, self._create_response(request, REVOKED) * 2)
+                + encode_frame(SiteFrame.ANSWERS, self._create_response(request, ACCEPTED))
             )
         elif isinstance(step, dict):
-            self._stream.write(encode_frame(SiteFrame.ANSWERS, self._create_answer(request, step)))
+            self._stream.write(
+                encode_frame(SiteFrame.ANSWERS, self._create_response(request, step))
+            )
         self._is_used = True
 
     def handle_close(self) -> None:
         pass
 
-    def _create_answer(self, request: bytes, fields: dict[str, int]) -> bytes:
-        answer = np.frombuffer(
-            bytearray(encode_answers(request, Status.REJECTED, Reason.NONE)), ANSWER_DTYPE
+    def _create_response(self, request: bytes, fields: dict[str, int]) -> bytes:
+        response = np.frombuffer(
+            bytearray(encode_responses(request, Status.REJECTED, Reason.NONE)), RESPONSE_DTYPE
         )
         for name, value in fields.items():
-            answer[name] = value
-        return answer.tobytes()
+            response[name] = value
+        return response.tobytes()
 
 
 def run_script(
@@ -147,7 +151,10 @@ def create_request(source: str = "north") -> ShiftRequest:
         ([UNKNOWN, OVERLOADED], ("unknown", None)),
         ([OVERLOADED, "disconnect", {"reason": Reason.NO_LEADER}], ("unknown", None)),
         ([UNKNOWN, {"reason": Reason.CLOCK_AHEAD}], ("unknown", None)),
-        ([UNKNOWN, {"reason": Reason.INVALID, "defect": Defect.DISTANT_WINDOW}], ("unknown", None)),
+        (
+            [UNKNOWN, {"reason": Reason.INVALID, "validation_error": InvalidField.DISTANT_WINDOW}],
+            ("unknown", None),
+        ),
         ([{"status": Status.CANCELLING}, UNKNOWN, OVERLOADED], ("cancelling", None)),
     ],
 )

@@ -1,4 +1,4 @@
-"""A node in a container, beside a stalled log collector, or with a damaged or expired file."""
+"""A node in a container, beside a stalled log collector, or with a corrupt or expired file."""
 
 import contextlib
 import os

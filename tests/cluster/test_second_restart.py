@@ -6,7 +6,7 @@ import pytest
 
 from cerise.cluster.recovery import _call_member
 from cerise.errors import AuthorizationError
-from cerise.raft.driver.operator_calls import Resume
+from cerise.raft.driver.administrator_calls import Resume
 from cerise.runtime.context import NodeContext
 from tests.cluster.shifts import TWO_REGIONS, create_client, request_shift
 from tests.support.clusters import (

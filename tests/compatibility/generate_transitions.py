@@ -19,21 +19,21 @@ from tests.reservations.recovery import confirm_direction, resend_records
 from tests.reservations.scripted import ScriptedGrid
 from tests.reservations.support import TRIANGLE, create_change
 
-ANSWER_FIELDS = ["id_low", "status", "reason", "power_kw", "start_interval", "destination"]
+RESPONSE_FIELDS = ["id_low", "status", "reason", "power_kw", "start_interval", "destination"]
 steps = []
 apply_batch = StateMachine.apply_batch
 
 
 def record_entry(machine, batch, time_ms):
     results = apply_batch(machine, batch, time_ms)
-    answers = machine.outputs.answers[0, : machine.outputs.answer_counts[0]]
+    responses = machine.outputs.responses[0, : machine.outputs.response_counts[0]]
     steps.append(
         {
             "region": machine.region,
             "entry": msgspec.msgpack.encode(batch),
             "time_ms": time_ms,
             "streams": machine.streams.outboxes.streams.tolist(),
-            "answers": answers[ANSWER_FIELDS].tolist(),
+            "answers": responses[RESPONSE_FIELDS].tolist(),
         }
     )
     return results

@@ -41,8 +41,8 @@ def select_fields(shift: dict[str, object]) -> list[object]:
 def list_shifts(replica: Replica, source: str = "north") -> list[list[object]]:
     codec, machine = ShiftCodec(replica.alliance.topology), replica.machine
     pages = machine.store.create_view(machine.select_retained()).iterate_pages()
-    answers = (wire.ANSWER_RECORD.unpack_from(row.tobytes()) for rows in pages for row in rows)
-    shifts = (codec.decode_answer(wire.Answer(*fields)) for fields in answers)
+    responses = (wire.RESPONSE_RECORD.unpack_from(row.tobytes()) for rows in pages for row in rows)
+    shifts = (codec.decode_response(wire.ShiftResponse(*fields)) for fields in responses)
     return [
         select_fields(json.loads(msgspec.json.encode(shift)))
         for shift in shifts

@@ -12,7 +12,7 @@ from cerise.reservations.records import join_rows
 from cerise.reservations.state.batch import decode_batch
 from cerise.reservations.state.snapshots import restore_machine
 from cerise.reservations.state.state_machine import StateMachine
-from tests.compatibility.generate_transitions import ANSWER_FIELDS
+from tests.compatibility.generate_transitions import RESPONSE_FIELDS
 from tests.reservations.exports import read_export
 from tests.reservations.support import MemoryStorage
 
@@ -27,7 +27,7 @@ def sum_revoked_kw(machine):
     ]
     revoked_kw = machine.lines.ledger.cells["revoked_kw"].sum()
     # A replaced shift shares its capacity with its replacement.
-    if not rows["partner_id_high"].any():
+    if not rows["paired_id_high"].any():
         assert revoked_kw == rows["power_kw"] @ rows["interval_count"]
     return revoked_kw
 
@@ -51,8 +51,8 @@ def test_replay_gives_the_same_messages_answers_and_settlement(path):
             # The recording of 0.1.0 has no answers.
             if "answers" in step:
                 outputs = machines[region].outputs
-                answers = outputs.answers[0, : outputs.answer_counts[0]]
-                assert answers[ANSWER_FIELDS].tolist() == list(map(tuple, step["answers"]))
+                responses = outputs.responses[0, : outputs.response_counts[0]]
+                assert responses[RESPONSE_FIELDS].tolist() == list(map(tuple, step["answers"]))
 
     assert restored_revoked_kw > 0 < sum(map(sum_revoked_kw, machines))
     for machine, expected in zip(machines, expected_exports, strict=True):

@@ -166,7 +166,7 @@ def test_link_logs_in_a_tab_that_shows_the_login_form(cluster, url, browser):
 def test_failed_request_and_slow_answers_are_described_in_words(page):
     script = """
     const state = { latency_bounds_seconds: [0.1, 0.2] };
-    import("/service.js").then((each) => arguments[0](each.formatAnswerTime(Infinity, state)));
+    import("/service.js").then((each) => arguments[0](each.formatResponseTime(Infinity, state)));
     """
     assert page.execute_async_script(script) == "> 200 ms"
 

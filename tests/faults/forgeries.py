@@ -7,8 +7,8 @@ from cerise.bench.checker.history import ShiftHistory
 from cerise.bench.load.contended_mix import CONTENDED_INTERVAL_COUNT
 from cerise.bench.load.generator import view_options
 from cerise.bench.load.record import (
-    ANSWER_DTYPE,
     REQUEST_DTYPE,
+    RESPONSE_DTYPE,
     ROUTE_PADDING,
     STORED_DTYPE,
     Action,
@@ -31,7 +31,7 @@ def register_forgery(function):
 
 def find_booking(record):
     """Return views of the first acceptance and the stored row of an unrestricted plain shift."""
-    answers, stored = record.answers, record.stored
+    responses, stored = record.responses, record.stored
     offsets = stored["start"] - record.observations.first_interval
     numbers = stored["number"][
         (stored["status"] == Status.ACCEPTED) & (offsets > 8) & (offsets < 20)
@@ -39,23 +39,23 @@ def find_booking(record):
     numbers = np.setdiff1d(
         numbers, record.requests["number"][view_options(record.requests).any(axis=1)]
     )
-    is_acceptance = np.isin(answers["number"], numbers) & (answers["status"] == Status.ACCEPTED)
+    is_acceptance = np.isin(responses["number"], numbers) & (responses["status"] == Status.ACCEPTED)
     index = np.flatnonzero(is_acceptance)[0]
-    stored_index = np.flatnonzero(stored["number"] == answers["number"][index])[0]
-    return answers[index : index + 1], stored[stored_index : stored_index + 1]
+    stored_index = np.flatnonzero(stored["number"] == responses["number"][index])[0]
+    return responses[index : index + 1], stored[stored_index : stored_index + 1]
 
 
 def append_exchange(record, kind, status, reason=Reason.NONE, delay_seconds=0.0):
     """Append a late request about the booking, and return a view of its answer."""
-    answer = select_rows(find_booking(record)[0], [0])
-    request = select_rows(record.requests, answer["request"])
+    response = select_rows(find_booking(record)[0], [0])
+    request = select_rows(record.requests, response["request"])
     request["kind"], request["action"] = kind, Action.DUPLICATE
     request["time"] = record.observations.end + 1000 + delay_seconds
-    answer["time"], answer["request"] = request["time"] + 0.1, len(record.requests)
-    answer["status"], answer["reason"] = status, reason
+    response["time"], response["request"] = request["time"] + 0.1, len(record.requests)
+    response["status"], response["reason"] = status, reason
     record.requests = concatenate_rows([record.requests, request], REQUEST_DTYPE)
-    record.answers = concatenate_rows([record.answers, answer], ANSWER_DTYPE)
-    return record.answers[-1:]
+    record.responses = concatenate_rows([record.responses, response], RESPONSE_DTYPE)
+    return record.responses[-1:]
 
 
 def list_published_rounds(record):
@@ -64,12 +64,12 @@ def list_published_rounds(record):
 
 
 @register_forgery
-def forge_answer_identity(record):
-    record.answers = concatenate_rows([record.answers, find_booking(record)[0]], ANSWER_DTYPE)
+def forge_response_identity(record):
+    record.responses = concatenate_rows([record.responses, find_booking(record)[0]], RESPONSE_DTYPE)
 
 
 @register_forgery
-def forge_answer_status(record):
+def forge_response_status(record):
     append_exchange(record, Kind.LOOKUP, Status.FORGOTTEN)
 
 
@@ -94,12 +94,12 @@ def forge_unrequested_cancellation(record):
 
 
 @register_forgery
-def forge_stale_answer(record):
+def forge_stale_response(record):
     append_exchange(record, Kind.LOOKUP, Status.REJECTED, Reason.NOT_FOUND)
 
 
 @register_forgery
-def forge_stale_answer__after_cancellation(record):
+def forge_stale_response__after_cancellation(record):
     append_exchange(record, Kind.CANCEL, Status.CANCELLED)
     append_exchange(record, Kind.LOOKUP, Status.ACCEPTED, delay_seconds=1)
 
@@ -132,9 +132,9 @@ def forge_unfounded_revocation(record):
 
 @register_forgery
 def forge_rejection_had_effect(record):
-    is_selected = record.answers["number"] == find_booking(record)[0]["number"]
-    record.answers["status"][is_selected] = Status.REJECTED
-    record.answers["origin"][is_selected] = Origin.RESULT
+    is_selected = record.responses["number"] == find_booking(record)[0]["number"]
+    record.responses["status"][is_selected] = Status.REJECTED
+    record.responses["origin"][is_selected] = Origin.RESULT
 
 
 @register_forgery
@@ -144,21 +144,23 @@ def forge_listed_twice(record):
 
 @register_forgery
 def forge_not_on_majority(record):
-    answer, _ = find_booking(record)
+    response, _ = find_booking(record)
     numbers = [np.unique(record.requests["number"])] * len(record.observations.topology.regions)
-    numbers[answer["destination"][0]] = np.setdiff1d(numbers[0], answer["number"])
+    numbers[response["destination"][0]] = np.setdiff1d(numbers[0], response["number"])
     record.disk_audits.append((np.inf, numbers))
 
 
 @register_forgery
 def forge_not_on_majority__in_transit_region(record):
-    answers = record.answers
-    has_transit = (answers["status"] == Status.ACCEPTED) & (answers["route"][:, 1] != ROUTE_PADDING)
-    answer = answers[np.flatnonzero(has_transit)[0]]
+    responses = record.responses
+    has_transit = (responses["status"] == Status.ACCEPTED) & (
+        responses["route"][:, 1] != ROUTE_PADDING
+    )
+    response = responses[np.flatnonzero(has_transit)[0]]
     topology = record.observations.topology
-    transit_region = topology.get_direction(int(answer["route"][1])).source
+    transit_region = topology.get_direction(int(response["route"][1])).source
     numbers = [np.unique(record.requests["number"])] * len(topology.regions)
-    numbers[transit_region] = np.setdiff1d(numbers[0], answer["number"])
+    numbers[transit_region] = np.setdiff1d(numbers[0], response["number"])
     record.disk_audits.append((np.inf, numbers))
 
 
@@ -170,11 +172,11 @@ def forge_disks_differ(record):
 @register_forgery
 def forge_limit_exceeded(record):
     """A limit of zero was in force for a moment in which a site ran a large shift."""
-    answers, observations = record.answers, record.observations
-    is_large = answers["start"] < observations.first_interval + CONTENDED_INTERVAL_COUNT
-    is_large &= answers["time"] < ShiftHistory(record).release_time[answers["number"]]
-    answer = answers[np.flatnonzero(is_large & (answers["status"] == Status.ACCEPTED))[0]]
-    direction, time = int(answer["route"][0]), float(answer["time"])
+    responses, observations = record.responses, record.observations
+    is_large = responses["start"] < observations.first_interval + CONTENDED_INTERVAL_COUNT
+    is_large &= responses["time"] < ShiftHistory(record).release_time[responses["number"]]
+    response = responses[np.flatnonzero(is_large & (responses["status"] == Status.ACCEPTED))[0]]
+    direction, time = int(response["route"][0]), float(response["time"])
     setting = "limit", direction, observations.first_interval, CONTENDED_INTERVAL_COUNT
     initial_kw = observations.initial_lines.limit_kw[direction][0]
     observations.line_updates = [
@@ -185,7 +187,7 @@ def forge_limit_exceeded(record):
 
 @register_forgery
 def forge_replacement_settlement(record):
-    record.stored["ended_stamp"][record.stored["reason"] == Reason.REPLACED] += 1 << 20
+    record.stored["ended_timestamp"][record.stored["reason"] == Reason.REPLACED] += 1 << 20
 
 
 @register_forgery
@@ -205,8 +207,8 @@ def forge_limit_change_lost(record):
 
 @register_forgery
 def forge_unfounded_refusal(record):
-    answer = append_exchange(record, Kind.RESERVE, Status.REFUSED, Reason.CAPACITY)
-    answer["limiting_interval"], answer["free_kw"] = answer["start"], 0
+    response = append_exchange(record, Kind.RESERVE, Status.REFUSED, Reason.CAPACITY)
+    response["limiting_interval"], response["free_kw"] = response["start"], 0
 
 
 @register_forgery

@@ -20,13 +20,13 @@ def create_record(kind):
     record = histories.create_record(
         *requests, end=30, faults=[Fault(kind, 10, 15, regions=(SOUTH,))]
     )
-    answers = record.answers
-    answers["status"][101:160:2], answers["reason"][101:160:2] = Status.REFUSED, Reason.TIMEOUT
+    responses = record.responses
+    responses["status"][101:160:2], responses["reason"][101:160:2] = Status.REFUSED, Reason.TIMEOUT
     return record
 
 
 def list_failed_checks(record):
-    return [each.check for each in Timeline(ShiftHistory(record), 0.2).check_answer_times()]
+    return [each.check for each in Timeline(ShiftHistory(record), 0.2).check_response_times()]
 
 
 def test_refusals_in_time_pass_and_give_the_recovery_time():
@@ -52,5 +52,5 @@ def test_refusals_in_time_pass_and_give_the_recovery_time():
 )
 def test_slow_answers_fail(kind, indexes, delay_seconds, expected_check):
     record = create_record(kind)
-    record.answers["time"][indexes] += delay_seconds
+    record.responses["time"][indexes] += delay_seconds
     assert list_failed_checks(record) == [expected_check]

@@ -28,7 +28,7 @@ from cerise.identity.tokens import TokenRole
 from cerise.protocol import control, wire
 from cerise.protocol.codes import Kind, Status
 from cerise.protocol.frames import FrameError, SiteFrameParser
-from cerise.protocol.records import ANSWER_DTYPE, REQUEST_DTYPE, create_answers
+from cerise.protocol.records import REQUEST_DTYPE, RESPONSE_DTYPE, create_responses
 from cerise.protocol.shifts import create_shift_id
 from cerise.runtime.context import NodeContext
 from cerise.transport.batch.segments import SEGMENT_DTYPE, Outcome
@@ -189,8 +189,8 @@ def create_request_kernel_parser() -> tuple[Callable[[bytes], None], list[bytes]
 
     It raises InputError if they leave the read to Python.
     """
-    site_key, forwarded, answers = 3 << 24 | 17, bytearray(), bytearray()
-    dispatcher, sender = Dispatcher(0, 0.2, lambda: None), Sender(site_key, answers.extend)
+    site_key, forwarded, responses = 3 << 24 | 17, bytearray(), bytearray()
+    dispatcher, sender = Dispatcher(0, 0.2, lambda: None), Sender(site_key, responses.extend)
     dispatcher.set_leader(forwarded.extend)
     sender.descriptor = 0
     owner, seconds = dispatcher.senders.register_sender(sender), itertools.count(step=10)
@@ -198,7 +198,7 @@ def create_request_kernel_parser() -> tuple[Callable[[bytes], None], list[bytes]
     def parse(data: bytes) -> None:
         now = next(seconds)
         forwarded.clear()
-        answers.clear()
+        responses.clear()
         segments = np.array([(0, owner, 8, len(data), 0, Outcome.RECEIVED)], SEGMENT_DTYPE)
         words = np.frombuffer(bytes(8) + data + bytes(-len(data) % 4), np.uint32)
         other_count = dispatcher.submit_segments(segments, words, 1, now)
@@ -216,12 +216,12 @@ def create_request_kernel_parser() -> tuple[Callable[[bytes], None], list[bytes]
         ]
         # The input also serves as a leader's answers: to the right tags, then to arbitrary ones.
         noise = np.frombuffer(data[: len(data) // 64 * 64], np.uint8).reshape(-1, 64)
-        replies = create_answers(requests[: len(noise)], 0, Status.ACCEPTED, 0)
+        replies = create_responses(requests[: len(noise)], 0, Status.ACCEPTED, 0)
         replies.view(np.uint8).reshape(-1, 64)[:, 36:] = noise[: len(replies), 36:]
-        dispatcher.handle_answers(replies.tobytes() + noise.tobytes(), now)
+        dispatcher.handle_responses(replies.tobytes() + noise.tobytes(), now)
         for delay_seconds in (0.1, 0.16, 0.2):
             dispatcher.handle_tick(now + delay_seconds)
-        received = np.frombuffer(bytes(answers), ANSWER_DTYPE)[["id_high", "id_low", "tag"]]
+        received = np.frombuffer(bytes(responses), RESPONSE_DTYPE)[["id_high", "id_low", "tag"]]
         expected = [wire.REQUEST_RECORD.unpack_from(each)[:3] for each in records or ()]
         assert sorted(received.tolist()) == sorted(expected)
         assert dispatcher.in_flight_count == 0

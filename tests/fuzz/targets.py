@@ -1,7 +1,7 @@
 """Parser entry points with valid examples, for seeded mutation tests and coverage-guided fuzzing.
 
 A target may raise only its `refusals`. Where a checksum or signature would stop every mutation,
-the target recomputes it, as a damaged writer or a dishonest signer would.
+the target recomputes it, as a corrupt writer or a dishonest signer would.
 """
 
 import copy

@@ -102,11 +102,11 @@ class RawSite:
         length, kind, _ = wire.FRAME_HEADER.unpack(self._reader.read(wire.FRAME_HEADER.size))
         return kind, self._reader.read(length)
 
-    def exchange_record(self, record: bytes) -> wire.Answer:
+    def exchange_record(self, record: bytes) -> wire.ShiftResponse:
         self.send_frame(wire.SiteFrame.REQUESTS, record)
         kind, payload = self.read_frame()
         assert kind == wire.SiteFrame.ANSWERS
-        return wire.Answer(*wire.ANSWER_RECORD.unpack(payload))
+        return wire.ShiftResponse(*wire.RESPONSE_RECORD.unpack(payload))
 
     def read_failure(self) -> dict[str, str]:
         """Return the ERROR frame, and check that the gateway sends nothing after it."""

@@ -26,9 +26,9 @@ def create_full_harness(kind=Kind.RESERVE):
 
 
 def read_pause_seconds(harness, site_key):
-    answers = []
-    harness.submit_requests(range(1), sender=Sender(site_key, answers.append))
-    return PAUSE_FIELD.unpack_from(answers[0], PAUSE_OFFSET)[0] / 1000
+    responses = []
+    harness.submit_requests(range(1), sender=Sender(site_key, responses.append))
+    return PAUSE_FIELD.unpack_from(responses[0], PAUSE_OFFSET)[0] / 1000
 
 
 def test_cancellations_and_acknowledgements_pass_the_operators_reservations():
@@ -39,7 +39,7 @@ def test_cancellations_and_acknowledgements_pass_the_operators_reservations():
     harness.dispatcher.submit_requests(harness.sender, records, harness.now)
     harness.submit_requests(range(1), Kind.CANCEL)
 
-    assert [answer.kind for answer in harness.answers] == [Kind.RESERVE, Kind.LOOKUP]
+    assert [response.kind for response in harness.responses] == [Kind.RESERVE, Kind.LOOKUP]
     assert harness.sent[0]["kind"].tolist() == [kinds[1], kinds[3], Kind.CANCEL]
 
 
@@ -49,7 +49,7 @@ def test_cancellations_do_not_exceed_their_operators_share():
     harness.submit_requests(range(1), Kind.CANCEL)
     harness.submit_requests(range(1), sender=harness.add_site(5 << 24))
 
-    assert [answer.kind for answer in harness.answers] == [Kind.CANCEL]
+    assert [response.kind for response in harness.responses] == [Kind.CANCEL]
     assert harness.sent[0]["site_key"].tolist() == [5 << 24]
 
 
@@ -59,7 +59,7 @@ def test_full_window_without_a_leader_pauses_nobody():
 
     assert read_pause_seconds(harness, SITE_KEY) == 0
     harness.submit_requests(range(1))
-    assert [answer.reason for answer in harness.answers] == [Reason.NO_LEADER]
+    assert [response.reason for response in harness.responses] == [Reason.NO_LEADER]
 
 
 def test_pause_grows_with_the_operators_rejected_connections_and_decays():
@@ -93,7 +93,7 @@ def run_window(window, start_time, duration_seconds, latency_seconds, delay_seco
     for step in range(round(100 * duration_seconds)):
         now = start_time + step / 100
         window.record_socket_delay(delay_seconds, now)
-        window.record_answers(100, 100, latency_seconds, now)
+        window.record_responses(100, 100, latency_seconds, now)
 
 
 def test_window_covers_the_measured_latency():

@@ -14,7 +14,7 @@ import pytest
 from cerise.cluster.local import LocalCluster
 from cerise.identity.tokens import TokenRole
 from cerise.protocol import wire
-from cerise.protocol.codes import INTERVAL_SECONDS, Defect, Kind, Reason, Status
+from cerise.protocol.codes import INTERVAL_SECONDS, InvalidField, Kind, Reason, Status
 from cerise.protocol.wire import FRAME_HEADER, SiteFrame, encode_frame
 from tests.gateway.support import RawSite, connect_tls, create_client, encode_record
 from tests.support.clusters import issue_test_token, run_cerise, wait_until
@@ -38,33 +38,33 @@ def check_isolation(cluster: LocalCluster) -> Iterator[None]:
 
 
 @pytest.mark.parametrize(
-    ("overrides", "expected_defect"),
+    ("overrides", "expected_validation_error"),
     [
-        ({"power_kw": 0}, Defect.POWER),
-        ({"power_kw": -5 % 2**32}, Defect.POWER),
-        ({"power_kw": 2**31}, Defect.POWER),
-        ({"destination": 3}, Defect.UNKNOWN_REGION),
-        ({"destination": 0}, Defect.SAME_REGION),
-        ({"interval_count": 0}, Defect.EMPTY_WINDOW),
-        ({"start_interval": CURRENT_INTERVAL - 2}, Defect.PAST_WINDOW),
-        ({"start_interval": CURRENT_INTERVAL + 600}, Defect.DISTANT_WINDOW),
-        ({"start_interval": 2**32 - 1, "interval_count": 2**16 - 1}, Defect.DISTANT_WINDOW),
+        ({"power_kw": 0}, InvalidField.POWER),
+        ({"power_kw": -5 % 2**32}, InvalidField.POWER),
+        ({"power_kw": 2**31}, InvalidField.POWER),
+        ({"destination": 3}, InvalidField.UNKNOWN_REGION),
+        ({"destination": 0}, InvalidField.SAME_REGION),
+        ({"interval_count": 0}, InvalidField.EMPTY_WINDOW),
+        ({"start_interval": CURRENT_INTERVAL - 2}, InvalidField.PAST_WINDOW),
+        ({"start_interval": CURRENT_INTERVAL + 600}, InvalidField.DISTANT_WINDOW),
+        ({"start_interval": 2**32 - 1, "interval_count": 2**16 - 1}, InvalidField.DISTANT_WINDOW),
         (
             {"id_high": uuid.UUID("7f000000-0000-4000-8000-000000000000").int >> 64},
-            Defect.ID_VERSION,
+            InvalidField.ID_VERSION,
         ),
-        ({"kind": Kind.PREPARE}, Defect.KIND),
-        ({"kind": Kind.TIME_OUT}, Defect.KIND),
+        ({"kind": Kind.PREPARE}, InvalidField.KIND),
+        ({"kind": Kind.TIME_OUT}, InvalidField.KIND),
     ],
 )
 def test_invalid_field_is_named(
-    cluster: LocalCluster, overrides: dict[str, int], expected_defect: Defect
+    cluster: LocalCluster, overrides: dict[str, int], expected_validation_error: InvalidField
 ) -> None:
     with RawSite(cluster, issue_test_token(cluster)) as site:
-        answer = site.exchange_record(encode_record(**overrides))
+        response = site.exchange_record(encode_record(**overrides))
 
-    assert (answer.status, answer.reason) == (Status.REJECTED, Reason.INVALID)
-    assert answer.defect == expected_defect
+    assert (response.status, response.reason) == (Status.REJECTED, Reason.INVALID)
+    assert response.validation_error == expected_validation_error
 
 
 @pytest.mark.parametrize(

@@ -11,9 +11,9 @@ from cerise.gateway.dispatcher import TICK_SECONDS, Dispatcher
 from cerise.gateway.kernels.admission import SITE_REQUESTS_PER_SECOND
 from cerise.gateway.kernels.layout import SLOT_COUNT
 from cerise.gateway.senders import Sender
-from cerise.protocol.codes import Defect, Flag, Kind, Reason, Status
-from cerise.protocol.records import ANSWER_DTYPE, REQUEST_DTYPE, Records, create_answers
-from cerise.protocol.wire import ANSWER_RECORD, REQUEST_RECORD, Answer
+from cerise.protocol.codes import Flag, InvalidField, Kind, Reason, Status
+from cerise.protocol.records import REQUEST_DTYPE, RESPONSE_DTYPE, Records, create_responses
+from cerise.protocol.wire import REQUEST_RECORD, RESPONSE_RECORD, ShiftResponse
 from cerise.transport.batch.segments import NO_DESCRIPTOR, NO_OWNER
 
 SITE_KEY = 3 << 24 | 17
@@ -28,18 +28,18 @@ class Harness:
         )
         self.now = 0.0
         self.sent: list[Records] = []
-        self.answers: list[Answer] = []
+        self.responses: list[ShiftResponse] = []
         self.sender = self.add_site(SITE_KEY)
         if has_leader:
             self.elect_leader()
 
     def add_site(self, site_key: int) -> Sender:
-        def receive_answers(records: bytes) -> None:
-            answers = [Answer(*fields) for fields in ANSWER_RECORD.iter_unpack(records)]
-            assert {answer.site_key for answer in answers} == {site_key}
-            self.answers += answers
+        def receive_responses(records: bytes) -> None:
+            responses = [ShiftResponse(*fields) for fields in RESPONSE_RECORD.iter_unpack(records)]
+            assert {response.site_key for response in responses} == {site_key}
+            self.responses += responses
 
-        return Sender(site_key, receive_answers)
+        return Sender(site_key, receive_responses)
 
     def elect_leader(self) -> None:
         self.dispatcher.set_leader(
@@ -53,13 +53,13 @@ class Harness:
         self.dispatcher.submit_requests(sender or self.sender, records, self.now)
         self.dispatcher.flush_requests()
 
-    def send_answers(
+    def send_responses(
         self, operations: Records, status: Status, reason: Reason = Reason.NONE, **fields: int
     ) -> None:
-        answers = create_answers(operations, 1, status, reason)
+        responses = create_responses(operations, 1, status, reason)
         for name, value in fields.items():
-            answers[name] = value
-        self.dispatcher.handle_answers(answers.tobytes(), self.now)
+            responses[name] = value
+        self.dispatcher.handle_responses(responses.tobytes(), self.now)
 
     def advance_time(self, seconds: float) -> None:
         for _ in range(round(seconds / TICK_SECONDS)):
@@ -67,26 +67,26 @@ class Harness:
             self.dispatcher.handle_tick(self.now)
 
     def list_outcomes(self) -> list[tuple[int, int]]:
-        return [(answer.status, answer.reason) for answer in self.answers]
+        return [(response.status, response.reason) for response in self.responses]
 
 
 def test_wire_answer_has_the_replica_layout() -> None:
-    record = np.frombuffer(bytes(range(1, 65)), ANSWER_DTYPE)[0]
+    record = np.frombuffer(bytes(range(1, 65)), RESPONSE_DTYPE)[0]
 
-    answer = Answer(*ANSWER_RECORD.unpack(record.tobytes()))
+    response = ShiftResponse(*RESPONSE_RECORD.unpack(record.tobytes()))
 
-    for name in answer.__struct_fields__:
-        assert getattr(answer, name) == (bytes(record[name]) if name == "route" else record[name])
+    for name in response.__struct_fields__:
+        assert getattr(response, name) == (bytes(record[name]) if name == "route" else record[name])
 
 
 def test_site_key_comes_from_the_token_and_the_tag_returns() -> None:
     harness = Harness()
 
     harness.submit_requests(range(900, 903))
-    harness.send_answers(harness.sent[0][::-1].copy(), Status.ACCEPTED)
+    harness.send_responses(harness.sent[0][::-1].copy(), Status.ACCEPTED)
 
     assert harness.sent[0]["site_key"].tolist() == [SITE_KEY] * 3
-    assert sorted((answer.tag, answer.id_low) for answer in harness.answers) == [
+    assert sorted((response.tag, response.id_low) for response in harness.responses) == [
         (tag, tag) for tag in range(900, 903)
     ]
 
@@ -103,7 +103,7 @@ def test_receipts_cover_slow_requests_only_while_the_leader_is_heard() -> None:
 
     harness.submit_requests(range(2))
     advance_with_leader(0.04)
-    harness.send_answers(harness.sent[0][:1], Status.ACCEPTED)
+    harness.send_responses(harness.sent[0][:1], Status.ACCEPTED)
     advance_with_leader(0.055)
     harness.advance_time(0.07)
     advance_with_leader(0.2)
@@ -114,13 +114,13 @@ def test_receipts_cover_slow_requests_only_while_the_leader_is_heard() -> None:
 def test_sent_request_is_unknown_at_the_deadline() -> None:
     harness = Harness()
     harness.submit_requests(range(1))
-    harness.send_answers(harness.sent[0], Status.PENDING)
+    harness.send_responses(harness.sent[0], Status.PENDING)
     harness.dispatcher.set_leader(None)
 
     harness.advance_time(0.18)
-    assert not harness.answers
+    assert not harness.responses
     harness.advance_time(0.015)
-    harness.send_answers(harness.sent[0], Status.ACCEPTED)
+    harness.send_responses(harness.sent[0], Status.ACCEPTED)
 
     assert harness.list_outcomes() == [(Status.UNKNOWN, Reason.NONE)]
 
@@ -142,48 +142,50 @@ def test_request_is_held_during_an_election() -> None:
     harness.advance_time(0.1)
 
     harness.elect_leader()
-    harness.send_answers(harness.sent[0], Status.REJECTED, Reason.OVERLOADED)
+    harness.send_responses(harness.sent[0], Status.REJECTED, Reason.OVERLOADED)
 
     assert harness.list_outcomes() == [(Status.REJECTED, Reason.OVERLOADED)]
 
 
 @pytest.mark.parametrize(
-    ("reason", "defect", "expected_status"),
+    ("reason", "validation_error", "expected_status"),
     [
-        (Reason.OVERLOADED, Defect.NONE, Status.UNKNOWN),
-        (Reason.CLOCK_AHEAD, Defect.NONE, Status.UNKNOWN),
-        (Reason.INVALID, Defect.DISTANT_WINDOW, Status.UNKNOWN),
-        (Reason.INVALID, Defect.POWER, Status.REJECTED),
+        (Reason.OVERLOADED, InvalidField.NONE, Status.UNKNOWN),
+        (Reason.CLOCK_AHEAD, InvalidField.NONE, Status.UNKNOWN),
+        (Reason.INVALID, InvalidField.DISTANT_WINDOW, Status.UNKNOWN),
+        (Reason.INVALID, InvalidField.POWER, Status.REJECTED),
     ],
 )
 def test_rejection_of_a_resent_copy_does_not_speak_for_the_first(
-    reason: Reason, defect: Defect, expected_status: Status
+    reason: Reason, validation_error: InvalidField, expected_status: Status
 ) -> None:
     harness = Harness()
     harness.submit_requests(range(2))
-    harness.send_answers(harness.sent[0][:1], Status.ACCEPTED)
+    harness.send_responses(harness.sent[0][:1], Status.ACCEPTED)
 
     harness.elect_leader()
-    harness.send_answers(harness.sent[1], Status.REJECTED, reason, defect=defect)
+    harness.send_responses(
+        harness.sent[1], Status.REJECTED, reason, validation_error=validation_error
+    )
     harness.advance_time(0.2)
 
     assert harness.sent[1]["id_low"].tolist() == [1]
-    assert [answer.status for answer in harness.answers] == [Status.ACCEPTED, expected_status]
+    assert [response.status for response in harness.responses] == [Status.ACCEPTED, expected_status]
 
 
 def test_cancelling_waits_for_cancelled_until_the_deadline() -> None:
     harness = Harness()
     harness.submit_requests(range(4), Kind.CANCEL)
-    harness.send_answers(harness.sent[0][:2], Status.CANCELLING)
+    harness.send_responses(harness.sent[0][:2], Status.CANCELLING)
     harness.advance_time(0.18)
-    assert not harness.answers
+    assert not harness.responses
 
-    harness.send_answers(harness.sent[0][:1], Status.CANCELLED)
-    assert len(harness.answers) == 1
-    harness.send_answers(harness.sent[0][3:], Status.CANCELLING)
+    harness.send_responses(harness.sent[0][:1], Status.CANCELLED)
+    assert len(harness.responses) == 1
+    harness.send_responses(harness.sent[0][3:], Status.CANCELLING)
     harness.advance_time(0.01)
 
-    assert sorted((answer.tag, answer.status) for answer in harness.answers) == [
+    assert sorted((response.tag, response.status) for response in harness.responses) == [
         (0, Status.CANCELLED),
         (1, Status.CANCELLING),
         (2, Status.UNKNOWN),
@@ -197,15 +199,15 @@ def test_answers_have_the_same_effect_in_one_frame_as_one_by_one(seed: int) -> N
         harness, generator = Harness(), np.random.default_rng(seed)
         harness.submit_requests(range(100))
         for _ in range(2):
-            answers = create_answers(generator.permutation(harness.sent[0]), 1, 0, Reason.NONE)
-            answers["status"] = generator.choice(list(Status), 100)
-            answers["flags"] = (generator.random(100) < 0.3) & np.isin(
-                answers["status"], [Status.PENDING, Status.CANCELLING]
+            responses = create_responses(generator.permutation(harness.sent[0]), 1, 0, Reason.NONE)
+            responses["status"] = generator.choice(list(Status), 100)
+            responses["flags"] = (generator.random(100) < 0.3) & np.isin(
+                responses["status"], [Status.PENDING, Status.CANCELLING]
             )
-            for frame in answers.reshape(-1, frame_size):
-                harness.dispatcher.handle_answers(frame.tobytes(), harness.now)
+            for frame in responses.reshape(-1, frame_size):
+                harness.dispatcher.handle_responses(frame.tobytes(), harness.now)
         harness.advance_time(0.2)
-        return sorted((each.tag, each.status) for each in harness.answers), sum(
+        return sorted((each.tag, each.status) for each in harness.responses), sum(
             map(len, harness.sent)
         )
 
@@ -217,9 +219,9 @@ def test_displaced_request_is_repeated_with_growing_delays() -> None:
     harness.submit_requests(range(1), Kind.LOOKUP)
 
     answered_count = 0
-    while not harness.answers:
+    while not harness.responses:
         for frame in harness.sent[answered_count:]:
-            harness.send_answers(frame, Status.PENDING, flags=Flag.REPEAT)
+            harness.send_responses(frame, Status.PENDING, flags=Flag.REPEAT)
             answered_count += 1
         harness.advance_time(TICK_SECONDS)
 
@@ -231,9 +233,9 @@ def test_answer_with_the_tag_of_another_id_is_ignored(count: int) -> None:
     harness = Harness()
     harness.submit_requests(range(count))
 
-    harness.send_answers(harness.sent[0], Status.ACCEPTED, id_high=99)
+    harness.send_responses(harness.sent[0], Status.ACCEPTED, id_high=99)
 
-    assert not harness.answers
+    assert not harness.responses
 
 
 @pytest.mark.parametrize(
@@ -253,12 +255,12 @@ def test_site_that_floods_the_store_is_limited(
     for _ in range(200):
         harness.submit_requests(range(100), kind)
         if harness.sent:
-            harness.send_answers(harness.sent.pop(), status, power_kw=0)
+            harness.send_responses(harness.sent.pop(), status, power_kw=0)
         harness.advance_time(TICK_SECONDS)
     harness.submit_requests(range(1), Kind.ACKNOWLEDGE_REVOCATION)
     harness.submit_requests(range(1), sender=harness.add_site(SITE_KEY + 1))
 
-    stored_count = sum(answer.status == status for answer in harness.answers)
+    stored_count = sum(response.status == status for response in harness.responses)
     assert stored_count == pytest.approx(2000 + SITE_REQUESTS_PER_SECOND, abs=100)
     assert len(harness.sent) == 2
 
@@ -268,7 +270,7 @@ def test_lookups_do_not_use_the_budget_for_cancellations(monkeypatch: pytest.Mon
     harness = Harness()
     for _ in range(10):
         harness.submit_requests(range(100), Kind.LOOKUP)
-        harness.send_answers(harness.sent.pop(), Status.ACCEPTED)
+        harness.send_responses(harness.sent.pop(), Status.ACCEPTED)
 
     harness.submit_requests(range(1), Kind.CANCEL)
 
@@ -284,7 +286,7 @@ def test_flooding_operator_does_not_starve_another() -> None:
     harness.submit_requests(range(500), sender=other_sender)
 
     assert Counter(harness.list_outcomes()) == {(Status.REJECTED, Reason.OVERLOADED): 4096}
-    assert harness.answers[0].tag == REGION_HEADROOM
+    assert harness.responses[0].tag == REGION_HEADROOM
     assert harness.sent[-1]["site_key"].tolist() == [5 << 24] * 500
 
 
@@ -295,7 +297,7 @@ def test_slow_lookups_leave_room_for_reservations() -> None:
 
     harness.submit_requests(range(4000))
 
-    assert {answer.kind for answer in harness.answers} == {Kind.LOOKUP}
+    assert {response.kind for response in harness.responses} == {Kind.LOOKUP}
     assert len(harness.sent[-1]) == 4000
 
 
@@ -313,9 +315,9 @@ def test_admission_limit_follows_the_throughput_and_bounds_the_total() -> None:
     assert REGION_HEADROOM < dispatcher.in_flight_count <= 2 * REGION_HEADROOM
 
     # The rate is measured over 0.2 s, so this is 20,000 decisions in the target latency of 0.1 s.
-    dispatcher.window.record_answers(40_000, 40_000, 0.1, now=1.0)
+    dispatcher.window.record_responses(40_000, 40_000, 0.1, now=1.0)
     assert admit_requests(0, 4096)
-    dispatcher.window.record_answers(1, 1, 0.1, now=3.0)
+    dispatcher.window.record_responses(1, 1, 0.1, now=3.0)
     assert not admit_requests(0, 1)
 
 
@@ -330,13 +332,13 @@ def test_every_request_gets_one_answer_within_the_deadline(
     senders = [harness.add_site(index << 24 | index) for index in range(5)]
     submit_times: list[float] = []
     unanswered: list[Records] = []
-    answer_counts: Counter[int] = Counter()
+    response_counts: Counter[int] = Counter()
 
-    def check_answers() -> None:
-        assert all(harness.now - submit_times[answer.tag] < 0.2 for answer in harness.answers)
-        assert all(answer.tag == answer.id_low for answer in harness.answers)
-        answer_counts.update(answer.tag for answer in harness.answers)
-        harness.answers.clear()
+    def check_responses() -> None:
+        assert all(harness.now - submit_times[response.tag] < 0.2 for response in harness.responses)
+        assert all(response.tag == response.id_low for response in harness.responses)
+        response_counts.update(response.tag for response in harness.responses)
+        harness.responses.clear()
 
     admitted_count = 0
     while admitted_count < 50_000:
@@ -349,17 +351,17 @@ def test_every_request_gets_one_answer_within_the_deadline(
         while len(unanswered) > 3:
             frames = [unanswered.pop(generator.randrange(len(unanswered))) for _ in range(2)]
             status = generator.choices([Status.ACCEPTED, Status.PENDING], [30, 1])[0]
-            harness.send_answers(np.concatenate([*frames, frames[0]]), status)
+            harness.send_responses(np.concatenate([*frames, frames[0]]), status)
         if generator.random() < 0.01:
             harness.dispatcher.set_leader(None)
         elif generator.random() < 0.05:
             harness.elect_leader()
         harness.advance_time(TICK_SECONDS)
-        check_answers()
+        check_responses()
     harness.advance_time(0.19)
-    answer_counts.update(answer.tag for answer in harness.answers)
+    response_counts.update(response.tag for response in harness.responses)
 
-    assert answer_counts == dict.fromkeys(range(len(submit_times)), 1)
+    assert response_counts == dict.fromkeys(range(len(submit_times)), 1)
     assert harness.dispatcher.in_flight_count == 0
 
 
@@ -367,14 +369,14 @@ def test_slow_request_keeps_its_slot_while_others_go_round_the_table() -> None:
     harness = Harness()
     harness.submit_requests(range(1))
     slow_request = harness.sent.pop()
-    fast_sender = Sender(SITE_KEY + 1, lambda _answers: None)
+    fast_sender = Sender(SITE_KEY + 1, lambda _responses: None)
     records = REQUEST_RECORD.pack(7, 0, 0, 100, 5, 1, Kind.LOOKUP, 2) * 2048
 
     for _ in range(SLOT_COUNT // 2048 + 1):
         harness.dispatcher.submit_requests(fast_sender, records, harness.now)
         harness.dispatcher.flush_requests()
-        harness.send_answers(harness.sent.pop(), Status.REFUSED)
-    harness.send_answers(slow_request, Status.ACCEPTED)
+        harness.send_responses(harness.sent.pop(), Status.REFUSED)
+    harness.send_responses(slow_request, Status.ACCEPTED)
 
     assert harness.list_outcomes() == [(Status.ACCEPTED, Reason.NONE)]
     assert harness.dispatcher.in_flight_count == 0
@@ -395,7 +397,7 @@ def test_answer_for_a_closed_connection_is_not_written_to_its_descriptor() -> No
     senders.disconnect_sender(harness.sender)
     harness.submit_requests(range(1), sender=successor)
 
-    harness.send_answers(np.concatenate(harness.sent), Status.ACCEPTED)
+    harness.send_responses(np.concatenate(harness.sent), Status.ACCEPTED)
 
     assert descriptors == [NO_DESCRIPTOR, 9]
     assert (harness.sender.index, successor.index) == (NO_OWNER, 1)

@@ -9,8 +9,8 @@ import pytest
 from cerise.gateway.dispatcher import Dispatcher
 from cerise.gateway.senders import Sender
 from cerise.protocol.codes import Kind, Reason, Status
-from cerise.protocol.records import REQUEST_DTYPE, create_answers
-from cerise.protocol.wire import ANSWER_RECORD, ANSWER_STATUS_OFFSET, REQUEST_RECORD
+from cerise.protocol.records import REQUEST_DTYPE, create_responses
+from cerise.protocol.wire import REQUEST_RECORD, RESPONSE_RECORD, RESPONSE_STATUS_OFFSET
 
 STEP_SECONDS = 0.005
 FRAME_SIZE = 200
@@ -27,12 +27,12 @@ def simulate_load(gateway_count, capacity, rates, duration_seconds=1.5):
         nonlocal busy_time
         requests = np.frombuffer(bytes(payload), REQUEST_DTYPE)
         busy_time = max(busy_time, now) + len(requests) / capacity
-        answers = create_answers(requests, 0, Status.ACCEPTED, Reason.NONE)
-        queue.append((busy_time + 0.035, dispatcher, answers.tobytes()))
+        responses = create_responses(requests, 0, Status.ACCEPTED, Reason.NONE)
+        queue.append((busy_time + 0.035, dispatcher, responses.tobytes()))
 
     def create_sender(index):
-        status_bytes = slice(ANSWER_STATUS_OFFSET, None, ANSWER_RECORD.size)
-        return Sender(index << 24, lambda answers: counts[index].update(answers[status_bytes]))
+        status_bytes = slice(RESPONSE_STATUS_OFFSET, None, RESPONSE_RECORD.size)
+        return Sender(index << 24, lambda responses: counts[index].update(responses[status_bytes]))
 
     dispatchers = [Dispatcher(0, 0.2, lambda: None) for _ in range(gateway_count)]
     for each in dispatchers:
@@ -45,8 +45,8 @@ def simulate_load(gateway_count, capacity, rates, duration_seconds=1.5):
             (index,) = generator.choices(range(len(rates)), rates)
             generator.choice(dispatchers).submit_requests(create_sender(index), FRAME, now)
         while queue and queue[0][0] <= now:
-            _, dispatcher, answers = queue.popleft()
-            dispatcher.handle_answers(answers, now)
+            _, dispatcher, responses = queue.popleft()
+            dispatcher.handle_responses(responses, now)
         for dispatcher in dispatchers:
             dispatcher.flush_requests()
             dispatcher.handle_tick(now)

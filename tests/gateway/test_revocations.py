@@ -7,11 +7,11 @@ import pytest
 
 from cerise.gateway.revocations import RevocationRegistry, Subscription
 from cerise.protocol.codes import Flag
-from cerise.protocol.records import ANSWER_DTYPE
+from cerise.protocol.records import RESPONSE_DTYPE
 
 
 def create_records(ids, site_key=1, flags=Flag.UNACKNOWLEDGED):
-    records = np.zeros(len(ids), ANSWER_DTYPE)
+    records = np.zeros(len(ids), RESPONSE_DTYPE)
     records["id_low"], records["site_key"], records["flags"] = ids, site_key, flags
     return records.tobytes()
 
@@ -23,7 +23,7 @@ class Subscriber:
         registry.add_subscription(self.subscription)
 
     def list_ids(self):
-        return np.frombuffer(b"".join(self.frames), ANSWER_DTYPE)["id_low"].tolist()
+        return np.frombuffer(b"".join(self.frames), RESPONSE_DTYPE)["id_low"].tolist()
 
     def _take_records(self, records):
         assert len(records) <= 16_384

@@ -68,7 +68,7 @@ def skip_recovery(monkeypatch: pytest.MonkeyPatch) -> None:
         monkeypatch, MemberState.begin_recovery, "= True", "= self.hard_state.term == 0"
     )
     mutate_function(
-        monkeypatch, quorum.tally_votes, "log.is_admitted(vote.slot, vote.nonce)", "True"
+        monkeypatch, quorum.tally_votes, "log.is_admitted(vote.slot, vote.incarnation_id)", "True"
     )
 
 
@@ -77,21 +77,23 @@ def count_recovering_acknowledgements(monkeypatch: pytest.MonkeyPatch) -> None:
 
 
 def count_recovering_votes(monkeypatch: pytest.MonkeyPatch) -> None:
-    def tally_votes(votes: Any, slot: int, member_count: int, log: RaftLog, nonces: Any) -> Any:
-        victory = quorum.tally_votes(votes, slot, member_count, log, nonces)
+    def tally_votes(
+        votes: Any, slot: int, member_count: int, log: RaftLog, incarnation_ids: Any
+    ) -> Any:
+        election_result = quorum.tally_votes(votes, slot, member_count, log, incarnation_ids)
         is_majority = 2 * len(votes) > member_count and log.last_index > 0
-        return victory or (quorum.Victory() if is_majority else None)
+        return election_result or (quorum.ElectionResult() if is_majority else None)
 
     monkeypatch.setattr(election, "tally_votes", tally_votes)
 
 
-def ignore_candidate_nonce(monkeypatch: pytest.MonkeyPatch) -> None:
-    old = "response.candidate_nonce == state.nonce"
+def ignore_candidate_incarnation_id(monkeypatch: pytest.MonkeyPatch) -> None:
+    old = "response.candidate_incarnation_id == state.incarnation_id"
     mutate_function(monkeypatch, Campaign.handle_response, old, "True")
 
 
-def ignore_voter_nonce(monkeypatch: pytest.MonkeyPatch) -> None:
-    old = "request.voter_nonce != state.nonce"
+def ignore_voter_incarnation_id(monkeypatch: pytest.MonkeyPatch) -> None:
+    old = "request.voter_incarnation_id != state.incarnation_id"
     mutate_function(monkeypatch, election.may_grant_vote, old, "False")
 
 
@@ -101,7 +103,7 @@ def trust_unverified_disks(monkeypatch: pytest.MonkeyPatch) -> None:
 
 def read_without_quorum(monkeypatch: pytest.MonkeyPatch) -> None:
     old = "read_sequence > confirmed_sequence or "
-    mutate_function(monkeypatch, ReadQueue.answer_reads, old, "")
+    mutate_function(monkeypatch, ReadQueue.serve_reads, old, "")
 
 
 def use_leader_clock(monkeypatch: pytest.MonkeyPatch) -> None:
@@ -144,7 +146,9 @@ def rely_on_fence_after_restart(monkeypatch: pytest.MonkeyPatch) -> None:
 
 def keep_fence_until_rejoin_commits(monkeypatch: pytest.MonkeyPatch) -> None:
     def is_fence_committed(state: MemberState, slot: int) -> bool:
-        return (slot, fencing.FENCED_NONCE) in state.log.get_position(state.commit_index).nonces
+        return (slot, fencing.FENCED_INCARNATION_ID) in state.log.get_position(
+            state.commit_index
+        ).incarnation_ids
 
     monkeypatch.setattr(fencing, "is_fence_committed", is_fence_committed)
 
@@ -169,7 +173,7 @@ def admit_recovered_member(monkeypatch: pytest.MonkeyPatch) -> None:
 
 
 def elect_fenced_candidate(monkeypatch: pytest.MonkeyPatch) -> None:
-    old = "log.is_admitted(vote.slot, vote.nonce)"
+    old = "log.is_admitted(vote.slot, vote.incarnation_id)"
     mutate_function(monkeypatch, quorum.tally_votes, old, f"(vote.slot == candidate_slot or {old})")
 
 
@@ -182,26 +186,39 @@ def admit_member_that_lacks_its_fence(monkeypatch: pytest.MonkeyPatch) -> None:
 
 
 def resume_without_operator(monkeypatch: pytest.MonkeyPatch) -> None:
-    mutate_function(monkeypatch, quorum.tally_votes, "nonce in vouched_nonces", "log.last_index")
+    mutate_function(
+        monkeypatch,
+        quorum.tally_votes,
+        "incarnation_id in attested_incarnation_ids",
+        "log.last_index",
+    )
 
 
-def vouch_for_later_incarnations(monkeypatch: pytest.MonkeyPatch) -> None:
-    mutate_function(monkeypatch, quorum.tally_votes, "nonce in vouched_nonces", "vouched_nonces")
+def attest_later_incarnations(monkeypatch: pytest.MonkeyPatch) -> None:
+    mutate_function(
+        monkeypatch,
+        quorum.tally_votes,
+        "incarnation_id in attested_incarnation_ids",
+        "attested_incarnation_ids",
+    )
 
 
-def vouch_for_unverified_disks(monkeypatch: pytest.MonkeyPatch) -> None:
+def attest_unverified_disks(monkeypatch: pytest.MonkeyPatch) -> None:
     for function, owner in (
         (quorum.tally_votes, "vote"),
-        (resumption.list_resumable_nonces, "peer"),
+        (resumption.list_resumable_incarnation_ids, "peer"),
     ):
         mutate_function(
-            monkeypatch, function, f"{owner}.disk_state is DiskState.ESTABLISHED", f"{owner}.nonce"
+            monkeypatch,
+            function,
+            f"{owner}.disk_state is DiskState.ESTABLISHED",
+            f"{owner}.incarnation_id",
         )
 
 
-def adopt_vouching_after_later_leader(monkeypatch: pytest.MonkeyPatch) -> None:
-    old = "state.log.last_term <= request.vouched_term"
-    mutate_function(monkeypatch, resumption.adopt_vouching, old, "True")
+def adopt_attestation_after_later_leader(monkeypatch: pytest.MonkeyPatch) -> None:
+    old = "state.log.last_term <= request.attested_term"
+    mutate_function(monkeypatch, resumption.adopt_attestation, old, "True")
 
 
 def fence_without_commit(monkeypatch: pytest.MonkeyPatch) -> None:
@@ -214,7 +231,7 @@ def fence_after_disk_fault(monkeypatch: pytest.MonkeyPatch) -> None:
     """Restore the rule of release 0.2.0: fence at once beside any member that is unfit to lead."""
     old = "if not self.is_fence_pending or"
     new = (
-        "if self.is_fence_pending and not (state.is_fit_to_lead and present.is_fit_to_lead):\n"
+        "if self.is_fence_pending and not (state.is_eligible and present.is_eligible):\n"
         "        due_fence = absent.slot, 0\n"
         "    elif not self.is_fence_pending or"
     )

@@ -151,7 +151,7 @@ def test_two_simultaneous_crashes_stop_three_members_until_both_are_back() -> No
 def test_member_whose_nonce_is_superseded_draws_another() -> None:
     scenario = Scenario()
     _, follower, _ = scenario.list_nodes_leader_first()
-    nonce = follower.raft.state.nonce
+    incarnation_id = follower.raft.state.incarnation_id
     scenario.network.should_hold = lambda packet: (
         isinstance(packet.message, AppendResponse) and packet.source == follower.name
     )
@@ -159,11 +159,11 @@ def test_member_whose_nonce_is_superseded_draws_another() -> None:
     scenario.network.heal()
     packet = scenario.network.held_packets[0]
     # The delayed first message of an incarnation that crashed before the leader heard of it.
-    delayed_message = replace(packet.message, nonce=nonce + 1, is_recovering=True)
+    delayed_message = replace(packet.message, incarnation_id=incarnation_id + 1, is_recovering=True)
     scenario.network.deliver_packets([packet._replace(message=delayed_message)])
     scenario.run_for(0.1)
 
-    assert follower.raft.state.nonce not in (nonce, nonce + 1)
+    assert follower.raft.state.incarnation_id not in (incarnation_id, incarnation_id + 1)
     scenario.check_progress()
 
 

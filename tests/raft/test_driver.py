@@ -67,14 +67,14 @@ async def test_commits_survive_failover_and_a_restart_of_all(group: RealGroup, _
 async def test_wiped_or_damaged_member_is_rebuilt(group: RealGroup, _: Path) -> None:
     await save_snapshots(group)
     path = group.paths[1]
-    for damage in (
+    for corruption in (
         lambda: shutil.rmtree(path),
         lambda: flip_bit(next((path / "files").glob("raft-data-*")), 1),
         lambda: next((path / "files").glob("part-*")).write_bytes(b"short"),
         lambda: flip_bit(list_segment_paths(path / "log")[0], HEADER_BYTES + 30),
     ):
         await group.members[1].kill()
-        damage()
+        corruption()
         group.start_members(1)
         assert group.members[1].raft.get_status().disk_state == "unverified"
         await group.wait_converged()
@@ -173,7 +173,7 @@ async def test_damaged_backup_is_refused(group: RealGroup, tmp_path: Path) -> No
     await group.wait_converged()
     create_backup(group.paths[0], tmp_path / "backup", group="north")
     path = tmp_path / "copy"
-    for damage in (
+    for corruption in (
         lambda: flip_bit(next((path / "files").glob("part-*")), 300_000),
         lambda: next((path / "files").glob("part-*")).unlink(),
         lambda: (path / "files" / "raft-manifest").unlink(),
@@ -181,7 +181,7 @@ async def test_damaged_backup_is_refused(group: RealGroup, tmp_path: Path) -> No
         lambda: list_segment_paths(path / "log")[-1].unlink(),
     ):
         shutil.copytree(tmp_path / "backup", path)
-        damage()
+        corruption()
         with pytest.raises(StorageError):
             restore_backup(path, tmp_path / "restored", group="north")
         assert not (tmp_path / "restored").exists()

@@ -42,25 +42,25 @@ def test_damaged_minority_is_repaired_from_a_peer(target: str, seed: int) -> Non
     scenario.run_for(0.3)
     scenario.stop_load()
     scenario.run_for(0.1)
-    damaged, intact, lagging = scenario.list_nodes_leader_first()
+    corrupt, intact, lagging = scenario.list_nodes_leader_first()
     lagging.crash()
     scenario.commit_payload(b"on two disks")
     scenario.run_for(0.1)
     intact.crash()
     if target == "log":
-        damaged.corrupt_log()
+        corrupt.corrupt_log()
     else:
         prefix = {"metadata": METADATA_NAME, "data": "raft-data"}.get(target, "ledger")
-        damaged.corrupt_file(next(name for name in damaged.files if name.startswith(prefix)))
-    damaged.start()
+        corrupt.corrupt_file(next(name for name in corrupt.files if name.startswith(prefix)))
+    corrupt.start()
     lagging.start()
     scenario.run_for(1.0)
-    assert damaged.raft.get_status().disk_state == "unverified"
+    assert corrupt.raft.get_status().disk_state == "unverified"
     assert scenario.group.get_leader() is None
 
     intact.start()
     scenario.check_progress()
-    assert damaged.raft.get_status().disk_state == "established"
+    assert corrupt.raft.get_status().disk_state == "established"
 
 
 def test_leader_that_finds_its_file_damaged_during_a_transfer_is_repaired() -> None:

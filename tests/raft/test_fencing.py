@@ -9,8 +9,14 @@ import pytest
 
 from cerise.errors import UnavailableError
 from cerise.raft.core.fencing import find_fenced_slot
-from cerise.raft.core.messages import FENCED_NONCE, Append, AppendResponse, TimeoutNow, VoteResponse
-from cerise.raft.core.resumption import vouch_for_members
+from cerise.raft.core.messages import (
+    FENCED_INCARNATION_ID,
+    Append,
+    AppendResponse,
+    TimeoutNow,
+    VoteResponse,
+)
+from cerise.raft.core.resumption import attest_members
 from tests.raft import planted_bugs
 from tests.raft.fencing_scenario import EAGER_FENCING_OPTIONS, run_random_scenario
 from tests.raft.scenario import NO_SNAPSHOTS, Scenario
@@ -25,7 +31,7 @@ def start_group(snapshot_interval=NO_SNAPSHOTS):
 
 
 def has_fence(node, fenced):
-    return node.raft.state.log.is_admitted(fenced.slot, FENCED_NONCE)
+    return node.raft.state.log.is_admitted(fenced.slot, FENCED_INCARNATION_ID)
 
 
 def wait_for_fence(scenario, node, fenced):
@@ -33,7 +39,7 @@ def wait_for_fence(scenario, node, fenced):
 
 
 def compact_logs(scenario):
-    """Commit until no log remembers the nonces that have been superseded."""
+    """Commit until no log remembers the incarnation IDs that have been superseded."""
     leader = scenario.get_leader()
     last_index = leader.raft.state.log.last_index
     logs = [node.raft.state.log for node in scenario.nodes]
@@ -200,13 +206,13 @@ def run_fenced_member_recovers_by_earlier_rejoin():
         isinstance(packet.message, AppendResponse) and packet.source == c.name
     )
     scenario.run_until(lambda: scenario.network.held_packets)
-    delayed_answer = scenario.network.held_packets[0]
+    delayed_response = scenario.network.held_packets[0]
     scenario.network.heal()
     scenario.run_until(lambda: not c.raft.is_recovering)
     isolate_only(scenario, c)
     wait_for_fence(scenario, b, c)
     compact_logs(scenario)
-    scenario.network.deliver_packets([delayed_answer])
+    scenario.network.deliver_packets([delayed_response])
     commit_then_wipe(scenario, a, b, c)
 
 
@@ -233,11 +239,11 @@ def run_old_disk_after_power_loss():
     finish_scenario(scenario)
 
 
-def run_disk_is_replaced_after_vouching():
+def run_disk_is_replaced_after_attestation():
     scenario, a, b, old_disk = lose_power_while_b_lags()
     a.start()
     scenario.run_for(0.5)
-    vouch_for_members(b.raft.state)
+    attest_members(b.raft.state)
     a.restore_old_disk(old_disk)
     a.start()
     scenario.run_for(2.0)
@@ -252,7 +258,7 @@ def run_operator_vouches_for_empty_disk():
     a.start()
     scenario.run_for(0.5)
     with pytest.raises(UnavailableError, match="force-recover"):
-        vouch_for_members(b.raft.state)
+        attest_members(b.raft.state)
         scenario.run_for(2.0)
     finish_scenario(scenario)
 
@@ -264,7 +270,7 @@ def run_operator_vouches_for_initial_disk():
     a.start()
     scenario.run_for(0.5)
     with pytest.raises(UnavailableError, match="force-recover"):
-        vouch_for_members(b.raft.state)
+        attest_members(b.raft.state)
         scenario.run_for(2.0)
     assert not b.raft.core.needs_resumption()
     finish_scenario(scenario)
@@ -278,7 +284,7 @@ def run_initial_disk_receives_delayed_transfer():
     a.receive_message(b.name, TimeoutNow(*b.raft.state.get_header()))
     scenario.run_for(0.5)
     with pytest.raises(UnavailableError, match="force-recover"):
-        vouch_for_members(b.raft.state)
+        attest_members(b.raft.state)
         scenario.run_for(2.0)
     finish_scenario(scenario)
 
@@ -294,14 +300,17 @@ def run_two_initial_disks_beside_lagging_one():
     assert scenario.group.get_leader() is None
 
 
-def run_vouching_outlives_its_outage():
-    """B is vouched for and cut off. A and C recover and fence it. Then B meets A without C."""
+def run_attestation_outlives_its_outage():
+    """B is attested and cut off. A and C recover and fence it. Then B meets A without C."""
     scenario, a, b, c = start_group(snapshot_interval=5)
     for node in (a, b, c):
         node.restart()
     elect_with_every_vote(scenario, a)
-    b.raft.state.vouched_nonces = (a.raft.state.nonce, b.raft.state.nonce)
-    b.raft.state.vouched_term = a.raft.state.hard_state.term - 1
+    b.raft.state.attested_incarnation_ids = (
+        a.raft.state.incarnation_id,
+        b.raft.state.incarnation_id,
+    )
+    b.raft.state.attested_term = a.raft.state.hard_state.term - 1
     isolate_only(scenario, b)
     wait_for_fence(scenario, c, b)
     compact_logs(scenario)
@@ -313,7 +322,7 @@ def run_vouching_outlives_its_outage():
 
 
 TRAPS = [
-    (run_vouching_outlives_its_outage, planted_bugs.adopt_vouching_after_later_leader),
+    (run_attestation_outlives_its_outage, planted_bugs.adopt_attestation_after_later_leader),
     (run_operator_vouches_for_initial_disk, planted_bugs.establish_new_disks),
     (run_two_initial_disks_beside_lagging_one, planted_bugs.establish_new_disks),
     (run_initial_disk_receives_delayed_transfer, planted_bugs.accept_transfer_while_recovering),
@@ -328,8 +337,8 @@ TRAPS = [
     (run_fenced_member_gets_both_votes, planted_bugs.let_fence_elect_fenced_member),
     (run_fenced_member_recovers_by_earlier_rejoin, planted_bugs.admit_member_that_lacks_its_fence),
     (run_old_disk_after_power_loss, planted_bugs.resume_without_operator),
-    (run_disk_is_replaced_after_vouching, planted_bugs.vouch_for_later_incarnations),
-    (run_operator_vouches_for_empty_disk, planted_bugs.vouch_for_unverified_disks),
+    (run_disk_is_replaced_after_attestation, planted_bugs.attest_later_incarnations),
+    (run_operator_vouches_for_empty_disk, planted_bugs.attest_unverified_disks),
 ]
 
 
@@ -427,7 +436,7 @@ def test_operator_resumes_majority_after_power_loss(member_count, commanded_inde
         node.start()
     commanded = nodes[commanded_index].raft
     scenario.run_until(commanded.core.needs_resumption, timeout_seconds=2.0)
-    vouch_for_members(commanded.state)
+    attest_members(commanded.state)
     scenario.run_until(scenario.group.get_leader, timeout_seconds=0.5)
 
     assert not commanded.core.needs_resumption()
@@ -441,7 +450,7 @@ def test_operator_resumes_with_fenced_member_after_another_died():
     dead.crash()
     fenced.start()
     scenario.run_until(survivor.raft.core.needs_resumption, timeout_seconds=2.0)
-    vouch_for_members(survivor.raft.state)
+    attest_members(survivor.raft.state)
     scenario.commit_payload(b"resumed")
     finish_scenario(scenario)
 
@@ -450,7 +459,7 @@ def test_returning_member_ends_the_wait_for_a_voter_that_cannot_catch_up():
     scenario, a, b, _ = lose_power_while_b_lags()
     a.start()
     scenario.run_for(0.5)
-    vouch_for_members(a.raft.state)
+    attest_members(a.raft.state)
     scenario.network.should_hold = lambda packet: (
         packet.destination == b.name
         and isinstance(packet.message, Append)
@@ -467,7 +476,7 @@ def test_vouching_that_elects_nobody_expires():
     a.start()
     scenario.run_for(0.5)
     isolate_only(scenario, b)
-    vouch_for_members(b.raft.state)
+    attest_members(b.raft.state)
     scenario.run_for(11.0)
     scenario.network.heal()
     scenario.run_for(1.0)

@@ -5,7 +5,7 @@ import dataclasses
 import pytest
 
 from cerise.raft.core.messages import VoteResponse
-from cerise.raft.core.resumption import VOUCHING_LIFETIME_SECONDS, vouch_for_members
+from cerise.raft.core.resumption import ATTESTATION_LIFETIME_SECONDS, attest_members
 from tests.raft import planted_bugs
 from tests.raft.ledger import Ledger
 from tests.raft.liveness_scenario import require_commits, run_random_scenario
@@ -93,7 +93,7 @@ def test_resumed_leader_does_not_depose_its_successor(seed):
     old_leader.pause()
     scenario.run_for(3.0)
     successor = scenario.get_leader()
-    term, nonce = successor.raft.term, successor.raft.state.nonce
+    term, incarnation_id = successor.raft.term, successor.raft.state.incarnation_id
     scenario.network.should_hold = lambda packet: (
         packet.source == successor.name and (packet.destination == old_leader.name)
     )
@@ -102,7 +102,7 @@ def test_resumed_leader_does_not_depose_its_successor(seed):
     scenario.network.heal()
     scenario.check_progress()
 
-    assert (successor.raft.term, successor.raft.state.nonce) == (term, nonce)
+    assert (successor.raft.term, successor.raft.state.incarnation_id) == (term, incarnation_id)
 
 
 def run_deposed_leader_holds_uncommitted_fence(snapshot_interval):
@@ -122,7 +122,7 @@ def run_deposed_leader_holds_uncommitted_fence(snapshot_interval):
     b.is_disk_nearly_full = True
     scenario.run_until(lambda: c.raft.is_leader)
     scenario.run_for(0.1)
-    term, nonce = c.raft.term, c.raft.state.nonce
+    term, incarnation_id = c.raft.term, c.raft.state.incarnation_id
     # A's pre-vote gets C's refusal before C's next heartbeat arrives.
     scenario.network.heal()
     scenario.network.should_hold = lambda packet: (
@@ -131,7 +131,9 @@ def run_deposed_leader_holds_uncommitted_fence(snapshot_interval):
     scenario.run_for(0.5)
     finish_scenario(scenario)
 
-    assert (c.raft.term, c.raft.state.nonce) == (term, nonce), "the successor is deposed"
+    assert (c.raft.term, c.raft.state.incarnation_id) == (term, incarnation_id), (
+        "the successor is deposed"
+    )
 
 
 def is_vote_response(packet):
@@ -155,9 +157,9 @@ def test_pre_votes_do_not_renew_a_vouching():
         node.start()
     scenario.run_until(first.raft.core.needs_resumption)
     scenario.network.isolate([third.name])
-    vouch_for_members(first.raft.state)
-    scenario.run_until(lambda: second.raft.state.vouched_nonces)
-    scenario.run_for(VOUCHING_LIFETIME_SECONDS + 0.5)
+    attest_members(first.raft.state)
+    scenario.run_until(lambda: second.raft.state.attested_incarnation_ids)
+    scenario.run_for(ATTESTATION_LIFETIME_SECONDS + 0.5)
     scenario.network.heal()
     scenario.run_for(1.0)
 

@@ -60,7 +60,7 @@ def test_message_round_trips_and_damage_gives_input_error(
         messages.decode_message(data[: offset % len(data)])
     with contextlib.suppress(InputError):
         changed = messages.decode_message(change_byte(data, offset, mask))
-        assert min(changed.epoch, changed.term, changed.slot, changed.nonce) >= 0
+        assert min(changed.epoch, changed.term, changed.slot, changed.incarnation_id) >= 0
 
 
 @pytest.mark.parametrize(
@@ -97,9 +97,9 @@ def test_any_changed_or_missing_metadata_byte_is_damage_and_not_a_newer_version(
     data = snapshots.encode_metadata(METADATA)
     assert snapshots.decode_metadata(data) == METADATA
     for offset in range(len(data)):
-        for damaged in (change_byte(data, offset, 2), data[:offset]):
+        for corrupt in (change_byte(data, offset, 2), data[:offset]):
             with pytest.raises(StorageError) as raised:
-                snapshots.decode_metadata(damaged)
+                snapshots.decode_metadata(corrupt)
             assert not isinstance(raised.value, snapshots.UnsupportedVersionError)
 
 

@@ -65,7 +65,7 @@ def run_wiped_candidate_reuses_votes() -> None:
     c.start()
     # Pre-votes are bypassed: the new incarnation reaches the same term by its own campaigns.
     while c.raft.state.hard_state.term < term:
-        c.raft.core._start_campaign(is_pre_vote=False, nonce_by_slot={})
+        c.raft.core._start_campaign(is_pre_vote=False, incarnation_id_by_slot={})
     scenario.network.deliver_packets(old_votes)
     scenario.run_for(0.02)
 
@@ -200,8 +200,8 @@ TRAPS = [
     (run_deposed_leader_serves_read, planted_bugs.read_without_quorum),
     (run_deposed_leader_overwrites_acknowledged_entry, planted_bugs.ignore_term_of_append),
     (run_stale_leader_restores_wiped_member, planted_bugs.count_recovering_acknowledgements),
-    (run_wiped_candidate_reuses_votes, planted_bugs.ignore_candidate_nonce),
-    (run_wiped_voter_grants_delayed_request, planted_bugs.ignore_voter_nonce),
+    (run_wiped_candidate_reuses_votes, planted_bugs.ignore_candidate_incarnation_id),
+    (run_wiped_voter_grants_delayed_request, planted_bugs.ignore_voter_incarnation_id),
     (run_restored_voter_campaigns_again, planted_bugs.count_recovering_votes),
     (run_wiped_majority_outvotes_old_disk, planted_bugs.trust_unverified_disks),
 ]

@@ -84,7 +84,7 @@ def test_log_equals_a_list_after_any_operations(
             elif action == "reopen":
                 log.close()
                 log = SynchronousLog(Path(name))
-                assert log.stored.damage is None
+                assert log.stored.corruption is None
                 if compacted_index < len(expected) - 1:
                     assert log.stored.hard_state == HARD_STATE
                     assert log.stored.log.base.log_index <= compacted_index
@@ -108,11 +108,11 @@ def test_torn_last_write_is_dropped_and_is_no_damage(tmp_path: Path, start: int,
     overwrite_bytes(log.last_path, offset + start, bytes(byte ^ 255 for byte in torn_bytes))
 
     log = SynchronousLog(tmp_path)
-    assert (log.stored.damage, log.stored.log.last_index) == (None, RECORD_COUNT - 1)
+    assert (log.stored.corruption, log.stored.log.last_index) == (None, RECORD_COUNT - 1)
     append_records(log, RECORD_COUNT, RECORD_COUNT + 1)
     log.close()
     stored = SynchronousLog(tmp_path).stored
-    assert (stored.damage, stored.log.last_index) == (None, RECORD_COUNT + 1)
+    assert (stored.corruption, stored.log.last_index) == (None, RECORD_COUNT + 1)
 
 
 def test_any_subset_of_written_sectors_keeps_the_earlier_frames_of_their_block(
@@ -138,34 +138,37 @@ def test_any_subset_of_written_sectors_keeps_the_earlier_frames_of_their_block(
 
 
 @pytest.mark.parametrize(
-    "damage", ["header", "first frame", "last frame", "truncated", "empty", "missing", "replaced"]
+    "corruption",
+    ["header", "first frame", "last frame", "truncated", "empty", "missing", "replaced"],
 )
-def test_damage_before_the_tail_is_reported_and_set_aside(tmp_path: Path, damage: str) -> None:
+def test_damage_before_the_tail_is_reported_and_set_aside(tmp_path: Path, corruption: str) -> None:
     create_log(tmp_path)
     first_path, path, *_ = segments.list_segment_paths(tmp_path / "log")
     (_, first_frames), (_, frames), *_ = segments.replay_segments(tmp_path / "log")
-    if damage == "missing":
+    if corruption == "missing":
         path.unlink()
-    elif damage == "replaced":
+    elif corruption == "replaced":
         path.write_bytes(first_path.read_bytes())
-    elif damage in ("truncated", "empty"):
-        path.write_bytes(path.read_bytes()[: frames[2].end_offset if damage == "truncated" else 0])
+    elif corruption in ("truncated", "empty"):
+        path.write_bytes(
+            path.read_bytes()[: frames[2].end_offset if corruption == "truncated" else 0]
+        )
     else:
         offsets = {"header": 13, "first frame": HEADER_BYTES + 50}
-        flip_bit(path, offsets.get(damage, frames[-1].end_offset - 50))
+        flip_bit(path, offsets.get(corruption, frames[-1].end_offset - 50))
 
     log = SynchronousLog(tmp_path)
     last_index = log.stored.log.last_index
-    assert log.stored.damage is not None
+    assert log.stored.corruption is not None
     assert len(first_frames) <= last_index < len(first_frames) + len(frames)
     assert list(log.directory.quarantine_directory.glob("*/*.log"))
     log = SynchronousLog(tmp_path)
-    assert log.stored.damage is not None, "a restart before the first write forgets the damage"
+    assert log.stored.corruption is not None, "a restart before the first write forgets the damage"
     append_records(log, last_index + 1, RECORD_COUNT)
     log.close()
     log.directory.delete_quarantine()
     stored = SynchronousLog(tmp_path).stored
-    assert (stored.damage, stored.log.last_index) == (None, RECORD_COUNT)
+    assert (stored.corruption, stored.log.last_index) == (None, RECORD_COUNT)
 
 
 def test_damage_that_appears_while_running_fails_the_read(tmp_path: Path) -> None:
@@ -199,7 +202,7 @@ def test_recycled_segments_bound_the_files_and_revive_no_entry(tmp_path: Path) -
 
     assert len(inodes) <= 6
     stored = SynchronousLog(tmp_path).stored
-    assert (stored.damage, stored.log.last_index) == (None, 400)
+    assert (stored.corruption, stored.log.last_index) == (None, 400)
 
 
 def test_failed_sync_is_never_reported_as_durable(tmp_path: Path) -> None:
@@ -229,4 +232,4 @@ def test_write_waits_while_the_disk_is_full(
     assert log.results
     log.close()
     stored = SynchronousLog(tmp_path).stored
-    assert (stored.damage, stored.log.last_index) == (None, log_index + 1)
+    assert (stored.corruption, stored.log.last_index) == (None, log_index + 1)

@@ -49,16 +49,16 @@ def test_no_message_grows_with_the_number_of_files() -> None:
 def test_leader_asks_its_application_to_replace_a_damaged_file() -> None:
     scenario = create_idle_scenario()
     leader, wiped, _ = scenario.list_nodes_leader_first()
-    damaged_names: set[str] = set()
-    leader.raft.snapshot_store.request_repair = damaged_names.add
+    corrupt_names: set[str] = set()
+    leader.raft.snapshot_store.request_repair = corrupt_names.add
     name = leader.application.state.file_names[-1]
     leader.files[name] = bytes(len(leader.files[name]))
     wiped.wipe_disk()
     wiped.start()
 
-    scenario.run_until(lambda: damaged_names)
+    scenario.run_until(lambda: corrupt_names)
 
-    assert (damaged_names, wiped.raft.applied_index) == ({name}, 0)
+    assert (corrupt_names, wiped.raft.applied_index) == ({name}, 0)
     scenario.start_load()
     scenario.run_until(lambda: wiped.raft.applied_index > 0)
     assert leader.failure is None
@@ -67,14 +67,14 @@ def test_leader_asks_its_application_to_replace_a_damaged_file() -> None:
 @pytest.mark.parametrize("seed", range(6))
 def test_group_that_needs_a_download_does_not_stay_with_a_damaged_leader(seed: int) -> None:
     scenario = create_idle_scenario(seed)
-    damaged, intact, wiped = scenario.list_nodes_leader_first()
-    names = damaged.application.state.file_names
+    corrupt, intact, wiped = scenario.list_nodes_leader_first()
+    names = corrupt.application.state.file_names
     wiped.wipe_disk()
-    for node in (damaged, intact, wiped):
+    for node in (corrupt, intact, wiped):
         node.crash()
         node.start()
-    damaged.raft.snapshot_store.request_repair = lambda _name: None
-    damaged.files.update({x: bytes(len(damaged.files[x])) for x in names if x in damaged.files})
+    corrupt.raft.snapshot_store.request_repair = lambda _name: None
+    corrupt.files.update({x: bytes(len(corrupt.files[x])) for x in names if x in corrupt.files})
 
     scenario.run_until(scenario.group.is_healthy)
 
@@ -84,17 +84,17 @@ def test_group_that_needs_a_download_does_not_stay_with_a_damaged_leader(seed: i
 @pytest.mark.parametrize("seed", range(6))
 def test_restarted_member_succeeds_a_damaged_leader_that_campaigns_first(seed: int) -> None:
     scenario = create_idle_scenario(seed)
-    damaged, restarted, lagging = scenario.list_nodes_leader_first()
-    scenario.network.partition([lagging.name], [damaged.name, restarted.name])
+    corrupt, restarted, lagging = scenario.list_nodes_leader_first()
+    scenario.network.partition([lagging.name], [corrupt.name, restarted.name])
     scenario.start_load()
     scenario.run_until(
-        lambda: damaged.raft.state.log.base.log_index > lagging.raft.state.log.last_index
+        lambda: corrupt.raft.state.log.base.log_index > lagging.raft.state.log.last_index
     )
     scenario.stop_load()
     scenario.run_for(0.1)
-    names = damaged.application.state.file_names
-    damaged.raft.snapshot_store.request_repair = lambda _name: None
-    damaged.files.update({x: bytes(len(damaged.files[x])) for x in names if x in damaged.files})
+    names = corrupt.application.state.file_names
+    corrupt.raft.snapshot_store.request_repair = lambda _name: None
+    corrupt.files.update({x: bytes(len(corrupt.files[x])) for x in names if x in corrupt.files})
     restarted.crash()
     restarted.start()
     # After stalls, a member's election timeout is longer than that of the others.

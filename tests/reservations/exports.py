@@ -6,11 +6,17 @@ from typing import NamedTuple
 import numpy as np
 
 from cerise.client.export import ExportQuery
-from cerise.protocol.codes import INTERVAL_MS, SITE_INDEX_BITS, STAMP_COUNTER_BITS, Reason, Status
+from cerise.protocol.codes import (
+    INTERVAL_MS,
+    SITE_INDEX_BITS,
+    TIMESTAMP_COUNTER_BITS,
+    Reason,
+    Status,
+)
 from cerise.protocol.control import ReadEvents, ReadTotals, ShiftFilter
 from cerise.protocol.records import SHIFT_DTYPE
 from cerise.reservations.kernels.scanning import REFUSED_MASK, Selection
-from cerise.reservations.kernels.source_times import encode_release_times, move_times_to_stamps
+from cerise.reservations.kernels.source_times import encode_release_times, move_times_to_timestamps
 from cerise.reservations.queries.jobs import create_job
 from cerise.reservations.records import convert_to_public
 from cerise.reservations.store.totals import resolve_imports
@@ -29,15 +35,15 @@ def read_export(machine):
     """Return the export's rows by `id_low`, for the region's own shifts and those of its peers."""
     export = {}
     for rows in machine.store.create_view(machine.select_retained()).iterate_pages():
-        move_times_to_stamps(rows)
+        move_times_to_timestamps(rows)
         page = convert_to_public(rows, SHIFT_DTYPE).tobytes()
         for row, energy_mwh in zip(*ExportQuery().select_rows(page), strict=True):
             export[int(row["id_low"])] = ExportRow(
                 int(row["source"]),
                 Status(row["status"]),
                 Reason(row["reason"]),
-                int(row["decided_stamp"]) >> STAMP_COUNTER_BITS,
-                int(row["ended_stamp"]) >> STAMP_COUNTER_BITS,
+                int(row["decided_timestamp"]) >> TIMESTAMP_COUNTER_BITS,
+                int(row["ended_timestamp"]) >> TIMESTAMP_COUNTER_BITS,
                 float(energy_mwh),
             )
     return export
@@ -53,7 +59,7 @@ def read_release_times(machine):
         int(row["id_low"]): released_ms
         for rows in machine.store.create_view(machine.select_retained()).iterate_pages()
         for row, released_ms in zip(rows, _list_release_times(rows), strict=True)
-        if released_ms and row["decided_stamp"]
+        if released_ms and row["decided_timestamp"]
     }
 
 
@@ -88,11 +94,11 @@ def check_totals(machine):
     """Compare the region's totals with those of its rows, added up interval by interval."""
     expected = defaultdict(Counter)
     for rows in machine.store.create_view(Selection(status_mask=~REFUSED_MASK)).iterate_pages():
-        move_times_to_stamps(rows)
-        rows = rows[rows["decided_stamp"] != 0]
+        move_times_to_timestamps(rows)
+        rows = rows[rows["decided_timestamp"] != 0]
         for row, released_ms in zip(rows, _list_release_times(rows), strict=True):
-            decided_ms = int(row["decided_stamp"]) >> STAMP_COUNTER_BITS
-            ended_ms = int(row["ended_stamp"]) >> STAMP_COUNTER_BITS or 2**62
+            decided_ms = int(row["decided_timestamp"]) >> TIMESTAMP_COUNTER_BITS
+            ended_ms = int(row["ended_timestamp"]) >> TIMESTAMP_COUNTER_BITS or 2**62
             first, power_kw = int(row["start_interval"]), int(row["power_kw"])
             for interval in range(first, first + int(row["interval_count"])):
                 start_ms = max(interval * INTERVAL_MS, decided_ms)

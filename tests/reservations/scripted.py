@@ -29,7 +29,7 @@ class ScriptedRegion:
         self.index = index
         self.epoch = 0
         self.files = MemoryStorage()
-        self.answers = []
+        self.responses = []
         self.revocations = []
         self.snapshot = None
         self._adopt_machine(StateMachine(index))
@@ -87,29 +87,31 @@ class ScriptedRegion:
             self.machine.registers["log_time_ms"] = self.grid.time_ms
         results = self.machine.apply_batch(batch, self.grid.time_ms)
         outputs = self.machine.outputs
-        for gateway_index in range(len(outputs.answers)):
-            self.answers += list(
-                outputs.answers[gateway_index, : outputs.answer_counts[gateway_index]].copy()
+        for gateway_index in range(len(outputs.responses)):
+            self.responses += list(
+                outputs.responses[gateway_index, : outputs.response_counts[gateway_index]].copy()
             )
         self.revocations += list(
             outputs.revocations[: outputs.counts[0]["revocation_count"]].copy()
         )
-        outputs.answer_counts.fill(0)
+        outputs.response_counts.fill(0)
         outputs.counts.fill(0)
         return results
 
     def submit(self, request, kind=Kind.RESERVE, hint_mask=ALL_ROUTES, **options):
         """Commit one request, and return its answer if it has one yet."""
-        first_index = len(self.answers)
+        first_index = len(self.responses)
         self.commit([change_fields(request, kind=kind, route_mask=hint_mask)], **options)
-        return self.answers[-1] if len(self.answers) > first_index else None
+        return self.responses[-1] if len(self.responses) > first_index else None
 
     def get_status(self, request):
         return Status(self.submit(request, Kind.LOOKUP)["status"])
 
-    def get_last_answer(self, request):
+    def get_last_response(self, request):
         return next(
-            answer for answer in reversed(self.answers) if answer["id_low"] == request["id_low"][0]
+            response
+            for response in reversed(self.responses)
+            if response["id_low"] == request["id_low"][0]
         )
 
     def time_out(self, request):
@@ -195,7 +197,7 @@ class ScriptedGrid:
         """Return the answer to `request` once every message is delivered."""
         source.submit(request, kind)
         self.exchange_messages()
-        return source.get_last_answer(request)
+        return source.get_last_response(request)
 
     def book_shift(self, source, destination, power_kw, **options):
         """Return the request of a new accepted shift."""

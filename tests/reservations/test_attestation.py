@@ -85,9 +85,9 @@ def test_attestation_frees_only_the_owners_line_and_keeps_the_revocation(grid, o
     for region in grid.regions:
         assert read_attestations(region.machine, CENTRAL_TO_SOUTH) == [expected_event]
     assert len(create_job(north.machine, ScanShifts())().rows) == SHIFT_DTYPE.itemsize
-    answer = north.submit(request, Kind.LOOKUP)
-    assert answer[["status", "reason", "free_kw"]].item() == (Status.REVOKED, Reason.CURTAILED, 0)
-    assert answer["flags"] & north.revocations[-1]["flags"] & Flag.UNACKNOWLEDGED
+    response = north.submit(request, Kind.LOOKUP)
+    assert response[["status", "reason", "free_kw"]].item() == (Status.REVOKED, Reason.CURTAILED, 0)
+    assert response["flags"] & north.revocations[-1]["flags"] & Flag.UNACKNOWLEDGED
     grid.decide(north, request, Kind.ACKNOWLEDGE_REVOCATION)
     assert (get_reserved_kw(grid), grid.count_open_shifts()) == ([0, 0], 0)
 
@@ -254,8 +254,8 @@ def test_replacement_of_a_curtailed_shift_is_refused_and_not_invalid(grid):
     request = grid.create_request(CENTRAL, 1, replaces=old)
 
     for _ in range(2):
-        answer = north.submit(request)
-        assert answer[["status", "reason"]].item() == (
+        response = north.submit(request)
+        assert response[["status", "reason"]].item() == (
             Status.REFUSED,
             Reason.REPLACED_SHIFT_REVOKED,
         )

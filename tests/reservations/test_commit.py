@@ -3,7 +3,15 @@
 import pytest
 from msgspec.structs import replace
 
-from cerise.protocol.codes import INTERVAL_MS, NO_DIRECTION, Defect, Flag, Kind, Reason, Status
+from cerise.protocol.codes import (
+    INTERVAL_MS,
+    NO_DIRECTION,
+    Flag,
+    InvalidField,
+    Kind,
+    Reason,
+    Status,
+)
 from cerise.reservations.state.batch import create_configuration
 from tests.reservations.scripted import START_INTERVAL, ScriptedGrid
 from tests.reservations.support import (
@@ -26,12 +34,12 @@ def grid():
     return ScriptedGrid()
 
 
-def get_outcome(answer):
-    return Status(answer["status"]), Reason(answer["reason"])
+def get_outcome(response):
+    return Status(response["status"]), Reason(response["reason"])
 
 
-def get_route(answer):
-    return [direction for direction in answer["route"].tolist() if direction != NO_DIRECTION]
+def get_route(response):
+    return [direction for direction in response["route"].tolist() if direction != NO_DIRECTION]
 
 
 def test_acceptance_waits_for_every_region_on_the_route(grid):
@@ -40,12 +48,12 @@ def test_acceptance_waits_for_every_region_on_the_route(grid):
     assert north.submit(request) is None
 
     grid.exchange_messages(excluded=[south])
-    assert north.answers == []
+    assert north.responses == []
     grid.exchange_messages()
 
-    (answer,) = north.answers
-    assert answer["status"] == Status.ACCEPTED
-    assert get_route(answer) == [NORTH_TO_CENTRAL, CENTRAL_TO_SOUTH]
+    (response,) = north.responses
+    assert response["status"] == Status.ACCEPTED
+    assert get_route(response) == [NORTH_TO_CENTRAL, CENTRAL_TO_SOUTH]
     assert north.get_reserved_kw(NORTH_TO_CENTRAL) == 300_000
     assert central.get_reserved_kw(CENTRAL_TO_SOUTH) == 300_000
     assert grid.count_open_shifts() == 0
@@ -61,8 +69,8 @@ def test_two_requests_for_one_line_give_one_acceptance(grid, is_transit_first):
     central.submit(local)
     grid.exchange_messages()
 
-    answers = [north.get_last_answer(transit), central.get_last_answer(local)]
-    accepted, refused = answers if is_transit_first else answers[::-1]
+    responses = [north.get_last_response(transit), central.get_last_response(local)]
+    accepted, refused = responses if is_transit_first else responses[::-1]
     assert accepted["status"] == Status.ACCEPTED
     assert get_outcome(refused) == (Status.REFUSED, Reason.CONTENDED)
     details = refused[["limiting_direction", "limiting_interval", "free_kw"]].item()
@@ -75,10 +83,10 @@ def test_capacity_refusal_names_the_first_full_interval(grid):
     north, central, _ = grid.regions
     grid.book_shift(north, central, 350_000, start_interval=START_INTERVAL + 5)
 
-    answer = north.submit(grid.create_request(CENTRAL, 50_001, interval_count=10))
+    response = north.submit(grid.create_request(CENTRAL, 50_001, interval_count=10))
 
-    assert get_outcome(answer) == (Status.REFUSED, Reason.CAPACITY)
-    assert (answer["limiting_interval"], answer["free_kw"]) == (START_INTERVAL + 5, 50_000)
+    assert get_outcome(response) == (Status.REFUSED, Reason.CAPACITY)
+    assert (response["limiting_interval"], response["free_kw"]) == (START_INTERVAL + 5, 50_000)
     grid.book_shift(north, central, 50_000, interval_count=10)
 
 
@@ -117,8 +125,8 @@ def test_route_choice_follows_room_hints_and_reachability():
     cut_off = north.submit(grid.create_request(SOUTH, 1000), unreachable_mask=1 << CENTRAL)
     unreachable = north.submit(grid.create_request(SOUTH, 1000), unreachable_mask=1 << SOUTH)
 
-    assert get_route(north.get_last_answer(direct)) == [NORTH_TO_SOUTH]
-    assert get_route(north.get_last_answer(detour)) == [NORTH_TO_CENTRAL, CENTRAL_TO_SOUTH]
+    assert get_route(north.get_last_response(direct)) == [NORTH_TO_SOUTH]
+    assert get_route(north.get_last_response(detour)) == [NORTH_TO_CENTRAL, CENTRAL_TO_SOUTH]
     assert hinted_full["limiting_direction"] == cut_off["limiting_direction"] == NORTH_TO_SOUTH
     assert get_outcome(unreachable) == (Status.REFUSED, Reason.REGION_UNREACHABLE)
 
@@ -144,7 +152,7 @@ def test_transit_region_refuses_a_line_that_it_does_not_know(grid):
     north.submit(later, hint_mask=0b10)
     grid.exchange_messages()
 
-    assert get_outcome(north.get_last_answer(early)) == (Status.REFUSED, Reason.LINE_CLOSED)
+    assert get_outcome(north.get_last_response(early)) == (Status.REFUSED, Reason.LINE_CLOSED)
     assert north.get_status(later) == Status.ACCEPTED
     assert central.get_reserved_kw(4) == 1000
 
@@ -154,7 +162,10 @@ def test_repeated_request_books_once_and_other_fields_are_an_error(grid):
     request = grid.book_shift(north, central, 1000)
 
     assert north.submit(request)["status"] == Status.ACCEPTED
-    assert north.submit(change_fields(request, power_kw=2000))["defect"] == Defect.ID_CONFLICT
+    assert (
+        north.submit(change_fields(request, power_kw=2000))["validation_error"]
+        == InvalidField.ID_CONFLICT
+    )
     assert north.submit(change_fields(request, site_key=2), Kind.CANCEL)["power_kw"] == 0
     assert north.get_reserved_kw(NORTH_TO_CENTRAL) == 1000
 
@@ -167,7 +178,7 @@ def test_second_waiter_tells_the_first_to_ask_again(grid):
     grid.exchange_messages()
 
     actual = [
-        answer[["gateway_index", "tag", "status", "flags"]].item() for answer in north.answers
+        response[["gateway_index", "tag", "status", "flags"]].item() for response in north.responses
     ]
     assert actual == [
         (0, 1, Status.PENDING, Flag.REPEAT),
@@ -186,7 +197,7 @@ def test_cancellation_stays_cancelling_until_every_region_has_released(grid):
     assert north.get_status(request) == Status.CANCELLING
     grid.exchange_messages()
 
-    assert north.answers[-1]["status"] == Status.CANCELLED
+    assert north.responses[-1]["status"] == Status.CANCELLED
     assert north.submit(request, Kind.CANCEL)["status"] == Status.CANCELLED
     assert north.submit(request)["status"] == Status.CANCELLED
     assert north.get_reserved_kw(NORTH_TO_CENTRAL) == central.get_reserved_kw(CENTRAL_TO_SOUTH) == 0
@@ -215,29 +226,31 @@ def test_finished_shift_cannot_be_cancelled(grid):
 
 
 @pytest.mark.parametrize(
-    ("fields", "expected_defect"),
+    ("fields", "expected_validation_error"),
     [
-        ({"power_kw": 0}, Defect.POWER),
-        ({"power_kw": 2**31}, Defect.POWER),
-        ({"destination": 3}, Defect.UNKNOWN_REGION),
-        ({"destination": NORTH}, Defect.SAME_REGION),
-        ({"interval_count": 0}, Defect.EMPTY_WINDOW),
-        ({"start_interval": START_INTERVAL - 1}, Defect.PAST_WINDOW),
-        ({"start_interval": START_INTERVAL + 577}, Defect.DISTANT_WINDOW),
-        ({"start_interval": 2**32 - 1, "interval_count": 2**16 - 1}, Defect.DISTANT_WINDOW),
-        ({"id_high": (START_INTERVAL * INTERVAL_MS) << 16 | 0x4000}, Defect.ID_VERSION),
-        ({"kind": Kind.COMMIT}, Defect.KIND),
+        ({"power_kw": 0}, InvalidField.POWER),
+        ({"power_kw": 2**31}, InvalidField.POWER),
+        ({"destination": 3}, InvalidField.UNKNOWN_REGION),
+        ({"destination": NORTH}, InvalidField.SAME_REGION),
+        ({"interval_count": 0}, InvalidField.EMPTY_WINDOW),
+        ({"start_interval": START_INTERVAL - 1}, InvalidField.PAST_WINDOW),
+        ({"start_interval": START_INTERVAL + 577}, InvalidField.DISTANT_WINDOW),
+        ({"start_interval": 2**32 - 1, "interval_count": 2**16 - 1}, InvalidField.DISTANT_WINDOW),
+        ({"id_high": (START_INTERVAL * INTERVAL_MS) << 16 | 0x4000}, InvalidField.ID_VERSION),
+        ({"kind": Kind.COMMIT}, InvalidField.KIND),
     ],
 )
-def test_invalid_request_names_its_defect_and_stores_nothing(grid, fields, expected_defect):
+def test_invalid_request_names_its_defect_and_stores_nothing(
+    grid, fields, expected_validation_error
+):
     north = grid.regions[NORTH]
     north.commit([change_fields(grid.create_request(CENTRAL, 1000), **fields)])
 
-    (answer,) = north.answers
-    assert (*get_outcome(answer), answer["defect"]) == (
+    (response,) = north.responses
+    assert (*get_outcome(response), response["validation_error"]) == (
         Status.REJECTED,
         Reason.INVALID,
-        expected_defect,
+        expected_validation_error,
     )
     assert len(north.machine.store.live_rows) == 0
 

@@ -6,7 +6,7 @@ from collections import Counter
 
 import pytest
 
-from cerise.protocol.codes import INTERVAL_MS, Defect, Kind, Reason, Status
+from cerise.protocol.codes import INTERVAL_MS, InvalidField, Kind, Reason, Status
 from cerise.protocol.control import SetClosed, SetLimit, SetQuota
 from cerise.reservations.kernels.layout import RING_MASK
 from tests.reservations.recovery import force_recovery, resend_records
@@ -40,9 +40,9 @@ def test_grant_is_the_least_that_any_line_offers_and_trims_every_hold():
     grid.book_shift(central, south, 30)
     grid.book_shift(south, last, 61)
 
-    answer = grid.decide(north, grid.create_request(3, 100, min_power_kw=39))
+    response = grid.decide(north, grid.create_request(3, 100, min_power_kw=39))
 
-    assert answer[GRANT].item() == (Status.ACCEPTED, 39, 3, START)
+    assert response[GRANT].item() == (Status.ACCEPTED, 39, 3, START)
     assert [grid.regions[index].get_reserved_kw(2 * index) for index in range(3)] == [49, 69, 100]
 
 
@@ -69,7 +69,10 @@ def test_retry_is_recognized_by_the_requested_fields(grid):
         {"start_interval": START + 1},
         {"replaced_id_high": 1},
     ):
-        assert central.submit(change_fields(request, **fields))["defect"] == Defect.ID_CONFLICT
+        assert (
+            central.submit(change_fields(request, **fields))["validation_error"]
+            == InvalidField.ID_CONFLICT
+        )
 
 
 def test_grant_and_terms_are_restored_after_the_source_has_lost_them(grid):
@@ -125,7 +128,7 @@ def test_requests_between_two_hints_do_not_choose_the_same_remote_capacity(grid)
     north.commit(requests)
     grid.exchange_messages()
 
-    assert [north.get_last_answer(each)[GRANT].item() for each in requests] == [
+    assert [north.get_last_response(each)[GRANT].item() for each in requests] == [
         (Status.ACCEPTED, 10, SOUTH, START + delay) for delay in range(3)
     ]
 
@@ -146,9 +149,9 @@ def test_refusal_is_for_capacity_only_if_bookings_exclude_every_choice(
     grid.book_shift(central, south, 70, interval_count=3)
     grid.log_hints(north)
 
-    answer = grid.decide(grid.regions[source], grid.create_request(SOUTH, 50, **options))
+    response = grid.decide(grid.regions[source], grid.create_request(SOUTH, 50, **options))
 
-    assert answer[REFUSAL].item() == (Status.REFUSED, expected_reason, CENTRAL_TO_SOUTH, 30)
+    assert response[REFUSAL].item() == (Status.REFUSED, expected_reason, CENTRAL_TO_SOUTH, 30)
     assert north.get_reserved_kw(NORTH_TO_CENTRAL) == grid.count_open_shifts() == 0
 
 
@@ -168,28 +171,31 @@ def test_refusal_names_what_excludes_the_choice_that_bookings_leave(grid, obstac
         "outage": ({"unreachable_mask": 1 << SOUTH}, Reason.CONTENDED),
     }[obstacle]
 
-    answer = central.submit(grid.create_request(NORTH, 5, alternatives=[SOUTH]), **options)
+    response = central.submit(grid.create_request(NORTH, 5, alternatives=[SOUTH]), **options)
 
-    assert answer[["status", "reason"]].item() == (Status.REFUSED, expected_reason)
+    assert response[["status", "reason"]].item() == (Status.REFUSED, expected_reason)
 
 
 @pytest.mark.parametrize(
-    ("fields", "expected_defect"),
+    ("fields", "expected_validation_error"),
     [
-        ({"min_power_kw": 11}, Defect.MIN_POWER),
-        ({"max_delay_intervals": -1}, Defect.LATEST_START),
-        ({"max_delay_intervals": 575}, Defect.DISTANT_WINDOW),
-        ({"alternative_count": 4}, Defect.DESTINATIONS),
-        ({"alternatives": [CENTRAL, SOUTH]}, Defect.DESTINATIONS),
-        ({"alternatives": [NORTH]}, Defect.SAME_REGION),
-        ({"alternatives": [3]}, Defect.UNKNOWN_REGION),
+        ({"min_power_kw": 11}, InvalidField.MIN_POWER),
+        ({"max_delay_intervals": -1}, InvalidField.LATEST_START),
+        ({"max_delay_intervals": 575}, InvalidField.DISTANT_WINDOW),
+        ({"alternative_count": 4}, InvalidField.DESTINATIONS),
+        ({"alternatives": [CENTRAL, SOUTH]}, InvalidField.DESTINATIONS),
+        ({"alternatives": [NORTH]}, InvalidField.SAME_REGION),
+        ({"alternatives": [3]}, InvalidField.UNKNOWN_REGION),
     ],
 )
-def test_invalid_option_is_named_and_changes_nothing(grid, fields, expected_defect):
+def test_invalid_option_is_named_and_changes_nothing(grid, fields, expected_validation_error):
     north = grid.regions[NORTH]
     request = grid.create_request(SOUTH, 10, **fields)
 
-    assert north.submit(request)[["status", "defect"]].item() == (Status.REJECTED, expected_defect)
+    assert north.submit(request)[["status", "validation_error"]].item() == (
+        Status.REJECTED,
+        expected_validation_error,
+    )
     assert north.submit(request, Kind.LOOKUP)["reason"] == Reason.NOT_FOUND
 
 
@@ -214,8 +220,8 @@ def test_grants_equal_those_of_an_exhaustive_search(seed, scale):
         for destination, start in itertools.product(destinations, range(first, first + delay + 1)):
             for route in region.machine.configuration.routes[destination]:
                 cells = list(itertools.product(route, range(start, start + count)))
-                room_kw = min(power_kw, *(100 - load_kw[cell] for cell in cells))
-                choices.append((room_kw, destination, start, cells))
+                free_capacity_kw = min(power_kw, *(100 - load_kw[cell] for cell in cells))
+                choices.append((free_capacity_kw, destination, start, cells))
         *expected, cells = max(choices, key=lambda choice: choice[0])
         options = {
             "min_power_kw": min_power_kw,
@@ -224,15 +230,15 @@ def test_grants_equal_those_of_an_exhaustive_search(seed, scale):
         }
         grid.log_hints(region)
 
-        answer = grid.decide(
+        response = grid.decide(
             region, grid.create_request(destinations[0], power_kw, first, count, **options)
         )
 
-        statuses.add(Status(answer["status"]))
+        statuses.add(Status(response["status"]))
         if expected[0] < min_power_kw:
-            assert answer["status"] == Status.REFUSED
+            assert response["status"] == Status.REFUSED
         else:
-            assert answer[GRANT].item() == (Status.ACCEPTED, *expected)
+            assert response[GRANT].item() == (Status.ACCEPTED, *expected)
             load_kw.update(dict.fromkeys(cells, expected[0]))
     assert statuses == {Status.ACCEPTED, Status.REFUSED}
 
@@ -275,6 +281,6 @@ def test_acceptances_lower_the_backoff_so_that_rare_collisions_delay_no_start(gr
         north.commit(requests)
         grid.exchange_messages()
 
-        assert {north.get_last_answer(each)["start_interval"] for each in requests} == {START + 1}
+        assert {north.get_last_response(each)["start_interval"] for each in requests} == {START + 1}
         north.commit([change_fields(each, kind=Kind.CANCEL) for each in requests])
         grid.exchange_messages()

@@ -50,9 +50,9 @@ def create_grid(restriction):
 def test_choice_respects_the_allowance_on_a_transit_line(restriction, options, expected_grant):
     grid = create_grid(restriction)
 
-    answer = grid.decide(grid.regions[0], grid.create_request(SOUTH, 20, FAR, **options))
+    response = grid.decide(grid.regions[0], grid.create_request(SOUTH, 20, FAR, **options))
 
-    assert answer[GRANT].item() == (Status.ACCEPTED, *expected_grant)
+    assert response[GRANT].item() == (Status.ACCEPTED, *expected_grant)
 
 
 def test_requests_between_two_hints_do_not_choose_the_same_allowance():
@@ -62,7 +62,7 @@ def test_requests_between_two_hints_do_not_choose_the_same_allowance():
     grid.regions[0].commit(requests)
     grid.exchange_messages()
 
-    assert [grid.regions[0].get_last_answer(each)[GRANT].item() for each in requests] == [
+    assert [grid.regions[0].get_last_response(each)[GRANT].item() for each in requests] == [
         (Status.ACCEPTED, 20, SOUTH, FAR + delay) for delay in (3, 4, 5)
     ]
 
@@ -73,9 +73,9 @@ def test_next_hint_removes_a_quota():
     central.commit(changes=[create_change(SetQuota, operator_index=0, quota_kw=None)])
     grid.log_hints(north)
 
-    answer = grid.decide(north, grid.create_request(SOUTH, 50, FAR, max_delay_intervals=9))
+    response = grid.decide(north, grid.create_request(SOUTH, 50, FAR, max_delay_intervals=9))
 
-    assert answer[GRANT].item() == (Status.ACCEPTED, 50, SOUTH, FAR)
+    assert response[GRANT].item() == (Status.ACCEPTED, 50, SOUTH, FAR)
 
 
 @pytest.mark.parametrize(("operator_index", "expected_mask"), [(0, 0), (1, 1)])

@@ -158,7 +158,7 @@ def test_closed_line_refuses_new_shifts_and_keeps_accepted_ones(grid):
     central.run_bulk_work()
     grid.exchange_messages()
 
-    assert north.get_last_answer(request)["reason"] == Reason.LINE_CLOSED
+    assert north.get_last_response(request)["reason"] == Reason.LINE_CLOSED
     assert north.get_status(accepted) == Status.ACCEPTED
     commit_change(central, create_change(SetClosed, closed=False))
     grid.book_shift(north, south, 1000)
@@ -169,9 +169,9 @@ def test_quota_counts_earlier_shifts_of_that_operator_only(grid):
     grid.book_shift(central, south, 600, operator_index=3)
     commit_change(central, create_change(SetQuota, operator_index=3, quota_kw=1000))
 
-    answer = central.submit(grid.create_request(SOUTH, 401, operator_index=3))
+    response = central.submit(grid.create_request(SOUTH, 401, operator_index=3))
 
-    assert answer[["reason", "free_kw"]].item() == (Reason.QUOTA, 400)
+    assert response[["reason", "free_kw"]].item() == (Reason.QUOTA, 400)
     grid.book_shift(central, south, 5000, operator_index=4)
     commit_change(central, create_change(SetQuota, operator_index=3, quota_kw=None))
     grid.book_shift(central, south, 401, operator_index=3)

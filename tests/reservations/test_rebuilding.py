@@ -38,7 +38,7 @@ def request_shift(grid, source, destination):
     request = grid.create_request(destination, 1, grid.time_ms // INTERVAL_MS + 1)
     grid.regions[source].submit(request)
     grid.exchange_messages()
-    return grid.regions[source].get_last_answer(request)
+    return grid.regions[source].get_last_response(request)
 
 
 @pytest.mark.parametrize("lost_index", range(3))
@@ -95,7 +95,7 @@ def test_shift_whose_acceptance_reached_only_its_site_keeps_its_capacity(grid, h
     for participant in (central, south):
         north.send_to(participant)
         participant.send_to(north)
-    assert north.get_last_answer(request)["status"] == Status.ACCEPTED
+    assert north.get_last_response(request)["status"] == Status.ACCEPTED
 
     force_recovery(north, snapshot)
     resend_records(grid)
@@ -252,8 +252,8 @@ def test_each_direction_from_the_recovered_region_refuses_until_it_is_confirmed(
     recover_without_loss(grid, central)
 
     for source in (CENTRAL, NORTH):
-        answer = request_shift(grid, source, SOUTH)[["status", "reason", "limiting_direction"]]
-        assert answer.item() == (Status.REFUSED, Reason.LINE_UNCONFIRMED, CENTRAL_TO_SOUTH)
+        response = request_shift(grid, source, SOUTH)[["status", "reason", "limiting_direction"]]
+        assert response.item() == (Status.REFUSED, Reason.LINE_UNCONFIRMED, CENTRAL_TO_SOUTH)
     assert request_shift(grid, NORTH, CENTRAL)["status"] == Status.ACCEPTED
     grid.log_hints(grid.regions[NORTH])
     hinted_kw = grid.regions[NORTH].machine.routing.hints.free_kw[CENTRAL_TO_SOUTH]
@@ -314,8 +314,8 @@ def test_line_that_was_lost_with_its_limit_returns_unconfirmed(grid):
 
     north.commit(configuration=configuration)
 
-    answer = request_shift(grid, NORTH, SOUTH)[["reason", "limiting_direction"]]
-    assert answer.item() == (Reason.LINE_UNCONFIRMED, NORTH_TO_SOUTH)
+    response = request_shift(grid, NORTH, SOUTH)[["reason", "limiting_direction"]]
+    assert response.item() == (Reason.LINE_UNCONFIRMED, NORTH_TO_SOUTH)
 
 
 def test_full_audit_trail_admits_only_an_awaited_confirmation(grid, monkeypatch):
@@ -340,8 +340,8 @@ def test_shift_that_needs_a_lost_increase_of_the_limit_is_curtailed(grid):
 
     central.run_bulk_work()
 
-    answer = central.submit(request, Kind.LOOKUP)[["status", "reason"]]
-    assert answer.item() == (Status.REVOKED, Reason.CURTAILED)
+    response = central.submit(request, Kind.LOOKUP)[["status", "reason"]]
+    assert response.item() == (Status.REVOKED, Reason.CURTAILED)
 
 
 def test_old_disk_does_not_answer_that_a_cancelled_shift_is_accepted():

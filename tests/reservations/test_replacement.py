@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from cerise.protocol.codes import INTERVAL_MS, Defect, Kind, Reason, Status
+from cerise.protocol.codes import INTERVAL_MS, InvalidField, Kind, Reason, Status
 from cerise.protocol.control import SetClosed, SetLimit
 from tests.reservations.exports import read_export
 from tests.reservations.recovery import force_recovery, resend_records
@@ -121,8 +121,8 @@ def test_one_replacement_at_a_time_borrows_a_shift(grid, north, old):
     north.submit(first)
 
     for base in (old, first, first):
-        answer = north.submit(grid.create_request(SOUTH, 30, replaces=base))
-        assert answer[OUTCOME].item() == (Status.REFUSED, Reason.REPLACEMENT_PENDING)
+        response = north.submit(grid.create_request(SOUTH, 30, replaces=base))
+        assert response[OUTCOME].item() == (Status.REFUSED, Reason.REPLACEMENT_PENDING)
         if base is first:
             grid.exchange_messages()
 
@@ -160,9 +160,9 @@ def test_shift_that_a_curtailment_spares_is_replaceable_up_to_its_own_power(
     central.run_bulk_work()
     grid.exchange_messages()
 
-    answer = grid.decide(north, grid.create_request(SOUTH, power_kw, replaces=spared))
+    response = grid.decide(north, grid.create_request(SOUTH, power_kw, replaces=spared))
 
-    assert (Status(answer["status"]).name, get_reserved_kw(grid)) == (expected_status, 90)
+    assert (Status(response["status"]).name, get_reserved_kw(grid)) == (expected_status, 90)
     grid.decide(north, victim, Kind.ACKNOWLEDGE_REVOCATION)
     assert central.commit(changes=[change])[0].status == "applied"
 
@@ -186,21 +186,23 @@ def test_limit_is_pending_until_both_curtailed_partners_are_acknowledged(grid, n
 
 
 def test_replacing_anything_but_an_own_unfinished_accepted_shift_is_invalid(grid, north, old):
-    def get_defect(region, base, **options):
+    def get_validation_error(region, base, **options):
         request = grid.create_request(SOUTH, 1, START + 5, replaces=base, **options)
-        defect = region.submit(request)["defect"]
+        validation_error = region.submit(request)["validation_error"]
         assert region.submit(request, Kind.LOOKUP)["reason"] == Reason.NOT_FOUND
-        return defect
+        return validation_error
 
     refused = grid.create_request(SOUTH, 1)
     north.submit(refused)
 
-    assert get_defect(north, grid.create_request(SOUTH, 1)) == Defect.REPLACED_UNKNOWN
-    assert get_defect(north, old, operator_index=1) == Defect.REPLACED_UNKNOWN
-    assert get_defect(grid.regions[CENTRAL], old) == Defect.REPLACED_UNKNOWN
-    assert get_defect(north, refused) == Defect.REPLACED_NOT_ACCEPTED
+    assert (
+        get_validation_error(north, grid.create_request(SOUTH, 1)) == InvalidField.REPLACED_UNKNOWN
+    )
+    assert get_validation_error(north, old, operator_index=1) == InvalidField.REPLACED_UNKNOWN
+    assert get_validation_error(grid.regions[CENTRAL], old) == InvalidField.REPLACED_UNKNOWN
+    assert get_validation_error(north, refused) == InvalidField.REPLACED_NOT_ACCEPTED
     grid.time_ms += 3 * INTERVAL_MS
-    assert get_defect(north, old) == Defect.REPLACED_FINISHED
+    assert get_validation_error(north, old) == InvalidField.REPLACED_FINISHED
     assert north.get_status(old) == Status.ACCEPTED
 
 

@@ -42,7 +42,7 @@ def accept_in_north(grid, request):
     for participant in participants:
         north.send_to(participant)
         participant.send_to(north)
-    assert north.get_last_answer(request)["status"] == Status.ACCEPTED
+    assert north.get_last_response(request)["status"] == Status.ACCEPTED
 
 
 def book_running_shift(grid, request=None):
@@ -64,8 +64,8 @@ def read_exports(grid):
 
 def list_events(grid, region, cursor):
     machine = region.machine
-    view = machine.store.create_view(machine.select_retained()._replace(after_stamp=cursor))
-    pages = {0: read_events(view, machine.get_register("stamp"), 1000)}
+    view = machine.store.create_view(machine.select_retained()._replace(after_timestamp=cursor))
+    pages = {0: read_events(view, machine.get_register("timestamp"), 1000)}
     batch = merge_pages(ShiftCodec(grid.alliance.topology), [cursor], pages, 100)
     return [(event.shift.status, round(1000 * event.time.timestamp())) for event in batch.events]
 
@@ -122,7 +122,7 @@ def test_acceptance_that_only_the_last_region_reports_is_restored(grid, has_hold
     assert north.get_status(request) == Status.PENDING
     resend_records(grid)
 
-    assert north.get_last_answer(request)["reason"] == Reason.REBUILDING
+    assert north.get_last_response(request)["reason"] == Reason.REBUILDING
     assert north.submit(request)["status"] == Status.ACCEPTED
     assert read_exports(grid) == 3 * [expected]
     assert grid.count_open_shifts() == 0
@@ -142,7 +142,7 @@ def test_cancellation_during_the_rebuild_keeps_the_lost_acceptance(grid, outage_
 
     north.submit(request, Kind.CANCEL)
     exchange_later(grid)
-    cursors = [region.machine.get_register("stamp") for region in grid.regions]
+    cursors = [region.machine.get_register("timestamp") for region in grid.regions]
     for region in grid.regions:
         region.take_snapshot()
     resend_records(grid)
@@ -175,7 +175,7 @@ def test_lost_cancellation_replaces_an_ending_during_the_rebuild(grid, kind):
 
     assert read_exports(grid) == 3 * [expected]
     assert grid.count_open_shifts() == 0
-    assert not any(answer["flags"] & Flag.UNACKNOWLEDGED for answer in north.revocations[-1:])
+    assert not any(response["flags"] & Flag.UNACKNOWLEDGED for response in north.revocations[-1:])
 
 
 def test_unacknowledged_revocation_is_restored_with_its_capacity(grid):
@@ -203,7 +203,7 @@ def test_restored_events_follow_the_cursor_and_have_their_original_times(grid, l
     request = book_running_shift(grid)
     north.submit(request, Kind.CANCEL)
     exchange_later(grid)
-    expected, cursor = list_events(grid, north, 0), region.machine.get_register("stamp")
+    expected, cursor = list_events(grid, north, 0), region.machine.get_register("timestamp")
     assert [status for status, _ in expected] == ["accepted", "cancelled"]
 
     force_recovery(region, snapshot)

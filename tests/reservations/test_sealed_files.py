@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from cerise.protocol.codes import NO_DIRECTION, SITE_INDEX_BITS, STAMP_COUNTER_BITS, Status
+from cerise.protocol.codes import NO_DIRECTION, SITE_INDEX_BITS, TIMESTAMP_COUNTER_BITS, Status
 from cerise.reservations.kernels.scanning import Selection
 from cerise.reservations.records import ROW_DTYPE, join_rows
 from cerise.reservations.store.file_set import Catalog
@@ -43,7 +43,7 @@ def rows():
 
     time_ms = 1_800_000_000_000 + draw(10_000)
     rows["id_high"], rows["id_low"] = time_ms << 16 | 0x7000 | draw(4096), 2**63 | draw(2**62)
-    rows["decided_stamp"] = time_ms + draw(80) << STAMP_COUNTER_BITS | draw(200)
+    rows["decided_timestamp"] = time_ms + draw(80) << TIMESTAMP_COUNTER_BITS | draw(200)
     rows["site_key"] = draw(14) << SITE_INDEX_BITS | draw(100)
     rows["power_kw"], rows["interval_count"] = 1 + draw(20_000), 1 + draw(24)
     rows["start_interval"], rows["destination"] = 6_000_000 + draw(550), 1 + draw(5)

@@ -93,14 +93,14 @@ def test_export_of_refusals_needs_a_time_since_which_they_are_kept():
     grid = ScriptedGrid()
     north = grid.regions[NORTH]
     north.submit(grid.create_request(SOUTH, 500_000))
-    stamp = north.machine.get_register("stamp")
+    timestamp = north.machine.get_register("timestamp")
     north.take_snapshot()
     advance_days(grid, 1)
     north.submit(grid.create_request(SOUTH, 500_000, START_INTERVAL + DAY + 2))
 
     with pytest.raises(InputError, match=r"refusals .* were deleted.*--since"):
         count_rows(north, include_refused=True)
-    assert count_rows(north, include_refused=True, after_stamp=stamp) == 1
+    assert count_rows(north, include_refused=True, after_timestamp=timestamp) == 1
     assert count_rows(north) == 0
 
 

@@ -16,11 +16,11 @@ def create_grid(**settings):
 
 
 def book_maximum_kw(grid, region, interval, **options):
-    answer = grid.decide(
+    response = grid.decide(
         region, grid.create_request(SOUTH, 999, interval, min_power_kw=1, **options)
     )
-    assert answer["reason"] in (Reason.NONE, Reason.QUOTA)
-    return 0 if answer["reason"] else answer["power_kw"]
+    assert response["reason"] in (Reason.NONE, Reason.QUOTA)
+    return 0 if response["reason"] else response["power_kw"]
 
 
 def test_operator_holds_its_share_far_ahead_and_everything_nearer():

@@ -175,7 +175,7 @@ def test_damaged_page_is_found_and_never_gives_a_wrong_answer(grid, page_index):
     north.restore_snapshot(snapshot)
     north.take_snapshot()
 
-    assert north.files.damaged_names == {name}
+    assert north.files.corrupt_names == {name}
     with contextlib.suppress(StorageError):
         assert north.submit(request)[["status", "power_kw"]].item() == (Status.ACCEPTED, 1)
 

@@ -5,12 +5,12 @@ from msgspec.structs import replace
 
 from cerise.protocol.codes import Kind, Status
 from cerise.protocol.control import SetLimit
-from cerise.protocol.records import ANSWER_DTYPE, view_records
+from cerise.protocol.records import RESPONSE_DTYPE, view_records
 from cerise.reservations.leader.bulk_work import create_directives
-from cerise.reservations.leader.early_answers import EarlyAnswers
+from cerise.reservations.leader.early_responses import EarlyResponses
 from cerise.reservations.state.batch import FORMAT_VERSION, Batch
 from tests.reservations.scripted import ScriptedGrid
-from tests.reservations.simulation import early_answer_bugs as bugs
+from tests.reservations.simulation import early_response_bugs as bugs
 from tests.reservations.support import CENTRAL, CENTRAL_TO_SOUTH, NORTH, SOUTH
 
 
@@ -24,8 +24,8 @@ class Leader:
         )
         self.request = self.grid.create_request(SOUTH, power_kw, **options)
         self.north.submit(self.request)
-        self.early_answers = EarlyAnswers(self.north.machine)
-        self.answers = []
+        self.early_responses = EarlyResponses(self.north.machine)
+        self.responses = []
         self._batches = []
         if is_term_started:
             self.append_chunk(self.central.create_chunk(self.north))
@@ -40,25 +40,25 @@ class Leader:
             FORMAT_VERSION, epoch, None, 0, [chunk], directives, [], memoryview(b""), **fields
         )
         self._batches.append(batch)
-        self.early_answers.add_batch(batch)
-        self.answers += self._take_answers()
+        self.early_responses.add_batch(batch)
+        self.responses += self._take_responses()
 
     def apply_entries(self):
         """Return the answers."""
-        answers = []
+        responses = []
         for batch in self._batches:
             self.north.machine.apply_batch(batch, self.grid.time_ms)
-            self.early_answers.finish_batch()
-            answers += self._take_answers()
+            self.early_responses.finish_batch()
+            responses += self._take_responses()
         self._batches = []
-        return answers
+        return responses
 
-    def _take_answers(self):
+    def _take_responses(self):
         outputs = self.north.machine.outputs
-        answers = outputs.answers[0, : outputs.answer_counts[0]].tobytes()
-        outputs.answer_counts.fill(0)
+        responses = outputs.responses[0, : outputs.response_counts[0]].tobytes()
+        outputs.response_counts.fill(0)
         outputs.counts.fill(0)
-        return list(view_records(answers, ANSWER_DTYPE))
+        return list(view_records(responses, RESPONSE_DTYPE))
 
 
 @pytest.mark.parametrize("is_first_vote_applied", [False, True])
@@ -67,16 +67,16 @@ def test_last_vote_is_answered_once_and_as_a_lookup_would_be(is_first_vote_appli
     leader.append_chunk(leader.create_vote_chunk(leader.central))
     if is_first_vote_applied:
         leader.apply_entries()
-    assert not leader.answers
+    assert not leader.responses
 
     leader.append_chunk(leader.create_vote_chunk(leader.south))
 
     assert leader.apply_entries() == []
-    (answer,) = leader.answers
-    fields = [name for name in ANSWER_DTYPE.names if name != "revision"]
+    (response,) = leader.responses
+    fields = [name for name in RESPONSE_DTYPE.names if name != "revision"]
     expected = leader.north.submit(leader.request)
-    assert answer["status"] == Status.ACCEPTED
-    assert all((answer[name] == expected[name]).all() for name in fields)
+    assert response["status"] == Status.ACCEPTED
+    assert all((response[name] == expected[name]).all() for name in fields)
 
 
 def test_no_answer_is_early_until_the_first_entry_of_the_term_is_applied():
@@ -84,21 +84,21 @@ def test_no_answer_is_early_until_the_first_entry_of_the_term_is_applied():
     for participant in (leader.central, leader.south):
         leader.append_chunk(leader.create_vote_chunk(participant))
 
-    assert not leader.answers
-    assert [answer["status"] for answer in leader.apply_entries()] == [Status.ACCEPTED]
+    assert not leader.responses
+    assert [response["status"] for response in leader.apply_entries()] == [Status.ACCEPTED]
 
 
 @pytest.mark.parametrize("has_bug", [False, True])
 def test_first_entry_that_starts_a_rebuild_prevents_the_answer(has_bug, monkeypatch):
     if has_bug:
-        bugs.plant_answer_before_first_entry(monkeypatch)
+        bugs.plant_response_before_first_entry(monkeypatch)
     leader = Leader(is_term_started=False)
     for participant in (leader.central, leader.south):
         leader.append_chunk(leader.create_vote_chunk(participant), epoch=1)
     leader.apply_entries()
 
     assert len(leader.north.machine.select_pending_shifts()) == 1
-    assert len(leader.answers) == has_bug
+    assert len(leader.responses) == has_bug
 
 
 @pytest.mark.parametrize(("has_bug", "expected_kw"), [(False, 250_000), (True, 300_000)])
@@ -112,7 +112,7 @@ def test_answer_has_the_power_of_an_unapplied_vote(has_bug, expected_kw, monkeyp
     leader.apply_entries()
 
     assert leader.north.submit(leader.request)["power_kw"] == 250_000
-    assert [answer["power_kw"] for answer in leader.answers] == [expected_kw]
+    assert [response["power_kw"] for response in leader.responses] == [expected_kw]
 
 
 def lower_transit_limit(leader):
@@ -155,7 +155,7 @@ def append_new_epoch_before_the_vote(leader):
 
 def append_deferred_vote(leader):
     chunk = leader.create_vote_chunk(leader.central)
-    leader.early_answers.block_unit(bytes(chunk.messages))
+    leader.early_responses.block_unit(bytes(chunk.messages))
     leader.append_chunk(chunk, deferred_sequences={CENTRAL: [0]})
 
 
@@ -183,4 +183,4 @@ def test_unapplied_entry_that_prevents_the_acceptance_prevents_the_answer(
     leader.apply_entries()
 
     assert leader.north.get_status(leader.request) != Status.ACCEPTED
-    assert len(leader.answers) == has_bug
+    assert len(leader.responses) == has_bug

@@ -18,7 +18,7 @@ class SafetyChecker:
         self._nodes = nodes
         # Every entry that any member has applied; `entries[i]` has log index i + 1.
         self.entries: list[Entry] = []
-        # By (epoch, term): the leader's slot and nonce.
+        # By (epoch, term): the leader's slot and incarnation ID.
         self.leaders: dict[tuple[int, int], tuple[int, int]] = {}
         self.counts: Counter[str] = Counter()
         # How far log time may be ahead. Only wrong clocks that are within a tolerance raise it.
@@ -31,10 +31,10 @@ class SafetyChecker:
         term = state.hard_state.term
         key = state.hard_state.epoch, term
         if key in self.leaders:
-            if self.leaders[key] != (node.slot, state.nonce):
+            if self.leaders[key] != (node.slot, state.incarnation_id):
                 raise InvariantError(f"{node.name} is the second leader of term {term}")
             return
-        self.leaders[key] = node.slot, state.nonce
+        self.leaders[key] = node.slot, state.incarnation_id
         founder_count = sum(
             admission.is_unanimous and admission.log_index == node.raft.core.leader.first_index
             for admission in state.log.admission_by_slot.values()

@@ -18,10 +18,10 @@ class DiskImage:
     writes: list[LogWrite] = field(default_factory=list)
     files: dict[str, bytes] = field(default_factory=dict)
     # Until the next write, every start finds that writes after the remaining ones are unreadable.
-    log_damage: str | None = None
+    log_corruption: str | None = None
 
     def copy(self) -> "DiskImage":
-        return DiskImage(list(self.writes), dict(self.files), self.log_damage)
+        return DiskImage(list(self.writes), dict(self.files), self.log_corruption)
 
 
 class SimulatedDisk:
@@ -47,7 +47,7 @@ class SimulatedDisk:
             hard_state = write.hard_state
             log.replay_write(write, max_cached_bytes)
             self._index_records(write)
-        return StoredLog(hard_state, log, self.image.log_damage)
+        return StoredLog(hard_state, log, self.image.log_corruption)
 
     def write_log(self, write: LogWrite, callback: Callable[[], None]) -> None:
         assert self.unsynced_write is None, "two log writes are outstanding"
@@ -58,7 +58,7 @@ class SimulatedDisk:
         write, self.unsynced_write = self.unsynced_write, None
         if write is not None:
             self.image.writes.append(write)
-            self.image.log_damage = None
+            self.image.log_corruption = None
             self._index_records(write)
 
     def prepare_read(self, first_index: int, max_bytes: int) -> Callable[[], list[Record]]:

@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Callable, Collection
 
-from cerise.raft.core.resumption import list_resumable_nonces, vouch_for_members
+from cerise.raft.core.resumption import attest_members, list_resumable_incarnation_ids
 from cerise.raft.driver.member import RaftMember
 from tests.simulation.disk import DiskImage
 from tests.simulation.node import SimulatedNode
@@ -244,9 +244,9 @@ def _vouch_if_true(group: Group) -> None:
             if (
                 node.is_running
                 and node.raft.leader_slot is None
-                and list_resumable_nonces(node.raft.state)
+                and list_resumable_incarnation_ids(node.raft.state)
             ):
-                vouch_for_members(node.raft.state)
+                attest_members(node.raft.state)
                 group.checker.counts["vouchers"] += 1
                 return
 

@@ -192,7 +192,7 @@ class SimulatedNode:
         self.restore_old_disk(self.disk.image)
         image = self.disk.image
         del image.writes[self.simulation.random.randint(0, len(image.writes)) :]
-        image.log_damage = "simulated damage"
+        image.log_corruption = "simulated damage"
 
     def corrupt_file(self, name: str) -> None:
         """Crash, and truncate a snapshot file or flip one of its bits."""
@@ -207,7 +207,7 @@ class SimulatedNode:
     def force_recover(self) -> None:
         """Do what `cerise node force-recover` does to a stopped node."""
         self.crash()
-        self.disk.image.log_damage = None
+        self.disk.image.log_corruption = None
         writes = self.disk.image.writes
         now_seconds = self.get_wall_time_ms() / 1000
         writes.append(LogWrite(create_forced_state(writes[-1].hard_state, now_seconds)))

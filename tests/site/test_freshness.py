@@ -43,7 +43,7 @@ class Machine:
         if stored_version is not None:
             self.guard.install_model(Model(stored_version, Policy()))
 
-    def sign_answer(
+    def sign_response(
         self, challenge: Challenge, latest: int | None, signer: int = 0, error_seconds: float = 0
     ) -> Signed:
         seconds = self.true_seconds + error_seconds
@@ -61,9 +61,9 @@ class Machine:
         self, latest: int | None, delay_seconds: float = 0, error_seconds: float = 0
     ) -> None:
         challenge = self.guard.create_challenge()
-        answer = self.sign_answer(challenge, latest, error_seconds=error_seconds)
+        response = self.sign_response(challenge, latest, error_seconds=error_seconds)
         self.true_seconds += delay_seconds
-        self.guard.accept_announcement(challenge, answer, ROSTER)
+        self.guard.accept_announcement(challenge, response, ROSTER)
 
     def receive_model(self, version: int) -> None:
         self.confirm(version)
@@ -120,13 +120,13 @@ def test_stored_model_needs_confirmation_and_must_be_the_latest() -> None:
 
 def test_replayed_foreign_or_slow_announcement_confirms_nothing() -> None:
     machine = Machine()
-    recorded = machine.sign_answer(machine.guard.create_challenge(), 100)
+    recorded = machine.sign_response(machine.guard.create_challenge(), 100)
     machine.restart(100)
     challenge = machine.guard.create_challenge()
-    foreign = machine.sign_answer(challenge, 100, signer=1)
-    for answer in (recorded, foreign, Signed(0, foreign.payload, foreign.signature)):
+    foreign = machine.sign_response(challenge, 100, signer=1)
+    for response in (recorded, foreign, Signed(0, foreign.payload, foreign.signature)):
         with pytest.raises(VerificationError):
-            machine.guard.accept_announcement(challenge, answer, ROSTER)
+            machine.guard.accept_announcement(challenge, response, ROSTER)
     with pytest.raises(UnavailableError, match="in transit"):
         machine.confirm(100, delay_seconds=76)
     assert machine.select_version() == "unconfirmed"

@@ -48,7 +48,7 @@ class Harness:
         self.token = issue_test_token(cluster, site_index=number)
         self.applied: list[list[Setpoint]] = []
         self.prices = dict(PRICES)
-        self.answers: list[Shift] = []
+        self.responses: list[Shift] = []
         self.is_equipment_ready = asyncio.Event()
         self.is_equipment_ready.set()
 
@@ -66,7 +66,7 @@ class Harness:
             prices=ForecastSource(lambda _: prices, 3600, is_meter=False),
             meter=ForecastSource(lambda _: {}, 3600, is_meter=True),
             apply_setpoints=self._apply_setpoints,
-            on_shift=self.answers.append,
+            on_shift=self.responses.append,
             data_directory=data_directory,
         )
         if not site.decided_until:
@@ -147,7 +147,7 @@ async def test_refusal_leads_to_the_next_best_option(
     await harness.change_line(line, ClosureChange, closed=True)
     async with harness.create_site() as site:
         decision = await site.decide_interval(harness.start)
-    assert [answer.status for answer in harness.answers] == statuses
+    assert [response.status for response in harness.responses] == statuses
     assert describe_setpoint(decision.setpoint) == expected
 
 
@@ -157,7 +157,7 @@ async def test_site_takes_what_fits_and_moves_the_rest_elsewhere(harness: Harnes
     async with harness.create_site() as site:
         decision = await site.decide_interval(harness.start)
     assert describe_setpoint(decision.setpoint) == {"home": 4000, "south": 5900, "central": 100}
-    assert [answer.status for answer in harness.answers] == ["accepted"] * 2
+    assert [response.status for response in harness.responses] == ["accepted"] * 2
 
 
 @run_in_loop
@@ -179,7 +179,7 @@ async def test_shift_is_shortened_without_interruption_when_its_job_shrinks(
             site.replace_jobs([harness.create_job(energy_kwh, 3)], harness.start + 3600 * hour)
             await site.decide_interval(harness.start + 3600 * hour)
         await harness.wait_for_reserved_kw("central-south", 0, hour=2)
-    first, second, ending = harness.answers
+    first, second, ending = harness.responses
     assert (ending.id, ending.reason) == (first.id, "replaced")
     assert (first.end - second.end).seconds == 3600
     assert {load.shift_id for each in harness.applied[-1] for load in each.remote_loads} == {
@@ -195,8 +195,8 @@ async def test_revocation_is_acknowledged_only_once_the_load_is_home(harness: Ha
         harness.is_equipment_ready.clear()
         await harness.change_line("central-south", LimitChange, limit_kw=0, curtail=True)
         # The site books the next best region for the second hour.
-        await wait_until_true(lambda: len(harness.answers) == 3)
-        assert [each.status for each in harness.answers] == ["accepted", "revoked", "accepted"]
+        await wait_until_true(lambda: len(harness.responses) == 3)
+        assert [each.status for each in harness.responses] == ["accepted", "revoked", "accepted"]
         await asyncio.sleep(0.3)
         await harness.wait_for_reserved_kw("central-south", 6000)
         harness.is_equipment_ready.set()
@@ -239,7 +239,7 @@ async def test_site_that_starts_during_an_outage_runs_at_home(harness: Harness) 
             for name in names:
                 cluster.resume_node(name)
     assert describe_setpoint(decision.setpoint) == {"home": 10_000}
-    assert harness.answers == []
+    assert harness.responses == []
 
 
 @run_in_loop
@@ -256,12 +256,12 @@ async def test_unanswered_shift_runs_at_home_and_is_cancelled(harness: Harness) 
             for name in names:
                 cluster.resume_node(name)
         assert describe_setpoint(decision.setpoint) == {"home": 10_000}
-        (answer,) = harness.answers
-        assert answer.status == "unknown"
+        (response,) = harness.responses
+        assert response.status == "unknown"
         cluster.wait_for_leader(0)
         await site.decide_interval(harness.start + 3600)
     async with AsyncClient(cluster.alliance, harness.token, timeout_seconds=30) as client:
-        assert (await client.get_shift(answer.id, "north")).status in ("cancelled", "refused")
+        assert (await client.get_shift(response.id, "north")).status in ("cancelled", "refused")
     await harness.wait_for_reserved_kw("north-central", 0)
 
 

@@ -231,5 +231,5 @@ def _format_report(report: FaultReport) -> str:
     sections.append(format_table(("MEASURE", "VALUE"), measures))
     sections += [f"{each.check} ({each.count}): {each.detail}" for each in report.violations]
     counts = Counter(each.check for each in report.violations)
-    verdict = f"Failed checks: {', '.join(counts)}." if counts else "No violation."
-    return "\n\n".join([*sections, f"{report.fault_count} faults. {verdict}"])
+    check_result = f"Failed checks: {', '.join(counts)}." if counts else "No violation."
+    return "\n\n".join([*sections, f"{report.fault_count} faults. {check_result}"])

@@ -29,11 +29,11 @@ def _format_report(report: ModelsReport) -> str:
             for label, each in spreads
         ),
     )
-    verdict = "met" if report.is_target_met else "missed"
+    check_result = "met" if report.is_target_met else "missed"
     return (
         f"{table}\n{report.site_count} sites verified {report.verified_count} copies of "
         f"{report.model_bytes / 1e6:.2f} MB, {report.downloaded_bytes / 1e9:.2f} GB in all.\n"
-        f"99% within {TARGET_SECONDS:g} s of publication: {verdict}"
+        f"99% within {TARGET_SECONDS:g} s of publication: {check_result}"
     )
 
 

@@ -169,7 +169,7 @@ class AsyncClient:
                     control.ShiftPage,
                     self.timeout_seconds,
                 )
-                shifts += self._tracker.codec.decode_answers(page.rows, ROW_RECORD)
+                shifts += self._tracker.codec.decode_responses(page.rows, ROW_RECORD)
             return shifts
 
         await self._revocations.wait_for_replacements(self.timeout_seconds)
@@ -245,17 +245,17 @@ class AsyncClient:
         if limit < 1:
             raise InputError(f"limit={limit} is too low; use at least 1")
         topology = self.alliance.topology
-        stamps = events.get_start_stamps(len(topology.regions), cursor, since)
+        timestamps = events.get_start_timestamps(len(topology.regions), cursor, since)
         if line is not None and source is None:
             raise InputError(f"line={line!r} has two directions; also pass the source region")
         direction = None if line is None else lines.find_direction(topology, line, source or "")
         shift_filter = control.ShiftFilter(direction=direction, include_refused=include_refused)
         calls = {
-            index: control.ReadEvents(filter=shift_filter, cursor=stamps[index], limit=limit)
+            index: control.ReadEvents(filter=shift_filter, cursor=timestamps[index], limit=limit)
             for index in self._select_regions(source)
         }
         pages, errors = await self._call_regions(calls, control.EventPage)
-        batch = events.merge_pages(self._tracker.codec, stamps, pages, limit)
+        batch = events.merge_pages(self._tracker.codec, timestamps, pages, limit)
         return msgspec.structs.replace(batch, unavailable_regions=errors)
 
     async def scan_shifts(

@@ -19,7 +19,7 @@ from cerise.errors import AuthorizationError, CeriseError, UnavailableError
 from cerise.protocol import wire
 from cerise.protocol.control import ControlCall
 from cerise.protocol.shifts import RequestFields, Shift, format_shift_id, pack_requests
-from cerise.protocol.wire import Answer, SiteFrame, encode_frame
+from cerise.protocol.wire import ShiftResponse, SiteFrame, encode_frame
 
 MANIFEST_CHECK_SECONDS = 300.0
 _MAX_CONCURRENT_CALL_COUNT = 4
@@ -167,11 +167,13 @@ class RegionChannel:
             due_time - time.monotonic(), lambda: callback(max(due_time, time.monotonic()))
         )
 
-    def deliver_answers(self, records: bytes) -> None:
-        decode_answer = self._tracker.codec.decode_answer
-        for fields in wire.ANSWER_RECORD.iter_unpack(records):
-            answer = Answer(*fields)
-            self._exchanges_by_tag.pop(answer.tag).set_shift(answer.tag, decode_answer(answer))
+    def deliver_responses(self, records: bytes) -> None:
+        decode_response = self._tracker.codec.decode_response
+        for fields in wire.RESPONSE_RECORD.iter_unpack(records):
+            response = ShiftResponse(*fields)
+            self._exchanges_by_tag.pop(response.tag).set_shift(
+                response.tag, decode_response(response)
+            )
 
     def abandon_request(self, tag: int, is_uncertain: bool) -> None:
         exchange, error = self._exchanges_by_tag.pop(tag), self._pool.error
@@ -187,7 +189,7 @@ class RegionChannel:
 
     def handle_frame(self, link: Link, kind: int, payload: bytes) -> None:
         if kind == SiteFrame.REVOCATIONS:
-            for shift in self._tracker.codec.decode_answers(payload):
+            for shift in self._tracker.codec.decode_responses(payload):
                 self._handle_revocation(shift)
         elif kind == SiteFrame.WELCOME:
             welcome = msgspec.json.decode(payload, type=wire.Welcome)

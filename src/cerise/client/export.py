@@ -17,12 +17,12 @@ from cerise.protocol.codes import (
     INTERVAL_MS,
     INTERVAL_SECONDS,
     SITE_INDEX_BITS,
-    STAMP_COUNTER_BITS,
+    TIMESTAMP_COUNTER_BITS,
     Reason,
     Status,
 )
 from cerise.protocol.control import KW_MS_PER_MWH, NOT_RELEASED_MS, ShiftFilter, ShiftPage
-from cerise.protocol.events import get_start_stamps
+from cerise.protocol.events import get_start_timestamps
 from cerise.protocol.lines import get_operator_name
 from cerise.protocol.records import SHIFT_DTYPE, TERMS_DTYPE, Records
 from cerise.protocol.shifts import ShiftCodec, get_unix_seconds
@@ -88,7 +88,7 @@ class ExportQuery:
             start_interval=start_interval,
             end_interval=end_interval,
             include_refused=self.include_refused,
-            after_stamp=get_start_stamps(1, None, self.since)[0] or None,
+            after_timestamp=get_start_timestamps(1, None, self.since)[0] or None,
         )
 
     def select_rows(self, page: bytes) -> tuple[Records, NDArray[np.float64]]:
@@ -131,7 +131,7 @@ class ExportQuery:
     def _measure_rows(self, rows: Records) -> tuple[NDArray[np.bool_], NDArray[np.float64]]:
         start_ms, end_ms, _ = _get_spans_ms(rows)
         is_refused = rows["status"] == Status.REFUSED
-        was_accepted = (rows["decided_stamp"] > 0) & ~is_refused
+        was_accepted = (rows["decided_timestamp"] > 0) & ~is_refused
         is_selected = was_accepted | (is_refused & self.include_refused)
         if self.moment is not None:
             moment_ms = _convert_to_ms(self.moment, 0)
@@ -155,10 +155,10 @@ def _read_release_times(page: ShiftPage) -> NDArray[np.int64]:
 
 def _get_spans_ms(rows: Records) -> tuple[NDArray[np.int64], ...]:
     """Return when each shift's reservation starts and ends, and when its window ends."""
-    ended_ms = _get_times_ms(rows["ended_stamp"])
+    ended_ms = _get_times_ms(rows["ended_timestamp"])
     window_start_ms = rows["start_interval"].astype(np.int64) * INTERVAL_MS
     window_end_ms = window_start_ms + rows["interval_count"].astype(np.int64) * INTERVAL_MS
-    start_ms = np.maximum(window_start_ms, _get_times_ms(rows["decided_stamp"]))
+    start_ms = np.maximum(window_start_ms, _get_times_ms(rows["decided_timestamp"]))
     end_ms = np.minimum(window_end_ms, np.where(ended_ms > 0, ended_ms, _NEVER_MS))
     return start_ms, end_ms, window_end_ms
 
@@ -167,8 +167,8 @@ def _convert_to_ms(moment: datetime | None, default_ms: int) -> int:
     return default_ms if moment is None else round(get_unix_seconds("time", moment) * 1000)
 
 
-def _get_times_ms(stamps: NDArray[np.uint64]) -> NDArray[np.int64]:
-    return (stamps >> STAMP_COUNTER_BITS).astype(np.int64)
+def _get_times_ms(timestamps: NDArray[np.uint64]) -> NDArray[np.int64]:
+    return (timestamps >> TIMESTAMP_COUNTER_BITS).astype(np.int64)
 
 
 def list_region_names(topology: Topology) -> list[str]:
@@ -244,7 +244,7 @@ def create_shift_table(
     """Return `rows` with SHIFT_SCHEMA. `releases` has each row's release time and held MWh."""
     region_names = list_region_names(codec.topology)
     start_seconds = rows["start_interval"].astype(np.int64) * INTERVAL_SECONDS
-    times_ms = [_get_times_ms(rows[name]) for name in ("decided_stamp", "ended_stamp")]
+    times_ms = [_get_times_ms(rows[name]) for name in ("decided_timestamp", "ended_timestamp")]
     columns = [
         format_shift_ids(rows["id_high"], rows["id_low"]),
         _create_names(rows["site_key"] >> SITE_INDEX_BITS, _list_operator_names(codec.topology)),

@@ -33,8 +33,8 @@ class Driver(Protocol):
     def call_at(self, time: float, callback: Callable[[float], None], /) -> None:
         """Call `callback(now)` once, with `now >= time`."""
 
-    def deliver_answers(self, records: bytes, /) -> None:
-        """Take ANSWER_RECORDs that are final, or the most informative ones at the timeout."""
+    def deliver_responses(self, records: bytes, /) -> None:
+        """Take RESPONSE_RECORDs that are final, or the most informative ones at the timeout."""
 
     def abandon_request(self, tag: int, is_uncertain: bool, /) -> None:
         """Take a request that ends without an answer. If `is_uncertain`, it may be in the log."""

@@ -4,7 +4,7 @@ import msgspec
 
 from cerise.protocol.codes import Reason, Status
 from cerise.protocol.overload import KIND_OFFSET, URGENT_KINDS
-from cerise.protocol.wire import ANSWER_REASON_OFFSET, ANSWER_STATUS_OFFSET
+from cerise.protocol.wire import RESPONSE_REASON_OFFSET, RESPONSE_STATUS_OFFSET
 
 _REJECTED, _CANCELLING = Status.REJECTED.value, Status.CANCELLING.value
 _OVERLOADED = Reason.OVERLOADED.value
@@ -22,24 +22,24 @@ class Retry(msgspec.Struct, gc=False):
     # A copy that no longer awaits an answer may be in the log.
     is_uncertain: bool = False
     # The most informative answer so far, or empty.
-    answer: bytes = b""
+    response: bytes = b""
 
     def is_sheddable(self) -> bool:
         """Return whether the request may end as `overloaded` before its deadline."""
         return (
-            bool(self.answer)
-            and self.answer[ANSWER_REASON_OFFSET] == _OVERLOADED
+            bool(self.response)
+            and self.response[RESPONSE_REASON_OFFSET] == _OVERLOADED
             and not (self.is_uncertain or self.is_persistent)
             and self.record[KIND_OFFSET] not in URGENT_KINDS
         )
 
-    def record_failure(self, answer: bytes) -> None:
+    def record_failure(self, response: bytes) -> None:
         """Take the answer to one copy, which is empty if its connection closed."""
         self.failure_count += 1
-        if answer and answer[ANSWER_STATUS_OFFSET] == _REJECTED:
+        if response and response[RESPONSE_STATUS_OFFSET] == _REJECTED:
             if not self.is_uncertain:
-                self.answer = answer
+                self.response = response
             return
         self.is_uncertain = True
-        if not self.answer or self.answer[ANSWER_STATUS_OFFSET] != _CANCELLING:
-            self.answer = answer
+        if not self.response or self.response[RESPONSE_STATUS_OFFSET] != _CANCELLING:
+            self.response = response

@@ -201,10 +201,10 @@ class RevocationHandler:
 
     async def _send_acknowledgements(self, keys: dict[ShiftKey, None]) -> None:
         while batch := list(itertools.islice(keys, _BATCH_SIZE)):
-            for key, answer in zip(batch, await self._acknowledge(batch), strict=True):
-                if answer.reason == "unauthorized":
-                    raise AuthorizationError(answer.detail)
-                if answer.status not in ("unknown", "rejected") or answer.reason == "not_found":
+            for key, response in zip(batch, await self._acknowledge(batch), strict=True):
+                if response.reason == "unauthorized":
+                    raise AuthorizationError(response.detail)
+                if response.status not in ("unknown", "rejected") or response.reason == "not_found":
                     del keys[key]
                     if key in self._successors:
                         self._successors.pop(key)[1].set()

@@ -30,10 +30,10 @@ from cerise.protocol.overload import (
     split_urgent_records,
 )
 from cerise.protocol.wire import (
-    ANSWER_REASON_OFFSET,
-    ANSWER_STATUS_OFFSET,
-    ANSWER_TAG_WORD,
     REQUEST_TAG_WORD,
+    RESPONSE_REASON_OFFSET,
+    RESPONSE_STATUS_OFFSET,
+    RESPONSE_TAG_WORD,
     SiteFrame,
     encode_frame,
 )
@@ -48,15 +48,15 @@ _MAX_FAILOVER_BURST = 5.0
 _FAILOVERS_PER_SECOND = 0.5
 # The kernel reports the age of an acknowledgement in ticks of up to this length.
 _KERNEL_TICK_SECONDS = 0.01
-_ANSWER_SIZE = wire.ANSWER_RECORD.size
+_RESPONSE_SIZE = wire.RESPONSE_RECORD.size
 _REQUESTS = SiteFrame.REQUESTS.value
-_ANSWERS = SiteFrame.ANSWERS.value
+_RESPONSES = SiteFrame.ANSWERS.value
 _OVERLOADED = Reason.OVERLOADED.value
 _NO_LEADER = Reason.NO_LEADER.value
 _RESPONSIVE = LinkState.RESPONSIVE
 _HEADER_SIZE = wire.FRAME_HEADER.size
 _LONE_REQUEST_SIZE = wire.REQUEST_RECORD.size
-_LONE_ANSWER_HEADER = encode_frame(SiteFrame.ANSWERS, bytes(_ANSWER_SIZE))[:_HEADER_SIZE]
+_LONE_RESPONSE_HEADER = encode_frame(SiteFrame.ANSWERS, bytes(_RESPONSE_SIZE))[:_HEADER_SIZE]
 _unpack_tag = struct.Struct("<I").unpack_from
 
 
@@ -64,7 +64,7 @@ class SiteSession:
     """Sends on the pool's primary link, and also on another once that is silent.
 
     A request has at most one unanswered copy on each link. Each ends in exactly one
-    `deliver_answers` or `abandon_request`. Without `retries_overload`, `overloaded` starts no
+    `deliver_responses` or `abandon_request`. Without `retries_overload`, `overloaded` starts no
     pause and is delivered at once, unless another copy exists.
     """
 
@@ -149,7 +149,7 @@ class SiteSession:
     def adopt_frames(self, link: Link, frames: Iterable[SentFrame], now: float) -> None:
         """Take over the unanswered requests that the driver has written to `link`."""
         for frame in frames:
-            self._await_answers(link, frame)
+            self._await_responses(link, frame)
         if link.state is not _RESPONSIVE:
             self._handle_link_change(link, now)
 
@@ -174,19 +174,19 @@ class SiteSession:
         link.receive_time = now
         # The usual case is one decision that no other copy competes with.
         if (
-            len(data) == _HEADER_SIZE + _ANSWER_SIZE
-            and data[:_HEADER_SIZE] == _LONE_ANSWER_HEADER
-            and data[_HEADER_SIZE + ANSWER_STATUS_OFFSET] in DECISIONS
+            len(data) == _HEADER_SIZE + _RESPONSE_SIZE
+            and data[:_HEADER_SIZE] == _LONE_RESPONSE_HEADER
+            and data[_HEADER_SIZE + RESPONSE_STATUS_OFFSET] in DECISIONS
             and link.state is _RESPONSIVE
             and not (self._retries or link.parser.partial_frame)
         ):
-            if link.pending.pop(_unpack_tag(data, _HEADER_SIZE + 4 * ANSWER_TAG_WORD)[0], None):
-                self._driver.deliver_answers(data[_HEADER_SIZE:])
+            if link.pending.pop(_unpack_tag(data, _HEADER_SIZE + 4 * RESPONSE_TAG_WORD)[0], None):
+                self._driver.deliver_responses(data[_HEADER_SIZE:])
             return
         try:
             for kind, payload in link.parser.parse_frames(data):
-                if kind == _ANSWERS and not len(payload) % _ANSWER_SIZE:
-                    self._handle_answers(link, payload, now)
+                if kind == _RESPONSES and not len(payload) % _RESPONSE_SIZE:
+                    self._handle_responses(link, payload, now)
                 elif link.state is not LinkState.CLOSED:
                     self._handle_frame(link, kind, payload, now)
         except (FrameError, msgspec.DecodeError) as error:
@@ -209,22 +209,22 @@ class SiteSession:
 
     def _withhold_requests(self, frame: SentFrame, now: float) -> None:
         """Reject the requests of `frame` without sending them, or send them after the pause."""
-        answers = self.throttle.create_rejections(frame.records, wire.REQUEST_SIZES[frame.kind])
-        kinds = answers[KIND_OFFSET::_ANSWER_SIZE]
+        responses = self.throttle.create_rejections(frame.records, wire.REQUEST_SIZES[frame.kind])
+        kinds = responses[KIND_OFFSET::_RESPONSE_SIZE]
         frame.is_persistent |= self.throttle.can_wait(len(self._retries) + len(kinds))
         if not (frame.is_persistent or self.throttle.is_pause_short(kinds, now)):
-            self._driver.deliver_answers(answers)
+            self._driver.deliver_responses(responses)
             return
         retries = [self._get_retry(tag, frame) for tag in frame.list_tags()]
         for index, retry in enumerate(retries):
-            retry.answer = answers[index * _ANSWER_SIZE : (index + 1) * _ANSWER_SIZE]
+            retry.response = responses[index * _RESPONSE_SIZE : (index + 1) * _RESPONSE_SIZE]
         self._resend_at(retries, now, now)
 
     def _send_frame(self, link: Link, frame: SentFrame) -> None:
-        self._await_answers(link, frame)
+        self._await_responses(link, frame)
         link.transport.write(encode_frame(frame.kind, frame.records))
 
-    def _await_answers(self, link: Link, frame: SentFrame) -> None:
+    def _await_responses(self, link: Link, frame: SentFrame) -> None:
         if not link.pending:
             link.wait_start_time = frame.send_time
             if not link.has_silence_timer:
@@ -234,35 +234,39 @@ class SiteSession:
         else:
             link.pending.update(dict.fromkeys(frame.list_tags(), frame))
 
-    def _handle_answers(self, link: Link, answers: bytes, now: float) -> None:
+    def _handle_responses(self, link: Link, responses: bytes, now: float) -> None:
         pending = link.pending
-        tags = memoryview(answers).cast("I")[ANSWER_TAG_WORD :: _ANSWER_SIZE // 4]
+        tags = memoryview(responses).cast("I")[RESPONSE_TAG_WORD :: _RESPONSE_SIZE // 4]
         frames = [pending.pop(tag, None) for tag in tags]
-        are_decisions = not answers[ANSWER_STATUS_OFFSET::_ANSWER_SIZE].translate(None, DECISIONS)
+        are_decisions = not responses[RESPONSE_STATUS_OFFSET::_RESPONSE_SIZE].translate(
+            None, DECISIONS
+        )
         if are_decisions and all(frames):
             if self._retries:
                 self.discard_requests(tags)
-            self._driver.deliver_answers(answers)
+            self._driver.deliver_responses(responses)
         elif (
-            self._handle_overload(answers, frames, now)
+            self._handle_overload(responses, frames, now)
             and self._retries.keys().isdisjoint(tags)
             and all(frames)
         ):
-            self._driver.deliver_answers(answers)
+            self._driver.deliver_responses(responses)
         else:
-            self._resolve_answers(link, answers, frames, now)
+            self._resolve_responses(link, responses, frames, now)
         if are_decisions and link.state is not _RESPONSIVE:
             self.pool.mark_responsive(link, now)
 
-    def _handle_overload(self, answers: bytes, frames: list[SentFrame | None], now: float) -> bool:
+    def _handle_overload(
+        self, responses: bytes, frames: list[SentFrame | None], now: float
+    ) -> bool:
         """Start the pause that `answers` demand. Return whether all are rejections to deliver."""
-        reasons = answers[ANSWER_REASON_OFFSET::_ANSWER_SIZE]
+        reasons = responses[RESPONSE_REASON_OFFSET::_RESPONSE_SIZE]
         if (index := reasons.rfind(_OVERLOADED)) < 0:
             return False
         if self._retries_overload:
-            rejection = answers[index * _ANSWER_SIZE : (index + 1) * _ANSWER_SIZE]
+            rejection = responses[index * _RESPONSE_SIZE : (index + 1) * _RESPONSE_SIZE]
             is_rejected = map(_OVERLOADED.__eq__, reasons)
-            kinds = bytes(itertools.compress(answers[KIND_OFFSET::_ANSWER_SIZE], is_rejected))
+            kinds = bytes(itertools.compress(responses[KIND_OFFSET::_RESPONSE_SIZE], is_rejected))
             self.throttle.start_pause(rejection, kinds, now)
             if self.throttle.can_wait(len(self._retries) + len(kinds)):
                 for frame in filter(None, frames):
@@ -270,24 +274,24 @@ class SiteSession:
         return reasons.count(_OVERLOADED) == len(reasons) and not (
             self._retries_overload
             and (
-                self.throttle.can_retry(answers[KIND_OFFSET::_ANSWER_SIZE], now)
-                or count_urgent_records(answers, _ANSWER_SIZE)
+                self.throttle.can_retry(responses[KIND_OFFSET::_RESPONSE_SIZE], now)
+                or count_urgent_records(responses, _RESPONSE_SIZE)
                 or any(frame.is_persistent for frame in frames if frame)
             )
         )
 
-    def _resolve_answers(
-        self, link: Link, answers: bytes, frames: list[SentFrame | None], now: float
+    def _resolve_responses(
+        self, link: Link, responses: bytes, frames: list[SentFrame | None], now: float
     ) -> None:
         """Deliver the final answers and repeat the other requests. A frame is None if settled."""
-        final_answers, final_tags, failed = [], [], []
-        has_leader, kinds = True, answers[KIND_OFFSET::_ANSWER_SIZE]
+        final_responses, final_tags, failed = [], [], []
+        has_leader, kinds = True, responses[KIND_OFFSET::_RESPONSE_SIZE]
         can_retry = self.throttle.can_retry(kinds, now)
         for index, frame in enumerate(frames):
             if frame is None:
                 continue
-            answer = answers[index * _ANSWER_SIZE : (index + 1) * _ANSWER_SIZE]
-            tag, reason, status, _, defect = wire.ANSWER_VERDICT.unpack(answer)
+            response = responses[index * _RESPONSE_SIZE : (index + 1) * _RESPONSE_SIZE]
+            tag, reason, status, _, validation_error = wire.RESPONSE_STATUS_FIELDS.unpack(response)
             retry = self._retries.get(tag)
             if reason == _OVERLOADED:
                 if retry is not None:
@@ -300,15 +304,15 @@ class SiteSession:
             if is_retried or not is_final(
                 status,
                 reason,
-                defect,
+                validation_error,
                 has_other_copy=retry is not None
                 and (retry.is_uncertain or self._is_in_flight(tag)),
             ):
                 failed.append(retry or self._get_retry(tag, frame))
-                failed[-1].record_failure(answer)
+                failed[-1].record_failure(response)
                 has_leader &= reason != _NO_LEADER
             else:
-                final_answers.append(answer)
+                final_responses.append(response)
                 final_tags.append(tag)
         self.discard_requests(final_tags)
         if not has_leader:
@@ -316,8 +320,8 @@ class SiteSession:
         if failed:
             # An election ends by itself, so only the retries of a slow region use the budget.
             self._schedule_retries(failed, now, self.throttle.charge_retry() if has_leader else 0)
-        if final_answers:
-            self._driver.deliver_answers(b"".join(final_answers))
+        if final_responses:
+            self._driver.deliver_responses(b"".join(final_responses))
 
     def _get_retry(self, tag: int, frame: SentFrame) -> Retry:
         if tag not in self._retries:
@@ -384,10 +388,10 @@ class SiteSession:
         expired = [retry for retry in retries if retry.tag in tags]
         self.discard_requests(tags)
         for retry in expired:
-            if not retry.answer:
+            if not retry.response:
                 self._driver.abandon_request(retry.tag, retry.is_uncertain)
-        if answers := b"".join(retry.answer for retry in expired):
-            self._driver.deliver_answers(answers)
+        if responses := b"".join(retry.response for retry in expired):
+            self._driver.deliver_responses(responses)
 
     def _handle_link_change(self, link: Link, now: float) -> None:
         if link.state is LinkState.CLOSED and link.pending:

@@ -4,7 +4,7 @@ import math
 from random import Random
 
 from cerise.protocol.codes import Kind
-from cerise.protocol.overload import PAUSE_FIELD, PAUSE_OFFSET, copy_answer
+from cerise.protocol.overload import PAUSE_FIELD, PAUSE_OFFSET, copy_response
 
 # A token bucket of retries, in frames. Each new frame adds the share.
 _MAX_RETRY_BUDGET = 5.0
@@ -82,7 +82,7 @@ class Throttle:
 
     def create_rejections(self, records: bytes, record_size: int) -> bytes:
         """Return `overloaded` answers to requests that are not sent because of the pause."""
-        return copy_answer(self._rejection, records, record_size)
+        return copy_response(self._rejection, records, record_size)
 
     def _draw_delay_seconds(self) -> float:
         return self._random.uniform(*_EXHAUSTED_DELAY_RANGE_SECONDS)

@@ -70,7 +70,7 @@ def create_backup(directory: NodeDirectory, output_path: Path) -> BackupIndex:
 
 
 def verify_backup(path: Path) -> BackupIndex:
-    """Return the index of the backup at `path`, or raise StorageError that names a damaged file."""
+    """Return the index of the backup at `path`, or raise StorageError that names a corrupt file."""
     index_path = path / INDEX_FILE_NAME
     if not index_path.is_file():
         raise InputError(f"{index_path} is missing; pass the output of `cerise node backup`")

@@ -12,11 +12,11 @@ from cerise.config.alliance import Node, Role
 from cerise.config.layout import NodeDirectory
 from cerise.errors import AuthorizationError, InputError, UnavailableError
 from cerise.identity.tls import get_node_identity
-from cerise.raft.core.resumption import VOUCHING_LIFETIME_SECONDS
-from cerise.raft.driver.operator_calls import (
-    OPERATOR_CALL_METHOD,
+from cerise.raft.core.resumption import ATTESTATION_LIFETIME_SECONDS
+from cerise.raft.driver.administrator_calls import (
+    ADMINISTRATOR_CALL_METHOD,
+    AdministratorCall,
     ConfirmTime,
-    OperatorCall,
     Resume,
 )
 from cerise.raft.storage.force_recovery import force_recover
@@ -47,11 +47,11 @@ def resume_group(directory: NodeDirectory) -> bool:
     _list_members(context)
     if asyncio.run(_call_member(context, context.node, Resume())):
         return False
-    deadline = time.monotonic() + VOUCHING_LIFETIME_SECONDS
+    deadline = time.monotonic() + ATTESTATION_LIFETIME_SECONDS
     while not fetch_node_status(directory).get("has_leader"):
         if time.monotonic() > deadline:
             raise UnavailableError(
-                f"{context.node.name} has no leader after {VOUCHING_LIFETIME_SECONDS:g} s; "
+                f"{context.node.name} has no leader after {ATTESTATION_LIFETIME_SECONDS:g} s; "
                 "check that the other members still run, and repeat the command"
             )
         time.sleep(_POLL_SECONDS)
@@ -88,14 +88,14 @@ def _list_members(context: NodeContext) -> list[Node]:
     return context.alliance.list_nodes(*get_group_key(node))
 
 
-async def _call_member(context: NodeContext, member: Node, call: OperatorCall) -> bool:
+async def _call_member(context: NodeContext, member: Node, call: AdministratorCall) -> bool:
     identity = get_node_identity(context.alliance, member)
     connection = await open_connection(
         *context.get_address(member), identity, context.tls.peer_client
     )
     with contextlib.closing(connection):
         result = await connection.call(
-            OPERATOR_CALL_METHOD,
+            ADMINISTRATOR_CALL_METHOD,
             msgspec.msgpack.encode(call),
             timeout_seconds=_CALL_TIMEOUT_SECONDS,
         )

@@ -30,7 +30,7 @@ _MIN_TARGET_SHARE = 0.5
 _MAX_TARGET_SHARE = 0.8
 _QUEUE_SECONDS = 0.04
 _SAMPLE_SECONDS = 0.1
-_MIN_SAMPLE_ANSWER_COUNT = 50
+_MIN_SAMPLE_RESPONSE_COUNT = 50
 _SAMPLE_COUNT = 50
 # While no decision takes this share of the target, little is queued, so the limit is higher.
 _FAST_TARGET_SHARE = 0.7
@@ -88,7 +88,7 @@ class AdmissionWindow:
         self._gateway_count = gateway_count
         self._set_limits(self.target_seconds, REGION_HEADROOM / gateway_count, math.inf)
 
-    def record_answers(
+    def record_responses(
         self, count: int, decision_count: int, latency_seconds: float, now: float
     ) -> None:
         """Adapt the limit after `count` answers from the leader, whose mean latency is given.
@@ -129,7 +129,7 @@ class AdmissionWindow:
         self._sample_count += count
         self._sample_sum_seconds += count * latency_seconds
         if (
-            self._sample_count < _MIN_SAMPLE_ANSWER_COUNT
+            self._sample_count < _MIN_SAMPLE_RESPONSE_COUNT
             or now - self._sample_start_time < _SAMPLE_SECONDS
         ):
             return

@@ -2,7 +2,7 @@
 
 It performs no I/O of its own and takes the time as an argument. The rules for each request are in
 `kernels`, whether it comes alone, in a batch or over HTTP. An acceptance passes `submit_segments`
-or `submit_requests`, then `flush_requests` and `handle_answers`.
+or `submit_requests`, then `flush_requests` and `handle_responses`.
 """
 
 import functools
@@ -17,14 +17,14 @@ from numba import boolean, float64, int64, typeof
 
 from cerise.config.failover import derive_failover_timers
 from cerise.gateway import admission
-from cerise.gateway.kernels import answers, requests
+from cerise.gateway.kernels import requests, responses
 from cerise.gateway.kernels.admission import SITE_REQUESTS_PER_SECOND
 from cerise.gateway.kernels.layout import STATE_DTYPE
-from cerise.gateway.metrics import AnswerStatistics
+from cerise.gateway.metrics import ResponseStatistics
 from cerise.gateway.senders import Sender, SenderTable
-from cerise.protocol.records import REQUEST_DTYPE, create_answers
+from cerise.protocol.records import REQUEST_DTYPE, create_responses
 from cerise.protocol.replica_wire import MAX_REQUESTS_PER_FRAME
-from cerise.protocol.wire import ANSWER_RECORD, FRAME_HEADER, REQUEST_RECORD
+from cerise.protocol.wire import FRAME_HEADER, REQUEST_RECORD, RESPONSE_RECORD
 from cerise.transport.batch.segments import SEGMENT_DTYPE, Outcome, create_sparse_array
 
 # The shortest time between two calls of `handle_tick`.
@@ -53,7 +53,7 @@ class Dispatcher:
         self._states = states = _create_states(region_index, deadline_seconds)
         states["receipt_seconds"] = self.receipt_seconds
         self.window = admission.AdmissionWindow(deadline_seconds)
-        self.statistics = AnswerStatistics(states)
+        self.statistics = ResponseStatistics(states)
         self.senders = SenderTable(states["senders"][0])
         # When the leader last sent anything. The owner sets it.
         self.leader_time = -math.inf
@@ -125,16 +125,18 @@ class Dispatcher:
         self._states["send_cursor"], self._states["has_leader"] = 0, send is not None
         self.flush_requests()
 
-    def handle_answers(self, payload: bytes, now: float) -> None:
+    def handle_responses(self, payload: bytes, now: float) -> None:
         """Process an ANSWERS frame from any replica."""
-        if len(payload) % ANSWER_RECORD.size:
+        if len(payload) % RESPONSE_RECORD.size:
             raise ValueError(f"an ANSWERS frame of {len(payload)} bytes has a partial record")
-        output_count, count, timely_count, latency_seconds, has_repeats = answers.handle_answers(
-            self._states, np.frombuffer(payload, _WORD), now, self.window.congested_seconds
+        output_count, count, timely_count, latency_seconds, has_repeats = (
+            responses.handle_responses(
+                self._states, np.frombuffer(payload, _WORD), now, self.window.congested_seconds
+            )
         )
         if count:
             self._deliver_outputs(output_count)
-            self.window.record_answers(count, timely_count, latency_seconds / count, now)
+            self.window.record_responses(count, timely_count, latency_seconds / count, now)
         if has_repeats and self._tick_time > now:
             self._tick_time = now
             self._request_tick()
@@ -143,7 +145,7 @@ class Dispatcher:
         """Send the receipts and repeats that are due, and answer requests at their deadline."""
         # Receipts are withheld while the leader is silent, because this gateway may be cut off.
         sends_receipts = self._send is not None and self.leader_time > now - self.receipt_seconds
-        output_count, has_repeats, self._tick_time = answers.handle_tick(
+        output_count, has_repeats, self._tick_time = responses.handle_tick(
             self._states, now, sends_receipts
         )
         if output_count:
@@ -180,7 +182,7 @@ class Dispatcher:
         ]
         for sender, frame in frames:
             if len(frame) > FRAME_HEADER.size:
-                sender.receive_answers(frame[FRAME_HEADER.size :])
+                sender.receive_responses(frame[FRAME_HEADER.size :])
                 self.senders.release_if_idle(sender)
             elif frame and sender.send_receipt is not None:
                 sender.send_receipt()
@@ -194,8 +196,8 @@ def _create_states(region_index: int, deadline_seconds: float) -> Any:
     states["timeout_seconds"] = timeout_seconds
     states["early_seconds"] = min(deadline_seconds * _EARLY_DEADLINE_SHARE, timeout_seconds)
     states["budget_seconds"] = admission.MAX_SITE_BURST / SITE_REQUESTS_PER_SECOND
-    template = create_answers(np.zeros(1, REQUEST_DTYPE), region_index, status=0, reason=0)
-    states["answer_template"] = template.view(_WORD)
+    template = create_responses(np.zeros(1, REQUEST_DTYPE), region_index, status=0, reason=0)
+    states["response_template"] = template.view(_WORD)
     # A random start keeps answers to this gateway's previous process from matching.
     first_sequence = (1 << 32) + secrets.randbits(32)
     for name in ("next_sequence", "receipt_cursor", "early_cursor", "timeout_cursor"):
@@ -213,8 +215,8 @@ def load_kernels() -> None:
         (requests.submit_records, (states, int64, words, int64, float64)),
         (requests.collect_requests, (states,)),
         (requests.collect_repeats, (states, float64)),
-        (answers.handle_answers, (states, words, float64, float64)),
-        (answers.handle_tick, (states, float64, boolean)),
+        (responses.handle_responses, (states, words, float64, float64)),
+        (responses.handle_tick, (states, float64, boolean)),
     ):
         cast(Any, kernel).compile(signature)
         cast(Any, kernel).disable_compile()

@@ -11,7 +11,7 @@ from cerise.protocol.codes import Status
 from cerise.protocol.health import LATENCY_BOUNDS_SECONDS
 
 
-class AnswerStatistics:
+class ResponseStatistics:
     """Answers by status, and the time from reading a request to answering it."""
 
     def __init__(self, states: Any) -> None:
@@ -32,7 +32,7 @@ class AnswerStatistics:
         """One count for each of LATENCY_BOUNDS_SECONDS, and one for slower answers."""
         return [*map(int, self._states["latency_counts"][0])]
 
-    def get_answer_counts(self) -> dict[str, int]:
+    def get_response_counts(self) -> dict[str, int]:
         """Return the number of answers by status name."""
         return {
             status.name.lower(): int(self._states["status_counts"][0, status])
@@ -42,12 +42,12 @@ class AnswerStatistics:
 
     def collect_metrics(self) -> Iterator[Metric]:
         """Yield the Prometheus form."""
-        answers = CounterMetricFamily(
+        responses = CounterMetricFamily(
             "cerise_gateway_answers", "Answers to admitted requests.", labels=["status"]
         )
-        for status_name, count in self.get_answer_counts().items():
-            answers.add_metric([status_name], count)
-        yield answers
+        for status_name, count in self.get_response_counts().items():
+            responses.add_metric([status_name], count)
+        yield responses
         yield CounterMetricFamily(
             "cerise_gateway_shed_requests", "Requests rejected at admission.", self.shed_count
         )

@@ -44,7 +44,7 @@ class ReplicaGroup:
         self._call_deadlines: set[asyncio.Timeout] = set()
         self._leadership_decoder = msgspec.msgpack.Decoder(Leadership)
         router = Router()
-        router.add_frame_handler(FrameKind.ANSWERS, self._handle_answers)
+        router.add_frame_handler(FrameKind.ANSWERS, self._handle_responses)
         router.add_frame_handler(FrameKind.LEADERSHIP, self._handle_leadership)
         router.add_frame_handler(
             (FrameKind.REVOCATIONS, FrameKind.RESET_REVOCATIONS), self._handle_revocations
@@ -132,11 +132,11 @@ class ReplicaGroup:
         for node, link in zip(self._nodes, self._links, strict=True):
             link.host, link.port = self._context.get_address(node)
 
-    def _handle_answers(self, connection: Connection, _kind: int, payload: bytes) -> None:
+    def _handle_responses(self, connection: Connection, _kind: int, payload: bytes) -> None:
         now = time.monotonic()
         if connection is self._leader:
             self._dispatcher.leader_time = now
-        self._dispatcher.handle_answers(payload, now)
+        self._dispatcher.handle_responses(payload, now)
 
     def _handle_leadership(self, connection: Connection, _kind: int, payload: bytes) -> None:
         leadership = self._leadership_decoder.decode(payload)

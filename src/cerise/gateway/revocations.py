@@ -8,9 +8,9 @@ from collections import deque
 from collections.abc import Callable
 
 from cerise.protocol.codes import Flag
-from cerise.protocol.wire import ANSWER_RECORD, REVOCATION_KEY
+from cerise.protocol.wire import RESPONSE_RECORD, REVOCATION_KEY
 
-_RECORD_SIZE = ANSWER_RECORD.size
+_RECORD_SIZE = RESPONSE_RECORD.size
 _ID_SIZE = 16
 _UNACKNOWLEDGED = Flag.UNACKNOWLEDGED.value
 _MAX_PAGE_BYTES = 128 * _RECORD_SIZE
@@ -97,7 +97,7 @@ class RevocationRegistry:
         return bool(self._scheduled or self._discarded_sites)
 
     def read_page(self, site_key: int, cursor: bytes) -> tuple[bytes, bytes | None]:
-        """Return some of the site's ANSWER_RECORDs and the next cursor, or None after the last.
+        """Return some of the site's RESPONSE_RECORDs and the next cursor, or None after the last.
 
         The first cursor is empty. A scan may repeat records if others are acknowledged meanwhile.
         """

@@ -14,15 +14,15 @@ class Sender:
         "descriptor",
         "index",
         "last_pause",
-        "receive_answers",
+        "receive_responses",
         "send_receipt",
         "site_key",
         "suspend_reading",
     )
 
-    def __init__(self, site_key: int, receive_answers: Callable[[bytes], None]) -> None:
+    def __init__(self, site_key: int, receive_responses: Callable[[bytes], None]) -> None:
         self.site_key = site_key
-        self.receive_answers = receive_answers
+        self.receive_responses = receive_responses
         # A change of the next three takes effect with `SenderTable.register_sender`.
         self.send_receipt: Callable[[], None] | None = None
         # Stops reading from the connection for this many seconds.
@@ -89,4 +89,4 @@ class SenderTable:
         return 0 if sender.index == NO_OWNER else int(self._fields["open_count"][sender.index])
 
 
-_NO_SENDER = Sender(0, lambda _answers: None)
+_NO_SENDER = Sender(0, lambda _responses: None)

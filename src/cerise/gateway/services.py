@@ -129,7 +129,7 @@ class GatewayServices:
             await self.replicas.fetch_statuses(),
             self.context.node.name,
             self.site_connection_count,
-            statistics.get_answer_counts(),
+            statistics.get_response_counts(),
             statistics.shed_count,
             statistics.latency_counts,
         )

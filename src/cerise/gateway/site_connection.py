@@ -20,7 +20,7 @@ from cerise.transport.batch.segments import NO_OWNER
 from cerise.transport.batch.server import BatchStream
 
 _RECEIPT_FRAME = encode_frame(SiteFrame.RECEIPT)
-_ANSWERS = SiteFrame.ANSWERS.value
+_RESPONSES = SiteFrame.ANSWERS.value
 _pack_header = wire.FRAME_HEADER.pack
 _call_decoder: msgspec.msgpack.Decoder[ControlCall] = msgspec.msgpack.Decoder(ControlCall)
 
@@ -36,7 +36,7 @@ _LIMITS_AFTER_HELLO = {
 
 
 class SiteConnection:
-    """Parses frames and stamps the token's site on every request. Any error closes it.
+    """Parses frames and timestamps the token's site on every request. Any error closes it.
 
     A read that holds only whole request frames goes to the dispatcher's kernel instead.
     """
@@ -189,7 +189,7 @@ class SiteConnection:
         self._stream.write(encode_frame(SiteFrame.WELCOME, msgspec.json.encode(welcome)))
         if site_key is not None and not self._stream.is_closed:
             services.site_connection_count += 1
-            self._sender = Sender(site_key, self._send_answers)
+            self._sender = Sender(site_key, self._send_responses)
             self._sender.suspend_reading = self._suspend_reading
             self._sender.descriptor = self._stream.descriptor
             services.dispatcher.senders.register_sender(self._sender)
@@ -204,11 +204,11 @@ class SiteConnection:
             message = f"this connection has {MAX_CONCURRENT_CALL_COUNT} calls in progress"
             self._send_call_error(header, FailureCode.UNAVAILABLE, message)
             return
-        task = asyncio.create_task(self._answer_call(principal, header, body))
+        task = asyncio.create_task(self._serve_call(principal, header, body))
         self._call_tasks.append(task)
         task.add_done_callback(self._call_tasks.remove)
 
-    async def _answer_call(self, principal: Principal, header: bytes, body: bytes) -> None:
+    async def _serve_call(self, principal: Principal, header: bytes, body: bytes) -> None:
         try:
             result = await self._services.execute_call(principal, _call_decoder.decode(body))
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
@@ -236,8 +236,8 @@ class SiteConnection:
                 raise FrameError(FailureCode.UNAVAILABLE, "cannot read the manifest") from None
         self._stream.write(encode_frame(SiteFrame.MANIFEST, manifest))
 
-    def _send_answers(self, records: bytes) -> None:
-        self._stream.write(_pack_header(len(records), _ANSWERS, wire.PROTOCOL_VERSION) + records)
+    def _send_responses(self, records: bytes) -> None:
+        self._stream.write(_pack_header(len(records), _RESPONSES, wire.PROTOCOL_VERSION) + records)
 
     def _suspend_reading(self, seconds: float) -> None:
         self._stream.set_reading_paused(True)

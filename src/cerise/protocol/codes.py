@@ -14,8 +14,9 @@ MAX_DESTINATION_COUNT = 4
 NO_REGION = 255
 # A site key is `operator_index << SITE_INDEX_BITS | site_index`.
 SITE_INDEX_BITS = 24
-# A stamp is `log_time_ms << STAMP_COUNTER_BITS` plus a counter. It increases strictly in a region.
-STAMP_COUNTER_BITS = 20
+# A timestamp is `log_time_ms << TIMESTAMP_COUNTER_BITS` plus a counter. It increases strictly in a
+# region.
+TIMESTAMP_COUNTER_BITS = 20
 
 
 class Kind(IntEnum):
@@ -110,7 +111,7 @@ class Reason(IntEnum):
     REBUILDING = 38
 
 
-class Defect(IntEnum):
+class InvalidField(IntEnum):
     """The field that made a request `Reason.INVALID`."""
 
     NONE = 0

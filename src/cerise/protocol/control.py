@@ -118,7 +118,7 @@ class ChangeRecord(msgspec.Struct, frozen=True):
     """A change in the audit trail. `pending` is true until the reservations fit a new limit."""
 
     change: LineChange
-    stamp: int
+    timestamp: int = msgspec.field(name="stamp")
     pending: bool = False
 
 
@@ -172,15 +172,15 @@ class ShiftFilter(msgspec.Struct, frozen=True):
     start_interval: int | None = None
     end_interval: int | None = None
     include_refused: bool = False
-    # The shifts that were decided or ended after this stamp. Only for ScanShifts.
-    after_stamp: int | None = None
+    # The shifts that were decided or ended after this timestamp. Only for ScanShifts.
+    after_timestamp: int | None = msgspec.field(default=None, name="after_stamp")
 
 
 class ScanShifts(Call, frozen=True, kw_only=True):
     """Read the current state of stored shifts in ID order. Returns ShiftPage.
 
     Start with an empty `cursor` and pass each page's `next_cursor` until `has_more` is false. A
-    page may be empty. In every region, a row's stamps have the log times of its source.
+    page may be empty. In every region, a row's timestamps have the log times of its source.
     """
 
     filter: ShiftFilter = ShiftFilter()
@@ -192,11 +192,12 @@ class ListShifts(ScanShifts, frozen=True, kw_only=True):
 
 
 class ReadEvents(Call, frozen=True, kw_only=True):
-    """Read transitions with a stamp above `cursor`, in stamp order. Returns EventPage.
+    """Read transitions with a timestamp above `cursor`, in timestamp order. Returns EventPage.
 
-    Each row is one event: the shift as it was decided (`ended_stamp` is 0), or as it was cancelled,
-    revoked or attested. The event's stamp is the larger of the row's two. `cursor=None` starts from
-    now, and 0 after the last deleted event. Any other cursor that deleted events follow is refused.
+    Each row is one event: the shift as it was decided (`ended_timestamp` is 0), or as it was
+    cancelled, revoked or attested. The event's timestamp is the larger of the row's two.
+    `cursor=None` starts from now, and 0 after the last deleted event. Any other cursor that deleted
+    events follow is refused.
     """
 
     filter: ShiftFilter = ShiftFilter()
@@ -257,7 +258,8 @@ class EventPage(msgspec.Struct, frozen=True):
     rows: bytes
     next_cursor: int
     has_more: bool
-    # The source's log time of each event, as little-endian uint64. If absent, that of its stamp.
+    # The source's log time of each event, as little-endian uint64. If absent, that of its
+    # timestamp.
     times_ms: bytes = b""
     # As in ShiftPage.
     terms: bytes = b""

@@ -10,20 +10,20 @@ import msgspec
 from cerise.config.topology import MAX_REGION_COUNT
 from cerise.config.units import parse_time_seconds
 from cerise.errors import InputError
-from cerise.protocol.codes import STAMP_COUNTER_BITS
+from cerise.protocol.codes import TIMESTAMP_COUNTER_BITS
 from cerise.protocol.control import EventPage
-from cerise.protocol.lines import get_stamp_time, split_site_key
+from cerise.protocol.lines import get_timestamp_time, split_site_key
 from cerise.protocol.shifts import Shift, ShiftCodec, get_unix_seconds
 from cerise.protocol.terms import ShiftTerms, decode_terms
-from cerise.protocol.wire import ANSWER_RECORD, Answer
+from cerise.protocol.wire import RESPONSE_RECORD, ShiftResponse
 
 _CURSOR_PREFIX = "v1"
 _CURSOR_PATTERN = (
     rf"{_CURSOR_PREFIX}(\.([0-7][0-9a-f]{{15}}|[0-9a-f]{{1,15}})){{1,{MAX_REGION_COUNT}}}"
 )
-_MAX_STAMP = 2**63 - 1
-# The layout of `records.SHIFT_DTYPE`: an answer, `decided_stamp` and `ended_stamp`.
-_SHIFT_RECORD = struct.Struct(ANSWER_RECORD.format + "QQ")
+_MAX_TIMESTAMP = 2**63 - 1
+# The layout of `records.SHIFT_DTYPE`: an answer, `decided_timestamp` and `ended_timestamp`.
+_SHIFT_RECORD = struct.Struct(RESPONSE_RECORD.format + "QQ")
 
 
 class ShiftEvent(msgspec.Struct, frozen=True, gc=False):
@@ -48,15 +48,15 @@ class EventBatch(msgspec.Struct, frozen=True):
     unavailable_regions: dict[str, str] = {}
 
 
-def format_cursor(stamps: list[int]) -> str:
-    """Return the cursor that holds one stamp for each region."""
-    return ".".join([_CURSOR_PREFIX, *(f"{stamp:x}" for stamp in stamps)])
+def format_cursor(timestamps: list[int]) -> str:
+    """Return the cursor that holds one timestamp for each region."""
+    return ".".join([_CURSOR_PREFIX, *(f"{timestamp:x}" for timestamp in timestamps)])
 
 
-def get_start_stamps(
+def get_start_timestamps(
     region_count: int, cursor: str | None, since: str | datetime | None
 ) -> list[int]:
-    """Return each region's stamp at `cursor` or at the time `since`, and otherwise 0."""
+    """Return each region's timestamp at `cursor` or at the time `since`, and otherwise 0."""
     if since is not None:
         if cursor is not None:
             raise InputError("since and cursor exclude each other; pass one of them")
@@ -65,23 +65,23 @@ def get_start_stamps(
             if isinstance(since, str)
             else get_unix_seconds("since", since)
         )
-        stamp = (round(seconds * 1e6) // 1000 << STAMP_COUNTER_BITS) - 1
-        return [min(max(stamp, 0), _MAX_STAMP)] * region_count
+        timestamp = (round(seconds * 1e6) // 1000 << TIMESTAMP_COUNTER_BITS) - 1
+        return [min(max(timestamp, 0), _MAX_TIMESTAMP)] * region_count
     if cursor is not None and re.fullmatch(_CURSOR_PATTERN, cursor) is None:
         raise InputError(
             f"cursor={cursor[:64]!r} is not a {_CURSOR_PREFIX} cursor; pass the cursor of an event"
         )
-    stamps = [] if cursor is None else [int(text, 16) for text in cursor.split(".")[1:]]
-    return stamps + [0] * (region_count - len(stamps))
+    timestamps = [] if cursor is None else [int(text, 16) for text in cursor.split(".")[1:]]
+    return timestamps + [0] * (region_count - len(timestamps))
 
 
-def _get_event_time(page: EventPage, row_index: int, stamp: int) -> datetime:
+def _get_event_time(page: EventPage, row_index: int, timestamp: int) -> datetime:
     time_ms = int.from_bytes(page.times_ms[8 * row_index : 8 * row_index + 8], "little")
-    return get_stamp_time(time_ms << STAMP_COUNTER_BITS or stamp)
+    return get_timestamp_time(time_ms << TIMESTAMP_COUNTER_BITS or timestamp)
 
 
 def merge_pages(
-    codec: ShiftCodec, start_stamps: list[int], pages: Mapping[int, EventPage], limit: int
+    codec: ShiftCodec, start_timestamps: list[int], pages: Mapping[int, EventPage], limit: int
 ) -> EventBatch:
     """Return the `limit` oldest events of `pages`, which are by region index."""
     rows = sorted(
@@ -91,24 +91,24 @@ def merge_pages(
             _SHIFT_RECORD.iter_unpack(page.rows[: limit * _SHIFT_RECORD.size])
         )
     )
-    stamps = list(start_stamps)
+    timestamps = list(start_timestamps)
     unread_counts = {index: len(page.rows) // _SHIFT_RECORD.size for index, page in pages.items()}
     events = []
-    for stamp, region_index, row_index, fields in rows[:limit]:
-        stamps[region_index] = stamp
+    for timestamp, region_index, row_index, fields in rows[:limit]:
+        timestamps[region_index] = timestamp
         unread_counts[region_index] -= 1
-        answer = Answer(*fields[:-2])
-        operator, site_index = split_site_key(codec.topology, answer.site_key)
-        shift = codec.decode_answer(answer)
-        time = _get_event_time(pages[region_index], row_index, stamp)
+        response = ShiftResponse(*fields[:-2])
+        operator, site_index = split_site_key(codec.topology, response.site_key)
+        shift = codec.decode_response(response)
+        time = _get_event_time(pages[region_index], row_index, timestamp)
         terms = decode_terms(codec.topology, pages[region_index].terms, row_index)
         direction = pages[region_index].attested_directions.get(row_index)
         line = None if direction is None else codec.get_line_name(direction)
         events.append(
-            ShiftEvent(time, format_cursor(stamps), operator, site_index, shift, terms, line)
+            ShiftEvent(time, format_cursor(timestamps), operator, site_index, shift, terms, line)
         )
     for region_index, page in pages.items():
         if not unread_counts[region_index]:
-            stamps[region_index] = max(stamps[region_index], page.next_cursor)
+            timestamps[region_index] = max(timestamps[region_index], page.next_cursor)
     has_more = any(unread_counts.values()) or any(page.has_more for page in pages.values())
-    return EventBatch(events, format_cursor(stamps), has_more)
+    return EventBatch(events, format_cursor(timestamps), has_more)

@@ -18,7 +18,7 @@ class RegionHealth(msgspec.Struct, frozen=True):
     replicas: list[ReplicaStatus | None]
     gateway_name: str
     site_connection_count: int
-    answer_counts: dict[str, int]
+    response_counts: dict[str, int] = msgspec.field(name="answer_counts")
     shed_count: int
     # One count for each of LATENCY_BOUNDS_SECONDS, and one for slower answers. Not cumulative.
     latency_counts: list[int]

@@ -8,7 +8,7 @@ import msgspec
 from cerise.config.topology import Topology
 from cerise.errors import InputError
 from cerise.protocol import control
-from cerise.protocol.codes import SITE_INDEX_BITS, STAMP_COUNTER_BITS
+from cerise.protocol.codes import SITE_INDEX_BITS, TIMESTAMP_COUNTER_BITS
 from cerise.protocol.shifts import format_shift_id, get_interval_start
 
 
@@ -106,9 +106,9 @@ class LineChangeResult(msgspec.Struct, frozen=True):
     shifts: list[CurtailedShift] = []
 
 
-def get_stamp_time(stamp: int) -> datetime:
-    """Return the log time of `stamp`."""
-    return datetime.fromtimestamp((stamp >> STAMP_COUNTER_BITS) / 1000, UTC)
+def get_timestamp_time(timestamp: int) -> datetime:
+    """Return the log time of `timestamp`."""
+    return datetime.fromtimestamp((timestamp >> TIMESTAMP_COUNTER_BITS) / 1000, UTC)
 
 
 def get_operator_name(topology: Topology, operator_index: int) -> str:
@@ -208,7 +208,7 @@ def _describe_direction(
     line, source, destination = get_direction_names(topology, report.direction)
     records = sorted(
         report.changes + report.acknowledgements + report.attestations,
-        key=lambda record: record.stamp,
+        key=lambda record: record.timestamp,
     )
     return LineStatus(
         line=line,
@@ -234,7 +234,7 @@ def _describe_direction(
 def _describe_change(topology: Topology, record: control.ChangeRecord) -> LineChangeEntry:
     change = record.change
     entry = LineChangeEntry(
-        time=get_stamp_time(record.stamp),
+        time=get_timestamp_time(record.timestamp),
         action="set-quota",
         actor=change.actor,
         reason=change.reason,

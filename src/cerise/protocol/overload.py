@@ -4,7 +4,7 @@ import itertools
 import struct
 
 from cerise.protocol.codes import Kind
-from cerise.protocol.wire import ANSWER_RECORD, ANSWER_TAG_WORD
+from cerise.protocol.wire import RESPONSE_RECORD, RESPONSE_TAG_WORD
 
 # The offset of the kind, in a request and in its answer.
 KIND_OFFSET = 30
@@ -15,9 +15,9 @@ PAUSE_OFFSET = 60
 URGENT_KINDS = bytes((Kind.CANCEL, Kind.ACKNOWLEDGE_REVOCATION))
 
 _URGENT_FLAGS = bytes(kind in URGENT_KINDS for kind in range(256))
-_ANSWER_WORD_COUNT = ANSWER_RECORD.size // 4
+_RESPONSE_WORD_COUNT = RESPONSE_RECORD.size // 4
 # Where each word of a plain request goes in its answer. Only the tag moves.
-_ANSWER_WORD_INDEXES = (0, 1, 2, 3, ANSWER_TAG_WORD, 5, 6, 7)
+_RESPONSE_WORD_INDEXES = (0, 1, 2, 3, RESPONSE_TAG_WORD, 5, 6, 7)
 
 
 def count_urgent_records(records: bytes, record_size: int) -> int:
@@ -39,12 +39,12 @@ def split_urgent_records(records: bytes, record_size: int) -> tuple[bytes, bytes
     )
 
 
-def copy_answer(template: bytes, records: bytes, record_size: int) -> bytes:
+def copy_response(template: bytes, records: bytes, record_size: int) -> bytes:
     """Return the answer `template` for each request, with that request's ID, tag and fields."""
-    answers = bytearray(template * (len(records) // record_size))
-    answer_words, request_words = memoryview(answers).cast("I"), memoryview(records).cast("I")
-    for request_index, answer_index in enumerate(_ANSWER_WORD_INDEXES):
-        answer_words[answer_index::_ANSWER_WORD_COUNT] = request_words[
+    responses = bytearray(template * (len(records) // record_size))
+    response_words, request_words = memoryview(responses).cast("I"), memoryview(records).cast("I")
+    for request_index, response_index in enumerate(_RESPONSE_WORD_INDEXES):
+        response_words[response_index::_RESPONSE_WORD_COUNT] = request_words[
             request_index :: record_size // 4
         ]
-    return bytes(answers)
+    return bytes(responses)

@@ -47,9 +47,14 @@ STATUS_FIELDS: Fields = [
     ("free_kw", "<u4"),
 ]
 # `revision` counts the changes of the shift's record, up to 255.
-_ANSWER_FIELDS: Fields = [*STATUS_FIELDS, ("reserved", "<u2"), ("defect", "u1"), ("revision", "u1")]
-# A stamp is 0 until the shift is decided, or ended.
-STAMP_FIELDS: Fields = [("decided_stamp", "<u8"), ("ended_stamp", "<u8")]
+_RESPONSE_FIELDS: Fields = [
+    *STATUS_FIELDS,
+    ("reserved", "<u2"),
+    ("validation_error", "u1"),
+    ("revision", "u1"),
+]
+# A timestamp is 0 until the shift is decided, or ended.
+TIMESTAMP_FIELDS: Fields = [("decided_timestamp", "<u8"), ("ended_timestamp", "<u8")]
 # The shift of the same site and source that this one replaces, or 0.
 _REPLACED_ID_FIELDS: Fields = [("replaced_id_high", "<u8"), ("replaced_id_low", "<u8")]
 TERMS_FIELDS: Fields = [
@@ -77,9 +82,9 @@ REQUEST_DTYPE = np.dtype(
     ]
 )
 # 64 bytes: the state of a shift. Its power, start and destination are those that were granted.
-ANSWER_DTYPE = np.dtype(_ANSWER_FIELDS)
+RESPONSE_DTYPE = np.dtype(_RESPONSE_FIELDS)
 # 80 bytes: a row of an export or of the event feed.
-SHIFT_DTYPE = np.dtype([*_ANSWER_FIELDS, *STAMP_FIELDS])
+SHIFT_DTYPE = np.dtype([*_RESPONSE_FIELDS, *TIMESTAMP_FIELDS])
 # 36 bytes: what a flexible request asked for. All fields are 0 for a plain request.
 TERMS_DTYPE = np.dtype(TERMS_FIELDS)
 
@@ -115,12 +120,12 @@ def view_prefixes(records: Records, dtype: np.dtype[np.void]) -> Records:
     return np.ndarray(len(records), dtype, records.data, strides=records.strides)
 
 
-def create_answers(requests: Records, region_index: int, status: int, reason: int) -> Records:
+def create_responses(requests: Records, region_index: int, status: int, reason: int) -> Records:
     """Return answers to `requests` that do not come from the log."""
-    answers = np.zeros(len(requests), ANSWER_DTYPE)
-    view_prefixes(answers, _ECHOED_BYTES)[:] = view_prefixes(requests, _ECHOED_BYTES)
-    answers["route"] = answers["limiting_direction"] = NO_DIRECTION
-    answers["source"] = region_index
-    answers["status"] = status
-    answers["reason"] = reason
-    return answers
+    responses = np.zeros(len(requests), RESPONSE_DTYPE)
+    view_prefixes(responses, _ECHOED_BYTES)[:] = view_prefixes(requests, _ECHOED_BYTES)
+    responses["route"] = responses["limiting_direction"] = NO_DIRECTION
+    responses["source"] = region_index
+    responses["status"] = status
+    responses["reason"] = reason
+    return responses

@@ -20,14 +20,14 @@ class FrameKind(IntEnum):
     # Gateway to leader: REQUEST_DTYPE records. The replica sets `gateway_index` and
     # `route_mask`. A replica that is not the leader drops the frame.
     REQUESTS = 48
-    # Leader to gateway: ANSWER_DTYPE records, in any order and possibly stale, so the gateway
+    # Leader to gateway: RESPONSE_DTYPE records, in any order and possibly stale, so the gateway
     # compares `tag` and the ID. PENDING and CANCELLING are interim: a later answer follows, unless
     # Flag.REPEAT is set. An overloaded leader answers REJECTED without appending.
     ANSWERS = 49
     # Replica to gateway: Leadership, on connection, on every change, and every 20 ms from a leader.
     LEADERSHIP = 50
-    # Leader to every gateway: ANSWER_DTYPE records of revoked shifts. With Flag.UNACKNOWLEDGED the
-    # site must be told; without it the revocation is complete.
+    # Leader to every gateway: RESPONSE_DTYPE records of revoked shifts. With Flag.UNACKNOWLEDGED
+    # the site must be told; without it the revocation is complete.
     REVOCATIONS = 51
     # Leader to gateway: forget all revocations. REVOCATIONS frames with the current set follow.
     RESET_REVOCATIONS = 52

@@ -21,16 +21,16 @@ from cerise.protocol.codes import (
     MAX_DESTINATION_COUNT,
     MAX_POWER_KW,
     NO_DIRECTION,
-    Defect,
+    InvalidField,
     Kind,
     Reason,
     Status,
 )
 from cerise.protocol.wire import (
-    ANSWER_RECORD,
     FLEXIBLE_REQUEST_RECORD,
     REQUEST_RECORD,
-    Answer,
+    RESPONSE_RECORD,
+    ShiftResponse,
     SiteFrame,
 )
 
@@ -56,23 +56,33 @@ _REASON_NAMES = {reason.value: reason.name.lower() for reason in Reason if reaso
 _LINE_REASONS = frozenset(
     (Reason.CAPACITY, Reason.CONTENDED, Reason.QUOTA, Reason.LINE_CLOSED, Reason.LINE_UNCONFIRMED)
 )
-_DEFECT_DETAILS = {
-    Defect.KIND: "the request kind is unknown",
-    Defect.ID_VERSION: "id is not a version 7 UUID; omit it, or use `cerise shift new-id`",
-    Defect.ID_CONFLICT: "id already names a shift with other fields; repeat them or use a new id",
-    Defect.POWER: f"power_kw is out of range; use 1 to {MAX_POWER_KW}",
-    Defect.UNKNOWN_REGION: "the destination is not a region of this alliance",
-    Defect.SAME_REGION: "source and destination are the same region; choose another destination",
-    Defect.NO_ROUTE: "no chain of tie-lines connects source and destination",
-    Defect.EMPTY_WINDOW: "the window is empty; end it after its start",
-    Defect.PAST_WINDOW: "the window starts in the past; start in the current interval or later",
-    Defect.DISTANT_WINDOW: f"the window ends too far ahead; end within {_HORIZON_HOURS} hours",
-    Defect.MIN_POWER: "the minimum power exceeds the power; lower the minimum",
-    Defect.LATEST_START: "the latest start is before the start; use a later time",
-    Defect.DESTINATIONS: f"name 1 to {MAX_DESTINATION_COUNT} destinations, and each only once",
-    Defect.REPLACED_UNKNOWN: "the shift to replace is unknown for this site and source",
-    Defect.REPLACED_FINISHED: "the shift to replace has finished; request a new shift",
-    Defect.REPLACED_NOT_ACCEPTED: "the shift to replace is not accepted; request a new shift",
+_DETAIL_BY_FIELD = {
+    InvalidField.KIND: "the request kind is unknown",
+    InvalidField.ID_VERSION: "id is not a version 7 UUID; omit it, or use `cerise shift new-id`",
+    InvalidField.ID_CONFLICT: (
+        "id already names a shift with other fields; repeat them or use a new id"
+    ),
+    InvalidField.POWER: f"power_kw is out of range; use 1 to {MAX_POWER_KW}",
+    InvalidField.UNKNOWN_REGION: "the destination is not a region of this alliance",
+    InvalidField.SAME_REGION: (
+        "source and destination are the same region; choose another destination"
+    ),
+    InvalidField.NO_ROUTE: "no chain of tie-lines connects source and destination",
+    InvalidField.EMPTY_WINDOW: "the window is empty; end it after its start",
+    InvalidField.PAST_WINDOW: (
+        "the window starts in the past; start in the current interval or later"
+    ),
+    InvalidField.DISTANT_WINDOW: (
+        f"the window ends too far ahead; end within {_HORIZON_HOURS} hours"
+    ),
+    InvalidField.MIN_POWER: "the minimum power exceeds the power; lower the minimum",
+    InvalidField.LATEST_START: "the latest start is before the start; use a later time",
+    InvalidField.DESTINATIONS: (
+        f"name 1 to {MAX_DESTINATION_COUNT} destinations, and each only once"
+    ),
+    InvalidField.REPLACED_UNKNOWN: "the shift to replace is unknown for this site and source",
+    InvalidField.REPLACED_FINISHED: "the shift to replace has finished; request a new shift",
+    InvalidField.REPLACED_NOT_ACCEPTED: "the shift to replace is not accepted; request a new shift",
 }
 _REASON_DETAILS = {
     Reason.REGION_UNREACHABLE: "a region on every route is unreachable; try later with a new id",
@@ -159,13 +169,13 @@ def parse_start_seconds(text: str, now_seconds: float | None = None) -> float:
 def compute_intervals(start_seconds: float, end_seconds: float) -> tuple[int, int]:
     """Return the first interval and the interval count that cover a window entirely."""
     if end_seconds <= start_seconds:
-        raise InputError(_DEFECT_DETAILS[Defect.EMPTY_WINDOW])
+        raise InputError(_DETAIL_BY_FIELD[InvalidField.EMPTY_WINDOW])
     if start_seconds < 0:
-        raise InputError(_DEFECT_DETAILS[Defect.PAST_WINDOW])
+        raise InputError(_DETAIL_BY_FIELD[InvalidField.PAST_WINDOW])
     start_interval = int(start_seconds // INTERVAL_SECONDS)
     end_interval = -int(-end_seconds // INTERVAL_SECONDS)
     if end_interval > MAX_INTERVAL:
-        raise InputError(_DEFECT_DETAILS[Defect.DISTANT_WINDOW])
+        raise InputError(_DETAIL_BY_FIELD[InvalidField.DISTANT_WINDOW])
     return start_interval, end_interval - start_interval
 
 
@@ -183,7 +193,8 @@ def _encode_min_power(min_power_kw: int | None, power_kw: int) -> int:
     _check_power("min_power_kw", min_power_kw)
     if min_power_kw > power_kw:
         raise InputError(
-            f"min_power_kw={min_power_kw}, power_kw={power_kw}: {_DEFECT_DETAILS[Defect.MIN_POWER]}"
+            f"min_power_kw={min_power_kw}, power_kw={power_kw}: "
+            + _DETAIL_BY_FIELD[InvalidField.MIN_POWER]
         )
     return min_power_kw
 
@@ -193,10 +204,10 @@ def _encode_delay(start_seconds: float, latest_start_seconds: float | None) -> i
     if latest_start_seconds is None:
         return 0
     if latest_start_seconds < start_seconds:
-        raise InputError(_DEFECT_DETAILS[Defect.LATEST_START])
+        raise InputError(_DETAIL_BY_FIELD[InvalidField.LATEST_START])
     interval_count = int((latest_start_seconds - start_seconds) // INTERVAL_SECONDS)
     if interval_count > HORIZON_INTERVAL_COUNT:
-        raise InputError(_DEFECT_DETAILS[Defect.DISTANT_WINDOW])
+        raise InputError(_DETAIL_BY_FIELD[InvalidField.DISTANT_WINDOW])
     return interval_count
 
 
@@ -206,7 +217,7 @@ def _encode_replaced_id(replaces: str | None) -> tuple[int, int]:
     halves = parse_shift_id(replaces)
     # A zero would mean that the request replaces nothing.
     if not halves[0]:
-        raise InputError(_DEFECT_DETAILS[Defect.REPLACED_UNKNOWN])
+        raise InputError(_DETAIL_BY_FIELD[InvalidField.REPLACED_UNKNOWN])
     return halves
 
 
@@ -339,7 +350,7 @@ class ShiftCodec:
         _check_power("power_kw", power_kw)
         start, count = compute_intervals(*window)
         if count > HORIZON_INTERVAL_COUNT + 1:
-            raise InputError(_DEFECT_DETAILS[Defect.DISTANT_WINDOW])
+            raise InputError(_DETAIL_BY_FIELD[InvalidField.DISTANT_WINDOW])
         id_high, id_low = parse_shift_id(shift_id)
         if isinstance(destination, str):
             region_index, alternatives = self.get_region_index(destination), b""
@@ -356,34 +367,40 @@ class ShiftCodec:
             )
         return id_high, id_low, power_kw, start, count, _RESERVE, region_index, options
 
-    def decode_answers(self, records: bytes, layout: struct.Struct = ANSWER_RECORD) -> list[Shift]:
+    def decode_responses(
+        self, records: bytes, layout: struct.Struct = RESPONSE_RECORD
+    ) -> list[Shift]:
         """Return the shifts in `records`, each of which `layout` unpacks to an Answer."""
-        return [self.decode_answer(Answer(*fields)) for fields in layout.iter_unpack(records)]
+        return [
+            self.decode_response(ShiftResponse(*fields)) for fields in layout.iter_unpack(records)
+        ]
 
-    def decode_answer(self, answer: Answer) -> Shift:
-        """Return the shift that `answer` describes."""
-        shift_id = format_shift_id(answer.id_high, answer.id_low)
-        status = _STATUS_NAMES[answer.status]
-        reason = _REASON_NAMES.get(answer.reason)
-        source = self._region_names.get(answer.source)
-        detail = None if status == "accepted" and reason is None else self._describe_answer(answer)
-        if not answer.power_kw:
+    def decode_response(self, response: ShiftResponse) -> Shift:
+        """Return the shift that `response` describes."""
+        shift_id = format_shift_id(response.id_high, response.id_low)
+        status = _STATUS_NAMES[response.status]
+        reason = _REASON_NAMES.get(response.reason)
+        source = self._region_names.get(response.source)
+        detail = (
+            None if status == "accepted" and reason is None else self._describe_response(response)
+        )
+        if not response.power_kw:
             return Shift(shift_id, status, reason, source=source, detail=detail)
         line = interval = free_kw = None
-        if answer.limiting_direction != NO_DIRECTION and status in ("refused", "revoked"):
-            line = self.get_line_name(answer.limiting_direction)
-            interval = get_interval_start(answer.limiting_interval)
-            free_kw = answer.free_kw if status == "refused" else None
+        if response.limiting_direction != NO_DIRECTION and status in ("refused", "revoked"):
+            line = self.get_line_name(response.limiting_direction)
+            interval = get_interval_start(response.limiting_interval)
+            free_kw = response.free_kw if status == "refused" else None
         return Shift(
             shift_id,
             status,
             reason,
-            () if status == "rejected" else self.get_route(answer.route),
+            () if status == "rejected" else self.get_route(response.route),
             source,
-            self._region_names.get(answer.destination),
-            answer.power_kw,
-            get_interval_start(answer.start_interval),
-            get_interval_start(answer.start_interval + answer.interval_count),
+            self._region_names.get(response.destination),
+            response.power_kw,
+            get_interval_start(response.start_interval),
+            get_interval_start(response.start_interval + response.interval_count),
             line,
             interval,
             free_kw,
@@ -392,24 +409,24 @@ class ShiftCodec:
 
     def _encode_destinations(self, names: Sequence[str]) -> tuple[int, bytes]:
         if not 0 < len(set(names)) == len(names) <= MAX_DESTINATION_COUNT:
-            raise InputError(_DEFECT_DETAILS[Defect.DESTINATIONS])
+            raise InputError(_DETAIL_BY_FIELD[InvalidField.DESTINATIONS])
         indexes = bytes(map(self.get_region_index, names))
         return indexes[0], indexes[1:]
 
-    def _describe_answer(self, answer: Answer) -> str | None:
-        if answer.status == Status.ACCEPTED:
+    def _describe_response(self, response: ShiftResponse) -> str | None:
+        if response.status == Status.ACCEPTED:
             return "the window has passed, so the shift can no longer be cancelled"
-        if answer.reason == Reason.INVALID:
-            return _DEFECT_DETAILS.get(cast(Defect, answer.defect))
-        if answer.reason in _LINE_REASONS:
+        if response.reason == Reason.INVALID:
+            return _DETAIL_BY_FIELD.get(cast(InvalidField, response.validation_error))
+        if response.reason in _LINE_REASONS:
             return _describe_limit(
-                answer.reason,
-                self.get_line_name(answer.limiting_direction),
-                answer.limiting_interval,
-                answer.free_kw,
+                response.reason,
+                self.get_line_name(response.limiting_direction),
+                response.limiting_interval,
+                response.free_kw,
             )
-        return _STATUS_DETAILS.get(cast(Status, answer.status)) or _REASON_DETAILS.get(
-            cast(Reason, answer.reason)
+        return _STATUS_DETAILS.get(cast(Status, response.status)) or _REASON_DETAILS.get(
+            cast(Reason, response.reason)
         )
 
 

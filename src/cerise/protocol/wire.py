@@ -24,19 +24,19 @@ REQUEST_RECORD = struct.Struct("<QQIIIHBB")
 # The fields of REQUEST_RECORD, then max_delay_intervals, min_power_kw, alternative_count,
 # alternative_destinations, replaced_id_high and replaced_id_low, as in `records.REQUEST_DTYPE`.
 FLEXIBLE_REQUEST_RECORD = struct.Struct("<QQIIIHBB6xhIB3sQQ")
-# The fields of Answer, in the layout of `records.ANSWER_DTYPE`.
-ANSWER_RECORD = struct.Struct("<QQIIIHBBIxB10sBBBBIIxxBB")
+# The fields of Answer, in the layout of `records.RESPONSE_DTYPE`.
+RESPONSE_RECORD = struct.Struct("<QQIIIHBBIxB10sBBBBIIxxBB")
 # The answer in a row of a page, which has the layout of `records.SHIFT_DTYPE`.
-ROW_RECORD = struct.Struct(ANSWER_RECORD.format + "16x")
-# The tag, reason, status, flags and defect of an ANSWER_RECORD.
-ANSWER_VERDICT = struct.Struct("<32xIxB10xBxB11xBx")
-# The ID as bytes, the site key and the flags of an ANSWER_RECORD.
+ROW_RECORD = struct.Struct(RESPONSE_RECORD.format + "16x")
+# The tag, reason, status, flags and defect of an RESPONSE_RECORD.
+RESPONSE_STATUS_FIELDS = struct.Struct("<32xIxB10xBxB11xBx")
+# The ID as bytes, the site key and the flags of an RESPONSE_RECORD.
 REVOCATION_KEY = struct.Struct("<16sI30xB13x")
-ANSWER_REASON_OFFSET = 37
-ANSWER_STATUS_OFFSET = 48
+RESPONSE_REASON_OFFSET = 37
+RESPONSE_STATUS_OFFSET = 48
 # The indexes of fields among a record's 32-bit words.
 REQUEST_TAG_WORD = 4
-ANSWER_TAG_WORD = 8
+RESPONSE_TAG_WORD = 8
 # The call number that starts a CALL, RESULT or CALL_ERROR payload.
 CALL_HEADER = struct.Struct("<I")
 # The client's revision, which is the payload of its MANIFEST frame.
@@ -60,10 +60,10 @@ class SiteFrame(IntEnum):
     WELCOME = 2
     # Client: 1 to MAX_RECORDS_PER_FRAME REQUEST_RECORDs.
     REQUESTS = 3
-    # Gateway: ANSWER_RECORDs. Each request gets exactly one, in any order and grouping. The status
-    # is never PENDING.
+    # Gateway: RESPONSE_RECORDs. Each request gets exactly one, in any order and grouping. The
+    # status is never PENDING.
     ANSWERS = 4
-    # Gateway: ANSWER_RECORDs of this site's revoked shifts. They are sent again on every new
+    # Gateway: RESPONSE_RECORDs of this site's revoked shifts. They are sent again on every new
     # connection until the site has sent Kind.ACKNOWLEDGE_REVOCATION for them.
     REVOCATIONS = 5
     # Gateway: Failure, in JSON. The gateway then closes the connection.
@@ -107,8 +107,8 @@ class FailureCode(StrEnum):
     UNAVAILABLE = "unavailable"
 
 
-class Answer(msgspec.Struct, frozen=True, gc=False):
-    """An unpacked ANSWER_RECORD."""
+class ShiftResponse(msgspec.Struct, frozen=True, gc=False):
+    """An unpacked RESPONSE_RECORD."""
 
     id_high: int
     id_low: int
@@ -127,7 +127,7 @@ class Answer(msgspec.Struct, frozen=True, gc=False):
     limiting_direction: int
     limiting_interval: int
     free_kw: int
-    defect: int
+    validation_error: int
     revision: int
 
 

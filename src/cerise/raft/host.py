@@ -59,7 +59,7 @@ class StoredLog(NamedTuple):
     hard_state: HardState
     log: RaftLog
     # Why part of the log was set aside, or None if all of it was read.
-    damage: str | None
+    corruption: str | None
 
 
 class LogStore(Protocol):

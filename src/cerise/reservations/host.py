@@ -20,7 +20,7 @@ class FileStorage(Protocol):
     """The directory of the files that snapshots name. Any thread may call it."""
 
     # The files that could not be read, and await their repair.
-    damaged_names: set[str]
+    corrupt_names: set[str]
 
     def generate_file_id(self) -> int:
         """Return 63 random bits."""

@@ -16,10 +16,10 @@ from cerise.protocol.records import (
 from cerise.reservations.kernels import planning, scanning
 from cerise.reservations.kernels.clock import advance_log_time, compute_first_unfinished_interval
 from cerise.reservations.kernels.directives import apply_directives
-from cerise.reservations.kernels.early_answers import (
+from cerise.reservations.kernels.early_responses import (
     CHUNK_HEADER_DTYPE,
-    answer_on_votes,
     block_shifts,
+    response_on_votes,
 )
 from cerise.reservations.kernels.hints import RUN_DTYPE, encode_runs
 from cerise.reservations.kernels.inheritance import inherit_holds
@@ -27,7 +27,7 @@ from cerise.reservations.kernels.messages import apply_messages, receive_message
 from cerise.reservations.kernels.rebuilding import resend_totals, revoke_undecided_shifts
 from cerise.reservations.kernels.reference import create_reference
 from cerise.reservations.kernels.requests import apply_requests
-from cerise.reservations.kernels.source_times import move_times_to_stamps
+from cerise.reservations.kernels.source_times import move_times_to_timestamps
 from cerise.reservations.records import (
     KEY_DTYPE,
     MESSAGE_DTYPE,
@@ -54,10 +54,10 @@ def load_kernels() -> None:
     inherit_holds(machine.arrays)
     block_shifts(machine.arrays, 0, view_records(b"", KEY_DTYPE))
     headers, messages = view_records(b"", CHUNK_HEADER_DTYPE), view_records(b"", MESSAGE_DTYPE)
-    answer_on_votes(machine.arrays, 0, 0, True, headers, messages, operations)
+    response_on_votes(machine.arrays, 0, 0, True, headers, messages, operations)
     rows = sort_current_rows(select_rows(machine.store.live_rows, scanning.Selection()))
     revoke_undecided_shifts(machine.arrays, rows)
-    move_times_to_stamps(rows)
+    move_times_to_timestamps(rows)
     hints = create_hints(1)
     load_hints(hints, {0: b""}, FORMAT_VERSION)
     # The machine owns no direction to encode.

@@ -10,10 +10,10 @@ from cerise.protocol.codes import MAX_DESTINATION_COUNT, Status
 from cerise.protocol.records import (
     BOOKING_FIELDS,
     KEY_FIELDS,
-    STAMP_FIELDS,
     STATUS_FIELDS,
     TERMS_DTYPE,
     TERMS_FIELDS,
+    TIMESTAMP_FIELDS,
     Fields,
     Records,
     copy_prefixes,
@@ -32,11 +32,11 @@ VICTIM_DTYPE = np.dtype([*BOOKING_FIELDS, ("source", "u1")])
 ROW_DTYPE = np.dtype(
     [
         *STATUS_FIELDS,
-        # Counts the row's changes. It orders the copies that have the same stamps.
+        # Counts the row's changes. It orders the copies that have the same timestamps.
         ("revision", "<u2"),
         # The yes votes that an inherited hold lacks (`kernels/inheritance.py`). Otherwise 0.
         ("missing_vote_mask", "<u2"),
-        *STAMP_FIELDS,
+        *TIMESTAMP_FIELDS,
         *TERMS_FIELDS,
         # Bit `i` is set while the source awaits the region at the end of `route[i]`.
         ("awaited_mask", "<u2"),
@@ -44,12 +44,12 @@ ROW_DTYPE = np.dtype(
         ("counts_for_site", "u1"),
         # 1 if another region sent the shift after this one had forgotten it, and so counted it.
         ("is_excluded_from_totals", "u1"),
-        # The source's times, where the stamps do not have them (`kernels/source_times.py`).
+        # The source's times, where the timestamps do not have them (`kernels/source_times.py`).
         ("acceptance_offset_ms", "<u4"),
         ("ending_offset_ms", "<u4"),
         # A shift and its replacement name each other while both hold capacity. Otherwise 0.
-        ("partner_id_high", "<u8"),
-        ("partner_id_low", "<u8"),
+        ("paired_id_high", "<u8"),
+        ("paired_id_low", "<u8"),
     ]
 )
 
@@ -60,8 +60,8 @@ _REVOKED_FIELD_ALIASES = {
     # The source's time at which the shift stopped holding its last line, or NO_RELEASE_OFFSET. It
     # is 0 for a revocation before entry version 4, which settlement does not count.
     "release_offset_ms": "free_kw",
-    # This region's stamp of that release, or 0. A shift that holds no line has no partner.
-    "released_stamp": "partner_id_low",
+    # This region's timestamp of that release, or 0. A shift that holds no line has no paired shift.
+    "released_timestamp": "paired_id_low",
 }
 REVOKED_ROW_DTYPE = ROW_DTYPE[list(_REVOKED_FIELD_ALIASES.values())]
 REVOKED_ROW_DTYPE.names = tuple(_REVOKED_FIELD_ALIASES)
@@ -147,9 +147,9 @@ def join_rows(parts: Sequence[Records]) -> Records:
 
 
 def convert_to_public(rows: Records, dtype: np.dtype[Any]) -> Records:
-    """Return contiguous `rows` as ANSWER_DTYPE or SHIFT_DTYPE records."""
+    """Return contiguous `rows` as RESPONSE_DTYPE or SHIFT_DTYPE records."""
     records = copy_prefixes(rows, dtype)
-    records["reserved"] = records["defect"] = 0
+    records["reserved"] = records["validation_error"] = 0
     records["free_kw"][rows["status"] == Status.REVOKED] = 0
     records["revision"] = np.minimum(rows["revision"], MAX_PUBLIC_REVISION)
     return records

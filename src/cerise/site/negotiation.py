@@ -71,26 +71,28 @@ class Negotiator:
             if not shifts:
                 return selection, schedule
             remaining_count -= 1
-            answers = await self.requester.request_shifts(origin, step, shifts)
-            for shift, answer in zip(shifts, answers, strict=True):
-                refused += self._list_exhausted(origin, shift, answer)
-                if answer.status in ("unknown", "rejected"):
+            responses = await self.requester.request_shifts(origin, step, shifts)
+            for shift, response in zip(shifts, responses, strict=True):
+                refused += self._list_exhausted(origin, shift, response)
+                if response.status in ("unknown", "rejected"):
                     remaining_count = 0
 
-    def _list_exhausted(self, origin: int, shift: sites.Shift, answer: Shift) -> list[sites.Shift]:
-        """Return the regions and intervals in which `answer` to `shift` shows no room for more."""
-        if answer.status == "accepted":
-            is_partial = answer.power_kw != shift.power_kw
-            return [replace(shift, region=answer.destination or "")] if is_partial else []
-        if answer.interval is not None:
+    def _list_exhausted(
+        self, origin: int, shift: sites.Shift, response: Shift
+    ) -> list[sites.Shift]:
+        """Return the regions and intervals in which `response` to `shift` shows a full line."""
+        if response.status == "accepted":
+            is_partial = response.power_kw != shift.power_kw
+            return [replace(shift, region=response.destination or "")] if is_partial else []
+        if response.interval is not None:
             # The intervals before the full one may still have room.
-            index = (int(answer.interval.timestamp()) - origin) // self.settings.interval_seconds
+            index = (int(response.interval.timestamp()) - origin) // self.settings.interval_seconds
             if shift.start_index < index < shift.intervals.stop:
                 shift = replace(
                     shift, start_index=index, interval_count=shift.intervals.stop - index
                 )
-        regions = [answer.destination or shift.region]
-        if answer.reason == "capacity":
+        regions = [response.destination or shift.region]
+        if response.reason == "capacity":
             # Any other reason concerns only the destination that the source chose.
             regions = [shift.region, *shift.alternative_regions]
         return [replace(shift, region=region) for region in regions]

@@ -152,23 +152,28 @@ class ShiftRequester:
         by_id = self._bookings.by_id
         # Saved as abandoned first, so that a crash or a lost answer leads to a cancellation.
         self._save_state()
-        answers = await self.client.request_shifts(requests)
-        for request, answer in zip(requests, answers, strict=True):
+        responses = await self.client.request_shifts(requests)
+        for request, response in zip(requests, responses, strict=True):
             booking = by_id[request.id]
-            self._on_shift(answer)
-            if request.replaces and answer.status in ("accepted", "revoked"):
+            self._on_shift(response)
+            if request.replaces and response.status in ("accepted", "revoked"):
                 by_id[request.replaces].status = "revoked"
                 self._equipment.record_replacement(request.replaces, request.id)
-                self._on_shift(Shift(request.replaces, "revoked", "replaced", source=answer.source))
-            if booking.status == "revoked" or answer.status == "unknown":
+                self._on_shift(
+                    Shift(request.replaces, "revoked", "replaced", source=response.source)
+                )
+            if booking.status == "revoked" or response.status == "unknown":
                 continue
-            if answer.status == "accepted":
-                booking.region, booking.power_kw = answer.destination or "", answer.power_kw or 0
+            if response.status == "accepted":
+                booking.region, booking.power_kw = (
+                    response.destination or "",
+                    response.power_kw or 0,
+                )
                 booking.status = "accepted"
             else:
                 del by_id[request.id]
         self._save_state()
-        return answers
+        return responses
 
     async def _resolve_bookings(self, shift_ids: Iterable[str]) -> None:
         """Cancel the abandoned ones and look up the others. An outage defers both."""
@@ -182,13 +187,13 @@ class ShiftRequester:
         is_lookup = booking.status != "abandoned"
         try:
             call = self.client.get_shift if is_lookup else self.client.cancel_shift
-            answer = await call(shift_id, self._bookings.region)
+            response = await call(shift_id, self._bookings.region)
         except AuthorizationError:
             # The client reports the refusal of the token.
             return
-        if "revoked" in (answer.status, booking.status):
+        if "revoked" in (response.status, booking.status):
             booking.status = "revoked"
-        elif answer.status == "accepted" and is_lookup:
+        elif response.status == "accepted" and is_lookup:
             booking.status = "accepted"
-        elif answer.status not in ("unknown", "rejected") or answer.reason == "not_found":
+        elif response.status not in ("unknown", "rejected") or response.reason == "not_found":
             del self._bookings.by_id[shift_id]

@@ -9,16 +9,16 @@ from cerise.protocol.codes import Kind, Reason, Status
 def _expire_lookups():
     from cerise.gateway.dispatcher import Dispatcher
 
-    handle_answers = Dispatcher.handle_answers
+    handle_responses = Dispatcher.handle_responses
 
-    def handle_altered_answers(dispatcher, records, now):
+    def handle_altered_responses(dispatcher, records, now):
         data = bytearray(records)
         for offset in range(0, len(data), 64):
             if (data[offset + 30], data[offset + 48]) == (Kind.LOOKUP, Status.ACCEPTED):
                 data[offset + 48], data[offset + 37] = Status.REFUSED, Reason.EXPIRED
-        handle_answers(dispatcher, bytes(data), now)
+        handle_responses(dispatcher, bytes(data), now)
 
-    Dispatcher.handle_answers = handle_altered_answers
+    Dispatcher.handle_responses = handle_altered_responses
 
 
 def _inflate_totals():

@@ -11,9 +11,9 @@ import msgspec
 import numpy as np
 
 from cerise.errors import CeriseError
-from cerise.protocol.codes import NO_DIRECTION, Defect, Flag, Kind, Reason, Status
+from cerise.protocol.codes import NO_DIRECTION, Flag, InvalidField, Kind, Reason, Status
 from cerise.protocol.control import AttestStopped, ConfirmLimits, ListLines, SetLimit
-from cerise.protocol.records import ANSWER_DTYPE
+from cerise.protocol.records import RESPONSE_DTYPE
 from cerise.protocol.replica_wire import FrameKind, Leadership
 from tests.reservations.simulation.nodes import get_gateway_name
 from tests.reservations.support import change_fields
@@ -29,10 +29,10 @@ class SiteShift:
     request: np.ndarray
     start_seconds: float
     statuses: set = field(default_factory=set)
-    first_answer: np.void | None = None
+    first_response: np.void | None = None
     answer_seconds: float | None = None
     # The source's log time when it first sent `accepted`, or 0.
-    answer_time_ms: int = 0
+    response_time_ms: int = 0
     # From the last answer to an outstanding request. Any other answer may be an old, delayed one.
     last_status: Status | None = None
     route: tuple = ()
@@ -79,15 +79,15 @@ class History:
         self.limits_kw[direction] = limit_kw
         self._check_cells([cell for cell in self.load_kw if cell[0] == direction])
 
-    def record_answer(self, answer, now):
-        shift = self.shifts[int(answer["id_low"])]
-        status = Status(answer["status"])
-        assert answer["defect"] != Defect.ID_CONFLICT, "a retry is invalid"
+    def record_response(self, response, now):
+        shift = self.shifts[int(response["id_low"])]
+        status = Status(response["status"])
+        assert response["validation_error"] != InvalidField.ID_CONFLICT, "a retry is invalid"
         if status not in _DECISIONS | _ENDINGS:
             return
         shift.statuses.add(status)
-        if shift.first_answer is None:
-            shift.first_answer, shift.answer_seconds = answer, now - shift.start_seconds
+        if shift.first_response is None:
+            shift.first_response, shift.answer_seconds = response, now - shift.start_seconds
         assert shift.statuses == {Status.REFUSED} or Status.REFUSED not in shift.statuses, (
             "two decisions for one ID"
         )
@@ -98,24 +98,26 @@ class History:
             has_passed = all(
                 interval < self._get_current_interval() for _, interval in shift.load_kw
             )
-            assert has_passed or answer["flags"] & Flag.UNACKNOWLEDGED, (
+            assert has_passed or response["flags"] & Flag.UNACKNOWLEDGED, (
                 "released while its site runs it"
             )
         if status == Status.REFUSED:
-            assert answer["reason"] == shift.first_answer["reason"], "two reasons for one refusal"
+            assert response["reason"] == shift.first_response["reason"], (
+                "two reasons for one refusal"
+            )
         if status == Status.ACCEPTED:
             route = tuple(
-                int(direction) for direction in answer["route"] if direction != NO_DIRECTION
+                int(direction) for direction in response["route"] if direction != NO_DIRECTION
             )
             assert shift.route in ((), route), "two routes for one ID"
             shift.route = route
-            self._record_grant(shift, answer)
+            self._record_grant(shift, response)
             if not shift.is_running and not shift.has_stopped:
                 shift.is_running = True
                 self._add_load(shift, 1)
 
-    def _record_grant(self, shift, answer):
-        grant = answer[["power_kw", "start_interval", "destination"]].item()
+    def _record_grant(self, shift, response):
+        grant = response[["power_kw", "start_interval", "destination"]].item()
         assert shift.grant in ((), grant), "two grants for one ID"
         shift.grant, (request,) = grant, shift.request
         power_kw, start, destination = grant
@@ -133,14 +135,14 @@ class History:
             shift.base.replacement = shift
             self.stop_load(shift.base)
 
-    def excuse_lost_answers(self, region):
+    def excuse_lost_responses(self, region):
         """Forget the refusals and cancellations that a forced recovery of `region` may lose."""
         for shift in self.shifts.values():
             if shift.source == region and not shift.is_running:
-                shift.statuses, shift.first_answer, shift.route = set(), None, ()
+                shift.statuses, shift.first_response, shift.route = set(), None, ()
                 shift.grant = ()
 
-    def check_final_answers(self):
+    def check_final_responses(self):
         """Check that nothing a site was told has been undone, given a last lookup of each shift."""
         for shift in self.shifts.values():
             if shift.replacement is not None and not shift.replacement.is_acceptance_lost:
@@ -227,10 +229,10 @@ class Gateway:
                 for request in self.unanswered.values():
                     self._send_request(request)
             return
-        for answer in np.frombuffer(payload, ANSWER_DTYPE):
-            self._deliver_answer(answer)
-            if answer["flags"] & Flag.UNACKNOWLEDGED and self._grid.acknowledges_revocations:
-                shift = self._grid.history.shifts[int(answer["id_low"])]
+        for response in np.frombuffer(payload, RESPONSE_DTYPE):
+            self._deliver_response(response)
+            if response["flags"] & Flag.UNACKNOWLEDGED and self._grid.acknowledges_revocations:
+                shift = self._grid.history.shifts[int(response["id_low"])]
                 delay_seconds = self._grid.generator.choice([0.0, 0.02, 0.4])
                 if self._grid.attesting_room is not None:
                     delay_seconds += 0.8
@@ -238,35 +240,42 @@ class Gateway:
                 self._grid.simulation.call_later(
                     delay_seconds, lambda shift=shift: self._acknowledge(shift)
                 )
-            request = self.unanswered.get(int(answer["tag"]))
+            request = self.unanswered.get(int(response["tag"]))
             if (
                 kind == FrameKind.ANSWERS
                 and request is not None
-                and request[["id_low", "kind"]].item(0) == answer[["id_low", "kind"]].item()
+                and request[["id_low", "kind"]].item(0) == response[["id_low", "kind"]].item()
             ):
-                self._finish_request(answer)
+                self._finish_request(response)
 
-    def _deliver_answer(self, answer):
+    def _deliver_response(self, response):
         """A site may hear of a replacement late, and runs the old shift until then."""
         history, simulation = self._grid.history, self._grid.simulation
-        is_replacement = history.shifts[int(answer["id_low"])].base is not None
+        is_replacement = history.shifts[int(response["id_low"])].base is not None
         if (
             is_replacement
-            and answer[["kind", "status"]].item() == (Kind.RESERVE, Status.ACCEPTED)
+            and response[["kind", "status"]].item() == (Kind.RESERVE, Status.ACCEPTED)
             and self._grid.generator.random() < 0.5
         ):
-            simulation.call_later(0.04, history.record_answer, answer, simulation.now)
+            simulation.call_later(0.04, history.record_response, response, simulation.now)
         else:
-            history.record_answer(answer, simulation.now)
+            history.record_response(response, simulation.now)
 
-    def _finish_request(self, answer):
-        status, shift = Status(answer["status"]), self._grid.history.shifts[int(answer["id_low"])]
-        if shift.statuses & _ENDINGS and int(answer["tag"]) in self._tags_after_ending:
+    def _finish_request(self, response):
+        status, shift = (
+            Status(response["status"]),
+            self._grid.history.shifts[int(response["id_low"])],
+        )
+        if shift.statuses & _ENDINGS and int(response["tag"]) in self._tags_after_ending:
             assert status != Status.ACCEPTED, "accepted after its ending"
         shift.last_status = status
-        is_retryable = answer["reason"] in (Reason.OVERLOADED, Reason.REBUILDING, Reason.NO_LEADER)
+        is_retryable = response["reason"] in (
+            Reason.OVERLOADED,
+            Reason.REBUILDING,
+            Reason.NO_LEADER,
+        )
         if status not in (Status.PENDING, Status.CANCELLING) and not is_retryable:
-            del self.unanswered[int(answer["tag"])]
+            del self.unanswered[int(response["tag"])]
 
     def _acknowledge(self, shift):
         self._grid.history.stop_load(shift)

@@ -59,7 +59,7 @@ class SimulatedGrid:
         self.acknowledges_revocations = True
         # With it, each new shift has its own site, which acknowledges late.
         self.attesting_room = ControlRoom(self, "attesting-room") if has_attestations else None
-        self.handle_early_answer = lambda _machine, _shift: None
+        self.handle_early_response = lambda _machine, _shift: None
         self._has_recovered = False
         self._digests = {}
         self._settlement = SettlementChecker()
@@ -126,13 +126,13 @@ class SimulatedGrid:
     def request_shift(self, *arguments, **options):
         return self.submit(self.create_shift(*arguments, **options))
 
-    def record_sent_answers(self, replica, answers):
+    def record_sent_responses(self, replica, responses):
         """Note the log time of each first `accepted`, and report those that precede a commit."""
-        for id_low in answers["id_low"][answers["status"] == Status.ACCEPTED].tolist():
+        for id_low in responses["id_low"][responses["status"] == Status.ACCEPTED].tolist():
             shift = self.history.shifts[id_low]
-            shift.answer_time_ms = shift.answer_time_ms or replica.leader.get_time_ms()
+            shift.response_time_ms = shift.response_time_ms or replica.leader.get_time_ms()
             if replica.is_proposing:
-                self.handle_early_answer(replica.machine, shift)
+                self.handle_early_response(replica.machine, shift)
 
     def check_agreement(self, replica):
         """Compare the replica's state with that of the first replica to apply the same entry."""
@@ -177,7 +177,7 @@ class SimulatedGrid:
                 not any(gateway.unanswered for gateways in self.gateways for gateway in gateways)
                 and not self.control_room.calls
                 and not (self.attesting_room and self.attesting_room.calls)
-                and not any(_has_damaged_file(x) for x in self.simulation.nodes if x.is_corrupted)
+                and not any(_has_corrupt_file(x) for x in self.simulation.nodes if x.is_corrupted)
                 and not any(
                     machine.get_register(name)
                     for machine in machines
@@ -214,7 +214,7 @@ class SimulatedGrid:
         for shift in self.history.shifts.values():
             self.submit(shift, Kind.LOOKUP)
         self.settle()
-        self.history.check_final_answers()
+        self.history.check_final_responses()
         topology = self.alliance.topology
         for region, group in enumerate(self.groups):
             expected_ids, expected_kw = set(), Counter()
@@ -234,13 +234,13 @@ class SimulatedGrid:
             check_attestations(self.history.shifts, self.list_newest_machines())
 
 
-def _has_damaged_file(node):
-    """Read the node's files without telling it of damage, which it must find by itself."""
-    storage = mock.Mock(get_path=node.application.host.files.get_path, damaged_names=set())
+def _has_corrupt_file(node):
+    """Read the node's files without telling it of corruption, which it must find by itself."""
+    storage = mock.Mock(get_path=node.application.host.files.get_path, corrupt_names=set())
     for file in node.application.machine.store.file_set.files:
         with contextlib.suppress(UnreadableFileError):
             SealedFile(storage, file.info).verify_pages(1, file.info.page_count)
-    return bool(storage.damaged_names)
+    return bool(storage.corrupt_names)
 
 
 def _check_replica(machine, expected_ids, expected_kw):

@@ -2,7 +2,7 @@
 
 import random
 
-from cerise.protocol.records import ANSWER_DTYPE, view_records
+from cerise.protocol.records import RESPONSE_DTYPE, view_records
 from cerise.protocol.replica_wire import FrameKind
 from cerise.reservations.leader.leader import TICK_SECONDS
 from cerise.reservations.node.control_service import handle_call
@@ -46,7 +46,7 @@ class SimulatedHost:
 
     def send_to_gateway(self, gateway_index, kind, payload):
         if kind == FrameKind.ANSWERS:
-            self._grid.record_sent_answers(self.replica, view_records(payload, ANSWER_DTYPE))
+            self._grid.record_sent_responses(self.replica, view_records(payload, RESPONSE_DTYPE))
         self._node.send(
             get_gateway_name(self._region, gateway_index), (kind, self._node.slot, bytes(payload))
         )
@@ -87,7 +87,7 @@ class SimulatedReplica(Replica):
         host = SimulatedHost(grid, region, node)
         super().__init__(grid.alliance, region, node.raft, host, node.slot)
         host.replica = self
-        node.raft.snapshot_store.request_repair = host.files.damaged_names.add
+        node.raft.snapshot_store.request_repair = host.files.corrupt_names.add
         self._grid = grid
         self._node = node
         self.is_proposing = False

@@ -89,7 +89,7 @@ def _run_with_forced_recovery(grid):
     old_disk = survivor.copy_disk()
     simulation.run_for(generator.uniform(0, 0.5))
     grid.force_recovery(region, survivor, old_disk)
-    grid.history.excuse_lost_answers(region)
+    grid.history.excuse_lost_responses(region)
     simulation.run_for(generator.uniform(0, 1.5))
     grid.control_room.confirm_lines(region)
     return Counter(forced_recovery=1)
@@ -105,14 +105,14 @@ def _recover_another_region(grid, first_disks):
         ]
     )
     grid.force_recovery(region, grid.groups[region].nodes[0], first_disks[region])
-    grid.history.excuse_lost_answers(region)
+    grid.history.excuse_lost_responses(region)
     grid.control_room.confirm_lines(region)
     grid.check_final_state()
     return Counter(second_recovery=1)
 
 
-def _damage_page(grid, counts):
-    """Flip a bit in a sealed file of a running replica, whose group has no other damage."""
+def _corruption_page(grid, counts):
+    """Flip a bit in a sealed file of a running replica, whose group has no other corruption."""
     node = grid.generator.choice(grid.simulation.nodes)
     if not node.is_running or any(x.is_corrupted or x.has_lost_data for x in node.group.nodes):
         return
@@ -121,14 +121,14 @@ def _damage_page(grid, counts):
         offset = grid.generator.randrange(PAGE_SIZE, file.info.page_count * PAGE_SIZE)
         node.application.host.files.flip_bit(file.name, offset)
         node.is_corrupted = True
-        counts["damaged_page"] += 1
+        counts["corrupt_page"] += 1
 
 
 def _run_with_faults(grid):
     faults = RandomFaults(grid.simulation, mean_gap_seconds=grid.generator.choice([0.04, 0.15]))
     for _ in range(grid.generator.randrange(3)):
         grid.simulation.call_later(
-            grid.generator.uniform(0.4, _FAULT_SECONDS), _damage_page, grid, faults.counts
+            grid.generator.uniform(0.4, _FAULT_SECONDS), _corruption_page, grid, faults.counts
         )
     faults.run(_FAULT_SECONDS)
     faults.heal()

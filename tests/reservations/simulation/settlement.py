@@ -51,14 +51,14 @@ def check_acceptances(shifts_by_id, machines):
     """Check that each shift is settled from the time at which its site could start it."""
     exports = list(map(read_export, machines))
     for id_low, shift in shifts_by_id.items():
-        if shift.answer_time_ms:
+        if shift.response_time_ms:
             row = exports[shift.source].get(id_low)
             assert row is not None, "the export lacks an accepted shift"
-            assert row.decided_ms <= shift.answer_time_ms, "settled from after its answer"
+            assert row.decided_ms <= shift.response_time_ms, "settled from after its answer"
     for machine in machines:
         for rows in machine.store.create_view(machine.select_retained()).iterate_pages():
             for id_low, power_kw in rows[["id_low", "power_kw"]][
-                rows["decided_stamp"] != 0
+                rows["decided_timestamp"] != 0
             ].tolist():
                 grant = shifts_by_id[id_low].grant if id_low in shifts_by_id else ()
                 assert grant[:1] in ((), (power_kw,)), "settled with another power"
@@ -103,13 +103,13 @@ def check_replacements(shifts, machines):
 def _is_ended_during_rebuild(machine, shift):
     """The rebuild ends by revoking an undecided shift, unless its site has cancelled it before."""
     rows = join_rows(list(machine.store.create_view(machine.select_retained()).iterate_pages()))
-    rebuild_end_stamp = machine.registers["losses"][0, 2]
+    rebuild_end_timestamp = machine.registers["losses"][0, 2]
     return any(
         row["reason"] == Reason.REGION_RECOVERED
         or (
             shift.is_cancelled
             and row["status"] == Status.CANCELLED
-            and row["ended_stamp"] <= rebuild_end_stamp
+            and row["ended_timestamp"] <= rebuild_end_timestamp
         )
         for row in rows[rows["id_low"] == shift.request["id_low"]]
     )

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from cerise.protocol.codes import Kind, Reason, Status
-from cerise.protocol.records import ANSWER_DTYPE
+from cerise.protocol.records import RESPONSE_DTYPE
 from cerise.protocol.replica_wire import FrameKind
 from cerise.reservations.store.kernels.pages import PAGE_SIZE
 from tests.reservations.simulation.grid import SimulatedGrid
@@ -69,7 +69,7 @@ def test_row_in_memory_needs_no_thread(grid, old_shift, monkeypatch):
 def test_site_reads_a_large_batch_on_the_loop_but_not_a_flood(grid, old_shift, monkeypatch):
     monkeypatch.setattr(SimulatedHost, "get_read_budget", lambda _host: 10_000)
     leader = grid.groups[NORTH].get_leader()
-    answers = record_answers(leader.application)
+    responses = record_responses(leader.application)
     stall_reads([leader], 1.0)
     lookups = change_fields(old_shift.request.repeat(1000), kind=Kind.LOOKUP)
 
@@ -78,7 +78,7 @@ def test_site_reads_a_large_batch_on_the_loop_but_not_a_flood(grid, old_shift, m
         leader.application.handle_requests(0, requests.tobytes())
         grid.simulation.run_for(0.04)
 
-    counts = Counter(int(x["tag"]) for x in answers if x["reason"] == Reason.NOT_FOUND)
+    counts = Counter(int(x["tag"]) for x in responses if x["reason"] == Reason.NOT_FOUND)
     assert counts[1] == 1000
     assert 0 < counts[2] < 100
 
@@ -181,30 +181,30 @@ def test_lookup_and_retry_of_a_sealed_shift_stay_out_of_the_log(grid, old_shift,
 def test_deposed_leader_answers_no_lookup(grid, old_shift):
     group = grid.groups[NORTH]
     deposed = group.get_leader()
-    answers = record_answers(deposed.application)
+    responses = record_responses(deposed.application)
     grid.simulation.network.partition([deposed.name], set(group.node_names) - {deposed.name})
 
     lookup = change_fields(old_shift.request, kind=Kind.LOOKUP)
     deposed.application.handle_requests(0, lookup.tobytes())
     grid.simulation.run_for(1)
 
-    assert Status.ACCEPTED not in {answer["status"] for answer in answers}
+    assert Status.ACCEPTED not in {response["status"] for response in responses}
 
 
-def record_answers(replica):
-    answers = []
+def record_responses(replica):
+    responses = []
 
     def send_to_gateway(_gateway_index, kind, payload):
         if kind == FrameKind.ANSWERS:
-            answers.extend(np.frombuffer(bytes(payload), ANSWER_DTYPE))
+            responses.extend(np.frombuffer(bytes(payload), RESPONSE_DTYPE))
 
     replica.host.send_to_gateway = send_to_gateway
-    return answers
+    return responses
 
 
 def test_flood_of_lookups_is_shed_and_another_site_is_served(grid, old_shift):
     replica = grid.groups[NORTH].get_leader().application
-    answers = record_answers(replica)
+    responses = record_responses(replica)
     lookup = change_fields(old_shift.request, kind=Kind.LOOKUP, tag=0)
     flood = change_fields(lookup.repeat(4000), site_key=7, tag=np.arange(1, 4001))
 
@@ -212,9 +212,13 @@ def test_flood_of_lookups_is_shed_and_another_site_is_served(grid, old_shift):
     replica.handle_requests(1, lookup.tobytes())
     grid.simulation.run_for(0.5)
 
-    assert Counter(int(answer["tag"]) for answer in answers) == Counter(range(4001))
-    assert [answer["status"] for answer in answers if answer["tag"] == 0] == [Status.ACCEPTED]
-    assert {answer["reason"] for answer in answers if answer["tag"] > 2048} == {Reason.OVERLOADED}
+    assert Counter(int(response["tag"]) for response in responses) == Counter(range(4001))
+    assert [response["status"] for response in responses if response["tag"] == 0] == [
+        Status.ACCEPTED
+    ]
+    assert {response["reason"] for response in responses if response["tag"] > 2048} == {
+        Reason.OVERLOADED
+    }
 
 
 def test_recent_shift_needs_no_read_however_many_tables_were_sealed_since():
@@ -233,20 +237,20 @@ def test_recent_shift_needs_no_read_however_many_tables_were_sealed_since():
 
 def test_lookups_of_many_sites_are_bounded_together_and_expire(grid, old_shift):
     leader = grid.groups[NORTH].get_leader()
-    answers = record_answers(leader.application)
+    responses = record_responses(leader.application)
     stall_reads([leader], 1.0)
     tags = np.arange(6000)
     flood = change_fields(old_shift.request.repeat(6000), kind=Kind.LOOKUP, site_key=tags, tag=tags)
 
     leader.application.handle_requests(0, flood.tobytes())
     grid.simulation.run_for(0.02)
-    shed_count = len(answers)
+    shed_count = len(responses)
     grid.simulation.run_for(0.3)
 
     # 4,096 requests may wait, and 512 may be in a read.
     assert 6000 - 4096 - 512 <= shed_count <= 6000 - 4096
-    assert len(answers) >= 6000 - 512
-    assert {answer["reason"] for answer in answers} == {Reason.OVERLOADED}
+    assert len(responses) >= 6000 - 512
+    assert {response["reason"] for response in responses} == {Reason.OVERLOADED}
 
 
 def test_cancellations_wait_for_the_participant_to_release_earlier_ones(grid, monkeypatch):

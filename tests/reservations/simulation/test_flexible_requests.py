@@ -6,7 +6,7 @@ from collections import Counter
 import numpy as np
 import pytest
 
-from cerise.protocol.codes import STAMP_COUNTER_BITS, Kind, Reason, Status
+from cerise.protocol.codes import TIMESTAMP_COUNTER_BITS, Kind, Reason, Status
 from cerise.reservations.leader.bulk_work import create_directives
 from cerise.reservations.leader.leader import RegionLeader
 from cerise.reservations.state.state_machine import StateMachine
@@ -37,7 +37,7 @@ def alter_rows_after_each_entry(monkeypatch, alter_rows):
 
 def count_open_partners(rows):
     is_settled = (rows["status"] == Status.ACCEPTED) & (rows["flags"] == 0)
-    return np.count_nonzero(rows["partner_id_high"][is_settled])
+    return np.count_nonzero(rows["paired_id_high"][is_settled])
 
 
 def plant_retry_compared_with_the_grant(monkeypatch):
@@ -70,15 +70,15 @@ def plant_release_before_the_site_has_heard(monkeypatch):
 
 def plant_replacement_that_holds_only_the_excess(monkeypatch):
     def separate_partners(rows, _is_own):
-        rows["partner_id_high"] = 0
+        rows["paired_id_high"] = 0
 
     alter_rows_after_each_entry(monkeypatch, separate_partners)
 
 
 def plant_base_that_lends_twice(monkeypatch):
     def free_bases(rows, _is_own):
-        is_base = rows["partner_id_low"] != rows["replaced_id_low"]
-        rows["partner_id_high"][is_base & (rows["status"] == Status.ACCEPTED)] = 0
+        is_base = rows["paired_id_low"] != rows["replaced_id_low"]
+        rows["paired_id_high"][is_base & (rows["status"] == Status.ACCEPTED)] = 0
 
     alter_rows_after_each_entry(monkeypatch, free_bases)
 
@@ -86,16 +86,16 @@ def plant_base_that_lends_twice(monkeypatch):
 def plant_acceptance_that_wins_over_an_ending(monkeypatch):
     stop_load = History.stop_load
 
-    def stop_until_next_answer(history, shift):
+    def stop_until_next_response(history, shift):
         stop_load(history, shift)
         shift.has_stopped = False
 
-    monkeypatch.setattr(History, "stop_load", stop_until_next_answer)
+    monkeypatch.setattr(History, "stop_load", stop_until_next_response)
 
 
 def plant_settlement_of_both_shifts(monkeypatch):
     def end_later(rows, _is_own):
-        rows["ended_stamp"][rows["reason"] == Reason.REPLACED] |= 63 << STAMP_COUNTER_BITS
+        rows["ended_timestamp"][rows["reason"] == Reason.REPLACED] |= 63 << TIMESTAMP_COUNTER_BITS
 
     alter_rows_after_each_entry(monkeypatch, end_later)
 

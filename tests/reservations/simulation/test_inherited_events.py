@@ -7,7 +7,7 @@ from cerise.protocol.control import ReadEvents
 from cerise.protocol.records import SHIFT_DTYPE, view_records
 from cerise.reservations.queries.jobs import create_job
 from tests.reservations.simulation.grid import SimulatedGrid
-from tests.reservations.simulation.test_early_answers import accept_and_lose_votes, heal_and_check
+from tests.reservations.simulation.test_early_responses import accept_and_lose_votes, heal_and_check
 from tests.reservations.support import NORTH, NORTH_TO_CENTRAL, SOUTH
 
 

@@ -1,4 +1,4 @@
-"""A damaged sealed file is replaced with another replica's content, without a restart."""
+"""A corrupt sealed file is replaced with another replica's content, without a restart."""
 
 import pytest
 
@@ -108,7 +108,7 @@ def test_another_damaged_page_on_each_replica_is_repaired(first_page):
         replica.host.files.flip_bit(file.name, page_index * PAGE_SIZE)
         names.append(file.name)
     for node, name in zip(nodes, names, strict=True):
-        node.application.host.files.damaged_names.add(name)
+        node.application.host.files.corrupt_names.add(name)
 
     grid.simulation.run_until(lambda: not any(x in node.files for x in names for node in nodes))
 

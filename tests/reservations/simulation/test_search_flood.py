@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from cerise.protocol.codes import Reason, Status
-from cerise.protocol.records import ANSWER_DTYPE, REQUEST_DTYPE
+from cerise.protocol.records import REQUEST_DTYPE, RESPONSE_DTYPE
 from cerise.protocol.replica_wire import FrameKind
 from cerise.reservations.kernels.planning import estimate_work
 from cerise.reservations.leader.search_queues import MAX_WORK_NS
@@ -32,12 +32,12 @@ class Flood:
         self.outcomes, self.entry_work_ns, self.sent_count = Counter(), [], 0
         send_to_gateway, apply_batch = replica.host.send_to_gateway, replica.machine.apply_batch
 
-        def record_answers(gateway_index, kind, payload):
+        def record_responses(gateway_index, kind, payload):
             if kind == FrameKind.ANSWERS:
-                answers = np.frombuffer(payload, ANSWER_DTYPE)
-                is_flood = answers["site_key"] >> 24 == 1
-                self.outcomes.update(answers[is_flood][["status", "reason"]].tolist())
-                payload = answers[~is_flood].tobytes()
+                responses = np.frombuffer(payload, RESPONSE_DTYPE)
+                is_flood = responses["site_key"] >> 24 == 1
+                self.outcomes.update(responses[is_flood][["status", "reason"]].tolist())
+                payload = responses[~is_flood].tobytes()
             send_to_gateway(gateway_index, kind, payload)
 
         def record_entry(batch, time_ms):
@@ -48,7 +48,7 @@ class Flood:
             )
             return apply_batch(batch, time_ms)
 
-        replica.host.send_to_gateway, replica.machine.apply_batch = record_answers, record_entry
+        replica.host.send_to_gateway, replica.machine.apply_batch = record_responses, record_entry
 
     def submit_requests(self, count):
         time_ms, start = self._grid.get_time_ms(), self._grid.get_current_interval() + 2

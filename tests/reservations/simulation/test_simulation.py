@@ -8,8 +8,8 @@ from msgspec.structs import replace
 from cerise.protocol.codes import Kind, Reason, Status
 from cerise.protocol.control import ScanShifts
 from cerise.protocol.records import (
-    ANSWER_DTYPE,
     REQUEST_DTYPE,
+    RESPONSE_DTYPE,
     SHIFT_DTYPE,
     view_records,
 )
@@ -36,7 +36,7 @@ from tests.simulation.faults import DAY_MS
 
 
 def get_outcome(shift):
-    return shift.first_answer[["status", "reason"]].item()
+    return shift.first_response[["status", "reason"]].item()
 
 
 def isolate_region(grid, region):
@@ -144,16 +144,16 @@ def test_region_with_a_nearly_full_disk_answers_the_lookups_of_a_frame():
     grid.simulation.run_for(0.2)
     replica = grid.groups[NORTH].get_leader().application
     replica.host.has_free_disk = False
-    answers = []
-    replica.host.send_to_gateway = lambda _, kind, payload: answers.extend(
-        view_records(bytes(payload), ANSWER_DTYPE) if kind == FrameKind.ANSWERS else ()
+    responses = []
+    replica.host.send_to_gateway = lambda _, kind, payload: responses.extend(
+        view_records(bytes(payload), RESPONSE_DTYPE) if kind == FrameKind.ANSWERS else ()
     )
 
     lookup = change_fields(booked.request, kind=Kind.LOOKUP)
     replica.handle_requests(0, new.request.tobytes() + lookup.tobytes())
     grid.simulation.run_for(0.1)
 
-    assert [answer[["kind", "status"]].item() for answer in answers] == [
+    assert [response[["kind", "status"]].item() for response in responses] == [
         (Kind.RESERVE, Status.REJECTED),
         (Kind.LOOKUP, Status.ACCEPTED),
     ]
@@ -265,9 +265,9 @@ def plant_acceptance_without_votes(monkeypatch):
     deliver_results = RegionLeader.deliver_results
 
     def accept_holds(leader, batch, results):
-        answers = convert_to_public(leader._machine.select_pending_shifts(), ANSWER_DTYPE)
-        answers["status"] = Status.ACCEPTED
-        leader._send_records(0, FrameKind.ANSWERS, answers)
+        responses = convert_to_public(leader._machine.select_pending_shifts(), RESPONSE_DTYPE)
+        responses["status"] = Status.ACCEPTED
+        leader._send_records(0, FrameKind.ANSWERS, responses)
         deliver_results(leader, batch, results)
 
     monkeypatch.setattr(RegionLeader, "deliver_results", accept_holds)
@@ -292,7 +292,7 @@ def plant_routing_on_local_state(monkeypatch):
     apply_batch = StateMachine.apply_batch
 
     def use_own_view(machine, batch, time_ms):
-        is_leader = len(machine.outputs.answers) > 0
+        is_leader = len(machine.outputs.responses) > 0
         return apply_batch(
             machine, batch if is_leader else replace(batch, unreachable_mask=0), time_ms
         )
@@ -312,7 +312,7 @@ def plant_forgetting_of_sealed_ids(monkeypatch):
 
     def skip_refusals(store, file_set):
         files = [file for file in file_set.files if file.info.category != "refused"]
-        replace_table(store, FileSet(files, file_set.sealed_stamp))
+        replace_table(store, FileSet(files, file_set.sealed_timestamp))
 
     monkeypatch.setattr(ShiftStore, "replace_oldest_frozen_table", skip_refusals)
 

@@ -47,7 +47,7 @@ def get_refusal_reason(grid, start_interval, destination=SOUTH):
     shift = grid.request_shift(NORTH, destination, 1000, start_interval)
     grid.simulation.run_for(0.2)
     assert shift.last_status == Status.REFUSED
-    return shift.first_answer["reason"]
+    return shift.first_response["reason"]
 
 
 def adopt_wrong_time(grid, region, offset_ms):

@@ -37,7 +37,7 @@ def check_attestation_events(history: ShiftHistory) -> Iterator[Violation]:
     is_reported[observations.attested_numbers] = True
     stored = select_rows(history.stored, history.stored["status"] == Status.REVOKED)
     numbers, operator_indexes = stored["number"], stored["site_key"] >> SITE_INDEX_BITS
-    revoked_times = history.get_answer_times(Status.REVOKED)[numbers]
+    revoked_times = history.get_response_times(Status.REVOKED)[numbers]
     is_permitted, is_required = np.zeros((2, history.size), bool)
     for each in observations.attestations:
         if each.operator_index not in observations.events_by_operator:

@@ -11,7 +11,7 @@ from cerise.bench.checker.violations import Violation
 
 _HISTORY_CHECKS = (
     line_checks.check_limits,
-    shift_checks.check_answers,
+    shift_checks.check_responses,
     shift_checks.check_grants,
     shift_checks.check_decisions,
     shift_checks.check_stored_shifts,

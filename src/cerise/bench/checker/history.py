@@ -31,37 +31,39 @@ class ShiftHistory:
     def __init__(self, record: Record) -> None:
         self.record = record
         self.observations = record.observations
-        requests, answers = record.requests, record.answers
+        requests, responses = record.requests, record.responses
         self.size = int(requests["number"].max(initial=0)) + 1
-        is_own = (answers["marker"] == self.observations.marker) & (answers["number"] < self.size)
-        self.answers = answers = answers if is_own.all() else select_rows(answers, is_own)
-        self._statuses = answers["status"].copy()
+        is_own = (responses["marker"] == self.observations.marker) & (
+            responses["number"] < self.size
+        )
+        self.responses = responses = responses if is_own.all() else select_rows(responses, is_own)
+        self._statuses = responses["status"].copy()
         self.recoveries = [
             each for each in self.observations.faults if each.kind == "forced-recovery"
         ]
         for fault in self.recoveries:
             # No other region knows of a refusal, or of a cancellation that found no shift.
-            is_lost = (answers["source"] == fault.regions[0]) & (answers["time"] < fault.end)
-            is_lost &= answers["time"] > fault.start - _MAX_REPLICATION_LAG_SECONDS
+            is_lost = (responses["source"] == fault.regions[0]) & (responses["time"] < fault.end)
+            is_lost &= responses["time"] > fault.start - _MAX_REPLICATION_LAG_SECONDS
             self._statuses[
-                is_lost & ((answers["status"] == Status.REFUSED) | (answers["power_kw"] == 0))
+                is_lost & ((responses["status"] == Status.REFUSED) | (responses["power_kw"] == 0))
             ] = 0
         # An expired ID is refused without a record. A lookup may then find nothing, and a
         # cancellation may leave a record without power, but the shift must never be granted.
-        is_expired = (self._statuses == Status.REFUSED) & (answers["reason"] == Reason.EXPIRED)
-        self.was_expired = np.isfinite(self._get_first_times(answers, is_expired))
+        is_expired = (self._statuses == Status.REFUSED) & (responses["reason"] == Reason.EXPIRED)
+        self.was_expired = np.isfinite(self._get_first_times(responses, is_expired))
         self._statuses[is_expired] = 0
         self.reserve_time, self.cancel_time, self.acknowledge_time = (
             self._get_first_times(requests, requests["kind"] == kind)
             for kind in (Kind.RESERVE, Kind.CANCEL, Kind.ACKNOWLEDGE_REVOCATION)
         )
-        self.accept_time = self.get_answer_times(Status.ACCEPTED)
-        self.end_time = self.get_answer_times(*ENDED_STATUSES)
+        self.accept_time = self.get_response_times(Status.ACCEPTED)
+        self.end_time = self.get_response_times(*ENDED_STATUSES)
         # Each shift's request and one of its acceptances, or zeros.
         self.shifts = self._index_rows(select_rows(requests, requests["kind"] == Kind.RESERVE))
-        self.grants = self._index_rows(select_rows(answers, self._statuses == Status.ACCEPTED))
+        self.grants = self._index_rows(select_rows(responses, self._statuses == Status.ACCEPTED))
         self.grants["route"][np.isinf(self.accept_time)] = ROUTE_PADDING
-        stored = self._select_latest_answers() if record.stored is None else record.stored
+        stored = self._select_latest_responses() if record.stored is None else record.stored
         self.stored = select_rows(stored, stored["number"] < self.size)
         self.final_status = np.zeros(self.size, np.uint8)
         self.final_status[self.stored["number"]] = self.stored["status"]
@@ -75,12 +77,12 @@ class ShiftHistory:
 
         # By request, the index in `record.answers` of the answer that ended it, or -1.
         self.result_indexes = np.full(len(requests), -1)
-        indexes = np.flatnonzero(record.answers["origin"] & Origin.RESULT.value)
-        self.result_indexes.put(record.answers["request"][indexes], indexes, mode="clip")
+        indexes = np.flatnonzero(record.responses["origin"] & Origin.RESULT.value)
+        self.result_indexes.put(record.responses["request"][indexes], indexes, mode="clip")
 
-    def get_answer_times(self, *statuses: Status) -> Rows:
+    def get_response_times(self, *statuses: Status) -> Rows:
         """Return when each shift was first reported with one of `statuses`."""
-        return self._get_first_times(self.answers, is_any(self._statuses, *statuses))
+        return self._get_first_times(self.responses, is_any(self._statuses, *statuses))
 
     def find_lost_acceptances(self) -> Rows:
         """Return which shifts were accepted just before their source lost its log, and are stored
@@ -89,15 +91,15 @@ class ShiftHistory:
         is_lost = np.zeros(self.size, bool)
         for fault in self.recoveries if self.record.stored is not None else ():
             rows = select_rows(self.stored, self.stored["source"] == fault.regions[0])
-            numbers = rows["number"][rows["decided_stamp"] == 0]
+            numbers = rows["number"][rows["decided_timestamp"] == 0]
             times = self.accept_time[numbers]
             is_recent = times > fault.start - _MAX_REPLICATION_LAG_SECONDS
             is_lost[numbers[is_recent & (times < fault.end)]] = True
         return is_lost
 
-    def get_answer_field(self, field: str, indexes: Rows, default: float = 0) -> Rows:
+    def get_response_field(self, field: str, indexes: Rows, default: float = 0) -> Rows:
         """Return `field` of `record.answers[indexes]`, and `default` for the index -1."""
-        values = self.record.answers[field]
+        values = self.record.responses[field]
         return np.append(values, np.array(default, values.dtype)).take(indexes)
 
     def _get_first_times(self, rows: Rows, selection: Rows) -> Rows:
@@ -110,9 +112,9 @@ class ShiftHistory:
         get_row_bytes(table)[rows["number"]] = get_row_bytes(rows)
         return table
 
-    def _select_latest_answers(self) -> Rows:
+    def _select_latest_responses(self) -> Rows:
         latest_indexes = np.full(self.size, -1)
         for status in RECORDED_STATUSES:
             indexes = np.flatnonzero(self._statuses == status)
-            latest_indexes[self.answers["number"][indexes]] = indexes
-        return select_rows(self.answers, latest_indexes[latest_indexes >= 0])
+            latest_indexes[self.responses["number"][indexes]] = indexes
+        return select_rows(self.responses, latest_indexes[latest_indexes >= 0])

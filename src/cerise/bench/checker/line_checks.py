@@ -229,23 +229,24 @@ def _find_scarce_intervals(history: ShiftHistory) -> Rows:
 
 def check_refusals(history: ShiftHistory) -> Iterator[Violation]:
     """A shift is refused, reduced, delayed or curtailed only where a line could have been full."""
-    observations, answers = history.observations, history.answers
+    observations, responses = history.observations, history.responses
     scarce_counts = np.append(0, np.cumsum(_find_scarce_intervals(history)))
 
-    def has_room(starts: Rows, counts: Rows | int) -> Rows:
+    def has_free_capacity(starts: Rows, counts: Rows | int) -> Rows:
         columns = starts.astype(np.int64) - observations.initial_lines.first_interval
         ends = scarce_counts.take(columns + counts, mode="clip")
         return np.asarray(scarce_counts.take(columns, mode="clip") == ends)
 
     rows = select_rows(
-        answers, is_any(answers["reason"], Reason.CAPACITY, Reason.CONTENDED, Reason.LINE_CLOSED)
+        responses,
+        is_any(responses["reason"], Reason.CAPACITY, Reason.CONTENDED, Reason.LINE_CLOSED),
     )
     shifts = select_rows(history.shifts, rows["number"])
     offsets = rows["limiting_interval"].astype(np.int64) - shifts["start"]
     is_wrong = (offsets < 0) | (offsets >= shifts["interval_count"] + shifts["max_delay"])
     needed_kw = np.where(shifts["min_power_kw"], shifts["min_power_kw"], shifts["power_kw"])
     is_wrong |= (rows["reason"] == Reason.CAPACITY) & (rows["free_kw"] >= needed_kw)
-    is_wrong |= has_room(rows["limiting_interval"], 1)
+    is_wrong |= has_free_capacity(rows["limiting_interval"], 1)
     # A region that rebuilds refuses transit shifts as `line_closed`.
     is_wrong &= (rows["reason"] != Reason.LINE_CLOSED) | (not history.recoveries)
     yield from report_shifts("unfounded_refusal", rows["number"][is_wrong])
@@ -253,7 +254,7 @@ def check_refusals(history: ShiftHistory) -> Iterator[Violation]:
     shifts, grants = history.shifts, history.grants
     is_changed = (grants["power_kw"] != shifts["power_kw"]) | (grants["start"] != shifts["start"])
     shifts = select_rows(shifts, is_changed & np.isfinite(history.accept_time))
-    is_wrong = has_room(shifts["start"], shifts["interval_count"])
+    is_wrong = has_free_capacity(shifts["start"], shifts["interval_count"])
     yield from report_shifts("unfounded_choice", shifts["number"][is_wrong])
 
     stored = history.stored

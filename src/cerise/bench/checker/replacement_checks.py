@@ -6,7 +6,7 @@ import numpy as np
 
 from cerise.bench.checker.history import ENDED_STATUSES, ShiftHistory, is_any
 from cerise.bench.checker.violations import Violation, report_shifts
-from cerise.protocol.codes import STAMP_COUNTER_BITS, Reason, Status
+from cerise.protocol.codes import TIMESTAMP_COUNTER_BITS, Reason, Status
 
 
 def check_replacements(history: ShiftHistory) -> Iterator[Violation]:
@@ -27,8 +27,8 @@ def check_replacements(history: ShiftHistory) -> Iterator[Violation]:
 
     if history.record.stored is not None:
         decided_ms, ended_ms = np.zeros((2, history.size), np.uint64)
-        decided_ms[stored["number"]] = stored["decided_stamp"] >> STAMP_COUNTER_BITS
-        ended_ms[stored["number"]] = stored["ended_stamp"] >> STAMP_COUNTER_BITS
+        decided_ms[stored["number"]] = stored["decided_timestamp"] >> TIMESTAMP_COUNTER_BITS
+        ended_ms[stored["number"]] = stored["ended_timestamp"] >> TIMESTAMP_COUNTER_BITS
         is_wrong = is_accepted & is_replaced[old] & (ended_ms[old] != decided_ms[new])
         # Such a replacement is not settled at all.
         is_wrong &= ~history.find_lost_acceptances()[new]

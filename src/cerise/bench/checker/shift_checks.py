@@ -8,39 +8,43 @@ from cerise.bench.checker.disks import compute_booking_digest
 from cerise.bench.checker.history import ENDED_STATUSES, RECORDED_STATUSES, ShiftHistory, is_any
 from cerise.bench.checker.violations import Violation, report_shifts
 from cerise.bench.load.record import NO_GATEWAY, ROUTE_PADDING, Origin, Rows, select_rows
-from cerise.protocol.codes import Defect, Kind, Reason, Status
+from cerise.protocol.codes import InvalidField, Kind, Reason, Status
 
 _TEMPORARY_REASONS = (
     *(Reason.OVERLOADED, Reason.NO_LEADER, Reason.CLOCK_AHEAD, Reason.NOT_FOUND, NO_GATEWAY),
 )
 
 
-def check_answers(history: ShiftHistory) -> Iterator[Violation]:
+def check_responses(history: ShiftHistory) -> Iterator[Violation]:
     """Each copy of a request gets at most one answer, which is about its shift and well-formed."""
-    requests, answers = history.record.requests, history.record.answers
-    answers = select_rows(answers, answers["request"] >= 0)
-    indexes = answers["request"].clip(max=len(requests) - 1)
-    is_wrong = answers["request"] != indexes
+    requests, responses = history.record.requests, history.record.responses
+    responses = select_rows(responses, responses["request"] >= 0)
+    indexes = responses["request"].clip(max=len(requests) - 1)
+    is_wrong = responses["request"] != indexes
     for origin, max_counts in ((Origin.GATEWAY, requests["copy_count"]), (Origin.RESULT, 1)):
-        counts = np.bincount(indexes[answers["origin"] & origin.value > 0], minlength=len(requests))
+        counts = np.bincount(
+            indexes[responses["origin"] & origin.value > 0], minlength=len(requests)
+        )
         is_wrong |= (counts > max_counts)[indexes]
     for field in ("id_high", "number", "marker"):
-        is_wrong |= answers[field] != requests[field][indexes]
-    yield from report_shifts("answer_identity", answers["number"][is_wrong])
+        is_wrong |= responses[field] != requests[field][indexes]
+    yield from report_shifts("answer_identity", responses["number"][is_wrong])
 
-    is_invalid = (answers["reason"] == Reason.INVALID) & (answers["defect"] != Defect.ID_CONFLICT)
-    is_invalid &= history.observations.is_trace | (requests["replaced_marker"][indexes] > 0)
-    is_expected = is_any(answers["status"], *RECORDED_STATUSES, Status.UNKNOWN) | (
-        (answers["status"] == Status.REJECTED)
-        & (is_invalid | is_any(answers["reason"], *_TEMPORARY_REASONS))
+    is_invalid = (responses["reason"] == Reason.INVALID) & (
+        responses["validation_error"] != InvalidField.ID_CONFLICT
     )
-    is_expected |= (answers["reason"] == Reason.REBUILDING) & bool(history.recoveries)
-    yield from report_shifts("answer_status", answers["number"][~is_expected])
+    is_invalid &= history.observations.is_trace | (requests["replaced_marker"][indexes] > 0)
+    is_expected = is_any(responses["status"], *RECORDED_STATUSES, Status.UNKNOWN) | (
+        (responses["status"] == Status.REJECTED)
+        & (is_invalid | is_any(responses["reason"], *_TEMPORARY_REASONS))
+    )
+    is_expected |= (responses["reason"] == Reason.REBUILDING) & bool(history.recoveries)
+    yield from report_shifts("answer_status", responses["number"][~is_expected])
 
 
 def check_grants(history: ShiftHistory) -> Iterator[Violation]:
     """A shift gets one of the choices that its request permits, and every report names that one."""
-    for rows in (history.answers, history.stored)[: 1 + (history.record.stored is not None)]:
+    for rows in (history.responses, history.stored)[: 1 + (history.record.stored is not None)]:
         rows = select_rows(rows, is_any(rows["status"], Status.ACCEPTED, Status.REVOKED))
         shifts = select_rows(history.shifts, rows["number"])
         is_wrong = ~_is_route_connected(history, rows)
@@ -77,44 +81,44 @@ def _is_route_connected(history: ShiftHistory, rows: Rows) -> Rows:
 
 def check_decisions(history: ShiftHistory) -> Iterator[Violation]:
     """An ID has one decision, and no answer is older than one that preceded its request."""
-    answers, final_status = history.answers, history.final_status
-    was_refused = np.isfinite(history.get_answer_times(Status.REFUSED))
+    responses, final_status = history.responses, history.final_status
+    was_refused = np.isfinite(history.get_response_times(Status.REFUSED))
     end_time = history.end_time
     was_booked = np.isfinite(history.accept_time) | np.isfinite(end_time)
     was_granted = np.isfinite(history.accept_time)
-    was_granted |= np.isfinite(history.get_answer_times(Status.REVOKED))
+    was_granted |= np.isfinite(history.get_response_times(Status.REVOKED))
     has_two_decisions = (was_refused & was_booked) | (history.was_expired & was_granted)
     yield from report_shifts("one_decision", np.flatnonzero(has_two_decisions))
-    cancelled_time = history.get_answer_times(Status.CANCELLING, Status.CANCELLED)
+    cancelled_time = history.get_response_times(Status.CANCELLING, Status.CANCELLED)
     is_cancelled = final_status == Status.CANCELLED
     is_unrequested = (cancelled_time < history.cancel_time) | (
         is_cancelled & np.isinf(history.cancel_time)
     )
     yield from report_shifts("unrequested_cancellation", np.flatnonzero(is_unrequested))
 
-    answers = select_rows(answers, answers["request"] >= 0)
-    sent_time = history.record.requests["time"].take(answers["request"], mode="clip")
-    numbers, status = answers["number"], answers["status"]
+    responses = select_rows(responses, responses["request"] >= 0)
+    sent_time = history.record.requests["time"].take(responses["request"], mode="clip")
+    numbers, status = responses["number"], responses["status"]
     is_stale = (status == Status.ACCEPTED) & (end_time[numbers] < sent_time)
     # The client library must not return an acceptance after it has reported the revocation.
-    is_library = answers["origin"] & Origin.LIBRARY.value > 0
-    was_stopped = history.acknowledge_time[numbers] < answers["time"]
+    is_library = responses["origin"] & Origin.LIBRARY.value > 0
+    was_stopped = history.acknowledge_time[numbers] < responses["time"]
     is_stale |= (status == Status.ACCEPTED) & is_library & was_stopped
-    is_stale |= is_any(answers["reason"], Reason.NOT_FOUND, Reason.INVALID) & (
-        history.get_answer_times(*RECORDED_STATUSES)[numbers] < sent_time
+    is_stale |= is_any(responses["reason"], Reason.NOT_FOUND, Reason.INVALID) & (
+        history.get_response_times(*RECORDED_STATUSES)[numbers] < sent_time
     )
     # A rebuilt region asks the others to release a cancelled shift again.
     is_stale |= (
         (status == Status.CANCELLING)
         & (not history.recoveries)
-        & (history.get_answer_times(Status.CANCELLED)[numbers] < sent_time)
+        & (history.get_response_times(Status.CANCELLED)[numbers] < sent_time)
     )
     yield from report_shifts("stale_answer", numbers[is_stale])
     is_cancellation = (
-        history.record.requests["kind"].take(answers["request"], mode="clip") == Kind.CANCEL
+        history.record.requests["kind"].take(responses["request"], mode="clip") == Kind.CANCEL
     )
     is_ignored = (
-        is_cancellation & (status == Status.ACCEPTED) & (answers["reason"] != Reason.EXPIRED)
+        is_cancellation & (status == Status.ACCEPTED) & (responses["reason"] != Reason.EXPIRED)
     )
     yield from report_shifts("ignored_cancellation", numbers[is_ignored])
 
@@ -126,7 +130,7 @@ def check_stored_shifts(history: ShiftHistory) -> Iterator[Violation]:
     yield from report_shifts(
         "acceptance_lost", np.flatnonzero(np.isfinite(history.accept_time) & ~is_kept)
     )
-    was_refused = np.isfinite(history.get_answer_times(Status.REFUSED))
+    was_refused = np.isfinite(history.get_response_times(Status.REFUSED))
     has_power = np.zeros(history.size, bool)
     has_power[history.stored["number"]] = history.stored["power_kw"] > 0
     was_refused |= history.was_expired & has_power
@@ -142,7 +146,7 @@ def check_stored_shifts(history: ShiftHistory) -> Iterator[Violation]:
     yield from report_shifts("revocation_not_delivered", np.flatnonzero(is_untold))
 
     requests = record.requests
-    is_rejected = history.get_answer_field("status", history.result_indexes) == Status.REJECTED
+    is_rejected = history.get_response_field("status", history.result_indexes) == Status.REJECTED
     rows = history.stored if record.stored is None else record.stored
     has_cause = np.zeros(len(rows), bool)
     for kind, is_possible in (

@@ -28,7 +28,7 @@ class Outcomes:
         self, history: ShiftHistory, deadline_seconds: float, *, is_flood: bool = False
     ) -> None:
         self.history, self.deadline_seconds = history, deadline_seconds
-        requests, answers = history.record.requests, history.record.answers
+        requests, responses = history.record.requests, history.record.responses
         is_selected = is_any(requests["action"], *TIMED_ACTIONS)
         if (flood_site_key := history.observations.flood_site_key) is not None:
             is_selected &= (requests["site_key"] == flood_site_key) == is_flood
@@ -40,16 +40,16 @@ class Outcomes:
             for field in ("time", "action", "source", "number", "replaced_marker")
         )
         self._results = results = history.result_indexes[indexes]
-        self.status = history.get_answer_field("status", results)
-        self.reason = history.get_answer_field("reason", results)
-        self.latency = history.get_answer_field("time", results, np.inf) - self.time
+        self.status = history.get_response_field("status", results)
+        self.reason = history.get_response_field("reason", results)
+        self.latency = history.get_response_field("time", results, np.inf) - self.time
         # Each generator logs its answers in order of time, and the last assignment remains.
         firsts = np.full(len(requests) + 1, -1)
-        firsts[answers["request"].clip(max=len(requests))[::-1]] = np.arange(len(answers))[::-1]
-        self.first_status = history.get_answer_field("status", firsts[indexes])
-        self.first_latency = history.get_answer_field("time", firsts[indexes], np.inf) - self.time
+        firsts[responses["request"].clip(max=len(requests))[::-1]] = np.arange(len(responses))[::-1]
+        self.first_status = history.get_response_field("status", firsts[indexes])
+        self.first_latency = history.get_response_field("time", firsts[indexes], np.inf) - self.time
 
-        self.is_library = history.get_answer_field("origin", results) & Origin.LIBRARY.value > 0
+        self.is_library = history.get_response_field("origin", results) & Origin.LIBRARY.value > 0
         self.is_reservation = self.action == Action.RESERVE
         self.is_accepted = self.is_reservation & (self.status == Status.ACCEPTED)
         self.is_decided = is_any(
@@ -129,7 +129,7 @@ class Outcomes:
         for index, direction in enumerate(self.history.observations.topology.list_directions()):
             sources[index] = direction.source
         limiting_sources = sources[
-            self.history.get_answer_field("limiting_direction", self._results)
+            self.history.get_response_field("limiting_direction", self._results)
         ]
         is_refused = self.is_reservation & (self.status == Status.REFUSED)
         is_retried = self.is_decided & (self.action == Action.RETRY)

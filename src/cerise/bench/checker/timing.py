@@ -97,7 +97,7 @@ class Timeline(Outcomes):
             )
         return impacts
 
-    def check_answer_times(self) -> Iterator[Violation]:
+    def check_response_times(self) -> Iterator[Violation]:
         """Meaningful only where the cluster and the load have the cores that they need."""
         numbers = self.number
         # The client library does not show its first answer.

@@ -208,7 +208,7 @@ class FaultActions:
                     path.unlink()
                 else:
                     path.write_bytes(content)
-                # A node that finds the damage while it runs exits, as documented.
+                # A node that finds the corruption while it runs exits, as documented.
                 self.explained_exit_counts[node.name] += 1
             yield
 

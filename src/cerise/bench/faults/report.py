@@ -32,13 +32,13 @@ class FaultReport(msgspec.Struct, frozen=True, kw_only=True):
 def _count_coverage(history: ShiftHistory) -> dict[str, int]:
     record, is_accepted = history.record, np.isfinite(history.accept_time)
     observations, models = record.observations, record.observations.models
-    status_counts = np.bincount(record.answers["status"], minlength=256)
+    status_counts = np.bincount(record.responses["status"], minlength=256)
     outcomes = Counter(outcome for each in models.rounds.values() for outcome in each.outcomes)
     return {
         "requests": int(np.count_nonzero(record.requests["copy_count"])),
         **{f"{status.name.lower()}_answers": int(status_counts[status]) for status in Status},
         "stored_shifts": len(history.stored),
-        "library_answers": int(np.count_nonzero(record.answers["origin"] & Origin.LIBRARY.value)),
+        "library_answers": int(np.count_nonzero(record.responses["origin"] & Origin.LIBRARY.value)),
         **{
             f"grants_with_other_{field}": int(
                 (history.grants[field] != history.shifts[field])[is_accepted].sum()
@@ -47,7 +47,7 @@ def _count_coverage(history: ShiftHistory) -> dict[str, int]:
         },
         "replacements": int(is_accepted[history.replacements].sum()),
         **{
-            f"{reason.name.lower()}_refusals": int((record.answers["reason"] == reason).sum())
+            f"{reason.name.lower()}_refusals": int((record.responses["reason"] == reason).sum())
             for reason in (Reason.LINE_CLOSED, Reason.QUOTA)
         },
         "events": sum(map(len, observations.events_by_operator.values())),
@@ -72,7 +72,7 @@ def check_record(record: Record, *, should_check_times: bool) -> FaultReport:
     timeline = Timeline(history, observations.topology.reservations.deadline_ms / 1000)
     violations = find_violations(history)
     if should_check_times:
-        violations += timeline.check_answer_times()
+        violations += timeline.check_response_times()
     return FaultReport(
         violation_count=sum(violation.count for violation in violations),
         violations=violations,

@@ -137,7 +137,7 @@ class ClientSession:
         self._wait_for_task(self._limit_changes, "a change of a line got no answer")
         deadline = time.monotonic() + SETTLE_TIMEOUT_SECONDS
         observations.final_lines = self.load.wait_for_settled_lines(self._window, deadline)
-        if not self.load.wait_for_answers("drain", deadline):
+        if not self.load.wait_for_responses("drain", deadline):
             failures.append("some shifts got no final answer")
         record = self.load.collect_record(observations)
         record.stored = self.run_call(self._reader.read_shifts(), _SCAN_TIMEOUT_SECONDS)

@@ -38,14 +38,14 @@ class SenderResult(msgspec.Struct, frozen=True):
     latency_histogram: list[int]
 
 
-class _Answer(msgspec.Struct, gc=False):
+class _Response(msgspec.Struct, gc=False):
     id: str
     status: str
     power_kw: int
 
 
-class _Answers(msgspec.Struct, gc=False):
-    shifts: list[_Answer]
+class _Responses(msgspec.Struct, gc=False):
+    shifts: list[_Response]
 
 
 class _Tally:
@@ -56,8 +56,8 @@ class _Tally:
 
 
 class _Connection(asyncio.Protocol):
-    _decode_answer = msgspec.json.Decoder(_Answer).decode
-    _decode_answers = msgspec.json.Decoder(_Answers).decode
+    _decode_response = msgspec.json.Decoder(_Response).decode
+    _decode_responses = msgspec.json.Decoder(_Responses).decode
 
     def __init__(self, plan: SenderPlan, token: str, tally: _Tally) -> None:
         self._plan = plan
@@ -102,12 +102,14 @@ class _Connection(asyncio.Protocol):
         status_code = self._parser.get_status_code()
         if status_code < 300:
             is_single = self._plan.batch_size == 1
-            answers = (
-                [self._decode_answer(body)] if is_single else self._decode_answers(body).shifts
+            responses = (
+                [self._decode_response(body)] if is_single else self._decode_responses(body).shifts
             )
-            for answer, shift_id in zip(answers, self._shift_ids, strict=True):
-                is_right = answer.id == shift_id and answer.power_kw == self._plan.shift["power_kw"]
-                counts[answer.status if is_right else "wrong"] += 1
+            for response, shift_id in zip(responses, self._shift_ids, strict=True):
+                is_right = (
+                    response.id == shift_id and response.power_kw == self._plan.shift["power_kw"]
+                )
+                counts[response.status if is_right else "wrong"] += 1
         else:
             counts["rejected" if status_code in (429, 503) else "wrong"] += len(self._shift_ids)
         if now < self._tally.end_time:

@@ -9,10 +9,10 @@ from numba import int64, types
 
 from cerise.gateway.kernels.checked import compile_checked_kernel, compile_checked_subroutine
 from cerise.gateway.kernels.layout import (
-    ANSWER_WORD_COUNT,
-    ANSWERS_HEADER,
     HEADER_WORD_COUNT,
     RECEIPT_HEADER,
+    RESPONSE_WORD_COUNT,
+    RESPONSES_HEADER,
     STATUS_OFFSET,
     TAG_WORD,
 )
@@ -110,9 +110,9 @@ def _has_only_decisions(read: Any, open_flags: Any, is_direct: bool) -> bool:
         position = start + size // 4
         if header == RECEIPT_HEADER and not size and is_direct:
             continue
-        if header != ANSWERS_HEADER or size % (4 * ANSWER_WORD_COUNT) or position > len(read):
+        if header != RESPONSES_HEADER or size % (4 * RESPONSE_WORD_COUNT) or position > len(read):
             return False
-        for index in range(start, position, ANSWER_WORD_COUNT):
+        for index in range(start, position, RESPONSE_WORD_COUNT):
             tag, status = read[index + TAG_WORD], get_byte(read, 4 * index + STATUS_OFFSET)
             if not (_IS_DECISION[status] and tag < len(open_flags) and open_flags[tag]):
                 return False
@@ -147,7 +147,7 @@ def take_decisions(
         while position < len(read):
             start = position + HEADER_WORD_COUNT
             position = start + int64(read[position]) // 4
-            for index in range(start, position, ANSWER_WORD_COUNT):
+            for index in range(start, position, RESPONSE_WORD_COUNT):
                 open_flags[read[index + TAG_WORD]] = False
             for index in range(start, position):
                 output[word_count + index - start] = read[index]

@@ -5,10 +5,10 @@ from pathlib import Path
 
 import numpy as np
 
-from cerise.bench.load.record import ANSWER_DTYPE, REQUEST_DTYPE, Rows, get_row_bytes
+from cerise.bench.load.record import REQUEST_DTYPE, RESPONSE_DTYPE, Rows, get_row_bytes
 from cerise.protocol.wire import REQUEST_SIZES
 
-ANSWER_SIZE = 64
+RESPONSE_SIZE = 64
 # The origin of a pushed revocation, which answers no request.
 PUSHED = 0
 
@@ -18,7 +18,7 @@ class ExchangeLog:
 
     def __init__(self) -> None:
         self.written = {kind: bytearray() for kind in REQUEST_SIZES}
-        # For each call of `append_answers`.
+        # For each call of `append_responses`.
         self.origins = bytearray()
         self._times = array("d")
         self._sizes = array("q")
@@ -28,7 +28,7 @@ class ExchangeLog:
         self.lags_seconds = array("f")
         # For each message of `append_sends`, 1 if it was written without its session.
         self._direct_flags = bytearray()
-        self._answers = bytearray()
+        self._responses = bytearray()
 
     def append_requests(self, rows: Rows) -> None:
         """Assign the tags of `rows`, and keep a copy."""
@@ -51,8 +51,8 @@ class ExchangeLog:
         data = self._requests[first_tag * size : (first_tag + count) * size]
         return np.frombuffer(data, REQUEST_DTYPE)
 
-    def append_answers(self, records: bytes, now: float, origin: int) -> None:
-        self._answers += records
+    def append_responses(self, records: bytes, now: float, origin: int) -> None:
+        self._responses += records
         self._times.append(now)
         self._sizes.append(len(records))
         self.origins.append(origin)
@@ -70,22 +70,24 @@ class ExchangeLog:
         are_direct = np.frombuffer(self._direct_flags.ljust(len(sizes), b"\0"), np.uint8)
         requests["copy_count"][sent_tags] += are_direct.repeat(sizes)
         get_row_bytes(requests).tofile(directory / "requests")
-        counts = np.array(self._sizes, np.int64) // ANSWER_SIZE
-        table = np.zeros((counts.sum(), ANSWER_DTYPE.itemsize), np.uint8)
-        table[:, :ANSWER_SIZE] = np.frombuffer(self._answers, np.uint8).reshape(-1, ANSWER_SIZE)
-        answers = table.reshape(-1).view(ANSWER_DTYPE)
-        answers["time"] = np.repeat(self._times, counts)
-        answers["origin"] = np.frombuffer(self.origins, np.uint8).repeat(counts)
-        answers["request"] = answers["tag"].clip(max=len(requests))
-        answers["request"][answers["origin"] == PUSHED] = -1
+        counts = np.array(self._sizes, np.int64) // RESPONSE_SIZE
+        table = np.zeros((counts.sum(), RESPONSE_DTYPE.itemsize), np.uint8)
+        table[:, :RESPONSE_SIZE] = np.frombuffer(self._responses, np.uint8).reshape(
+            -1, RESPONSE_SIZE
+        )
+        responses = table.reshape(-1).view(RESPONSE_DTYPE)
+        responses["time"] = np.repeat(self._times, counts)
+        responses["origin"] = np.frombuffer(self.origins, np.uint8).repeat(counts)
+        responses["request"] = responses["tag"].clip(max=len(requests))
+        responses["request"][responses["origin"] == PUSHED] = -1
         table.tofile(directory / "answers")
 
 
-def create_answer(request: Rows, **fields: object) -> bytes:
+def create_response(request: Rows, **fields: object) -> bytes:
     """Return an answer record about the one row of `request`, for a result that has none."""
-    answer = np.zeros(1, ANSWER_DTYPE)
+    response = np.zeros(1, RESPONSE_DTYPE)
     for name in ("id_high", "number", "marker", "site_key", "source", "tag"):
-        answer[name] = request[name]
+        response[name] = request[name]
     for name, value in fields.items():
-        answer[name] = value
-    return get_row_bytes(answer).tobytes()[:ANSWER_SIZE]
+        response[name] = value
+    return get_row_bytes(response).tobytes()[:RESPONSE_SIZE]

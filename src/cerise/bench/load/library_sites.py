@@ -10,7 +10,7 @@ from functools import partial
 
 import uvloop
 
-from cerise.bench.load.exchange_log import PUSHED, create_answer
+from cerise.bench.load.exchange_log import PUSHED, create_response
 from cerise.bench.load.generator import Command, Generator, GeneratorPlan
 from cerise.bench.load.line_state import get_interval_time
 from cerise.bench.load.record import (
@@ -92,7 +92,7 @@ class LibraryGenerator(Generator):
                 await asyncio.sleep(_RESUBMIT_SECONDS)
                 shift = await self._call_client(request)
         now, origin = time.monotonic(), Origin.RESULT | Origin.LIBRARY
-        self.log.append_answers(self._encode_answer(request, shift), now, origin)
+        self.log.append_responses(self._encode_response(request, shift), now, origin)
         if shift.status == "accepted" and request["replaced_marker"][0]:
             # The client acknowledges the replaced shift itself. A lookup shows the result.
             replaced_id = get_row_bytes(request).tobytes()[48:64]
@@ -137,9 +137,9 @@ class LibraryGenerator(Generator):
             # Returning would acknowledge a shift that another client with this token may run.
             await asyncio.Event().wait()
         request = self.log_acknowledgements(connection_key, [struct.pack("<QQ", id_high, id_low)])
-        self.log.append_answers(self._encode_answer(request, shift), time.monotonic(), PUSHED)
+        self.log.append_responses(self._encode_response(request, shift), time.monotonic(), PUSHED)
 
-    def _encode_answer(self, request: Rows, shift: Shift) -> bytes:
+    def _encode_response(self, request: Rows, shift: Shift) -> bytes:
         source = region = int(request["source"][0])
         route = [ROUTE_PADDING] * 10
         for index, line in enumerate(shift.route):
@@ -148,7 +148,7 @@ class LibraryGenerator(Generator):
             int(moment.timestamp()) // INTERVAL_SECONDS if moment else 0
             for moment in (shift.start, shift.end, shift.interval)
         )
-        return create_answer(
+        return create_response(
             request,
             status=Status[shift.status.upper()],
             reason=_REASON_BY_NAME.get(shift.reason or "none", NO_GATEWAY),

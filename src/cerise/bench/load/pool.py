@@ -70,7 +70,7 @@ class LoadPool:
         )
         self.set_phase("load", start)
 
-    def wait_for_answers(self, phase: Phase, deadline: float) -> bool:
+    def wait_for_responses(self, phase: Phase, deadline: float) -> bool:
         """Return whether every request had a final answer by the monotonic time `deadline`."""
         while any(status.unresolved_count for status in self.set_phase(phase)):
             if time.monotonic() > deadline:
@@ -82,7 +82,7 @@ class LoadPool:
         """Return the lines once no request is open, and they hold nothing and have not changed."""
         previous_state = None
         while True:
-            self.wait_for_answers("drain", deadline)
+            self.wait_for_responses("drain", deadline)
             state = read_line_state(Path(self._plans[0].cluster_directory), intervals)
             is_settled = state == previous_state and not np.any(state.held_kw)
             if is_settled or time.monotonic() > deadline:

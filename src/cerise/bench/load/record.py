@@ -81,7 +81,7 @@ _STATE_FIELDS = _SHIFT_FIELDS | {
     "limiting_direction": ("u1", 51),
     "limiting_interval": ("<u4", 52),
     "free_kw": ("<u4", 56),
-    "defect": ("u1", 62),
+    "validation_error": ("u1", 62),
     "revision": ("u1", 63),
 }
 # A flexible request, whose first 32 bytes are a plain one, and its circumstances. `time` is the
@@ -110,11 +110,11 @@ REQUEST_DTYPE = _create_dtype(
     },
 )
 # An answer as received. `request` indexes the requests, and is -1 for a pushed revocation.
-ANSWER_DTYPE = _create_dtype(
+RESPONSE_DTYPE = _create_dtype(
     80, _STATE_FIELDS | {"time": ("<f8", 64), "request": ("<i4", 72), "origin": ("u1", 76)}
 )
 STORED_DTYPE = _create_dtype(
-    80, _STATE_FIELDS | {"decided_stamp": ("<u8", 64), "ended_stamp": ("<u8", 72)}
+    80, _STATE_FIELDS | {"decided_timestamp": ("<u8", 64), "ended_timestamp": ("<u8", 72)}
 )
 
 
@@ -293,7 +293,7 @@ class Record:
 
     observations: Observations
     requests: Rows
-    answers: Rows
+    responses: Rows
     stored: Rows | None = None
     # For each crash of all replicas: the time, and by region the numbers on a majority of disks.
     disk_audits: list[tuple[float, list[Rows]]] = field(default_factory=list)
@@ -327,26 +327,31 @@ def concatenate_rows(parts: Sequence[Rows], dtype: np.dtype[Any]) -> Rows:
 def join_exchanges(parts: Sequence[tuple[Rows, Rows]]) -> tuple[Rows, Rows]:
     """Concatenate pairs of requests and answers, and renumber the answers' `request`."""
     offset = 0
-    for requests, answers in parts:
-        answers["request"] += np.int32(offset) * (answers["request"] >= 0)
+    for requests, responses in parts:
+        responses["request"] += np.int32(offset) * (responses["request"] >= 0)
         offset += len(requests)
     return (
         concatenate_rows([requests for requests, _ in parts], REQUEST_DTYPE),
-        concatenate_rows([answers for _, answers in parts], ANSWER_DTYPE),
+        concatenate_rows([responses for _, responses in parts], RESPONSE_DTYPE),
     )
 
 
 def read_exchanges(directory: Path) -> tuple[Rows, Rows]:
     return (
         np.fromfile(directory / "requests", REQUEST_DTYPE),
-        np.fromfile(directory / "answers", ANSWER_DTYPE),
+        np.fromfile(directory / "answers", RESPONSE_DTYPE),
     )
 
 
 def save_record(record: Record, directory: Path) -> None:
     (directory / "observations.json").write_bytes(msgspec.json.encode(record.observations))
-    for name in ("requests", "answers", "stored"):
-        if (rows := getattr(record, name)) is not None:
+    rows_by_name = {
+        "requests": record.requests,
+        "answers": record.responses,
+        "stored": record.stored,
+    }
+    for name, rows in rows_by_name.items():
+        if rows is not None:
             get_row_bytes(rows).tofile(directory / name)
     arrays: dict[str, Any] = {
         f"{index}-{region}": numbers

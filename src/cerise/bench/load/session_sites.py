@@ -31,7 +31,7 @@ class SessionGenerator(SiteGroup):
         self._storm_time: float | None = None
 
     def run_until_exit(self) -> None:
-        self.loop.handlers[sys.stdin.fileno()] = self._answer_parent
+        self.loop.handlers[sys.stdin.fileno()] = self._respond_to_parent
         self.loop.epoll.register(sys.stdin, select.EPOLLIN)
         direct = self.direct_requests
         while self.phase != "exit":
@@ -72,7 +72,7 @@ class SessionGenerator(SiteGroup):
             direct.queue_messages(messages, rows["time"][starts[:-1]].tolist())
         return direct.next_due_time
 
-    def _answer_parent(self) -> None:
+    def _respond_to_parent(self) -> None:
         command, now = receive_from_parent(Command), time.monotonic()
         sessions = [site.session for site in self._sites]
         if self.phase is None:

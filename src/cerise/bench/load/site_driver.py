@@ -10,7 +10,7 @@ from typing import Any, cast
 import numpy as np
 
 from cerise.bench.load.direct_requests import DirectRequests, Message, encode_messages
-from cerise.bench.load.exchange_log import ANSWER_SIZE, PUSHED, create_answer
+from cerise.bench.load.exchange_log import PUSHED, RESPONSE_SIZE, create_response
 from cerise.bench.load.generator import Generator, GeneratorPlan
 from cerise.bench.load.record import NO_GATEWAY, Origin, Rows
 from cerise.bench.load.sockets import SocketLoop, TlsSocket
@@ -23,11 +23,11 @@ from cerise.protocol.codes import Status
 from cerise.protocol.frames import SiteFrameParser
 from cerise.protocol.outcomes import DECISIONS, is_final
 from cerise.protocol.wire import (
-    ANSWER_STATUS_OFFSET,
-    ANSWER_TAG_WORD,
-    ANSWER_VERDICT,
     FRAME_HEADER,
     MAX_RECORDS_PER_FRAME,
+    RESPONSE_STATUS_FIELDS,
+    RESPONSE_STATUS_OFFSET,
+    RESPONSE_TAG_WORD,
     SiteFrame,
     encode_frame,
 )
@@ -35,7 +35,7 @@ from cerise.transport.batch.openssl import create_client_context
 from cerise.transport.batch.segments import NO_DESCRIPTOR, NO_OWNER
 
 _RESUBMIT_SECONDS = 0.2
-_ANSWERS, _RECEIPT = SiteFrame.ANSWERS.value, SiteFrame.RECEIPT.value
+_RESPONSES, _RECEIPT = SiteFrame.ANSWERS.value, SiteFrame.RECEIPT.value
 _GATEWAY, _RESULT = Origin.GATEWAY.value, Origin.RESULT.value
 _HEADER_SIZE = FRAME_HEADER.size
 
@@ -60,15 +60,15 @@ class SiteGroup(Generator):
     def handle_welcome(self, site: "SiteDriver", now: float) -> None:
         raise NotImplementedError
 
-    def log_decisions(self, answers: bytes, now: float) -> None:
+    def log_decisions(self, responses: bytes, now: float) -> None:
         """Record answers that decide direct requests."""
-        self.status.unresolved_count -= len(answers) // ANSWER_SIZE
-        self.log.append_answers(answers, now, _GATEWAY | _RESULT)
+        self.status.unresolved_count -= len(responses) // RESPONSE_SIZE
+        self.log.append_responses(responses, now, _GATEWAY | _RESULT)
 
     def _take_decisions(self, segments: Any, words: Any, count: int, now: float) -> int:
-        other_count, answers = self.direct_requests.take_decisions(segments, words, count, now)
-        if answers:
-            self.log_decisions(answers, now)
+        other_count, responses = self.direct_requests.take_decisions(segments, words, count, now)
+        if responses:
+            self.log_decisions(responses, now)
         return other_count
 
     def _read_unacknowledged_seconds(self, site_index: int) -> float:
@@ -97,8 +97,8 @@ class _RecordedSocket(TlsSocket):
     def on_data(self, data: bytes) -> None:
         now, group = time.monotonic(), self._group
         for kind, payload in self._parser.parse_frames(data):
-            if kind == _ANSWERS and not len(payload) % ANSWER_SIZE:
-                self._handle_answers(payload, now)
+            if kind == _RESPONSES and not len(payload) % RESPONSE_SIZE:
+                self._handle_responses(payload, now)
             elif kind == _RECEIPT and group.direct_sockets[self._site_index] is self:
                 group.receive_times[self._site_index] = now
             else:
@@ -109,20 +109,24 @@ class _RecordedSocket(TlsSocket):
         failure = UnavailableError(f"{self._link.gateway.name}: {error}")
         self._site.handle_close(self._link, failure, time.monotonic())
 
-    def _handle_answers(self, answers: bytes, now: float) -> None:
+    def _handle_responses(self, responses: bytes, now: float) -> None:
         group, site, direct = self._group, self._site, self._group.direct_requests
-        tags = np.frombuffer(answers, "<u4")[ANSWER_TAG_WORD :: ANSWER_SIZE // 4].astype(np.intp)
-        are_decisions = not answers[ANSWER_STATUS_OFFSET::ANSWER_SIZE].translate(None, DECISIONS)
+        tags = np.frombuffer(responses, "<u4")[RESPONSE_TAG_WORD :: RESPONSE_SIZE // 4].astype(
+            np.intp
+        )
+        are_decisions = not responses[RESPONSE_STATUS_OFFSET::RESPONSE_SIZE].translate(
+            None, DECISIONS
+        )
         if are_decisions and direct.close_requests(tags):
             group.receive_times[self._site_index] = now
-            group.log_decisions(answers, now)
+            group.log_decisions(responses, now)
             return
         if direct.has_open_request(tags):
             site.hand_over_frames(direct.take_site_frames(site.index), now)
-        site.last_answers, site.last_log_index = answers, len(group.log.origins)
-        group.log.append_answers(answers, now, _GATEWAY)
-        site.receive_frame(self._link, _ANSWERS, answers, now)
-        site.last_answers = b""
+        site.last_responses, site.last_log_index = responses, len(group.log.origins)
+        group.log.append_responses(responses, now, _GATEWAY)
+        site.receive_frame(self._link, _RESPONSES, responses, now)
+        site.last_responses = b""
 
 
 class SiteDriver:
@@ -131,7 +135,7 @@ class SiteDriver:
     def __init__(self, group: SiteGroup, index: int, connection_key: int) -> None:
         self.index = index
         # The ANSWERS frame that the session is processing, which it usually delivers unchanged.
-        self.last_answers, self.last_log_index = b"", 0
+        self.last_responses, self.last_log_index = b"", 0
         self._group = group
         self._connection_key = connection_key
         self._direct_link: Link | None = None
@@ -202,28 +206,28 @@ class SiteDriver:
     def open_connection(self, link: Link) -> TlsSocket:
         return _RecordedSocket(self._group, self, link)
 
-    def deliver_answers(self, records: bytes) -> None:
+    def deliver_responses(self, records: bytes) -> None:
         group = self._group
-        undecided = records[ANSWER_STATUS_OFFSET::ANSWER_SIZE].translate(None, DECISIONS)
+        undecided = records[RESPONSE_STATUS_OFFSET::RESPONSE_SIZE].translate(None, DECISIONS)
         if undecided and (
             undecided.count(Status.REJECTED) < len(undecided)
             or not group.uncertain_tags.isdisjoint(
-                memoryview(records).cast("I")[ANSWER_TAG_WORD :: ANSWER_SIZE // 4]
+                memoryview(records).cast("I")[RESPONSE_TAG_WORD :: RESPONSE_SIZE // 4]
             )
         ):
             records = b"".join(
-                each for each in _split_answers(records) if self._resubmit_unless_final(each)
+                each for each in _split_responses(records) if self._resubmit_unless_final(each)
             )
-        group.status.unresolved_count -= len(records) // ANSWER_SIZE
-        if records and records == self.last_answers:
+        group.status.unresolved_count -= len(records) // RESPONSE_SIZE
+        if records and records == self.last_responses:
             group.log.origins[self.last_log_index] |= _RESULT
         else:
-            group.log.append_answers(records, time.monotonic(), _RESULT)
+            group.log.append_responses(records, time.monotonic(), _RESULT)
 
     def abandon_request(self, tag: int, is_uncertain: bool) -> None:
         request = self._group.log.copy_requests(tag, 1)
         status = Status.UNKNOWN if is_uncertain else Status.REJECTED
-        self.deliver_answers(create_answer(request, status=status, reason=NO_GATEWAY))
+        self.deliver_responses(create_response(request, status=status, reason=NO_GATEWAY))
 
     def handle_frame(self, _link: Link, kind: int, payload: bytes) -> None:
         group, now = self._group, time.monotonic()
@@ -231,9 +235,11 @@ class SiteDriver:
             self.call_at(now, lambda now: group.handle_welcome(self, now))
         elif kind == SiteFrame.REVOCATIONS:
             marker = group.start.marker.to_bytes(4, "little")
-            answers = [answer for answer in _split_answers(payload) if answer[12:16] == marker]
-            group.log.append_answers(b"".join(answers), now, PUSHED)
-            if shift_ids := {answer[:16] for answer in answers} - group.revoked_ids:
+            responses = [
+                response for response in _split_responses(payload) if response[12:16] == marker
+            ]
+            group.log.append_responses(b"".join(responses), now, PUSHED)
+            if shift_ids := {response[:16] for response in responses} - group.revoked_ids:
                 group.revoked_ids |= shift_ids
                 stop_time = now + group.max_stop_seconds * group.random.random()
                 self.call_at(stop_time, lambda now: self._acknowledge_shifts(list(shift_ids), now))
@@ -248,10 +254,10 @@ class SiteDriver:
         (message,) = encode_messages(rows, np.array([0, len(rows)]), [self.index])
         self.submit_message(message, now, math.inf)
 
-    def _resubmit_unless_final(self, answer: bytes) -> bool:
-        """Return whether `answer` is final."""
-        tag, reason, status, _, defect = ANSWER_VERDICT.unpack(answer)
-        if is_final(status, reason, defect, tag in self._group.uncertain_tags):
+    def _resubmit_unless_final(self, response: bytes) -> bool:
+        """Return whether `response` is final."""
+        tag, reason, status, _, validation_error = RESPONSE_STATUS_FIELDS.unpack(response)
+        if is_final(status, reason, validation_error, tag in self._group.uncertain_tags):
             return True
         self._group.uncertain_tags.add(tag)
         rows = self._group.log.copy_requests(tag, 1)
@@ -260,5 +266,7 @@ class SiteDriver:
         return False
 
 
-def _split_answers(records: bytes) -> list[bytes]:
-    return [records[start : start + ANSWER_SIZE] for start in range(0, len(records), ANSWER_SIZE)]
+def _split_responses(records: bytes) -> list[bytes]:
+    return [
+        records[start : start + RESPONSE_SIZE] for start in range(0, len(records), RESPONSE_SIZE)
+    ]

@@ -56,7 +56,7 @@ async def _run_sites(assignment: Assignment) -> None:
         for index, identity in enumerate(issue_identities(directory, view.alliance, numbers))
     ]
 
-    async def answer_queries() -> None:
+    async def serve_queries() -> None:
         while True:
             query = await asyncio.to_thread(receive_from_parent, Query)
             first_times = (
@@ -67,7 +67,7 @@ async def _run_sites(assignment: Assignment) -> None:
             downloaded_bytes = sum(follower.downloaded_bytes for follower in followers)
             send_to_parent(Progress(hold_times, downloaded_bytes, sum(map(len, installations))))
 
-    await run_until_first(answer_queries(), *(follower.run() for follower in followers))
+    await run_until_first(serve_queries(), *(follower.run() for follower in followers))
 
 
 if __name__ == "__main__":

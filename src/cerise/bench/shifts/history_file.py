@@ -13,7 +13,7 @@ import pyarrow.parquet
 from numpy.typing import NDArray
 
 from cerise.bench.checker.history import ShiftHistory
-from cerise.bench.load.record import ANSWER_DTYPE, Action, Rows, get_row_bytes, select_rows
+from cerise.bench.load.record import RESPONSE_DTYPE, Action, Rows, get_row_bytes, select_rows
 from cerise.client.export import format_shift_ids
 from cerise.config.routes import MAX_ROUTE_LENGTH
 from cerise.config.topology import Topology
@@ -54,18 +54,18 @@ def _create_table(history: ShiftHistory, indexes: Rows) -> Any:
     observations = history.observations
     topology, first_interval = observations.topology, observations.first_interval
     rows, results = select_rows(history.record.requests, indexes), history.result_indexes[indexes]
-    answers = np.zeros(len(rows), ANSWER_DTYPE)
-    get_row_bytes(answers)[results >= 0] = get_row_bytes(history.record.answers)[
+    responses = np.zeros(len(rows), RESPONSE_DTYPE)
+    get_row_bytes(responses)[results >= 0] = get_row_bytes(history.record.responses)[
         results[results >= 0]
     ]
     regions = dict(enumerate(region.name for region in topology.regions))
     lines = dict(enumerate(direction.line_name for direction in topology.list_directions()))
-    has_no_limit = ~np.isin(answers["reason"], [Reason.CAPACITY, Reason.CONTENDED])
+    has_no_limit = ~np.isin(responses["reason"], [Reason.CAPACITY, Reason.CONTENDED])
     return pyarrow.table(
         {
             "send_time_s": (rows["time"] - observations.start).round(6),
             "answer_time_s": pyarrow.array(
-                (answers["time"] - observations.start).round(6), mask=results < 0
+                (responses["time"] - observations.start).round(6), mask=results < 0
             ),
             "site_index": rows["site_key"] % (1 << SITE_INDEX_BITS),
             "operator_index": rows["site_key"] >> SITE_INDEX_BITS,
@@ -79,16 +79,16 @@ def _create_table(history: ShiftHistory, indexes: Rows) -> Any:
             "power_kw": rows["power_kw"].copy(),
             "start_interval": rows["start"] - first_interval,
             "interval_count": rows["interval_count"].copy(),
-            "status": _name_codes(answers["status"], _get_names(Status)),
-            "reason": _name_codes(answers["reason"], _get_names(set(Reason) - {Reason.NONE})),
-            "route": _format_routes(answers, topology),
+            "status": _name_codes(responses["status"], _get_names(Status)),
+            "reason": _name_codes(responses["reason"], _get_names(set(Reason) - {Reason.NONE})),
+            "route": _format_routes(responses, topology),
             "limiting_line": _name_codes(
-                np.where(has_no_limit, NO_DIRECTION, answers["limiting_direction"]), lines
+                np.where(has_no_limit, NO_DIRECTION, responses["limiting_direction"]), lines
             ),
             "limiting_interval": pyarrow.array(
-                answers["limiting_interval"].astype(np.int32) - first_interval, mask=has_no_limit
+                responses["limiting_interval"].astype(np.int32) - first_interval, mask=has_no_limit
             ),
-            "free_kw": pyarrow.array(answers["free_kw"].copy(), mask=has_no_limit),
+            "free_kw": pyarrow.array(responses["free_kw"].copy(), mask=has_no_limit),
         }
     )
 

@@ -41,9 +41,9 @@ def merge_shards(records: Sequence[Record]) -> Record:
         merged.generators += shard.generators
         merged.steal_times += shard.steal_times
         merged.details = shard.details | merged.details
-        for rows in (record.requests, record.answers):
+        for rows in (record.requests, record.responses):
             rows["time"] += merged.start - shard.start
-    return Record(merged, *join_exchanges([(each.requests, each.answers) for each in records]))
+    return Record(merged, *join_exchanges([(each.requests, each.responses) for each in records]))
 
 
 def build_report(history: ShiftHistory) -> dict[str, Any]:

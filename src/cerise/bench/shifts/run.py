@@ -190,8 +190,8 @@ class ShiftRun:
         if initial_term_sum:
             observations.details["election_count"] = _sum_terms(cluster) - initial_term_sum
         deadline = time.monotonic() + _DRAIN_TIMEOUT_SECONDS
-        is_complete = self._load.wait_for_answers("drain", deadline)
-        is_complete = is_complete and self._load.wait_for_answers("verify", deadline)
+        is_complete = self._load.wait_for_responses("drain", deadline)
+        is_complete = is_complete and self._load.wait_for_responses("verify", deadline)
         if is_complete and self._owns_cluster:
             observations.final_lines = self._load.wait_for_settled_lines(None, deadline)
         observations.generators += self._storm.set_phase("exit")

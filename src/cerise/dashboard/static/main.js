@@ -4,14 +4,14 @@ import { createHtml, createLabel, formatNumber, replaceContent } from "./element
 import { describeHealth, isDeciding } from "./health.js";
 import { renderLines } from "./lines.js";
 import { renderMap } from "./map.js";
-import { formatAnswerTime, renderService } from "./service.js";
+import { formatResponseTime, renderService } from "./service.js";
 import { renderTraining } from "./training.js";
 
 const REFRESH_MS = 1000;
 // Above the time of a refresh in which nodes time out.
 const STALE_MS = 5000;
 const REQUEST_TIMEOUT_MS = 15_000;
-const NO_ANSWER = "the dashboard's server does not answer";
+const NO_RESPONSE = "the dashboard's server does not answer";
 const TOKEN_KEY = "cerise-token";
 let previousState = null;
 let refreshTimer = null;
@@ -47,7 +47,7 @@ function renderSummary(state, totals) {
   const figures = [
     ["Accepted a second", formatNumber(totals.acceptedRate)],
     ["Refused a second", formatNumber(totals.refusedRate)],
-    ["Answer time, p99", formatAnswerTime(totals.p99Ms, state)],
+    ["Answer time, p99", formatResponseTime(totals.p99Ms, state)],
     ["Regions deciding", `${regionCount} of ${state.region_names.length}`],
     ["Nodes up", `${state.nodes.filter((node) => node.state === "up").length} of ${state.nodes.length}`],
   ];
@@ -70,7 +70,7 @@ function renderState(state) {
   showHealth(...describeHealth(state, previousState));
   document.querySelector("main").classList.remove("stale");
   clearTimeout(staleTimer);
-  staleTimer = setTimeout(markStale, STALE_MS, NO_ANSWER);
+  staleTimer = setTimeout(markStale, STALE_MS, NO_RESPONSE);
   previousState = state;
 }
 
@@ -81,7 +81,7 @@ export async function fetchState(token) {
     const response = await fetch("state", options);
     return { status: response.status, body: await response.json() };
   } catch {
-    return { status: 0, body: { detail: NO_ANSWER } };
+    return { status: 0, body: { detail: NO_RESPONSE } };
   }
 }
 

@@ -15,7 +15,7 @@ function computeP99Ms(counts, boundsSeconds) {
   return 1000 * (boundsSeconds[index] ?? Infinity);
 }
 
-export function formatAnswerTime(p99Ms, state) {
+export function formatResponseTime(p99Ms, state) {
   if (p99Ms == null) return "–";
   const maxMs = 1000 * state.latency_bounds_seconds.at(-1);
   return p99Ms > maxMs ? `> ${formatNumber(maxMs)} ms` : `≤ ${formatNumber(p99Ms, 1)} ms`;
@@ -83,7 +83,7 @@ export function renderService(state, previous) {
       describeStreams(health, state.region_names),
       formatNumber(region.acceptedRate),
       formatNumber(region.refusedRate),
-      formatAnswerTime(computeP99Ms(region.latencyCounts, bounds), state),
+      formatResponseTime(computeP99Ms(region.latencyCounts, bounds), state),
     ];
   });
   replaceContent("regions", createTable(["Region", "Replicas", "Gateways", "Peers", "Accepted/s", "Refused/s", "p99"], rows));

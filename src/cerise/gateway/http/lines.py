@@ -117,17 +117,17 @@ class LineEndpoints:
         services = self._services
         topology = services.codec.topology
         query = request.parse_query(_EventQuery)
-        stamps = events.get_start_stamps(len(topology.regions), query.cursor, query.since)
+        timestamps = events.get_start_timestamps(len(topology.regions), query.cursor, query.since)
         direction = None
         if query.line is not None:
             direction = lines.find_direction(topology, query.line, services.region_name)
         call = control.ReadEvents(
             filter=control.ShiftFilter(direction=direction, include_refused=query.include_refused),
-            cursor=stamps[services.region_index],
+            cursor=timestamps[services.region_index],
             limit=query.limit,
         )
         pages = {services.region_index: await self._execute_call(request, call, control.EventPage)}
-        batch = events.merge_pages(services.codec, stamps, pages, query.limit)
+        batch = events.merge_pages(services.codec, timestamps, pages, query.limit)
         return Response(msgspec.json.encode(batch))
 
     async def _execute_call(

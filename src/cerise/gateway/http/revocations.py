@@ -46,7 +46,7 @@ class RevocationEndpoints:
         shifts: list[Shift] = []
         while cursor is not None and len(shifts) < MAX_BATCH_SIZE:
             records, cursor = services.revocations.read_page(site_key, cursor)
-            shifts += services.codec.decode_answers(records)
+            shifts += services.codec.decode_responses(records)
         if not shifts and not services.revocations.is_complete:
             raise UnavailableError("the revocations are being loaded from the leader; retry later")
         return Response(msgspec.json.encode(ShiftList(shifts, cursor.hex() if cursor else None)))
@@ -85,7 +85,7 @@ class RevocationEndpoints:
                 services.replicas.has_leader
             ):
                 services.verifier.check_principal(principal)
-                shifts = services.codec.decode_answers(pages.pop() if pages else b"")
+                shifts = services.codec.decode_responses(pages.pop() if pages else b"")
                 events = b"".join(b"data: %b\n\n" % msgspec.json.encode(each) for each in shifts)
                 yield events or KEEPALIVE_EVENT
         finally:

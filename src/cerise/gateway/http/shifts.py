@@ -19,7 +19,7 @@ from cerise.protocol.codes import (
     INTERVAL_SECONDS,
     MAX_DESTINATION_COUNT,
     MAX_POWER_KW,
-    Defect,
+    InvalidField,
     Kind,
     Reason,
     Status,
@@ -33,7 +33,7 @@ from cerise.protocol.shifts import (
     parse_id_time_seconds,
     parse_start_seconds,
 )
-from cerise.protocol.wire import ANSWER_RECORD, REQUEST_SIZES, ROW_RECORD, Answer
+from cerise.protocol.wire import REQUEST_SIZES, RESPONSE_RECORD, ROW_RECORD, ShiftResponse
 from cerise.transport.http.messages import HttpError, Response, create_problem_response
 
 MAX_BATCH_SIZE = 1000
@@ -195,15 +195,15 @@ class ShiftEndpoints:
                 raise InputError(f"shifts[{index}]: {error}") from None
         shifts: dict[int, Shift] = {}
 
-        def receive_answers(payload: bytes) -> None:
-            for answer_fields in ANSWER_RECORD.iter_unpack(payload):
-                answer = Answer(*answer_fields)
-                shifts[answer.tag] = self._services.codec.decode_answer(answer)
+        def receive_responses(payload: bytes) -> None:
+            for response_fields in RESPONSE_RECORD.iter_unpack(payload):
+                response = ShiftResponse(*response_fields)
+                shifts[response.tag] = self._services.codec.decode_response(response)
             if len(shifts) == len(requests):
                 ordered = [shifts[index] for index in range(len(requests))]
                 request.respond(Response(_encode_json(ShiftList(ordered))))
 
-        self._submit_requests(Sender(site_key, receive_answers), requests)
+        self._submit_requests(Sender(site_key, receive_responses), requests)
 
     def get_shift(self, request: ApiRequest) -> None:
         """Read the current state of a shift."""
@@ -228,7 +228,7 @@ class ShiftEndpoints:
             result = await self._services.execute_call(request.principal, call)
             page = msgspec.msgpack.decode(result, type=ShiftPage)
             for start in range(0, len(page.rows), step):
-                decoded = self._services.codec.decode_answers(
+                decoded = self._services.codec.decode_responses(
                     page.rows[start : start + step], ROW_RECORD
                 )
                 shifts += (msgspec.Raw(_encode_json(shift)) for shift in decoded)
@@ -269,10 +269,10 @@ class ShiftEndpoints:
         self, site_key: int, fields: RequestFields, respond: Callable[[Response], None]
     ) -> None:
 
-        def receive_answer(record: bytes) -> None:
-            respond(self._create_response(Answer(*ANSWER_RECORD.unpack(record))))
+        def receive_response(record: bytes) -> None:
+            respond(self._create_response(ShiftResponse(*RESPONSE_RECORD.unpack(record))))
 
-        self._submit_requests(Sender(site_key, receive_answer), [fields])
+        self._submit_requests(Sender(site_key, receive_response), [fields])
 
     def _submit_requests(self, sender: Sender, requests: list[RequestFields]) -> None:
         kind, records = pack_requests(requests, first_tag=0)
@@ -281,18 +281,18 @@ class ShiftEndpoints:
         )
         self._services.request_flush()
 
-    def _create_response(self, answer: Answer) -> Response:
-        shift = self._services.codec.decode_answer(answer)
+    def _create_response(self, response: ShiftResponse) -> Response:
+        shift = self._services.codec.decode_response(response)
         if shift.status not in ("rejected", "forgotten"):
             # `unknown` is no 5xx, which means that the request did nothing.
             is_final = shift.status not in ("unknown", "cancelling")
             return Response(_encode_json(shift), 200 if is_final else 202)
-        if answer.status == Status.FORGOTTEN:
+        if response.status == Status.FORGOTTEN:
             status = 410
-        elif answer.defect == Defect.ID_CONFLICT:
+        elif response.validation_error == InvalidField.ID_CONFLICT:
             status = 409
         else:
-            status = _STATUS_CODES_BY_REASON.get(answer.reason, 503)
+            status = _STATUS_CODES_BY_REASON.get(response.reason, 503)
         headers = _RETRY_HEADERS if status in (429, 503) else ()
         return create_problem_response(
             HttpError(status, f"shift {shift.id}: {shift.detail}", headers)

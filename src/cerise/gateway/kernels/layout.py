@@ -11,7 +11,7 @@ import numpy as np
 
 from cerise.config.topology import MAX_OPERATOR_COUNT
 from cerise.protocol.health import LATENCY_BOUNDS_SECONDS
-from cerise.protocol.records import ANSWER_DTYPE, REQUEST_DTYPE
+from cerise.protocol.records import REQUEST_DTYPE, RESPONSE_DTYPE
 from cerise.protocol.replica_wire import MAX_REQUESTS_PER_FRAME
 from cerise.protocol.wire import FRAME_HEADER, PROTOCOL_VERSION, SiteFrame
 from cerise.transport.batch.segments import SEGMENT_DTYPE
@@ -29,16 +29,16 @@ MAX_OPEN_COUNT = SLOT_COUNT * 7 // 8
 # One for each connection, and for each open request whose connection has closed.
 _SENDER_COUNT = 2 * SLOT_COUNT
 # One call can answer every open request, or reject all that one poll has read.
-MAX_ANSWER_COUNT = 1 << 20
+MAX_RESPONSE_COUNT = 1 << 20
 BUDGET_SET_BITS, BUDGET_WAY_COUNT = 12, 4
 
 HEADER_WORD_COUNT = FRAME_HEADER.size // 4
 REQUEST_WORD_COUNT = REQUEST_DTYPE.itemsize // 4
-ANSWER_WORD_COUNT = ANSWER_DTYPE.itemsize // 4
+RESPONSE_WORD_COUNT = RESPONSE_DTYPE.itemsize // 4
 ID_WORD_COUNT = 4
 
 
-def _get_offset(name: str, dtype: Any = ANSWER_DTYPE) -> int:
+def _get_offset(name: str, dtype: Any = RESPONSE_DTYPE) -> int:
     return int(dtype.fields[name][1])
 
 
@@ -50,12 +50,12 @@ KIND_OFFSET = _get_offset("kind")
 REASON_OFFSET = _get_offset("reason")
 STATUS_OFFSET = _get_offset("status")
 FLAGS_OFFSET = _get_offset("flags")
-DEFECT_OFFSET = _get_offset("defect")
+VALIDATION_ERROR_OFFSET = _get_offset("validation_error")
 # The two bytes before it, in the word after the tag, are set by the replica.
 OPTIONS_OFFSET = _get_offset("max_delay_intervals", REQUEST_DTYPE)
 
 # The second word of a frame's header.
-REQUESTS_HEADER, FLEXIBLE_REQUESTS_HEADER, ANSWERS_HEADER, RECEIPT_HEADER = (
+REQUESTS_HEADER, FLEXIBLE_REQUESTS_HEADER, RESPONSES_HEADER, RECEIPT_HEADER = (
     PROTOCOL_VERSION << 16 | kind
     for kind in (
         SiteFrame.REQUESTS,
@@ -75,7 +75,7 @@ _REQUEST_DTYPE = np.dtype(
         # The number of leaders that it was sent to, and of repeats that it was given.
         ("send_count", "<u2"),
         ("repeat_count", "<u2"),
-        ("has_cancelling_answer", "?"),
+        ("has_cancelling_response", "?"),
         # Whether the slot is in `repeat_slots`. This outlives the request.
         ("is_listed", "?"),
     ],
@@ -92,7 +92,7 @@ SENDER_DTYPE = np.dtype(
         ("descriptor", "<i4"),
         ("open_count", "<i4"),
         # Its number of `answers`, and then the word of `output_words` at which the next goes.
-        ("answer_count", "<i4"),
+        ("response_count", "<i4"),
         ("output_position", "<i4"),
         # The highest priority that the pause covers.
         ("pause_priority", "i1"),
@@ -130,7 +130,7 @@ STATE_DTYPE = np.dtype(
         ("has_leader", "<i8"),
         # The results of the call in progress.
         ("has_shed", "<i8"),
-        ("answer_count", "<i8"),
+        ("response_count", "<i8"),
         ("answered_sender_count", "<i8"),
         ("timely_count", "<i8"),
         ("call_latency_seconds", "<f8"),
@@ -156,7 +156,7 @@ STATE_DTYPE = np.dtype(
         ("latency_counts", "<i8", (len(LATENCY_BOUNDS_SECONDS) + 1,)),
         ("status_counts", "<i8", (256,)),
         # An answer of this gateway, without the request's fields, status and reason.
-        ("answer_template", "<u4", (ANSWER_WORD_COUNT,)),
+        ("response_template", "<u4", (RESPONSE_WORD_COUNT,)),
         ("operators", _OPERATOR_DTYPE, (MAX_OPERATOR_COUNT,)),
         ("budgets", _BUDGET_DTYPE, (BUDGET_WAY_COUNT << BUDGET_SET_BITS,)),
         ("leader_frame", "<u4", (MAX_REQUESTS_PER_FRAME, REQUEST_WORD_COUNT)),
@@ -164,16 +164,20 @@ STATE_DTYPE = np.dtype(
         ("sequences", "<i8", (SLOT_COUNT,)),
         ("requests", _REQUEST_DTYPE, (SLOT_COUNT,)),
         ("forwarded_records", "<u4", (SLOT_COUNT, REQUEST_WORD_COUNT)),
-        ("cancelling_answers", "<u4", (SLOT_COUNT, ANSWER_WORD_COUNT)),
+        ("cancelling_responses", "<u4", (SLOT_COUNT, RESPONSE_WORD_COUNT)),
         ("repeat_slots", "<i4", (SLOT_COUNT,)),
         ("senders", SENDER_DTYPE, (_SENDER_COUNT,)),
         ("slow_senders", "<i4", (_SENDER_COUNT,)),
         # The call's answers in the order in which they arose, and their senders.
-        ("answers", "<u4", (MAX_ANSWER_COUNT, ANSWER_WORD_COUNT)),
-        ("answer_senders", "<i4", (MAX_ANSWER_COUNT,)),
+        ("responses", "<u4", (MAX_RESPONSE_COUNT, RESPONSE_WORD_COUNT)),
+        ("response_senders", "<i4", (MAX_RESPONSE_COUNT,)),
         ("answered_senders", "<i4", (_SENDER_COUNT,)),
         # The call's frames for senders. An empty segment asks to suspend its owner's reads.
         ("segments", SEGMENT_DTYPE, (2 * _SENDER_COUNT,)),
-        ("output_words", "<u4", (MAX_ANSWER_COUNT * (ANSWER_WORD_COUNT + 2 * HEADER_WORD_COUNT),)),
+        (
+            "output_words",
+            "<u4",
+            (MAX_RESPONSE_COUNT * (RESPONSE_WORD_COUNT + 2 * HEADER_WORD_COUNT),),
+        ),
     ]
 )

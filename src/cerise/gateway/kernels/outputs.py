@@ -7,10 +7,10 @@ from numba import int64
 
 from cerise.gateway.kernels.checked import compile_checked_subroutine
 from cerise.gateway.kernels.layout import (
-    ANSWER_WORD_COUNT,
-    ANSWERS_HEADER,
     HEADER_WORD_COUNT,
     REASON_OFFSET,
+    RESPONSE_WORD_COUNT,
+    RESPONSES_HEADER,
     SITE_KEY_WORD,
     STATUS_OFFSET,
     TAG_WORD,
@@ -33,40 +33,40 @@ def add_to_field(record: Words, offset: int, value: int) -> None:
 
 @compile_checked_subroutine
 def start_call(state: State) -> None:
-    state.has_shed = state.answer_count = state.answered_sender_count = state.timely_count = 0
+    state.has_shed = state.response_count = state.answered_sender_count = state.timely_count = 0
     state.segment_count = state.output_word_count = 0
     state.call_latency_seconds = 0.0
 
 
 @compile_checked_subroutine
-def add_answer(state: State, sender_index: int, source: Words) -> Any:
+def add_response(state: State, sender_index: int, source: Words) -> Any:
     """Append a copy of the answer `source` for a sender, and return its index in `answers`."""
     sender = state.senders[sender_index]
-    if not sender.answer_count:
+    if not sender.response_count:
         state.answered_senders[state.answered_sender_count] = sender_index
         state.answered_sender_count += 1
-    sender.answer_count += 1
-    state.answer_senders[state.answer_count] = sender_index
-    answer = state.answers[state.answer_count]
-    state.answer_count += 1
-    for index in range(ANSWER_WORD_COUNT):
-        answer[index] = source[index]
-    return state.answer_count - 1
+    sender.response_count += 1
+    state.response_senders[state.response_count] = sender_index
+    response = state.responses[state.response_count]
+    state.response_count += 1
+    for index in range(RESPONSE_WORD_COUNT):
+        response[index] = source[index]
+    return state.response_count - 1
 
 
 @compile_checked_subroutine
-def add_local_answer(
+def add_local_response(
     state: State, sender_index: int, request: Words, status: int, reason: int
 ) -> Any:
     """Append the gateway's own answer to `request`, without a tag, and return its index."""
-    answer_index = add_answer(state, sender_index, state.answer_template)
-    answer = state.answers[answer_index]
+    response_index = add_response(state, sender_index, state.response_template)
+    response = state.responses[response_index]
     for index in range(TAG_WORD):
-        answer[index] = request[index]
-    answer[SITE_KEY_WORD] = state.senders[sender_index].site_key
-    add_to_field(answer, int64(STATUS_OFFSET), status)
-    add_to_field(answer, int64(REASON_OFFSET), reason)
-    return answer_index
+        response[index] = request[index]
+    response[SITE_KEY_WORD] = state.senders[sender_index].site_key
+    add_to_field(response, int64(STATUS_OFFSET), status)
+    add_to_field(response, int64(REASON_OFFSET), reason)
+    return response_index
 
 
 @compile_checked_subroutine
@@ -90,17 +90,17 @@ def add_frame(state: State, sender_index: int, header: int, payload_word_count: 
 
 
 @compile_checked_subroutine
-def group_answers(state: State) -> None:
+def group_responses(state: State) -> None:
     """Move the call's answers into one frame for each sender, in their order."""
     for index in range(state.answered_sender_count):
         sender_index = int64(state.answered_senders[index])
         sender = state.senders[sender_index]
-        word_count = ANSWER_WORD_COUNT * int64(sender.answer_count)
-        sender.output_position = add_frame(state, sender_index, int64(ANSWERS_HEADER), word_count)
-        sender.answer_count = 0
-    for index in range(state.answer_count):
-        sender, answer = state.senders[state.answer_senders[index]], state.answers[index]
+        word_count = RESPONSE_WORD_COUNT * int64(sender.response_count)
+        sender.output_position = add_frame(state, sender_index, int64(RESPONSES_HEADER), word_count)
+        sender.response_count = 0
+    for index in range(state.response_count):
+        sender, response = state.senders[state.response_senders[index]], state.responses[index]
         position = np.uint64(sender.output_position)
-        sender.output_position += ANSWER_WORD_COUNT
-        for word_index in range(ANSWER_WORD_COUNT):
-            state.output_words[position + np.uint64(word_index)] = answer[word_index]
+        sender.output_position += RESPONSE_WORD_COUNT
+        for word_index in range(RESPONSE_WORD_COUNT):
+            state.output_words[position + np.uint64(word_index)] = response[word_index]

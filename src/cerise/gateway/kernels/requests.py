@@ -32,10 +32,10 @@ from cerise.gateway.kernels.layout import (
     Words,
 )
 from cerise.gateway.kernels.outputs import (
-    add_local_answer,
+    add_local_response,
     add_to_field,
     get_byte,
-    group_answers,
+    group_responses,
     start_call,
 )
 from cerise.protocol.codes import Kind, Reason, Status
@@ -67,7 +67,7 @@ def _admit_request(state: State, sender_index: int, record: Words, now: float) -
     request.arrival_time, request.repeat_time = now, math.inf
     request.sender_index, request.client_tag = sender_index, record[REQUEST_TAG_WORD]
     request.send_count = request.repeat_count = 0
-    request.has_cancelling_answer = False
+    request.has_cancelling_response = False
     for index in range(REQUEST_WORD_COUNT):
         forwarded[index] = record[index] if index < len(record) else 0
     forwarded[SITE_KEY_WORD], forwarded[TAG_WORD] = sender.site_key, sequence & TAG_MASK
@@ -119,9 +119,9 @@ def _submit_frame(
             _admit_request(state, sender_index, record, now)
             continue
         status = int64(Status.REJECTED.value)
-        answer = state.answers[add_local_answer(state, sender_index, record, status, reason)]
-        answer[TAG_WORD] = record[REQUEST_TAG_WORD]
-        add_to_field(answer, int64(PAUSE_OFFSET), math.ceil(1000 * pause_seconds))
+        response = state.responses[add_local_response(state, sender_index, record, status, reason)]
+        response[TAG_WORD] = record[REQUEST_TAG_WORD]
+        add_to_field(response, int64(PAUSE_OFFSET), math.ceil(1000 * pause_seconds))
         state.shed_count += 1
 
 
@@ -182,7 +182,7 @@ def submit_segments(
             position = start + int64(read[position]) // 4
             owner = int64(segment.owner)
             _submit_frame(state, owner, read[start:position], record_word_count, now)
-    group_answers(state)
+    group_responses(state)
     return other_count, state.open_count - open_count, state.segment_count, state.has_shed != 0
 
 
@@ -200,7 +200,7 @@ def submit_records(
     decay_usages(state, now)
     open_count = state.open_count
     _submit_frame(state, sender_index, words, record_word_count, now)
-    group_answers(state)
+    group_responses(state)
     return state.open_count - open_count, state.segment_count, state.has_shed != 0
 
 

@@ -11,15 +11,19 @@ from cerise.raft.core.log import HardState
 from cerise.raft.core.messages import (
     Append,
     AppendResponse,
+    IncarnationSuperseded,
     Message,
-    NonceSuperseded,
     SnapshotOffer,
     TimeoutNow,
     VoteRequest,
     VoteResponse,
 )
-from cerise.raft.core.quorum import Victory
-from cerise.raft.core.resumption import adopt_vouching, expire_vouching, list_resumable_nonces
+from cerise.raft.core.quorum import ElectionResult
+from cerise.raft.core.resumption import (
+    adopt_attestation,
+    expire_attestation,
+    list_resumable_incarnation_ids,
+)
 from cerise.raft.core.state import MemberState
 from cerise.raft.core.timing import LEADER_LEASE_FRACTION
 
@@ -43,7 +47,7 @@ class RaftCore:
         self.campaign: Campaign | None = None
         self.leader_slot: int | None = None
         # False while stopping or while the disk is stalled.
-        self.is_eligible = True
+        self.may_campaign = True
         self.election_count = 0
         # When a leader was last heard, and when this member then began to campaign.
         self.leader_contact_time = self.campaign_start_time = state.now
@@ -51,8 +55,8 @@ class RaftCore:
         # Pre-votes started, and terms entered, since a leader was last heard.
         self._attempt_count = 0
         self._leaderless_term_count = 0
-        self._leader_nonce = 0
-        # Nonce and last contact time of a leader that timed out and may only have stalled.
+        self._leader_incarnation_id = 0
+        # Incarnation ID and last contact time of a leader that timed out and may only have stalled.
         self._silent_leader: tuple[int, float] | None = None
         self._restart_election_timer()
 
@@ -61,22 +65,28 @@ class RaftCore:
         state = self.state
         if message.epoch != state.hard_state.epoch and not self._adopt_epoch(message.epoch):
             return False
-        if type(message) is NonceSuperseded:
+        if type(message) is IncarnationSuperseded:
             # An older log, such as a deposed leader's, may hold a fence that never committed.
-            if message.superseded_nonce == state.nonce and message.term >= state.log.last_term:
+            if (
+                message.superseded_incarnation_id == state.incarnation_id
+                and message.term >= state.log.last_term
+            ):
                 self._abandon_role()
                 self._pending_vote = None
                 state.begin_recovery()
             return False
         # A superseded process's votes and acknowledgements are discarded. Its requests are not,
         # since it may have the newer log, which only its election and its entries can show.
-        if message.nonce in state.log.superseded_nonces and type(message) in _RESPONSE_TYPES:
-            state.report_superseded_nonce(message.slot, message.nonce)
+        if (
+            message.incarnation_id in state.log.superseded_incarnation_ids
+            and type(message) in _RESPONSE_TYPES
+        ):
+            state.report_superseded_incarnation_id(message.slot, message.incarnation_id)
             return False
         contact = state.contact_by_slot[message.slot]
-        contact.contact_time, contact.nonce = state.now, message.nonce
-        if self._silent_leader is not None and self._silent_leader[0] == message.nonce:
-            state.detector.record_false_alarm(state.now, state.now - self._silent_leader[1])
+        contact.contact_time, contact.incarnation_id = state.now, message.incarnation_id
+        if self._silent_leader is not None and self._silent_leader[0] == message.incarnation_id:
+            state.detector.record_false_positive(state.now, state.now - self._silent_leader[1])
             self._silent_leader = None
         if message.term > state.hard_state.term:
             self._abandon_role()
@@ -92,10 +102,10 @@ class RaftCore:
                 self._follow_leader(message).handle_append(message)
             else:
                 # Any message with the newer term makes the deposed leader step down.
-                self._refuse_vote(message.slot, message.nonce)
+                self._refuse_vote(message.slot, message.incarnation_id)
         elif type(message) is VoteRequest:
             if not is_current:
-                self._refuse_vote(message.slot, message.nonce)
+                self._refuse_vote(message.slot, message.incarnation_id)
             elif message.is_pre_vote:
                 self._handle_pre_vote_request(message)
             else:
@@ -108,7 +118,7 @@ class RaftCore:
             if is_current:
                 self._follow_leader(message)
         elif type(message) is TimeoutNow and is_current and self._may_accept_transfer():
-            self._start_campaign(is_pre_vote=False, nonce_by_slot={})
+            self._start_campaign(is_pre_vote=False, incarnation_id_by_slot={})
         return is_current
 
     def handle_disconnect(self, slot: int) -> None:
@@ -139,10 +149,10 @@ class RaftCore:
             else:
                 self.step_down()
         elif state.now >= self._election_deadline:
-            expire_vouching(state)
+            expire_attestation(state)
             # Another attempt cannot succeed before the previous vote is on disk.
-            if self.is_eligible and state.is_hard_state_durable:
-                self._start_campaign(is_pre_vote=True, nonce_by_slot={})
+            if self.may_campaign and state.is_hard_state_durable:
+                self._start_campaign(is_pre_vote=True, incarnation_id_by_slot={})
             else:
                 self.leader_slot = None
                 self._restart_election_timer()
@@ -154,8 +164,10 @@ class RaftCore:
             state.outbox.append(self._pending_vote)
             self._pending_vote = None
             self._restart_election_timer()
-        while self.campaign is not None and (victory := self.campaign.get_victory()):
-            self._finish_campaign(self.campaign, victory)
+        while self.campaign is not None and (
+            election_result := self.campaign.get_election_result()
+        ):
+            self._finish_campaign(self.campaign, election_result)
         if self.leader is not None:
             self.leader.advance_commit_index()
             return self.leader.send_appends()
@@ -196,9 +208,9 @@ class RaftCore:
         return follower is not None and self.leader_slot is not None and follower.is_fence_pending
 
     def needs_resumption(self) -> bool:
-        """Whether elections keep failing although `vouch_for_members` would let one succeed."""
+        """Whether elections keep failing although `attest_members` would let one succeed."""
         return self._attempt_count >= _RESUMPTION_ATTEMPT_COUNT and bool(
-            list_resumable_nonces(self.state)
+            list_resumable_incarnation_ids(self.state)
         )
 
     def step_down(self) -> None:
@@ -221,7 +233,7 @@ class RaftCore:
 
     def _may_accept_transfer(self) -> bool:
         # A recovering member was not chosen, and a vote without a pre-vote establishes a new disk.
-        return self.is_eligible and not self.state.is_recovering
+        return self.may_campaign and not self.state.is_recovering
 
     def _abandon_role(self) -> None:
         if self.leader is not None:
@@ -237,8 +249,8 @@ class RaftCore:
                     f"slots {state.slot} and {message.slot} lead term {message.term}"
                 )
             follower = self.follower = Follower(state, message.slot)
-            self._leader_nonce = message.nonce
-            state.vouched_nonces = ()
+            self._leader_incarnation_id = message.incarnation_id
+            state.attested_incarnation_ids = ()
         elif state.now - follower.contact_time > state.options.election_timeout_seconds / 2:
             state.detector.record_stall(state.now, state.now - follower.contact_time)
         follower.contact_time = self.leader_contact_time = state.now
@@ -263,7 +275,7 @@ class RaftCore:
         state = self.state
         is_granted = not self._has_live_leader()
         if is_granted:
-            adopt_vouching(state, request)
+            adopt_attestation(state, request)
             is_granted = election.is_log_current(state, request)
             campaign = self.campaign
             # Ranks apply only to the first attempt: in a partial partition the best-ranked member
@@ -276,7 +288,7 @@ class RaftCore:
                     self.campaign = None
             elif not is_granted and self._attempt_count == 0 and campaign is None:
                 self._election_deadline = state.now
-        response = election.create_vote_response(state, True, is_granted, request.nonce)
+        response = election.create_vote_response(state, True, is_granted, request.incarnation_id)
         state.outbox.append((request.slot, response))
 
     def _handle_vote_request(self, request: VoteRequest) -> None:
@@ -284,42 +296,42 @@ class RaftCore:
         if not election.may_grant_vote(state, request):
             return
         if state.hard_state.vote is None:
-            state.record_vote(request.slot, request.nonce, request.last_index)
+            state.record_vote(request.slot, request.incarnation_id, request.last_index)
         self.campaign = None
         self._restart_election_timer()
-        response = election.create_vote_response(state, False, True, request.nonce)
+        response = election.create_vote_response(state, False, True, request.incarnation_id)
         self._pending_vote = request.slot, response
 
-    def _refuse_vote(self, slot: int, nonce: int) -> None:
-        response = election.create_vote_response(self.state, True, False, nonce)
+    def _refuse_vote(self, slot: int, incarnation_id: int) -> None:
+        response = election.create_vote_response(self.state, True, False, incarnation_id)
         self.state.outbox.append((slot, response))
 
-    def _start_campaign(self, is_pre_vote: bool, nonce_by_slot: dict[int, int]) -> None:
+    def _start_campaign(self, is_pre_vote: bool, incarnation_id_by_slot: dict[int, int]) -> None:
         if self.campaign_start_time <= self.leader_contact_time:
             self.campaign_start_time = self.state.now
         if is_pre_vote:
             self._attempt_count += 1
             if self.follower is not None and self.leader_slot is not None:
-                self._silent_leader = self._leader_nonce, self.follower.contact_time
+                self._silent_leader = self._leader_incarnation_id, self.follower.contact_time
             self.leader_slot = None
         else:
             self._abandon_role()
             self._leaderless_term_count += 1
             self.election_count += 1
-        self.campaign = Campaign(self.state, is_pre_vote, nonce_by_slot)
+        self.campaign = Campaign(self.state, is_pre_vote, incarnation_id_by_slot)
         self._restart_election_timer()
 
-    def _finish_campaign(self, campaign: Campaign, victory: Victory) -> None:
+    def _finish_campaign(self, campaign: Campaign, election_result: ElectionResult) -> None:
         state = self.state
         votes = campaign.granted_by_slot
         if campaign.is_pre_vote:
-            self._start_campaign(False, {slot: vote.nonce for slot, vote in votes.items()})
+            self._start_campaign(False, {slot: vote.incarnation_id for slot, vote in votes.items()})
             return
         if state.is_recovering:
             state.finish_recovery()
         self.campaign = None
-        state.vouched_nonces = ()
-        self.leader = Leader(state, victory, votes)
+        state.attested_incarnation_ids = ()
+        self.leader = Leader(state, election_result, votes)
         self.leader_slot = state.slot
         self._attempt_count = self._leaderless_term_count = 0
 

@@ -4,22 +4,22 @@ from msgspec.structs import replace
 
 from cerise.raft.core.fencing import find_fenced_slot
 from cerise.raft.core.messages import VoteRequest, VoteResponse
-from cerise.raft.core.quorum import Victory, tally_votes
+from cerise.raft.core.quorum import ElectionResult, tally_votes
 from cerise.raft.core.state import MemberState
 
 
 def create_vote_response(
-    state: MemberState, is_pre_vote: bool, is_granted: bool, candidate_nonce: int
+    state: MemberState, is_pre_vote: bool, is_granted: bool, candidate_incarnation_id: int
 ) -> VoteResponse:
     # An operator may resume the group with the fenced member.
-    fenced_slot = None if state.vouched_nonces else find_fenced_slot(state)
+    fenced_slot = None if state.attested_incarnation_ids else find_fenced_slot(state)
     if fenced_slot is None and not is_pre_vote:
         state.unfenced_vote_term = state.hard_state.term
     return VoteResponse(
         *state.get_header(),
         is_pre_vote,
         is_granted,
-        candidate_nonce,
+        candidate_incarnation_id,
         state.is_recovering,
         state.hard_state.disk_state,
         state.wall_time_ms,
@@ -48,12 +48,12 @@ def outranks_candidate(state: MemberState, request: VoteRequest) -> bool:
 def may_grant_vote(state: MemberState, request: VoteRequest) -> bool:
     """Whether this member may vote for `request`, whose term must be the current one."""
     if state.hard_state.vote is not None:
-        if state.hard_state.vote != (request.slot, request.nonce):
+        if state.hard_state.vote != (request.slot, request.incarnation_id):
             return False
     elif state.recovery_term == request.term:
         return False
-    # A request that names the current nonce was sent after this member's last restart.
-    if state.is_recovering and request.voter_nonce != state.nonce:
+    # A request that names the current incarnation ID was sent after this member's last restart.
+    if state.is_recovering and request.voter_incarnation_id != state.incarnation_id:
         return False
     return is_log_current(state, request)
 
@@ -61,15 +61,17 @@ def may_grant_vote(state: MemberState, request: VoteRequest) -> bool:
 class Campaign:
     """One pre-vote or one election of this member. Construction sends the requests."""
 
-    def __init__(self, state: MemberState, is_pre_vote: bool, nonce_by_slot: dict[int, int]):
+    def __init__(
+        self, state: MemberState, is_pre_vote: bool, incarnation_id_by_slot: dict[int, int]
+    ):
         self._state = state
         self.is_pre_vote = is_pre_vote
-        self._nonce_by_slot = nonce_by_slot
+        self._incarnation_id_by_slot = incarnation_id_by_slot
         if not is_pre_vote:
             state.hard_state = replace(state.hard_state, term=state.hard_state.term + 1)
-            state.record_vote(state.slot, state.nonce, state.log.last_index)
+            state.record_vote(state.slot, state.incarnation_id, state.log.last_index)
         self.granted_by_slot = {
-            state.slot: create_vote_response(state, is_pre_vote, True, state.nonce)
+            state.slot: create_vote_response(state, is_pre_vote, True, state.incarnation_id)
         }
         for slot in state.peer_slots:
             self.send_request(slot)
@@ -82,10 +84,12 @@ class Campaign:
             state.is_recovering,
             state.log.last_index,
             state.log.last_term,
-            self._nonce_by_slot.get(slot, 0),
-            state.vouched_nonces,
-            state.vouched_term,
-            int(1000 * (state.now - state.vouching_time)) if state.vouched_nonces else 0,
+            self._incarnation_id_by_slot.get(slot, 0),
+            state.attested_incarnation_ids,
+            state.attested_term,
+            int(1000 * (state.now - state.attestation_time))
+            if state.attested_incarnation_ids
+            else 0,
         )
         state.outbox.append((slot, request))
 
@@ -94,16 +98,20 @@ class Campaign:
         if (
             response.is_granted
             and response.is_pre_vote == self.is_pre_vote
-            and response.candidate_nonce == state.nonce
+            and response.candidate_incarnation_id == state.incarnation_id
             and (self.is_pre_vote or response.term == state.hard_state.term)
         ):
             self.granted_by_slot[response.slot] = response
 
-    def get_victory(self) -> Victory | None:
+    def get_election_result(self) -> ElectionResult | None:
         state = self._state
         # The requests leave before the candidate's own vote is durable; the win must wait for it.
         if not self.is_pre_vote and not state.is_hard_state_durable:
             return None
         return tally_votes(
-            self.granted_by_slot, state.slot, state.member_count, state.log, state.vouched_nonces
+            self.granted_by_slot,
+            state.slot,
+            state.member_count,
+            state.log,
+            state.attested_incarnation_ids,
         )

@@ -1,11 +1,12 @@
 """Fences an absent member of a group of three, so that either of the other two can restart.
 
-A fence is an entry that admits `FENCED_NONCE` for a slot. Once it is committed, every commit needs
-both other members, including the commit that readmits the slot. So either of them, unless it has
-restarted, holds every committed entry, and its vote alone proves a candidate's log complete.
+A fence is an entry that admits `FENCED_INCARNATION_ID` for a slot. Once it is committed, every
+commit needs both other members, including the commit that readmits the slot. So either of them,
+unless it has restarted, holds every committed entry, and its vote alone proves a candidate's log
+complete.
 """
 
-from cerise.raft.core.messages import FENCED_NONCE
+from cerise.raft.core.messages import FENCED_INCARNATION_ID
 from cerise.raft.core.state import MemberState
 
 # With five members, a majority does not need any particular one of the other four.
@@ -29,7 +30,7 @@ def find_fenced_slot(state: MemberState) -> int | None:
 def is_fence_committed(state: MemberState, slot: int) -> bool:
     log = state.log
     return (
-        log.is_admitted(slot, FENCED_NONCE)
+        log.is_admitted(slot, FENCED_INCARNATION_ID)
         and log.admission_by_slot[slot].log_index <= state.commit_index
     )
 

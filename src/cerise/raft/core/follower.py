@@ -90,7 +90,7 @@ class Follower:
             state.is_recovering,
             state.wall_time_ms,
             self._conflict,
-            state.is_fit_to_lead,
+            state.is_eligible,
             state.is_stopping,
             state.is_slow,
         )
@@ -101,7 +101,7 @@ class Follower:
 
     def _holds_admission(self, match_index: int) -> bool:
         state = self._state
-        if not state.log.is_admitted(state.slot, state.nonce):
+        if not state.log.is_admitted(state.slot, state.incarnation_id):
             return False
         admission = state.log.admission_by_slot[state.slot]
         return admission.log_index <= match_index and (

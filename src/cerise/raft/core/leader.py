@@ -6,14 +6,14 @@ from collections.abc import Mapping, Sequence
 from cerise.raft.core import fencing
 from cerise.raft.core.log import get_record_size, take_records
 from cerise.raft.core.messages import (
-    FENCED_NONCE,
+    FENCED_INCARNATION_ID,
     Append,
     AppendResponse,
     Record,
     TimeoutNow,
     VoteResponse,
 )
-from cerise.raft.core.quorum import Victory, compute_majority_value
+from cerise.raft.core.quorum import ElectionResult, compute_majority_value
 from cerise.raft.core.state import MemberState
 
 # An idle follower answers every third heartbeat. It is live until it has missed this many.
@@ -28,10 +28,10 @@ class Progress:
 
     def __init__(self, slot: int, next_index: int, now: float) -> None:
         self.slot = slot
-        self.nonce = 0
-        # Whether this incarnation has finished recovery and the log admits its nonce.
+        self.incarnation_id = 0
+        # Whether this incarnation has finished recovery and the log admits its incarnation ID.
         self.is_voter = False
-        self.is_fit_to_lead = False
+        self.is_eligible = False
         self.is_stopping = False
         self.is_slow = False
         self.match_index = 0
@@ -69,7 +69,7 @@ class Leader:
     """Created by a won election. Appends the term's first entry."""
 
     def __init__(
-        self, state: MemberState, victory: Victory, votes: Mapping[int, VoteResponse]
+        self, state: MemberState, election_result: ElectionResult, votes: Mapping[int, VoteResponse]
     ) -> None:
         self._state = state
         self.first_index = state.log.last_index + 1
@@ -88,24 +88,33 @@ class Leader:
                 state.clock.follow_clock(state.now, vote.clock_time_ms, 0)
         self._check_clock()
         self.is_fence_pending = any(
-            state.log.is_admitted(slot, FENCED_NONCE) for slot in state.peer_slots
+            state.log.is_admitted(slot, FENCED_INCARNATION_ID) for slot in state.peer_slots
         )
         # While a fence is due: its slot, and the index of the entry that must commit before it.
         self._due_fence: tuple[int, int] | None = None
         # Check-quorum waits for these voters even while they catch up.
-        self._founding_nonces = {nonce for _, nonce in victory.admitted_nonces}
+        self._initial_incarnation_ids = {
+            incarnation_id for _, incarnation_id in election_result.admitted_incarnation_ids
+        }
         self.start_time = self._quorum_time = state.now
         self.read_sequence = 0
         self._resignation_deadline: float | None = None
         self._is_transfer_sent = False
-        self.append_entry(b"", victory.admitted_nonces, bool(victory.admitted_nonces))
+        self.append_entry(
+            b"",
+            election_result.admitted_incarnation_ids,
+            bool(election_result.admitted_incarnation_ids),
+        )
 
     def append_entry(
-        self, payload: bytes, nonces: tuple[tuple[int, int], ...] = (), is_unanimous: bool = False
+        self,
+        payload: bytes,
+        incarnation_ids: tuple[tuple[int, int], ...] = (),
+        is_unanimous: bool = False,
     ) -> None:
         state = self._state
         time_ms = max(state.log.last_time_ms, state.clock.get_time_ms(state.now))
-        record = Record(state.hard_state.term, time_ms, payload, nonces, is_unanimous)
+        record = Record(state.hard_state.term, time_ms, payload, incarnation_ids, is_unanimous)
         self._select_delayed_followers(bool(payload))
         state.log.append(record)
         for progress in self._followers:
@@ -116,16 +125,16 @@ class Leader:
         state = self._state
         log = state.log
         progress = self.progress_by_slot[message.slot]
-        if message.nonce != progress.nonce:
-            if progress.nonce:
+        if message.incarnation_id != progress.incarnation_id:
+            if progress.incarnation_id:
                 progress.rewind(log.last_index + 1)
-            progress.nonce = message.nonce
+            progress.incarnation_id = message.incarnation_id
             progress.match_index = progress.read_sequence = 0
             progress.is_voter = False
         if not progress.is_voter:
             self._admit_member(progress, message)
         progress.contact_time = state.now
-        progress.is_fit_to_lead, progress.is_stopping = message.is_fit_to_lead, message.is_stopping
+        progress.is_eligible, progress.is_stopping = message.is_eligible, message.is_stopping
         progress.is_slow = message.is_slow
         state.clock.record_wall_time(state.now, message.slot, message.wall_time_ms)
         progress.read_sequence = max(progress.read_sequence, message.read_sequence)
@@ -260,7 +269,7 @@ class Leader:
             (
                 p.contact_time
                 for p in self._followers
-                if p.is_voter or p.nonce in self._founding_nonces
+                if p.is_voter or p.incarnation_id in self._initial_incarnation_ids
             ),
             reverse=True,
         )
@@ -289,22 +298,22 @@ class Leader:
 
     def has_better_successor(self) -> bool:
         """Whether a follower would serve better. If all have the same fault, none would."""
-        if not self._state.is_fit_to_lead:
-            return bool(self._list_fit_successors())
-        return self._state.is_slow and not all(p.is_slow for p in self._list_fit_successors())
+        if not self._state.is_eligible:
+            return bool(self._list_eligible_successors())
+        return self._state.is_slow and not all(p.is_slow for p in self._list_eligible_successors())
 
     def _is_live(self, progress: Progress) -> bool:
         silence_seconds = self._state.now - progress.contact_time
         return silence_seconds < _MAX_MISSED_HEARTBEAT_COUNT * self._state.options.heartbeat_seconds
 
-    def _list_fit_successors(self) -> list[Progress]:
+    def _list_eligible_successors(self) -> list[Progress]:
         """Return the live followers that are up to date and could serve as leader."""
         state = self._state
         return [
             progress
             for progress in self._followers
             if progress.is_voter
-            and progress.is_fit_to_lead
+            and progress.is_eligible
             and not progress.is_probing
             and (progress.is_delayed or progress.next_index > state.commit_index)
             and self._is_live(progress)
@@ -348,7 +357,7 @@ class Leader:
         # A successor would measure the absent member's silence from its own election.
         if state.commit_index < state.log.last_index or self._due_fence is not None:
             return
-        fit = self._list_fit_successors()
+        fit = self._list_eligible_successors()
         successors = [
             progress
             for progress in [each for each in fit if not each.is_slow] or fit or self._followers
@@ -376,14 +385,16 @@ class Leader:
     def _admit_member(self, progress: Progress, message: AppendResponse) -> None:
         """Take the next step by which a follower becomes a voter."""
         state = self._state
-        if state.log.is_admitted(message.slot, message.nonce):
+        if state.log.is_admitted(message.slot, message.incarnation_id):
             progress.is_voter = not message.is_recovering
-            if message.nonce not in self._founding_nonces and all(p.nonce for p in self._followers):
+            if message.incarnation_id not in self._initial_incarnation_ids and all(
+                p.incarnation_id for p in self._followers
+            ):
                 # If nobody can commit its Rejoin, a unanimous election admits it sooner.
-                self._founding_nonces.clear()
+                self._initial_incarnation_ids.clear()
         elif not message.is_recovering:
             # It would count before its Rejoin is committed, and so could bypass a fence.
-            state.report_superseded_nonce(message.slot, message.nonce)
+            state.report_superseded_incarnation_id(message.slot, message.incarnation_id)
         else:
             # A member that holds its fence can no longer recover by an earlier Rejoin. The fence
             # also stays while the third member depends on it.
@@ -391,7 +402,7 @@ class Leader:
             if fence_index is None or (
                 message.match_index >= fence_index and any(p.is_voter for p in self._followers)
             ):
-                self.append_entry(b"", ((message.slot, message.nonce),))
+                self.append_entry(b"", ((message.slot, message.incarnation_id),))
 
     def _fence_absent_member(self) -> None:
         state = self._state
@@ -400,7 +411,7 @@ class Leader:
         if absent.contact_time > present.contact_time:
             absent, present = present, absent
         absence_time = state.now - state.options.get_absence_seconds()
-        if state.log.is_admitted(absent.slot, FENCED_NONCE):
+        if state.log.is_admitted(absent.slot, FENCED_INCARNATION_ID):
             self.is_fence_pending = not fencing.is_fence_committed(state, absent.slot)
             return
         self.is_fence_pending = (
@@ -422,7 +433,7 @@ class Leader:
             self._due_fence = due_fence
         else:
             absent.is_voter = False
-            self.append_entry(b"", ((absent.slot, FENCED_NONCE),))
+            self.append_entry(b"", ((absent.slot, FENCED_INCARNATION_ID),))
 
     def _send_append(self, progress: Progress, records: list[Record], size: int) -> None:
         state = self._state

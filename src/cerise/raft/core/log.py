@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from cerise.raft.core.messages import FENCED_NONCE, Count, DiskState, LogPosition, Record
+from cerise.raft.core.messages import FENCED_INCARNATION_ID, Count, DiskState, LogPosition, Record
 
 # Counted for each entry besides its payload, so that limits in bytes also bound the entry count.
 RECORD_OVERHEAD_BYTES = 1024
@@ -18,7 +18,7 @@ class HardState(msgspec.Struct, array_like=True, frozen=True):
 
     epoch: Count = 0
     term: Count = 0
-    # Slot and nonce of the candidate that got this member's vote in `term`.
+    # Slot and incarnation ID of the candidate that got this member's vote in `term`.
     vote: tuple[Count, Count] | None = None
     disk_state: DiskState = DiskState.UNVERIFIED
 
@@ -33,11 +33,11 @@ class LogWrite(msgspec.Struct, array_like=True, frozen=True, gc=False):
 
 
 class Admission(NamedTuple):
-    """An entry's statement that `nonce` is the current incarnation of `slot`."""
+    """An entry's statement that `incarnation_id` is the current incarnation of `slot`."""
 
     log_index: int
     slot: int
-    nonce: int
+    incarnation_id: int
     is_unanimous: bool
 
 
@@ -105,11 +105,16 @@ class RaftLog:
 
     def get_position(self, log_index: int) -> LogPosition:
         """Summarize the log up to `log_index`, which must be between `base` and `last_index`."""
-        nonces = dict(self.base.nonces)
-        nonces.update((a.slot, a.nonce) for a in self._admissions if a.log_index <= log_index)
+        incarnation_ids = dict(self.base.incarnation_ids)
+        incarnation_ids.update(
+            (a.slot, a.incarnation_id) for a in self._admissions if a.log_index <= log_index
+        )
         offset = log_index - self.base.log_index
         return LogPosition(
-            log_index, self._terms[offset], self._times_ms[offset], tuple(sorted(nonces.items()))
+            log_index,
+            self._terms[offset],
+            self._times_ms[offset],
+            tuple(sorted(incarnation_ids.items())),
         )
 
     def get_records(self, first_index: int, max_bytes: int) -> tuple[list[Record], int]:
@@ -120,10 +125,10 @@ class RaftLog:
             return [cache[offset]], get_record_size(cache[offset])
         return take_records((cache[i] for i in range(offset, len(cache))), max_bytes)
 
-    def is_admitted(self, slot: int, nonce: int) -> bool:
-        """Whether `nonce` is the latest that the log lists for `slot`."""
+    def is_admitted(self, slot: int, incarnation_id: int) -> bool:
+        """Whether `incarnation_id` is the latest that the log lists for `slot`."""
         admission = self.admission_by_slot.get(slot)
-        return admission is not None and admission.nonce == nonce
+        return admission is not None and admission.incarnation_id == incarnation_id
 
     def append(self, record: Record) -> None:
         self.last_index += 1
@@ -134,10 +139,10 @@ class RaftLog:
         self._end_offsets.append(self._end_offsets[-1] + size)
         self.cached_bytes += size
         self.unwritten_bytes += size
-        if record.nonces:
+        if record.incarnation_ids:
             self._admissions += [
-                Admission(self.last_index, slot, nonce, record.is_unanimous)
-                for slot, nonce in record.nonces
+                Admission(self.last_index, slot, incarnation_id, record.is_unanimous)
+                for slot, incarnation_id in record.incarnation_ids
             ]
             self._index_admissions()
 
@@ -231,14 +236,15 @@ class RaftLog:
 
     def _index_admissions(self) -> None:
         admissions = [
-            Admission(self.base.log_index, slot, nonce, False) for slot, nonce in self.base.nonces
+            Admission(self.base.log_index, slot, incarnation_id, False)
+            for slot, incarnation_id in self.base.incarnation_ids
         ] + self._admissions
         self.admission_by_slot = {admission.slot: admission for admission in admissions}
         self.fence_index_by_slot = {
             admission.slot: admission.log_index
             for admission in admissions
-            if admission.nonce == FENCED_NONCE
+            if admission.incarnation_id == FENCED_INCARNATION_ID
         }
-        self.superseded_nonces = {admission.nonce for admission in admissions} - {
-            admission.nonce for admission in self.admission_by_slot.values()
+        self.superseded_incarnation_ids = {admission.incarnation_id for admission in admissions} - {
+            admission.incarnation_id for admission in self.admission_by_slot.values()
         }

@@ -9,8 +9,9 @@ from cerise.errors import InputError
 
 MAX_ENTRY_BYTES = 16 << 20
 CHUNK_BYTES = 256 << 10
-# No incarnation draws this nonce, so a slot for which the log admits it counts toward nothing.
-FENCED_NONCE = 0
+# No incarnation draws this incarnation ID, so a slot for which the log admits it counts toward
+# nothing.
+FENCED_INCARNATION_ID = 0
 FILE_NAME_PATTERN = r"\A[A-Za-z0-9_][A-Za-z0-9._-]{0,199}\Z"
 DECODE_ERRORS = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)
 
@@ -21,7 +22,7 @@ FileName = Annotated[str, msgspec.Meta(pattern=FILE_NAME_PATTERN)]
 class DiskState(enum.IntEnum):
     """How far a member's disk is trusted in an election that needs recovering voters."""
 
-    # Wiped, damaged or restored from a backup, with no recovery completed since.
+    # Wiped, corrupt or restored from a backup, with no recovery completed since.
     UNVERIFIED = 0
     # Has voted in the group's first election, or completed a recovery.
     ESTABLISHED = 1
@@ -38,9 +39,11 @@ class Record(msgspec.Struct, array_like=True, frozen=True, gc=False, omit_defaul
     term: Count
     time_ms: Count
     payload: bytes = b""
-    # (slot, nonce) pairs that this entry admits: one for a Rejoin or a fence, or a winner's voters.
-    nonces: tuple[tuple[Count, Count], ...] = ()
-    # The nonces are those of a winner's voters, which need not wait for the entry's commit.
+    # (slot, incarnation ID) pairs that this entry admits: one for a Rejoin or a fence, or a
+    # winner's voters.
+    incarnation_ids: tuple[tuple[Count, Count], ...] = ()
+    # The incarnation IDs are those of a winner's voters, which need not wait for the entry's
+    # commit.
     is_unanimous: bool = False
 
 
@@ -63,7 +66,7 @@ class LogPosition(msgspec.Struct, array_like=True, frozen=True):
     log_index: Count = 0
     term: Count = 0
     time_ms: Count = 0
-    nonces: tuple[tuple[Count, Count], ...] = ()
+    incarnation_ids: tuple[tuple[Count, Count], ...] = ()
 
 
 class SnapshotMetadata(msgspec.Struct, array_like=True, frozen=True):
@@ -76,12 +79,12 @@ class SnapshotMetadata(msgspec.Struct, array_like=True, frozen=True):
 
 
 class BaseMessage(msgspec.Struct, array_like=True, frozen=True, gc=False):
-    """The sender's epoch, term, slot and nonce."""
+    """The sender's epoch, term, slot and incarnation ID."""
 
     epoch: Count
     term: Count
     slot: Count
-    nonce: Count
+    incarnation_id: Count
 
 
 class VoteRequest(BaseMessage, tag=1, frozen=True):
@@ -91,19 +94,19 @@ class VoteRequest(BaseMessage, tag=1, frozen=True):
     is_recovering: bool
     last_index: Count
     last_term: Count
-    # The receiver's nonce as the pre-vote collected it, or 0.
-    voter_nonce: Count
-    # The incarnations for whose disks an operator has vouched, and the term at that time.
-    vouched_nonces: tuple[Count, ...] = ()
-    vouched_term: Count = 0
+    # The receiver's incarnation ID as the pre-vote collected it, or 0.
+    voter_incarnation_id: Count
+    # The incarnations for whose disks an operator has attested, and the term at that time.
+    attested_incarnation_ids: tuple[Count, ...] = ()
+    attested_term: Count = 0
     # The time since the operator's command, so that forwarding does not extend its lifetime.
-    vouching_age_ms: Count = 0
+    attestation_age_ms: Count = 0
 
 
 class VoteResponse(BaseMessage, tag=2, frozen=True):
     is_pre_vote: bool
     is_granted: bool
-    candidate_nonce: Count
+    candidate_incarnation_id: Count
     is_recovering: bool
     disk_state: DiskState
     wall_time_ms: Count
@@ -143,7 +146,7 @@ class AppendResponse(BaseMessage, tag=4, frozen=True):
     # Set on a rejection: index and term of the last entry that might equal the leader's.
     conflict: tuple[Count, Count] | None
     # False if this member is stopping, or its disk is stalled or nearly full.
-    is_fit_to_lead: bool = True
+    is_eligible: bool = True
     is_stopping: bool = False
     # This member's machine would be no better than a slow leader's.
     is_slow: bool = False
@@ -153,10 +156,10 @@ class TimeoutNow(BaseMessage, tag=5, frozen=True):
     """Leadership transfer: the receiver starts an election without a pre-vote."""
 
 
-class NonceSuperseded(BaseMessage, tag=6, frozen=True):
-    """The sender's log, whose last entry has `term`, does not admit the receiver's nonce."""
+class IncarnationSuperseded(BaseMessage, tag=6, frozen=True):
+    """The sender's log, whose last entry has `term`, does not admit the receiver's incarnation."""
 
-    superseded_nonce: Count
+    superseded_incarnation_id: Count
 
 
 class SnapshotOffer(BaseMessage, tag=7, frozen=True):
@@ -186,7 +189,7 @@ Message = (
     | Append
     | AppendResponse
     | TimeoutNow
-    | NonceSuperseded
+    | IncarnationSuperseded
     | SnapshotOffer
     | ChunkRequest
     | ChunkResponse

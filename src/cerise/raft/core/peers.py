@@ -14,7 +14,7 @@ class PeerContact:
     contact_time: float = -math.inf
     # When the peer's process was seen to end.
     reset_time: float = -math.inf
-    nonce: int = 0
+    incarnation_id: int = 0
     # From the peer's last answer to a vote request.
     disk_state: DiskState = DiskState.UNVERIFIED
 

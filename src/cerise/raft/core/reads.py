@@ -24,7 +24,7 @@ class ReadQueue:
         for _ in range(read_count):
             self.pending.popleft()[2](False)
 
-    def answer_reads(self, leader: Leader, applied_index: int) -> None:
+    def serve_reads(self, leader: Leader, applied_index: int) -> None:
         """Call back the confirmed reads with True, and have the others confirmed."""
         confirmed_sequence = leader.get_confirmed_read_sequence()
         while self.pending:

@@ -8,51 +8,57 @@ from cerise.errors import UnavailableError
 from cerise.raft.core.messages import DiskState, VoteRequest
 from cerise.raft.core.state import MemberState
 
-VOUCHING_LIFETIME_SECONDS = 10.0
+ATTESTATION_LIFETIME_SECONDS = 10.0
 
 
-def list_resumable_nonces(state: MemberState) -> list[int]:
-    """Return the nonces of the members in contact whose disks are established, if a majority."""
+def list_resumable_incarnation_ids(state: MemberState) -> list[int]:
+    """Return the incarnation IDs of the members in contact with established disks, if most are."""
     # Leaderless members exchange pre-votes at least this often.
     max_silence_seconds = 2 * state.options.max_election_timeout_seconds
-    nonces = [
-        peer.nonce
+    incarnation_ids = [
+        peer.incarnation_id
         for peer in state.contact_by_slot.values()
         if peer.disk_state is DiskState.ESTABLISHED
         and peer.contact_time > max(peer.reset_time, state.now - max_silence_seconds)
     ]
     if state.hard_state.disk_state is DiskState.ESTABLISHED:
-        nonces.append(state.nonce)
-    return nonces if 2 * len(nonces) > state.member_count else []
+        incarnation_ids.append(state.incarnation_id)
+    return incarnation_ids if 2 * len(incarnation_ids) > state.member_count else []
 
 
-def vouch_for_members(state: MemberState) -> None:
-    """Vouch for the incarnations in contact. The next pre-vote tells them."""
-    nonces = list_resumable_nonces(state)
-    if not nonces:
+def attest_members(state: MemberState) -> None:
+    """Attest the incarnations in contact. The next pre-vote tells them."""
+    incarnation_ids = list_resumable_incarnation_ids(state)
+    if not incarnation_ids:
         raise UnavailableError(
             f"no majority of the {state.member_count} members is running with a disk that is not "
             "new, wiped, damaged or restored; start more members, or see "
             "`cerise node force-recover`"
         )
-    state.vouched_nonces, state.vouched_term = tuple(nonces), state.hard_state.term
-    state.vouching_time = state.now
+    state.attested_incarnation_ids, state.attested_term = (
+        tuple(incarnation_ids),
+        state.hard_state.term,
+    )
+    state.attestation_time = state.now
 
 
-def adopt_vouching(state: MemberState, request: VoteRequest) -> None:
-    """Adopt the vouching in a pre-vote request, with its original start time."""
+def adopt_attestation(state: MemberState, request: VoteRequest) -> None:
+    """Adopt the attestation in a pre-vote request, with its original start time."""
     # After a later leader, the members that the operator saw stopped may be running.
     if (
-        state.nonce in request.vouched_nonces
-        and request.vouched_nonces != state.vouched_nonces
-        and state.log.last_term <= request.vouched_term
+        state.incarnation_id in request.attested_incarnation_ids
+        and request.attested_incarnation_ids != state.attested_incarnation_ids
+        and state.log.last_term <= request.attested_term
     ):
-        state.vouched_nonces, state.vouched_term = request.vouched_nonces, request.vouched_term
-        state.vouching_time = state.now - request.vouching_age_ms / 1000
-        expire_vouching(state)
+        state.attested_incarnation_ids, state.attested_term = (
+            request.attested_incarnation_ids,
+            request.attested_term,
+        )
+        state.attestation_time = state.now - request.attestation_age_ms / 1000
+        expire_attestation(state)
 
 
-def expire_vouching(state: MemberState) -> None:
-    """End a vouching that has elected nobody, since the absent members may return."""
-    if state.now - state.vouching_time > VOUCHING_LIFETIME_SECONDS:
-        state.vouched_nonces = ()
+def expire_attestation(state: MemberState) -> None:
+    """End an attestation that has elected nobody, since the absent members may return."""
+    if state.now - state.attestation_time > ATTESTATION_LIFETIME_SECONDS:
+        state.attested_incarnation_ids = ()

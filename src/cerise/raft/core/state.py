@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from cerise.raft.core.clock import LogClock
 from cerise.raft.core.log import HardState, RaftLog
-from cerise.raft.core.messages import DiskState, Message, NonceSuperseded
+from cerise.raft.core.messages import DiskState, IncarnationSuperseded, Message
 from cerise.raft.core.peers import PeerContact
 from cerise.raft.core.timing import FailureDetector, RaftOptions
 
@@ -36,15 +36,15 @@ class MemberState:
         # The last term in which this member's vote named no fenced slot.
         self.unfenced_vote_term = 0
         # Set by `cerise node resume`, until there is a leader.
-        self.vouched_nonces: tuple[int, ...] = ()
-        self.vouched_term = 0
-        self.vouching_time = 0.0
+        self.attested_incarnation_ids: tuple[int, ...] = ()
+        self.attested_term = 0
+        self.attestation_time = 0.0
         self.now = now
         self.wall_time_ms = 0
         self.hard_state = hard_state
         self.durable_hard_state = hard_state
         self.commit_index = log.base.log_index
-        self.is_fit_to_lead = True
+        self.is_eligible = True
         self.is_stopping = False
         # Whether the machine is too slow to keep the leadership, or to take it from a slow one.
         self.is_slow = False
@@ -60,15 +60,15 @@ class MemberState:
 
     def get_header(self) -> tuple[int, int, int, int]:
         """Return the fields with which every message starts."""
-        return self.hard_state.epoch, self.hard_state.term, self.slot, self.nonce
+        return self.hard_state.epoch, self.hard_state.term, self.slot, self.incarnation_id
 
-    def report_superseded_nonce(self, slot: int, nonce: int) -> None:
-        """Tell the process with `nonce` that this member's log does not admit it."""
-        header = self.hard_state.epoch, self.log.last_term, self.slot, self.nonce
-        self.outbox.append((slot, NonceSuperseded(*header, nonce)))
+    def report_superseded_incarnation_id(self, slot: int, incarnation_id: int) -> None:
+        """Tell the process with `incarnation_id` that this member's log does not admit it."""
+        header = self.hard_state.epoch, self.log.last_term, self.slot, self.incarnation_id
+        self.outbox.append((slot, IncarnationSuperseded(*header, incarnation_id)))
 
-    def record_vote(self, slot: int, nonce: int, candidate_last_index: int) -> None:
-        self.hard_state = replace(self.hard_state, vote=(slot, nonce))
+    def record_vote(self, slot: int, incarnation_id: int, candidate_last_index: int) -> None:
+        self.hard_state = replace(self.hard_state, vote=(slot, incarnation_id))
         # A candidate with an empty log has won a pre-vote, so the group has committed nothing yet.
         if candidate_last_index == 0 and self.hard_state.disk_state is DiskState.NEW:
             self.hard_state = replace(self.hard_state, disk_state=DiskState.ESTABLISHED)
@@ -80,7 +80,7 @@ class MemberState:
 
     def begin_recovery(self) -> None:
         """Become a new incarnation, which assumes that the disk may be an old copy."""
-        self.nonce = self.random_source.randrange(1, 2**63)
+        self.incarnation_id = self.random_source.randrange(1, 2**63)
         self.is_recovering = True
         self.recovery_term = -1
 

@@ -10,9 +10,9 @@ LEADER_LEASE_FRACTION = 0.7
 _STALL_HALF_LIFE_SECONDS = 5.0
 _STALL_TIMEOUT_FACTOR = 2.0
 # Stalls alone lengthen the timeout by at most this factor, which keeps a failover within the
-# deadline. The limit is lifted by two false alarms within the window.
+# deadline. The limit is lifted by two false positives within the window.
 _OCCASIONAL_STALL_TIMEOUT_FACTOR = 2.0
-_FALSE_ALARM_WINDOW_SECONDS = 10.0
+_FALSE_POSITIVE_WINDOW_SECONDS = 10.0
 # Entries are one interval apart for each this many bytes (journal/snapshot-stalls.md).
 _BYTES_PER_ENTRY_INTERVAL = 16 << 10
 _MAX_ENTRY_INTERVAL_FACTOR = 4
@@ -126,7 +126,7 @@ class FailureDetector:
         self._options = options
         self._stall_seconds = 0.0
         self._stall_time = 0.0
-        self._false_alarm_time = -math.inf
+        self._false_positive_time = -math.inf
         self._is_starved = False
         self._full_entry_count, self._full_entry_time = 0, -math.inf
 
@@ -143,12 +143,12 @@ class FailureDetector:
             and now - self._full_entry_time < _BACKLOG_INTERVAL_SECONDS
         )
 
-    def record_false_alarm(self, now: float, silence_seconds: float) -> None:
+    def record_false_positive(self, now: float, silence_seconds: float) -> None:
         """Record that a leader was alive although its silence had exceeded the timeout."""
         self.record_stall(now, silence_seconds)
         if silence_seconds <= self._get_max_stall_seconds():
-            self._is_starved |= now - self._false_alarm_time < _FALSE_ALARM_WINDOW_SECONDS
-            self._false_alarm_time = now
+            self._is_starved |= now - self._false_positive_time < _FALSE_POSITIVE_WINDOW_SECONDS
+            self._false_positive_time = now
 
     def record_stall(self, now: float, duration_seconds: float) -> None:
         """Record a stall. One that no timeout would have covered was a failure and is ignored."""

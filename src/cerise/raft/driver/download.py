@@ -92,15 +92,15 @@ class Download:
             self._progress_time = state.now
             for chunk in requested:
                 self._request_chunk(leader_slot, chunk)
-        room = min(
+        free_capacity_kw = min(
             self._window_chunk_count - len(requested),
             _MAX_UNWRITTEN_CHUNK_COUNT - len(self._chunks),
         )
-        while self._missing_files and room > 0:
+        while self._missing_files and free_capacity_kw > 0:
             chunk = _Chunk(self._missing_files[0], self._next_chunk_index, state.now)
             self._chunks.append(chunk)
             self._request_chunk(leader_slot, chunk)
-            self._next_chunk_index, room = chunk.index + 1, room - 1
+            self._next_chunk_index, free_capacity_kw = chunk.index + 1, free_capacity_kw - 1
             if self._next_chunk_index == chunk.file.chunk_count:
                 self._missing_files.popleft()
                 self._next_chunk_index = 0

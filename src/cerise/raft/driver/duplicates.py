@@ -2,7 +2,7 @@
 
 A member reconnects only after it has closed its connection. So if that connection still answers,
 the new one belongs to a second process. The first keeps its slot: otherwise each would supersede
-the other's nonce, and neither could commit its Rejoin while another member is down.
+the other's incarnation ID, and neither could commit its Rejoin while another member is down.
 """
 
 import math

@@ -213,7 +213,7 @@ class RaftMember:
                 self._take_proposal(core.leader)
         self._is_step_scheduled = False
         if self._reads.pending:
-            self._answer_reads()
+            self._serve_reads()
         self._snapshots.advance()
         deadline = core.advance()
         # Sending first lets the followers' writes overlap this one, and all overlap the applying.
@@ -352,9 +352,9 @@ class RaftMember:
             and self.state.now - self._write_start_time > self._options.disk_stall_seconds
         )
         is_abstaining = self.state.now < self._snapshots.abstention_end_time
-        core.is_eligible = not (self.state.is_stopping or self._is_disk_stalled or is_abstaining)
-        self.state.is_fit_to_lead = (
-            core.is_eligible
+        core.may_campaign = not (self.state.is_stopping or self._is_disk_stalled or is_abstaining)
+        self.state.is_eligible = (
+            core.may_campaign
             and self._host.has_free_disk()
             and self.state.commit_index - self.applied_index <= _MAX_UNAPPLIED_ENTRY_COUNT
         )
@@ -366,7 +366,7 @@ class RaftMember:
         # A successor would measure the absent member's silence from its own election.
         if self.state.is_stopping and leader.is_fence_pending and not self._is_disk_stalled:
             return
-        if not core.is_eligible or leader.has_better_successor():
+        if not core.may_campaign or leader.has_better_successor():
             leader.resign()
 
     def _send_messages(self) -> None:
@@ -426,11 +426,11 @@ class RaftMember:
         leader.append_entry(payload)
         self._next_proposal_time = self.state.now + self._pacer.record_entry(len(payload))
 
-    def _answer_reads(self) -> None:
+    def _serve_reads(self) -> None:
         if self.core.leader is None or not self.is_leader:
             self._reads.fail_reads(len(self._reads.pending))
         else:
-            self._reads.answer_reads(self.core.leader, self.applied_index)
+            self._reads.serve_reads(self.core.leader, self.applied_index)
 
     def _can_apply(self) -> bool:
         return not (self._snapshots.is_installing or self._slot in self._reader.busy_slots)

@@ -5,9 +5,9 @@ from dataclasses import replace
 from cerise.config.alliance import Alliance, Role
 from cerise.identity.tls import get_node_identity
 from cerise.raft.core.timing import WIDE_AREA_OPTIONS, RaftOptions
+from cerise.raft.driver.administrator_calls import describe_member, serve_administrator_calls
 from cerise.raft.driver.driver import RaftDriver, RaftPeer, initialize_storage
 from cerise.raft.driver.metrics import RaftCollector
-from cerise.raft.driver.operator_calls import describe_member, serve_operator_calls
 from cerise.runtime.context import NodeContext
 from cerise.transport import Router
 
@@ -56,5 +56,5 @@ def create_driver(context: NodeContext, router: Router) -> RaftDriver:
     context.registry.register(RaftCollector(driver.member))
     context.set_raft_status(get_raft_status)
     identities = [get_node_identity(context.alliance, node) for node in nodes]
-    serve_operator_calls(router, driver.member, identities)
+    serve_administrator_calls(router, driver.member, identities)
     return driver

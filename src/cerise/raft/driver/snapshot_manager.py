@@ -57,7 +57,7 @@ class SnapshotManager:
         # The file names of snapshots that were replaced before they were saved, or failed.
         self._unsaved_name_lists: list[Iterable[str]] = []
         # While a file of the stored snapshot awaits its repair: a commit index, and since when.
-        self._damage: tuple[int, float] | None = None
+        self._corruption: tuple[int, float] | None = None
         # Until then, this member does not campaign, because it could not send its snapshot.
         self.abstention_end_time = float("-inf")
         self._pending: Snapshot | None = None
@@ -128,7 +128,7 @@ class SnapshotManager:
         # A save deletes files that a follower may be downloading.
         if (
             self._is_recent(self._transfer_time)
-            and self._damage is None
+            and self._corruption is None
             and state.now - self._pending_time < _MAX_SAVE_DELAY_SECONDS
         ):
             return
@@ -169,7 +169,7 @@ class SnapshotManager:
         name_lists, previous = self._unsaved_name_lists, self._stored
         if previous is not None:
             name_lists.append(previous.file_by_name)
-        self._stored, self.metadata, self._damage = stored, stored.metadata, None
+        self._stored, self.metadata, self._corruption = stored, stored.metadata, None
         self.snapshot_index = stored.metadata.position.log_index
         pending_names = self._pending.file_names if self._pending else ()
         self._unsaved_name_lists = [pending_names]
@@ -199,7 +199,7 @@ class SnapshotManager:
             if self._stored is not stored or self.is_installing:
                 return
             if (chunk := get_chunk()) is None:
-                self._handle_damage()
+                self._handle_corruption()
             else:
                 header = self._state.get_header()
                 response = ChunkResponse(*header, file.name, request.chunk_index, chunk)
@@ -208,16 +208,16 @@ class SnapshotManager:
 
         self._host.run_in_background(read_chunk, send_chunk)
 
-    def _handle_damage(self) -> None:
+    def _handle_corruption(self) -> None:
         """A repair needs commits. If those need the downloading member, another must lead."""
         state = self._state
-        if self._damage is None or self._damage[0] != state.commit_index:
-            self._damage = (state.commit_index, state.now)
-        elif not self._is_recent(self._damage[1]) and self._core.leader is not None:
+        if self._corruption is None or self._corruption[0] != state.commit_index:
+            self._corruption = (state.commit_index, state.now)
+        elif not self._is_recent(self._corruption[1]) and self._core.leader is not None:
             # Otherwise it can win every election before a restarted member. It may be the only one
             # with a current log, so it campaigns again if no other member has won by then.
             self.abstention_end_time = state.now + _ABSTENTION_SECONDS
-            self._damage = (state.commit_index, self.abstention_end_time)
+            self._corruption = (state.commit_index, self.abstention_end_time)
             self._core.leader.resign()
 
     def _advance_download(self, download: Download) -> None:

@@ -11,7 +11,7 @@ from cerise.raft.core.log import LogWrite
 from cerise.raft.core.messages import DECODE_ERRORS
 from cerise.raft.storage.snapshots import UnsupportedVersionError
 
-# The header has a block of its own, so no torn frame can damage it.
+# The header has a block of its own, so no torn frame can corruption it.
 HEADER_BYTES = 4096
 SALT_BYTES = 8
 _MAGIC = b"CERISLOG"
@@ -96,7 +96,7 @@ def decode_frame(data: bytes, offset: int, salt: bytes) -> Frame | None:
 
 
 def decode_frames(data: bytes, header: SegmentHeader) -> list[Frame]:
-    """Return a segment's frames without a torn last one. Raise StorageError for other damage."""
+    """Return a segment's frames without a torn last one. Raise StorageError for corruption."""
     if len(data) < header.size:
         raise StorageError(f"the segment has {len(data)} of {header.size} bytes")
     frames = []

@@ -20,7 +20,7 @@ from cerise.raft.storage import segments
 from cerise.raft.storage.block_buffer import BLOCK_BYTES, BlockBuffer
 from cerise.raft.storage.directory import MemberDirectory
 from cerise.raft.storage.segment_format import HEADER_BYTES, decode_frame, encode_frame, seal_frame
-from cerise.raft.storage.segments import DamagedSegmentError, Segment
+from cerise.raft.storage.segments import CorruptSegmentError, Segment
 from cerise.raft.storage.syncer import Syncer
 
 # Segments start small and double, so that an idle or short-lived member takes little space.
@@ -75,10 +75,10 @@ class SegmentedLog:
     def load_log(self, max_cached_bytes: int) -> StoredLog:
         hard_state = HardState()
         log = RaftLog()
-        damage = None
-        # The start that found the damage may have ended before it recorded that in the log.
+        corruption = None
+        # The start that found the corruption may have ended before it recorded that in the log.
         if self._directory.quarantine_directory.exists():
-            damage = f"an earlier start moved files to {self._directory.quarantine_directory}"
+            corruption = f"an earlier start moved files to {self._directory.quarantine_directory}"
         empty_paths = []
         try:
             for segment, frames in segments.replay_segments(self._directory.log_directory):
@@ -94,13 +94,13 @@ class SegmentedLog:
                     self._index_frame(segment, frame.write, offset, frame.end_offset - offset)
                     offset = frame.end_offset
                 self._frame_number = frames[-1].number + 1
-        except DamagedSegmentError as error:
-            damage = str(error)
+        except CorruptSegmentError as error:
+            corruption = str(error)
             paths = segments.list_segment_paths(self._directory.log_directory)
             self._directory.quarantine_paths(path for path in paths if path >= error.path)
         for path in empty_paths:
             segments.retire_segment(path, _MAX_SPARE_COUNT)
-        return StoredLog(hard_state, log, damage)
+        return StoredLog(hard_state, log, corruption)
 
     def quarantine_log(self) -> None:
         self._directory.quarantine_paths(segments.list_segment_paths(self._directory.log_directory))
@@ -268,7 +268,7 @@ def _read_records(
             data = os.pread(descriptors[sequence], size, offset)
             frame = decode_frame(data, 0, segment.header.salt)
             if frame is None:
-                raise DamagedSegmentError(segment.path, f"the frame at offset {offset} is damaged")
+                raise CorruptSegmentError(segment.path, f"the frame at offset {offset} is damaged")
             # A frame replaces the entries from its first index on.
             position = frame.write.previous_index + 1 - first_index
             records[max(0, position) :] = frame.write.records[max(0, -position) :]

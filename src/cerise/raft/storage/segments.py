@@ -34,7 +34,7 @@ class Segment(NamedTuple):
     header: SegmentHeader
 
 
-class DamagedSegmentError(StorageError):
+class CorruptSegmentError(StorageError):
     """The segment at `path`, and so everything after it, is unusable."""
 
     def __init__(self, path: Path, reason: object) -> None:
@@ -96,7 +96,7 @@ def retire_segment(path: Path, max_spare_count: int) -> None:
 
 
 def replay_segments(log_directory: Path) -> Iterator[tuple[Segment, list[Frame]]]:
-    """Yield each intact segment, oldest first. Raise DamagedSegmentError at the first other one."""
+    """Yield each intact segment, oldest first. Raise CorruptSegmentError at the first other one."""
     next_number = None
     for path in list_segment_paths(log_directory):
         try:
@@ -115,7 +115,7 @@ def replay_segments(log_directory: Path) -> Iterator[tuple[Segment, list[Frame]]
         except (UnsupportedVersionError, PermissionError):
             raise
         except (StorageError, OSError) as error:
-            raise DamagedSegmentError(path, error) from error
+            raise CorruptSegmentError(path, error) from error
         yield Segment(path, header), frames
 
 

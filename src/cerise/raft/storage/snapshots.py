@@ -30,7 +30,7 @@ RESERVED_PREFIX = "raft-"
 METADATA_NAME = "raft-manifest"
 _TEMPORARY_METADATA_NAME = "raft-manifest.tmp"
 _DOWNLOAD_PREFIX = "raft-download-"
-_DAMAGED_PREFIX = "raft-damaged-"
+_CORRUPT_PREFIX = "raft-damaged-"
 _MAGIC = b"CERISNAP"
 _VERSION = 2
 # Magic, version and the CRC-32 of both; then the CRC-32 of the MessagePack metadata that follows.
@@ -38,7 +38,7 @@ _HEADER = struct.Struct("<8sIII")
 
 
 class UnsupportedVersionError(StorageError):
-    """An intact file is from a newer release. Unlike damage, this is never repaired."""
+    """An intact file is from a newer release. Unlike corruption, this is never repaired."""
 
 
 class StoredSnapshot(NamedTuple):
@@ -127,7 +127,7 @@ class SnapshotStore:
 
     def __init__(self, files: FileStore) -> None:
         self.files = files
-        # Set by an application that replaces its own damaged files. It gets the file's name.
+        # Set by an application that replaces its own corrupt files. It gets the file's name.
         self.request_repair: Callable[[str], None] | None = None
 
     def read_metadata(self) -> SnapshotMetadata | None:
@@ -162,9 +162,9 @@ class SnapshotStore:
         return Snapshot(metadata.position.log_index, b"".join(chunks), names)
 
     def serve_chunk(self, file: FileInfo, chunk_index: int, is_suspect: bool) -> bytes | None:
-        """Return the chunk, or None if the application will replace its damaged file.
+        """Return the chunk, or None if the application will replace its corrupt file.
 
-        Any other damaged file is renamed, so that the next start repairs it.
+        Any other corrupt file is renamed, so that the next start repairs it.
         """
         try:
             if is_suspect:
@@ -175,7 +175,7 @@ class SnapshotStore:
                 self.request_repair(file.name)
                 return None
             with contextlib.suppress(OSError):
-                self.files.rename_file(file.name, _DAMAGED_PREFIX + file.name)
+                self.files.rename_file(file.name, _CORRUPT_PREFIX + file.name)
             raise
 
     def save_snapshot(

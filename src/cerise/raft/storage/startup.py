@@ -1,4 +1,4 @@
-"""Loads a member's storage, and sets damaged parts aside so that a peer can replace them."""
+"""Loads a member's storage, and sets corrupt parts aside so that a peer can replace them."""
 
 from typing import NamedTuple
 
@@ -26,7 +26,7 @@ def load_state(
     log_store: LogStore, snapshot_store: SnapshotStore, max_cached_bytes: int
 ) -> StoredState:
     """Read and verify the log and the snapshot. Raise only if their version is unsupported."""
-    logged_state, log, damage = log_store.load_log(max_cached_bytes)
+    logged_state, log, corruption = log_store.load_log(max_cached_bytes)
     hard_state = logged_state
     try:
         metadata = snapshot_store.read_metadata()
@@ -45,8 +45,8 @@ def load_state(
         hard_state = replace(hard_state, epoch=metadata.epoch)
     log.attach_snapshot(position)
     snapshot_store.delete_unnamed_files(metadata)
-    if damage is not None:
-        _logger.error("log damaged; the rest will be fetched from a peer", reason=damage)
+    if corruption is not None:
+        _logger.error("log damaged; the rest will be fetched from a peer", reason=corruption)
         hard_state = replace(hard_state, disk_state=DiskState.UNVERIFIED)
     return StoredState(hard_state, log, metadata, hard_state is logged_state)
 

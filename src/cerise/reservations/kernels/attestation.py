@@ -3,9 +3,9 @@
 The source commits it, and only that owner's line is freed. The shift stays unacknowledged, so its
 site still gets the revocation.
 
-A shift's row has no room for a stamp of each line, so every region of the route also stores an
-attestation record: an immutable row with ATTESTATION_STATUS, whose `ended_stamp` is the event. Its
-key is the shift's, with the hop in place of the UUID version, so no request can name it.
+A shift's row has no room for a timestamp of each line, so every region of the route also stores an
+attestation record: an immutable row with ATTESTATION_STATUS, whose `ended_timestamp` is the event.
+Its key is the shift's, with the hop in place of the UUID version, so no request can name it.
 """
 
 from typing import Any
@@ -17,7 +17,7 @@ from cerise.protocol.codes import Kind, Status
 from cerise.protocol.records import Records
 from cerise.reservations.kernels.effects import send_message, send_to_participants, view_as_outcome
 from cerise.reservations.kernels.layout import Key, State
-from cerise.reservations.kernels.ledger import find_owned_direction, set_status, take_stamp
+from cerise.reservations.kernels.ledger import find_owned_direction, set_status, take_timestamp
 from cerise.reservations.kernels.memory import Record
 from cerise.reservations.kernels.merging import copy_route_and_terms
 from cerise.reservations.kernels.releases import finish_hold, get_attested_flag, tracks_releases
@@ -101,7 +101,7 @@ def _create_record(state: State, shift: Record, hop: int) -> None:
     state.table.rows[row_index] = shift
     record = state.table.rows[row_index]
     record.id_high = id_high
-    record.decided_stamp = record.partner_id_high = record.partner_id_low = 0
+    record.decided_timestamp = record.paired_id_high = record.paired_id_low = 0
     record.acceptance_offset_ms = record.ending_offset_ms = 0
     record.flags = record.free_kw = record.awaited_mask = record.missing_vote_mask = 0
     _publish_record(state, record)
@@ -110,7 +110,7 @@ def _create_record(state: State, shift: Record, hop: int) -> None:
 @compile_subroutine
 def _publish_record(state: State, record: Record) -> None:
     record.status = ATTESTATION_STATUS
-    record.ended_stamp = take_stamp(state)
+    record.ended_timestamp = take_timestamp(state)
     if record.source == state.registers[0].region:
         send_to_participants(state, record, Kind.ATTESTATION.value)
 

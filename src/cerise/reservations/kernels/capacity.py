@@ -52,7 +52,7 @@ class Account(NamedTuple):
     credit: Credit
 
 
-class Verdict(NamedTuple):
+class CheckResult(NamedTuple):
     """Why a shift does not fit or, with Reason.NONE, how much of it does."""
 
     reason: int
@@ -127,7 +127,7 @@ def _measure_allowance(account: Account, interval: int, limit_kw: int) -> Any:
 
 
 @compile_subroutine
-def measure_room(account: Account, interval: int) -> tuple[Any, Any, Any]:
+def measure_free_capacity(account: Account, interval: int) -> tuple[Any, Any, Any]:
     """Return the kW that are (free, free but for holds, permitted by closures and quotas)."""
     cell = account.cells[interval & RING_MASK]
     credit_kw = get_credit_kw(account.credit, interval)
@@ -149,7 +149,8 @@ def skip_full_intervals(
 ) -> Any:
     """Return the first of `range(*intervals)` that may have `required_kw`, or one past its end.
 
-    It is a filter for `measure_room`, with a fraction of the instructions for each interval.
+    It is a filter for `measure_free_capacity`, with a fraction of the instructions for each
+    interval.
     """
     interval, end, step = intervals
     required_kw -= account.credit.power_kw
@@ -169,20 +170,22 @@ def skip_full_intervals(
 @compile_subroutine
 def check_capacity(
     state: State, direction: int, shift: Record, required_kw: int, base_index: int
-) -> Verdict:
+) -> CheckResult:
     """Check the shift's window on `direction`, for its power or at least `required_kw`."""
     start, end = clip_to_ring(state, shift.start_interval, get_end_interval(shift))
     if end - start != shift.interval_count:
-        return Verdict(Reason.EXPIRED.value, shift.start_interval + 0, 0, 0)
-    if _compute_certain_room(state, direction, shift, start, end) >= shift.power_kw:
-        return Verdict(Reason.NONE.value, 0, 0, shift.power_kw + 0)
+        return CheckResult(Reason.EXPIRED.value, shift.start_interval + 0, 0, 0)
+    if _compute_certain_capacity(state, direction, shift, start, end) >= shift.power_kw:
+        return CheckResult(Reason.NONE.value, 0, 0, shift.power_kw + 0)
     return _check_intervals(
         state, direction, view_as_booking(shift), required_kw + 0, base_index + 0
     )
 
 
 @compile_subroutine
-def _compute_certain_room(state: State, direction: int, shift: Record, start: int, end: int) -> Any:
+def _compute_certain_capacity(
+    state: State, direction: int, shift: Record, start: int, end: int
+) -> Any:
     """Return a lower bound of the window's room, which decides most acceptances cheaply."""
     ledger, registers = state.ledger, state.registers[0]
     owned_index, operator_index = ledger.owned_indexes[direction], get_operator_index(shift)
@@ -208,30 +211,30 @@ def _compute_certain_room(state: State, direction: int, shift: Record, start: in
 @compile_cold_subroutine
 def _check_intervals(
     state: State, direction: int, shift: Record, required_kw: int, base_index: int
-) -> Verdict:
+) -> CheckResult:
     start, end = shift.start_interval + 0, get_end_interval(shift)
     account = find_account(state, direction, shift, base_index)
     granted_kw = np.int64(shift.power_kw)
     contended_interval = contended_kw = -1
     for interval in range(start, end):
-        free_kw, unbooked_kw, allowed_kw = measure_room(account, interval)
+        free_kw, unbooked_kw, allowed_kw = measure_free_capacity(account, interval)
         granted_kw = min(granted_kw, free_kw, allowed_kw)
         if granted_kw >= required_kw:
             continue
         closed_bits = account.cells[interval & RING_MASK].closed
         if closed_bits & CLOSED_BIT and required_kw > allowed_kw:
-            return Verdict(Reason.LINE_CLOSED.value, interval, 0, 0)
+            return CheckResult(Reason.LINE_CLOSED.value, interval, 0, 0)
         if closed_bits and required_kw > allowed_kw:
-            return Verdict(Reason.LINE_UNCONFIRMED.value, interval, 0, 0)
+            return CheckResult(Reason.LINE_UNCONFIRMED.value, interval, 0, 0)
         if required_kw > unbooked_kw:
-            return Verdict(Reason.CAPACITY.value, interval, free_kw, 0)
+            return CheckResult(Reason.CAPACITY.value, interval, free_kw, 0)
         if required_kw > allowed_kw:
-            return Verdict(Reason.QUOTA.value, interval, allowed_kw, 0)
+            return CheckResult(Reason.QUOTA.value, interval, allowed_kw, 0)
         if contended_interval < 0:
             contended_interval, contended_kw = interval, free_kw
     if contended_interval >= 0:
-        return Verdict(Reason.CONTENDED.value, contended_interval, contended_kw, 0)
-    return Verdict(Reason.NONE.value, 0, 0, granted_kw)
+        return CheckResult(Reason.CONTENDED.value, contended_interval, contended_kw, 0)
+    return CheckResult(Reason.NONE.value, 0, 0, granted_kw)
 
 
 @compile_subroutine

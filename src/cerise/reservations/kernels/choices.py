@@ -10,7 +10,7 @@ from cerise.config.routes import MAX_ROUTE_LENGTH
 from cerise.jit import compile_cold_subroutine, compile_subroutine
 from cerise.protocol.codes import MAX_DESTINATION_COUNT, NO_DIRECTION, Reason
 from cerise.reservations.kernels.backoff import draw_delay
-from cerise.reservations.kernels.capacity import Verdict, check_capacity
+from cerise.reservations.kernels.capacity import CheckResult, check_capacity
 from cerise.reservations.kernels.hints import subtract_hold
 from cerise.reservations.kernels.layout import State
 from cerise.reservations.kernels.memory import Record
@@ -77,21 +77,23 @@ def choose_route(state: State, shift: Record, route_mask: int) -> int:
     """
     routes = state.routing.routes[shift.destination]
     chosen_index = -1
-    verdict = Verdict(Reason.REGION_UNREACHABLE.value, 0, 0, 0)
+    check_result = CheckResult(Reason.REGION_UNREACHABLE.value, 0, 0, 0)
     for route_index in range(len(routes)):
         route = routes[route_index]
         is_hinted = route_mask >> route_index & 1
         if (chosen_index < 0 or is_hinted) and _is_reachable(state, route):
-            route_verdict = check_capacity(state, route[0] + 0, shift, shift.power_kw, -1)
-            fits = is_hinted and route_verdict.reason == Reason.NONE
+            route_check_result = check_capacity(state, route[0] + 0, shift, shift.power_kw, -1)
+            fits = is_hinted and route_check_result.reason == Reason.NONE
             if chosen_index < 0 or fits:
-                chosen_index, verdict = route_index, route_verdict
+                chosen_index, check_result = route_index, route_check_result
             if fits:
                 break
     _set_route(state, shift, shift.destination + 0, max(chosen_index, 0))
-    if chosen_index >= 0 and verdict.reason != Reason.NONE:
-        set_limiting_line(shift, shift.route[0], verdict.limiting_interval, verdict.free_kw)
-    return verdict.reason
+    if chosen_index >= 0 and check_result.reason != Reason.NONE:
+        set_limiting_line(
+            shift, shift.route[0], check_result.limiting_interval, check_result.free_kw
+        )
+    return check_result.reason
 
 
 @compile_subroutine
@@ -154,7 +156,7 @@ def _count_destinations(state: State, shift: Record) -> int:
 
 
 @compile_cold_subroutine
-def _try_choice(state: State, shift: Record, base_index: int, choice: _Choice) -> Verdict:
+def _try_choice(state: State, shift: Record, base_index: int, choice: _Choice) -> CheckResult:
     _set_route(state, shift, choice.destination, choice.route_index)
     shift.start_interval = choice.start_interval
     return check_capacity(state, shift.route[0] + 0, shift, shift.min_power_kw, base_index)
@@ -177,17 +179,17 @@ def _explain_refusal(state: State, windows: Windows) -> int:
     """Name a choice and its limiting line. The reason is CAPACITY only if it is for all choices."""
     shift, base_index = windows.shift, windows.base_index
     unbooked = _search_choices(state, windows, _Search.UNBOOKED.value)
-    verdict = Verdict(Reason.NONE.value, 0, 0, 0)
+    check_result = CheckResult(Reason.NONE.value, 0, 0, 0)
     if unbooked.power_kw > 0:
-        verdict = _try_choice(state, shift, base_index, unbooked)
-    if verdict.reason == Reason.NONE:
-        verdict = _try_choice(state, shift, base_index, _find_preferred_choice(state, shift))
+        check_result = _try_choice(state, shift, base_index, unbooked)
+    if check_result.reason == Reason.NONE:
+        check_result = _try_choice(state, shift, base_index, _find_preferred_choice(state, shift))
         if not _is_reachable(state, shift.route):
             return Reason.REGION_UNREACHABLE.value
-    set_limiting_line(shift, shift.route[0], verdict.limiting_interval, verdict.free_kw)
-    if verdict.reason == Reason.CAPACITY and unbooked.power_kw > 0:
+    set_limiting_line(shift, shift.route[0], check_result.limiting_interval, check_result.free_kw)
+    if check_result.reason == Reason.CAPACITY and unbooked.power_kw > 0:
         return Reason.CONTENDED.value
-    return verdict.reason
+    return check_result.reason
 
 
 @compile_cold_subroutine

@@ -6,7 +6,7 @@ passed between entries on the monotonic clock.
 """
 
 from cerise.jit import compile_loop_kernel
-from cerise.protocol.codes import HORIZON_INTERVAL_COUNT, INTERVAL_MS, STAMP_COUNTER_BITS
+from cerise.protocol.codes import HORIZON_INTERVAL_COUNT, INTERVAL_MS, TIMESTAMP_COUNTER_BITS
 from cerise.protocol.records import Records
 from cerise.raft.core.clock import AGREEMENT_MS, MAX_TIME_ERROR_MS
 
@@ -39,7 +39,7 @@ def advance_log_time(
     deletion_time_ms = time_ms - registers.deletion_lag_ms
     registers.log_time_ms = time_ms
     registers.current_interval = time_ms // INTERVAL_MS
-    registers.stamp = max(registers.stamp, time_ms << STAMP_COUNTER_BITS)
+    registers.timestamp = max(registers.timestamp, time_ms << TIMESTAMP_COUNTER_BITS)
     registers.admission_ceiling_ms = time_ms + 1000 * admission_window_seconds
     registers.admission_floor_ms = max(
         registers.admission_floor_ms, time_ms - 1000 * admission_window_seconds

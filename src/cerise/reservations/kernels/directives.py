@@ -7,7 +7,7 @@ from cerise.jit import compile_loop_kernel, compile_subroutine
 from cerise.protocol.codes import Kind, Reason
 from cerise.protocol.records import Records
 from cerise.reservations.kernels.attestation import apply_attestation_directive
-from cerise.reservations.kernels.capacity import Verdict, find_excess_interval
+from cerise.reservations.kernels.capacity import CheckResult, find_excess_interval
 from cerise.reservations.kernels.clock import compute_first_unfinished_interval
 from cerise.reservations.kernels.effects import (
     finish_message,
@@ -98,5 +98,5 @@ def _curtail(state: State, source: int, key: Record) -> None:
         curtail_shift(state, shift, direction, interval)
     else:
         set_status(state, shift, shift.status, CURTAILING_FLAG)
-        verdict = Verdict(Reason.CURTAILED.value, interval, 0, 0)
-        send_reply(state, source, shift, Kind.REVOKE.value, verdict)
+        check_result = CheckResult(Reason.CURTAILED.value, interval, 0, 0)
+        send_reply(state, source, shift, Kind.REVOKE.value, check_result)

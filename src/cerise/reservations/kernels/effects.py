@@ -6,7 +6,7 @@ import numpy as np
 
 from cerise.jit import compile_subroutine
 from cerise.protocol.codes import Kind, Reason, Status
-from cerise.reservations.kernels.capacity import Verdict
+from cerise.reservations.kernels.capacity import CheckResult
 from cerise.reservations.kernels.layout import State
 from cerise.reservations.kernels.memory import (
     Record,
@@ -86,13 +86,15 @@ def send_message(state: State, peer: int, shift: Record, kind: int, reason: int)
 
 
 @compile_subroutine
-def send_reply(state: State, source: int, shift: Record, kind: int, verdict: Verdict) -> None:
+def send_reply(
+    state: State, source: int, shift: Record, kind: int, check_result: CheckResult
+) -> None:
     """Send `source` a VOTE or REVOKE about this region's line."""
-    message = _start_message_about(state, source, shift, kind, verdict.reason)
+    message = _start_message_about(state, source, shift, kind, check_result.reason)
     reply = view_as_reply(message)
-    reply.limiting_interval = verdict.limiting_interval
-    reply.free_kw = verdict.free_kw
-    reply.granted_kw = verdict.granted_kw
+    reply.limiting_interval = check_result.limiting_interval
+    reply.free_kw = check_result.free_kw
+    reply.granted_kw = check_result.granted_kw
     finish_message(state, source, message)
 
 
@@ -134,19 +136,19 @@ def set_requester(record: Record, request: Record) -> None:
 
 
 @compile_subroutine
-def append_answer(state: State, gateway_index: int) -> Record:
+def append_response(state: State, gateway_index: int) -> Record:
     outputs = state.outputs
-    outputs.answer_counts[gateway_index] += 1
-    return outputs.answers[gateway_index, outputs.answer_counts[gateway_index] - 1]
+    outputs.response_counts[gateway_index] += 1
+    return outputs.responses[gateway_index, outputs.response_counts[gateway_index] - 1]
 
 
 @compile_subroutine
-def copy_to_answer(answer: Record, shift: Record) -> None:
-    copy_prefix(answer, shift)
-    answer.reserved = answer.defect = 0
+def copy_to_response(response: Record, shift: Record) -> None:
+    copy_prefix(response, shift)
+    response.reserved = response.validation_error = 0
     if shift.status == Status.REVOKED:
-        answer.free_kw = 0
-    answer.revision = min(shift.revision, MAX_PUBLIC_REVISION)
+        response.free_kw = 0
+    response.revision = min(shift.revision, MAX_PUBLIC_REVISION)
 
 
 @compile_subroutine
@@ -159,24 +161,24 @@ def _may_have_lost_ending(state: State, shift: Record) -> Any:
 
 
 @compile_subroutine
-def answer_with_shift(
+def respond_with_shift(
     state: State, request: Record, shift: Record, reason: int, flags: int
 ) -> None:
     """Answer `request` with the shift's state. A shift can stand for the request it awaits."""
     if state.registers[0].rebuilding_mask != 0 and _may_have_lost_ending(state, shift):
-        answer_without_shift(state, request, Status.REJECTED.value, Reason.REBUILDING.value, 0)
-    elif request.gateway_index < len(state.outputs.answers):
-        answer = append_answer(state, request.gateway_index)
-        copy_to_answer(answer, shift)
-        set_requester(answer, request)
-        answer.reason = reason
-        answer.flags |= flags
+        respond_without_shift(state, request, Status.REJECTED.value, Reason.REBUILDING.value, 0)
+    elif request.gateway_index < len(state.outputs.responses):
+        response = append_response(state, request.gateway_index)
+        copy_to_response(response, shift)
+        set_requester(response, request)
+        response.reason = reason
+        response.flags |= flags
 
 
 @compile_subroutine
-def answer_waiter(state: State, shift: Record) -> None:
+def respond_to_waiter(state: State, shift: Record) -> None:
     """Answer the request that last asked about the shift."""
-    answer_with_shift(state, shift, shift, shift.reason, 0)
+    respond_with_shift(state, shift, shift, shift.reason, 0)
 
 
 @compile_subroutine
@@ -193,7 +195,7 @@ def has_tally_key(tally: Record, key: Record) -> Any:
 
 
 @compile_subroutine
-def has_early_answer(state: State, shift: Record) -> Any:
+def has_early_response(state: State, shift: Record) -> Any:
     """Return whether this replica has told the shift's waiter that it is accepted."""
     tally = get_tally(state, shift)
     is_same_waiter = tally.tag == shift.tag and tally.gateway_index == shift.gateway_index
@@ -201,24 +203,24 @@ def has_early_answer(state: State, shift: Record) -> Any:
 
 
 @compile_subroutine
-def answer_without_shift(
-    state: State, request: Record, status: int, reason: int, defect: int
+def respond_without_shift(
+    state: State, request: Record, status: int, reason: int, validation_error: int
 ) -> None:
     """Answer a request that found and changed nothing."""
-    if request.gateway_index < len(state.outputs.answers):
-        answer = append_answer(state, request.gateway_index)
-        initialize_shift(answer, request, state.registers[0].region)
-        set_requester(answer, request)
-        answer.status = status
-        answer.reason = reason
-        answer.defect = defect
+    if request.gateway_index < len(state.outputs.responses):
+        response = append_response(state, request.gateway_index)
+        initialize_shift(response, request, state.registers[0].region)
+        set_requester(response, request)
+        response.status = status
+        response.reason = reason
+        response.validation_error = validation_error
 
 
 @compile_subroutine
 def announce_revocation(state: State, shift: Record) -> None:
     outputs = state.outputs
-    if len(outputs.answers) > 0:
-        copy_to_answer(outputs.revocations[outputs.counts[0].revocation_count], shift)
+    if len(outputs.responses) > 0:
+        copy_to_response(outputs.revocations[outputs.counts[0].revocation_count], shift)
         outputs.counts[0].revocation_count += 1
 
 
@@ -226,6 +228,6 @@ def announce_revocation(state: State, shift: Record) -> None:
 def announce_hold(state: State, shift: Record) -> None:
     """Have the leader start the shift's timeout."""
     outputs = state.outputs
-    if len(outputs.answers) > 0:
+    if len(outputs.responses) > 0:
         copy_prefix(outputs.new_holds[outputs.counts[0].hold_count], shift)
         outputs.counts[0].hold_count += 1

@@ -18,7 +18,7 @@ from cerise.reservations.kernels.capacity import (
     create_account,
     find_credit,
     get_credit_kw,
-    measure_room,
+    measure_free_capacity,
 )
 from cerise.reservations.kernels.layout import RING_LENGTH, RING_MASK, Hints, State
 from cerise.reservations.kernels.memory import Record, fill_slice
@@ -61,7 +61,7 @@ def _encode_row(state: State, direction: int, row: int, ceiling_kw: Any, runs: R
         offset = (position - first_interval) & RING_MASK
         if offset >= _COVERED_INTERVAL_COUNT:
             continue
-        free_kw, _, allowed_kw = measure_room(account, first_interval + offset)
+        free_kw, _, allowed_kw = measure_free_capacity(account, first_interval + offset)
         if account.cells[position].closed:
             free_kw = 0
         # Allowances that are at least the free capacity are equivalent, and share a run.

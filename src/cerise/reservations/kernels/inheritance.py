@@ -1,17 +1,17 @@
 """Holds that were undecided when a term started.
 
 An earlier leader may have answered `accepted` from votes that its log has since lost
-(`early_answers.py`). So only a no vote refuses such an inherited hold. Its votes are still counted
-after it has been cancelled or revoked, so that the export shows it if all of them are yes.
+(`early_responses.py`). So only a no vote refuses such an inherited hold. Its votes are still
+counted after it has been cancelled or revoked, so that the export shows it if all of them are yes.
 """
 
 from typing import Any
 
 from cerise.jit import compile_cold_subroutine, compile_loop_kernel, compile_subroutine
-from cerise.protocol.codes import STAMP_COUNTER_BITS, Kind, Reason, Status
+from cerise.protocol.codes import TIMESTAMP_COUNTER_BITS, Kind, Reason, Status
 from cerise.reservations.kernels.effects import send_to_participants
 from cerise.reservations.kernels.layout import State
-from cerise.reservations.kernels.ledger import set_booking, take_stamp
+from cerise.reservations.kernels.ledger import set_booking, take_timestamp
 from cerise.reservations.kernels.memory import Record
 from cerise.reservations.kernels.merging import Outcome, merge_outcome
 from cerise.reservations.kernels.shifts import (
@@ -35,8 +35,8 @@ def inherit_holds(state: State) -> None:
         if awaits_vote and not is_inherited(shift) and not is_replacement(shift):
             set_missing_votes(state, shift, shift.awaited_mask + 0)
             # No early answer precedes this time, so settlement covers all that the site has run.
-            stamp = state.registers[0].log_time_ms << STAMP_COUNTER_BITS
-            shift.acceptance_offset_ms = convert_to_offset(shift, stamp)
+            timestamp = state.registers[0].log_time_ms << TIMESTAMP_COUNTER_BITS
+            shift.acceptance_offset_ms = convert_to_offset(shift, timestamp)
 
 
 @compile_subroutine
@@ -54,10 +54,10 @@ def set_missing_votes(state: State, shift: Record, missing_vote_mask: Any) -> No
 def stop_counting_votes(state: State, shift: Record) -> None:
     """End the inheritance of a hold that can no longer get all of its yes votes."""
     set_missing_votes(state, shift, 0)
-    if shift.ended_stamp != 0:
-        # The event feed has omitted the ending so far, and a cursor may have passed its stamp.
+    if shift.ended_timestamp != 0:
+        # The event feed has omitted the ending so far, and a cursor may have passed its timestamp.
         shift.ending_offset_ms = get_ending_offset(shift)
-        shift.ended_stamp = take_stamp(state)
+        shift.ended_timestamp = take_timestamp(state)
 
 
 @compile_cold_subroutine

@@ -25,7 +25,7 @@ _SCALAR_REGISTERS = (
     "region",
     "log_time_ms",
     "current_interval",
-    "stamp",
+    "timestamp",
     # An unseen ID is executed only if its time is within these two.
     "admission_floor_ms",
     "admission_ceiling_ms",
@@ -44,9 +44,10 @@ _SCALAR_REGISTERS = (
 REGISTERS_DTYPE = np.dtype(
     [
         *((name, "<i8") for name in _SCALAR_REGISTERS),
-        # Rows of (start_interval, ceiling_ms, last_stamp). The entries that a forced recovery lost
-        # name only shifts that end after the first, whose IDs are not above the second and whose
-        # `decided_stamp` is not above the third. That is 0, for no limit, until the rebuild ends.
+        # Rows of (start_interval, ceiling_ms, last_timestamp). The entries that a forced recovery
+        # lost name only shifts that end after the first, whose IDs are not above the second and
+        # whose `decided_timestamp` is not above the third. That is 0, for no limit, until the
+        # rebuild ends.
         ("losses", "<i8", (MAX_LOSS_COUNT, 3)),
         # The format version of the entry that is being applied.
         ("entry_version", "<i8"),
@@ -92,9 +93,9 @@ TABLE_HEADER_DTYPE = np.dtype(
         ("hash_seed", "<i8"),
         ("min_id_time_ms", "<i8"),
         ("max_id_time_ms", "<i8"),
-        # The latest ID and `sealed_stamp` of the files that have no key filter, or -1.
+        # The latest ID and `sealed_timestamp` of the files that have no key filter, or -1.
         ("max_unfiltered_id_time_ms", "<i8"),
-        ("max_unfiltered_stamp", "<i8"),
+        ("max_unfiltered_timestamp", "<i8"),
         # A C function that takes a `table.StoreCall` and its argument.
         ("callback_address", "<i8"),
     ]
@@ -110,7 +111,7 @@ SEGMENT_DTYPE = np.dtype(
         ("slots_address", "<i8"),
         ("slot_count", "<i8"),
         # That of the file. For a table, 1 once its rows are also in files, and 0 before.
-        ("sealed_stamp", "<i8"),
+        ("sealed_timestamp", "<i8"),
     ]
 )
 
@@ -120,7 +121,7 @@ SLOT_DTYPE = np.dtype([("row_number", "<u4"), ("fingerprint", "<u4")])
 BACKOFF_DTYPE = np.dtype([("level", "<i8"), ("collision_time_ms", "<i8")])
 OUTPUT_COUNTS_DTYPE = np.dtype([("revocation_count", "<i8"), ("hold_count", "<i8")])
 
-# What the leader's unapplied entries hold for one shift (`early_answers.py`).
+# What the leader's unapplied entries hold for one shift (`early_responses.py`).
 TALLY_DTYPE = np.dtype(
     [
         *KEY_FIELDS,
@@ -210,10 +211,10 @@ class Outboxes(NamedTuple):
 class Outputs(NamedTuple):
     """Results for the leader. With no gateway rows, as on a follower, nothing is recorded."""
 
-    answers: Records  # [gateway index, position]
+    responses: Records  # [gateway index, position]
     revocations: Records
     new_holds: Records
-    answer_counts: NDArray[np.int64]  # [gateway index]
+    response_counts: NDArray[np.int64]  # [gateway index]
     counts: Records
     # Indexed by a hash of the key. The length is a power of 2.
     tallies: Records

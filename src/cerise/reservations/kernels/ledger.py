@@ -1,7 +1,7 @@
 """Books capacity. Only `set_booking` changes the ledger, so nothing is released twice.
 
-A shift and its replacement are partners while both hold capacity. Their site runs only one of them,
-so together they count for the larger of the two in each interval of a line that both use.
+A shift and its replacement are paired shifts while both hold capacity. Their site runs only one of
+them, so together they count for the larger of the two in each interval of a line that both use.
 """
 
 from typing import Any, NamedTuple
@@ -26,9 +26,9 @@ from cerise.reservations.kernels.shifts import (
     count_hops,
     get_end_interval,
     get_operator_index,
-    has_partner,
     is_holding,
     is_open,
+    is_paired,
 )
 from cerise.reservations.kernels.site_usage import allocate_site_row, find_site_row
 from cerise.reservations.kernels.table import load_row
@@ -65,18 +65,18 @@ def clip_to_ring(state: State, start_interval: Any, end_interval: Any) -> tuple[
 
 
 @compile_subroutine
-def take_stamp(state: State) -> Any:
-    state.registers[0].stamp += 1
-    return state.registers[0].stamp
+def take_timestamp(state: State) -> Any:
+    state.registers[0].timestamp += 1
+    return state.registers[0].timestamp
 
 
 @compile_subroutine
-def set_partner(state: State, shift: Record, id_high: Any, id_low: Any) -> None:
-    """Name the shift's partner, or none with 0. One of the two must hold no capacity."""
+def set_paired_shift(state: State, shift: Record, id_high: Any, id_low: Any) -> None:
+    """Name the shift's paired shift, or none with 0. One of the two must hold no capacity."""
     registers = state.registers[0]
     registers.open_count -= is_open(shift)
-    shift.partner_id_high = id_high
-    shift.partner_id_low = id_low
+    shift.paired_id_high = id_high
+    shift.paired_id_low = id_low
     shift.revision += 1
     registers.open_count += is_open(shift)
 
@@ -88,7 +88,7 @@ def set_status(state: State, shift: Record, status: int, flags: int) -> None:
 
 @compile_subroutine
 def set_booking(state: State, shift: Record, status: Any, flags: Any, power_kw: Any) -> None:
-    """Change the shift's status, flags and power, and move its capacity and stamps accordingly."""
+    """Change the shift's status, flags and power, and with them its capacity and timestamps."""
     registers = state.registers[0]
     old_usage = _measure_usage(shift)
     registers.open_count -= is_open(shift)
@@ -99,18 +99,18 @@ def set_booking(state: State, shift: Record, status: Any, flags: Any, power_kw: 
     shift.revision += 1
     registers.open_count += is_open(shift)
 
-    if status != old_status and status != Status.PENDING and shift.ended_stamp == 0:
+    if status != old_status and status != Status.PENDING and shift.ended_timestamp == 0:
         if status == Status.ACCEPTED or status == Status.REFUSED:
-            shift.decided_stamp = take_stamp(state)
+            shift.decided_timestamp = take_timestamp(state)
         else:
-            shift.ended_stamp = take_stamp(state)
+            shift.ended_timestamp = take_timestamp(state)
 
     direction = find_owned_direction(state.ledger, shift)
     if direction < 0 or _measure_usage(shift) == old_usage:
         return
     if old_status == 0 and registers.site_share_percent < UNLIMITED_PERCENT:
         shift.counts_for_site = get_end_interval(shift) > registers.first_shared_interval
-    if has_partner(shift) or shift.counts_for_site:
+    if is_paired(shift) or shift.counts_for_site:
         _update_shared_usage(state, shift, direction, old_usage)
     else:
         start, end = clip_to_ring(state, shift.start_interval, get_end_interval(shift))
@@ -136,14 +136,14 @@ def _measure_usage(shift: Record) -> Usage:
 
 
 @compile_subroutine
-def _subtract_usage(new: Usage, old: Usage, partner: Usage) -> Usage:
-    """Return how much the larger of a shift's usage and its partner's has changed."""
+def _subtract_usage(new: Usage, old: Usage, paired_shift: Usage) -> Usage:
+    """Return how much the larger of a shift's usage and its paired shift's has changed."""
     return Usage(
-        max(new[0], partner[0]) - max(old[0], partner[0]),
-        max(new[1], partner[1]) - max(old[1], partner[1]),
-        max(new[2], partner[2]) - max(old[2], partner[2]),
-        max(new[3], partner[3]) - max(old[3], partner[3]),
-        max(new[4], partner[4]) - max(old[4], partner[4]),
+        max(new[0], paired_shift[0]) - max(old[0], paired_shift[0]),
+        max(new[1], paired_shift[1]) - max(old[1], paired_shift[1]),
+        max(new[2], paired_shift[2]) - max(old[2], paired_shift[2]),
+        max(new[3], paired_shift[3]) - max(old[3], paired_shift[3]),
+        max(new[4], paired_shift[4]) - max(old[4], paired_shift[4]),
     )
 
 
@@ -168,19 +168,22 @@ def _add_usage(
 
 @compile_cold_subroutine
 def _update_shared_usage(state: State, shift: Record, direction: int, old_usage: Usage) -> None:
-    """Book the change of a shift that has a partner, or that counts toward its site's share."""
+    """Book the change of a shift that is paired, or that counts toward its site's share."""
     usage = _measure_usage(shift)
     change = overlap_change = _subtract_usage(usage, old_usage, Usage(0, 0, 0, 0, 0))
     overlap_start = overlap_end = 0
-    if has_partner(shift):
-        key = Key(shift.partner_id_high, shift.partner_id_low, shift.site_key)
-        partner = state.table.rows[load_row(state, key, np.int64(shift.source))]
-        if find_owned_direction(state.ledger, partner) == direction:
-            overlap_change = _subtract_usage(usage, old_usage, _measure_usage(partner))
-            overlap_start, overlap_end = partner.start_interval + 0, get_end_interval(partner)
+    if is_paired(shift):
+        key = Key(shift.paired_id_high, shift.paired_id_low, shift.site_key)
+        paired_shift = state.table.rows[load_row(state, key, np.int64(shift.source))]
+        if find_owned_direction(state.ledger, paired_shift) == direction:
+            overlap_change = _subtract_usage(usage, old_usage, _measure_usage(paired_shift))
+            overlap_start, overlap_end = (
+                paired_shift.start_interval + 0,
+                get_end_interval(paired_shift),
+            )
         if not _holds_owned_line(shift):
-            set_partner(state, shift, np.uint64(0), np.uint64(0))
-            set_partner(state, partner, np.uint64(0), np.uint64(0))
+            set_paired_shift(state, shift, np.uint64(0), np.uint64(0))
+            set_paired_shift(state, paired_shift, np.uint64(0), np.uint64(0))
     site_row = find_site_row(state.ledger, shift, direction)
     if site_row < 0 and usage.site_kw > old_usage.site_kw:
         site_row = allocate_site_row(state.ledger, shift, direction)

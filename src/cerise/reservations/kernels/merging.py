@@ -11,7 +11,7 @@ from cerise.jit import compile_cold_subroutine, compile_subroutine
 from cerise.protocol.codes import NO_DIRECTION, Kind, Reason, Status
 from cerise.reservations.kernels.effects import view_as_outcome
 from cerise.reservations.kernels.layout import State
-from cerise.reservations.kernels.ledger import set_booking, set_status, take_stamp
+from cerise.reservations.kernels.ledger import set_booking, set_status, take_timestamp
 from cerise.reservations.kernels.memory import Record, get_address
 from cerise.reservations.kernels.releases import (
     get_attested_flag,
@@ -102,7 +102,7 @@ def merge_outcome(state: State, shift: Record, outcome: Outcome) -> bool:
     """Return whether `outcome` has changed the shift."""
     acceptance_offset, ending_offset, reason, granted_kw, is_release = outcome[:5]
     known_ending_offset = get_ending_offset(shift)
-    adds_acceptance = acceptance_offset != 0 and shift.decided_stamp == 0
+    adds_acceptance = acceptance_offset != 0 and shift.decided_timestamp == 0
     adds_release = is_release and is_holding(shift)
     if known_ending_offset == 0:
         adds_ending = is_release or ending_offset != 0
@@ -123,11 +123,11 @@ def merge_outcome(state: State, shift: Record, outcome: Outcome) -> bool:
     if replaces_release or (adds_ending and known_ending_offset != 0):
         call_store(state.table, StoreCall.RECORD_SUPERSEDED_ROW.value, get_address(shift))
     status, flags, power_kw = shift.status + 0, shift.flags & REVOKING_FLAGS, shift.power_kw + 0
-    known_ended_stamp = shift.ended_stamp
+    known_ended_timestamp = shift.ended_timestamp
     if adds_acceptance:
         power_kw = trim_power(shift, granted_kw)
         shift.acceptance_offset_ms = acceptance_offset
-        shift.decided_stamp = take_stamp(state)
+        shift.decided_timestamp = take_timestamp(state)
     if adds_ending:
         shift.reason = reason
         status = Status.CANCELLED.value if reason == Reason.NONE else Status.REVOKED.value
@@ -138,14 +138,14 @@ def merge_outcome(state: State, shift: Record, outcome: Outcome) -> bool:
     if adds_ending or replaces_release or (adds_acceptance and known_ending_offset != 0):
         shift.limiting_direction, shift.limiting_interval = NO_DIRECTION, 0
         shift.ending_offset_ms = ending_offset if adds_ending else known_ending_offset
-        shift.ended_stamp = take_stamp(state)
+        shift.ended_timestamp = take_timestamp(state)
     if status != Status.REVOKED and has_release_offset(shift):
         view_as_revoked(shift).release_offset_ms = 0
     if attested_mask != 0:
         view_as_revoked(shift).attested_mask = attested_mask
         flags |= get_attested_flag(state, shift, attested_mask)
     set_booking(state, shift, status, 0 if is_release else flags, power_kw)
-    has_new_ending = tracks_releases(state) and shift.ended_stamp != known_ended_stamp
+    has_new_ending = tracks_releases(state) and shift.ended_timestamp != known_ended_timestamp
     if status == Status.REVOKED and (has_new_ending or adds_release_time):
         set_release_offset(state, shift, release_offset)
     return True

@@ -7,10 +7,14 @@ from cerise.jit import compile_cold_subroutine, compile_loop_kernel, compile_sub
 from cerise.protocol.codes import NO_DIRECTION, Kind, Reason, Status
 from cerise.protocol.records import Records
 from cerise.reservations.kernels.attestation import apply_attestation_message
-from cerise.reservations.kernels.capacity import Verdict, check_capacity, find_unrestorable_interval
+from cerise.reservations.kernels.capacity import (
+    CheckResult,
+    check_capacity,
+    find_unrestorable_interval,
+)
 from cerise.reservations.kernels.effects import (
-    answer_waiter,
     hash_message,
+    respond_to_waiter,
     send_message,
     send_reply,
     view_as_outcome,
@@ -99,38 +103,40 @@ def apply_messages(state: State, peer: int, messages: Records) -> None:
 def _apply_prepare(state: State, source: int, prepare: Record) -> None:
     """Record the shift, holding this region's line if it is in transit, and vote."""
     registers, terms = state.registers[0], state.outboxes.received_terms[source]
-    verdict = Verdict(Reason.NONE.value, 0, 0, prepare.power_kw + 0)
+    check_result = CheckResult(Reason.NONE.value, 0, 0, prepare.power_kw + 0)
     row_index, base_index = load_row(state, prepare, source), -1
     direction = find_owned_direction(state.ledger, prepare)
     if row_index >= 0:
-        verdict = _repeat_vote(state, state.table.rows[row_index], prepare, direction)
+        check_result = _repeat_vote(state, state.table.rows[row_index], prepare, direction)
     elif registers.entry_version >= 4 and registers.unreachable_mask >> registers.region & 1:
-        verdict = Verdict(Reason.REGION_UNREACHABLE.value, 0, 0, 0)
+        check_result = CheckResult(Reason.REGION_UNREACHABLE.value, 0, 0, 0)
     elif prepare.destination != registers.region or (direction >= 0 and checks_peers(state)):
         if direction < 0 or registers.rebuilding_mask != 0:
             # The line is missing from this region's topology, or its bookings are incomplete.
-            verdict = Verdict(Reason.LINE_CLOSED.value, prepare.start_interval + 0, 0, 0)
+            check_result = CheckResult(Reason.LINE_CLOSED.value, prepare.start_interval + 0, 0, 0)
         elif registers.entry_version >= 4 and prepare.start_interval < registers.current_interval:
             # No limit change reaches that interval, although it may be to come for the source.
-            verdict = Verdict(Reason.EXPIRED.value, prepare.start_interval + 0, 0, 0)
+            check_result = CheckResult(Reason.EXPIRED.value, prepare.start_interval + 0, 0, 0)
         else:
             if is_replacement(terms):
                 base_index = _find_lender(state, source, prepare, direction)
             required_kw = terms.min_power_kw or prepare.power_kw
-            verdict = check_capacity(state, direction, prepare, required_kw, base_index)
-    if row_index < 0 and verdict.reason == Reason.NONE:
+            check_result = check_capacity(state, direction, prepare, required_kw, base_index)
+    if row_index < 0 and check_result.reason == Reason.NONE:
         shift = insert_row(state.table, prepare, source)
         copy_route_and_terms(state, shift, source, prepare)
         if base_index >= 0:
             pair_shifts(state, state.table.rows[base_index], shift)
-        set_booking(state, shift, Status.PENDING.value, 0, verdict.granted_kw)
+        set_booking(state, shift, Status.PENDING.value, 0, check_result.granted_kw)
     if not is_flexible(terms):
-        verdict = Verdict(verdict.reason, verdict.limiting_interval, verdict.free_kw, 0)
-    send_reply(state, source, prepare, Kind.VOTE.value, verdict)
+        check_result = CheckResult(
+            check_result.reason, check_result.limiting_interval, check_result.free_kw, 0
+        )
+    send_reply(state, source, prepare, Kind.VOTE.value, check_result)
 
 
 @compile_subroutine
-def _repeat_vote(state: State, shift: Record, prepare: Record, direction: int) -> Verdict:
+def _repeat_vote(state: State, shift: Record, prepare: Record, direction: int) -> CheckResult:
     """Vote on a known shift. A prepare is repeated only after a forced recovery."""
     # A source that has lost a flexible shift may have made another choice for it.
     is_other_choice = is_flexible(shift) and (
@@ -138,8 +144,8 @@ def _repeat_vote(state: State, shift: Record, prepare: Record, direction: int) -
         or find_owned_direction(state.ledger, shift) != direction
     )
     if is_other_choice or not is_holding(shift):
-        return Verdict(Reason.EXPIRED.value, 0, 0, 0)
-    return Verdict(Reason.NONE.value, 0, 0, shift.power_kw + 0)
+        return CheckResult(Reason.EXPIRED.value, 0, 0, 0)
+    return CheckResult(Reason.NONE.value, 0, 0, shift.power_kw + 0)
 
 
 @compile_cold_subroutine
@@ -149,7 +155,7 @@ def _find_lender(state: State, source: int, prepare: Record, direction: int) -> 
     if base_index < 0:
         return -1
     base = state.table.rows[base_index]
-    # An `id_high` of 0, which no UUIDv7 has, would read as having no partner.
+    # An `id_high` of 0, which no UUIDv7 has, would read as having no paired shift.
     has_valid_ids = base.id_high != 0 and prepare.id_high != 0
     is_on_line = find_owned_direction(state.ledger, base) == direction
     can_lend = has_valid_ids and is_replaceable(base) and is_on_line
@@ -203,8 +209,8 @@ def _admit_restored_shift(state: State, source: int, message: Record) -> Any:
     window = unpack_window(view_as_outcome(message))
     interval = find_unrestorable_interval(state, direction, window, message.power_kw + 0)
     if interval >= 0:
-        verdict = Verdict(Reason.CURTAILED.value, interval, 0, 0)
-        send_reply(state, source, message, Kind.REVOKE.value, verdict)
+        check_result = CheckResult(Reason.CURTAILED.value, interval, 0, 0)
+        send_reply(state, source, message, Kind.REVOKE.value, check_result)
     return interval < 0
 
 
@@ -243,6 +249,6 @@ def _apply_reply(state: State, participant: int, message: Record) -> None:
         shift.awaited_mask &= ~(1 << hop)
         if shift.awaited_mask == 0:
             set_status(state, shift, Status.CANCELLED.value, 0)
-            answer_waiter(state, shift)
+            respond_to_waiter(state, shift)
         else:
             shift.revision += 1

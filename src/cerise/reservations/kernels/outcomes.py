@@ -8,8 +8,8 @@ from cerise.reservations.kernels.backoff import record_collision, record_success
 from cerise.reservations.kernels.choices import has_other_choice
 from cerise.reservations.kernels.effects import (
     announce_revocation,
-    answer_waiter,
-    has_early_answer,
+    has_early_response,
+    respond_to_waiter,
     send_to_participants,
 )
 from cerise.reservations.kernels.layout import State
@@ -44,8 +44,8 @@ def accept_shift(state: State, shift: Record) -> None:
     set_status(state, shift, Status.ACCEPTED.value, 0)
     state.registers[0].accepted_count += 1
     send_to_participants(state, shift, Kind.COMMIT.value)
-    if not has_early_answer(state, shift):
-        answer_waiter(state, shift)
+    if not has_early_response(state, shift):
+        respond_to_waiter(state, shift)
     if is_replacement(shift):
         _end_replaced_shift(state, shift)
 
@@ -74,7 +74,7 @@ def refuse_shift(state: State, shift: Record, reason: int) -> None:
     requested_kw = shift.requested_power_kw or shift.power_kw
     set_booking(state, shift, Status.REFUSED.value, 0, requested_kw + 0)
     state.registers[0].refused_count += 1
-    answer_waiter(state, shift)
+    respond_to_waiter(state, shift)
 
 
 @compile_subroutine
@@ -110,7 +110,7 @@ def revoke_shift(state: State, shift: Record, reason: int) -> None:
     start_hold(state, shift)
     announce_revocation(state, shift)
     if not was_accepted(shift):
-        answer_waiter(state, shift)
+        respond_to_waiter(state, shift)
     if was_accepted(shift) or tracks_releases(state):
         # Without this, a forced recovery would lose every unacknowledged revocation.
         send_to_participants(state, shift, Kind.RESTORE.value)

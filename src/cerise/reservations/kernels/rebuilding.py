@@ -12,8 +12,8 @@ from cerise.protocol.codes import Kind, Reason, Status
 from cerise.protocol.records import Records
 from cerise.reservations.kernels.effects import (
     announce_revocation,
-    answer_waiter,
     finish_message,
+    respond_to_waiter,
     send_message,
     send_shift,
     send_to_participants,
@@ -149,7 +149,7 @@ def _merge_at_source(state: State, shift: Record, outcome: Outcome, had_waiter: 
         kind = Kind.RESTORE.value if is_holding(shift) else Kind.RELEASE.value
         send_to_participants(state, shift, kind)
         if had_waiter:
-            answer_waiter(state, shift)
+            respond_to_waiter(state, shift)
     if was_revoked or shift.status == Status.REVOKED:
         announce_revocation(state, shift)
     return True

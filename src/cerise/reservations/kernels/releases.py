@@ -6,14 +6,14 @@ import numpy as np
 
 from cerise.jit import compile_subroutine
 from cerise.reservations.kernels.layout import State
-from cerise.reservations.kernels.ledger import take_stamp
+from cerise.reservations.kernels.ledger import take_timestamp
 from cerise.reservations.kernels.memory import Record
 from cerise.reservations.kernels.shifts import (
     ATTESTED_FLAG,
     count_hops,
-    get_released_stamp,
-    has_partner,
+    get_released_timestamp,
     has_release_offset,
+    is_paired,
     view_as_revoked,
 )
 from cerise.reservations.kernels.source_times import convert_to_offset
@@ -37,11 +37,11 @@ def get_attested_flag(state: State, shift: Record, attested_mask: int) -> Any:
 
 @compile_subroutine
 def set_release_offset(state: State, shift: Record, release_offset: Any) -> None:
-    """Give a REVOKED shift its source's release time, or NO_RELEASE_OFFSET, with a new stamp."""
+    """Give a REVOKED shift its source's release time, or NO_RELEASE_OFFSET, and a timestamp."""
     revoked = view_as_revoked(shift)
     revoked.release_offset_ms = release_offset
-    if release_offset != NO_RELEASE_OFFSET and not has_partner(shift):
-        revoked.released_stamp = take_stamp(state)
+    if release_offset != NO_RELEASE_OFFSET and not is_paired(shift):
+        revoked.released_timestamp = take_timestamp(state)
 
 
 @compile_subroutine
@@ -54,6 +54,6 @@ def start_hold(state: State, shift: Record) -> None:
 @compile_subroutine
 def finish_hold(state: State, shift: Record) -> None:
     """Record at the source that the REVOKED shift holds no line, unless that is recorded."""
-    if has_release_offset(shift) and get_released_stamp(shift) == 0:
-        offset = convert_to_offset(shift, state.registers[0].stamp)
+    if has_release_offset(shift) and get_released_timestamp(shift) == 0:
+        offset = convert_to_offset(shift, state.registers[0].timestamp)
         set_release_offset(state, shift, np.int64(offset))

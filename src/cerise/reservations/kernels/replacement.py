@@ -1,15 +1,15 @@
-"""Finds the shift that a replacement names, called its base, and makes the two partners."""
+"""Finds the shift that a replacement names, called its base, and makes the two paired shifts."""
 
 from typing import Any
 
 import numpy as np
 
 from cerise.jit import compile_subroutine
-from cerise.protocol.codes import Defect, Reason, Status
+from cerise.protocol.codes import InvalidField, Reason, Status
 from cerise.reservations.kernels.layout import Key, State
-from cerise.reservations.kernels.ledger import set_partner
+from cerise.reservations.kernels.ledger import set_paired_shift
 from cerise.reservations.kernels.memory import Record
-from cerise.reservations.kernels.shifts import get_end_interval, has_partner, is_replacement
+from cerise.reservations.kernels.shifts import get_end_interval, is_paired, is_replacement
 from cerise.reservations.kernels.table import load_row
 
 
@@ -23,9 +23,9 @@ def load_base(state: State, replacement: Record, source: int) -> Any:
 
 
 @compile_subroutine
-def find_base_defect(state: State, base_index: int) -> int:
+def find_base_validation_error(state: State, base_index: int) -> int:
     if base_index < 0:
-        return Defect.REPLACED_UNKNOWN.value
+        return InvalidField.REPLACED_UNKNOWN.value
     base = state.table.rows[base_index]
     # A site cannot know of such a revocation in time, so its request is refused, not invalid.
     is_preempted = (
@@ -34,20 +34,20 @@ def find_base_defect(state: State, base_index: int) -> int:
         and state.registers[0].entry_version >= 4
     )
     if base.status != Status.ACCEPTED and base.status != Status.PENDING and not is_preempted:
-        return Defect.REPLACED_NOT_ACCEPTED.value
+        return InvalidField.REPLACED_NOT_ACCEPTED.value
     if get_end_interval(base) <= state.registers[0].current_interval:
-        return Defect.REPLACED_FINISHED.value
-    return Defect.NONE.value
+        return InvalidField.REPLACED_FINISHED.value
+    return InvalidField.NONE.value
 
 
 @compile_subroutine
 def is_replaceable(base: Record) -> Any:
-    """Return whether `base` can lend its capacity, which it does to one partner at a time."""
-    return base.status == Status.ACCEPTED and not has_partner(base)
+    """Return whether `base` can lend its capacity, which it does to one paired shift at a time."""
+    return base.status == Status.ACCEPTED and not is_paired(base)
 
 
 @compile_subroutine
 def pair_shifts(state: State, base: Record, replacement: Record) -> None:
-    """Make `base` the partner of a replacement that holds no capacity yet."""
-    set_partner(state, base, replacement.id_high, replacement.id_low)
-    set_partner(state, replacement, base.id_high, base.id_low)
+    """Make `base` the paired shift of a replacement that holds no capacity yet."""
+    set_paired_shift(state, base, replacement.id_high, replacement.id_low)
+    set_paired_shift(state, replacement, base.id_high, base.id_low)

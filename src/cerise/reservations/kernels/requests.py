@@ -6,7 +6,7 @@ from cerise.jit import compile_cold_subroutine, compile_loop_kernel, compile_sub
 from cerise.protocol.codes import (
     HORIZON_INTERVAL_COUNT,
     MAX_POWER_KW,
-    Defect,
+    InvalidField,
     Kind,
     Reason,
     Status,
@@ -15,8 +15,8 @@ from cerise.protocol.records import Records
 from cerise.reservations.kernels.choices import choose_grant, choose_route
 from cerise.reservations.kernels.effects import (
     announce_hold,
-    answer_with_shift,
-    answer_without_shift,
+    respond_with_shift,
+    respond_without_shift,
     send_to_participants,
     set_requester,
 )
@@ -30,7 +30,7 @@ from cerise.reservations.kernels.outcomes import (
     start_cancellation,
 )
 from cerise.reservations.kernels.replacement import (
-    find_base_defect,
+    find_base_validation_error,
     is_replaceable,
     load_base,
     pair_shifts,
@@ -46,7 +46,7 @@ from cerise.reservations.kernels.shifts import (
 )
 from cerise.reservations.kernels.table import insert_row, load_row, prefetch_slot
 from cerise.reservations.kernels.terms import (
-    find_choice_defect,
+    find_choice_validation_error,
     has_options,
     is_retry,
     record_terms,
@@ -58,9 +58,9 @@ def apply_requests(state: State, requests: Records) -> None:
     region = state.registers[0].region
     for request_index, request in enumerate(requests):
         prefetch_slot(state.table, requests, request_index)
-        defect = _find_format_defect(state, request)
-        if defect != Defect.NONE:
-            _reject_invalid(state, request, defect)
+        validation_error = _find_format_validation_error(state, request)
+        if validation_error != InvalidField.NONE:
+            _reject_invalid(state, request, validation_error)
             continue
         row_index = load_row(state, request, region)
         if row_index >= 0:
@@ -70,36 +70,38 @@ def apply_requests(state: State, requests: Records) -> None:
 
 
 @compile_subroutine
-def _reject_invalid(state: State, request: Record, defect: int) -> None:
-    answer_without_shift(state, request, Status.REJECTED.value, Reason.INVALID.value, defect)
+def _reject_invalid(state: State, request: Record, validation_error: int) -> None:
+    respond_without_shift(
+        state, request, Status.REJECTED.value, Reason.INVALID.value, validation_error
+    )
 
 
 @compile_subroutine
-def _find_format_defect(state: State, request: Record) -> int:
+def _find_format_validation_error(state: State, request: Record) -> int:
     """Check what does not depend on the time."""
     if not Kind.RESERVE <= request.kind <= Kind.ACKNOWLEDGE_REVOCATION:
-        return Defect.KIND.value
+        return InvalidField.KIND.value
     if (request.id_high >> np.uint64(12)) & np.uint64(0xF) != 7:
-        return Defect.ID_VERSION.value
+        return InvalidField.ID_VERSION.value
     if request.kind != Kind.RESERVE:
-        return Defect.NONE.value
+        return InvalidField.NONE.value
     if not 0 < request.power_kw <= MAX_POWER_KW:
-        return Defect.POWER.value
+        return InvalidField.POWER.value
     if request.interval_count == 0:
-        return Defect.EMPTY_WINDOW.value
-    return find_choice_defect(state, request)
+        return InvalidField.EMPTY_WINDOW.value
+    return find_choice_validation_error(state, request)
 
 
 @compile_subroutine
 def _may_have_lost_revocation(state: State, shift: Record) -> bool:
     losses = state.registers[0].losses
     for index in range(len(losses)):
-        start_interval, ceiling_ms, last_stamp = losses[index]
+        start_interval, ceiling_ms, last_timestamp = losses[index]
         if (
             shift.status == Status.ACCEPTED
             and get_end_interval(shift) > start_interval
             and get_id_time_ms(shift) <= ceiling_ms
-            and (last_stamp == 0 or np.int64(shift.decided_stamp) <= last_stamp)
+            and (last_timestamp == 0 or np.int64(shift.decided_timestamp) <= last_timestamp)
         ):
             return True
     return False
@@ -109,7 +111,7 @@ def _may_have_lost_revocation(state: State, shift: Record) -> bool:
 def _apply_to_known_shift(state: State, request: Record, shift: Record) -> None:
     is_tombstone = shift.power_kw == 0
     if request.kind == Kind.RESERVE and not (is_tombstone or is_retry(request, shift)):
-        _reject_invalid(state, request, Defect.ID_CONFLICT.value)
+        _reject_invalid(state, request, InvalidField.ID_CONFLICT.value)
         return
     had_waiter = has_waiter(shift)
     has_ended = get_end_interval(shift) <= state.registers[0].current_interval
@@ -132,9 +134,9 @@ def _apply_to_known_shift(state: State, request: Record, shift: Record) -> None:
         if had_waiter and (
             shift.tag != request.tag or shift.gateway_index != request.gateway_index
         ):
-            answer_with_shift(state, shift, shift, reason, REPEAT_FLAG)
+            respond_with_shift(state, shift, shift, reason, REPEAT_FLAG)
         set_requester(shift, request)
-    answer_with_shift(state, request, shift, reason, 0)
+    respond_with_shift(state, request, shift, reason, 0)
 
 
 @compile_subroutine
@@ -160,7 +162,7 @@ def _apply_to_unseen_id(state: State, request: Record) -> None:
     else:
         _decide_new_shift(state, request)
         return
-    answer_without_shift(state, request, status, reason, Defect.NONE.value)
+    respond_without_shift(state, request, status, reason, InvalidField.NONE.value)
 
 
 @compile_subroutine
@@ -172,7 +174,7 @@ def _insert_tombstone(state: State, request: Record) -> None:
     shift.interval_count = 0
     shift.destination = shift.source
     set_status(state, shift, Status.CANCELLED.value, 0)
-    answer_with_shift(state, request, shift, shift.reason, 0)
+    respond_with_shift(state, request, shift, shift.reason, 0)
 
 
 @compile_subroutine
@@ -180,20 +182,20 @@ def _decide_new_shift(state: State, request: Record) -> None:
     """Hold the first line of a route and send the prepares, or refuse."""
     registers = state.registers[0]
     if request.start_interval < registers.current_interval:
-        _reject_invalid(state, request, Defect.PAST_WINDOW.value)
+        _reject_invalid(state, request, InvalidField.PAST_WINDOW.value)
         return
     latest_end = get_end_interval(request) + request.max_delay_intervals
     if latest_end > registers.current_interval + 1 + HORIZON_INTERVAL_COUNT:
-        _reject_invalid(state, request, Defect.DISTANT_WINDOW.value)
+        _reject_invalid(state, request, InvalidField.DISTANT_WINDOW.value)
         return
     base_index = load_base(state, request, registers.region)
-    defect = find_base_defect(state, base_index)
-    if is_replacement(request) and defect != Defect.NONE:
-        _reject_invalid(state, request, defect)
+    validation_error = find_base_validation_error(state, base_index)
+    if is_replacement(request) and validation_error != InvalidField.NONE:
+        _reject_invalid(state, request, validation_error)
         return
     if base_index >= 0 and is_inherited(state.table.rows[base_index]):
         # The site may know that the base is accepted, so it must not be refused as undecided.
-        answer_without_shift(state, request, Status.REJECTED.value, Reason.NO_LEADER.value, 0)
+        respond_without_shift(state, request, Status.REJECTED.value, Reason.NO_LEADER.value, 0)
         return
     shift = insert_row(state.table, request, registers.region)
     set_requester(shift, request)

@@ -1,8 +1,8 @@
 """Finds the rows that operations need from sealed files, and hands them to the live table.
 
 A key is cold if only a file may have its row. The leader reads such rows, as of
-some stamp, and puts them into an entry. Loading them changes no replicated state: it only spares
-`load_row` the disk. A row without a status stands for a key that no file has.
+some timestamp, and puts them into an entry. Loading them changes no replicated state: it only
+spares `load_row` the disk. A row without a status stands for a key that no file has.
 """
 
 from typing import Any
@@ -18,7 +18,7 @@ from cerise.reservations.kernels.memory import Record, get_record_at
 from cerise.reservations.kernels.shifts import (
     count_hops,
     get_id_time_ms,
-    get_last_stamp,
+    get_last_timestamp,
     has_waiter,
     is_open,
 )
@@ -32,40 +32,42 @@ from cerise.reservations.kernels.table import (
 
 
 @compile_subroutine
-def _is_warm(table: Table, key: Record, source: int, warm_stamp: int) -> Any:
+def _is_warm(table: Table, key: Record, source: int, warm_timestamp: int) -> Any:
     """Return whether every replica can be expected to have the key's row in memory."""
     if find_live_row(table, key, source) >= 0:
         return True
     address = find_frozen_row(table, key, source, True)
     return address != 0 and (
-        get_last_stamp(get_record_at(table.rows, address, 0)) > warm_stamp
+        get_last_timestamp(get_record_at(table.rows, address, 0)) > warm_timestamp
         or find_frozen_row(table, key, source, False) != 0
     )
 
 
 @compile_subroutine
 def _add_if_cold(
-    table: Table, warm_stamp: int, key: Record, source: int, rows: Records, count: Any
+    table: Table, warm_timestamp: int, key: Record, source: int, rows: Records, count: Any
 ) -> Any:
-    if may_be_in_file(table, key, 0) and not _is_warm(table, key, source, warm_stamp):
+    if may_be_in_file(table, key, 0) and not _is_warm(table, key, source, warm_timestamp):
         clear_row(rows[count], key, source)
         return count + 1
     return count
 
 
 @compile_loop_kernel
-def find_cold_keys(table: Table, warm_stamp: int, keys: Records, source: int, rows: Records) -> int:
+def find_cold_keys(
+    table: Table, warm_timestamp: int, keys: Records, source: int, rows: Records
+) -> int:
     """Put a row without a status into `rows` for each cold key, and return their count."""
     count = 0
     for key in keys:
-        count = _add_if_cold(table, warm_stamp, key, source, rows, count)
+        count = _add_if_cold(table, warm_timestamp, key, source, rows, count)
     return count
 
 
 @compile_loop_kernel
 def find_cold_messages(
     table: Table,
-    warm_stamp: int,
+    warm_timestamp: int,
     messages: Records,
     peer: int,
     region: int,
@@ -79,19 +81,19 @@ def find_cold_messages(
             continue
         source = peer if message.kind < Kind.VOTE else region
         message_indexes[count] = message_indexes[count + 1] = index
-        count = _add_if_cold(table, warm_stamp, message, source, rows, count)
+        count = _add_if_cold(table, warm_timestamp, message, source, rows, count)
         # A replaced shift lends its line to a prepare, and is ended by a report.
         terms = messages[max(index - 1, 0)]
         is_transit = message.kind == Kind.PREPARE and message.destination != region
         if terms.kind == Kind.TERMS and terms.id_high != 0 and (is_transit or source == region):
-            count = _add_if_cold(table, warm_stamp, terms, source, rows, count)
+            count = _add_if_cold(table, warm_timestamp, terms, source, rows, count)
     return count
 
 
 @compile_loop_kernel
 def find_cold_requests(
     table: Table,
-    warm_stamp: int,
+    warm_timestamp: int,
     requests: Records,
     region: int,
     rows: Records,
@@ -101,10 +103,10 @@ def find_cold_requests(
     count = 0
     for request_index, request in enumerate(requests):
         request_indexes[count] = request_indexes[count + 1] = request_index
-        count = _add_if_cold(table, warm_stamp, request, region, rows, count)
+        count = _add_if_cold(table, warm_timestamp, request, region, rows, count)
         if request.replaced_id_high != 0:
             key = Key(request.replaced_id_high, request.replaced_id_low, request.site_key)
-            count = _add_if_cold(table, warm_stamp, key, region, rows, count)
+            count = _add_if_cold(table, warm_timestamp, key, region, rows, count)
     return count
 
 
@@ -130,21 +132,21 @@ def mark_reads(
 
 
 @compile_loop_kernel
-def load_stored_rows(table: Table, rows: Records, read_stamp: int) -> None:
-    """Copy those of `rows` that cannot have changed since `read_stamp` into the live table."""
+def load_stored_rows(table: Table, rows: Records, read_timestamp: int) -> None:
+    """Copy those of `rows` that cannot have changed since `read_timestamp` into the live table."""
     for row in rows:
         source = np.int64(row.source)
         if (
             find_live_row(table, row, source) < 0
             and find_frozen_row(table, row, source, True) == 0
-            and not may_be_in_file(table, row, read_stamp)
+            and not may_be_in_file(table, row, read_timestamp)
         ):
             table.rows[allocate_row(table, row, source)] = row
 
 
 @compile_loop_kernel
-def refresh_rows(table: Table, rows: Records, read_stamp: int) -> bool:
-    """Update `rows`, which were read at `read_stamp`. Return False if that needs a file."""
+def refresh_rows(table: Table, rows: Records, read_timestamp: int) -> bool:
+    """Update `rows`, which were read at `read_timestamp`. Return False if that needs a file."""
     for index, row in enumerate(rows):
         source = np.int64(row.source)
         row_index = find_live_row(table, row, source)
@@ -153,7 +155,7 @@ def refresh_rows(table: Table, rows: Records, read_stamp: int) -> bool:
             rows[index] = table.rows[row_index]
         elif address != 0:
             rows[index] = get_record_at(table.rows, address, 0)
-        elif may_be_in_file(table, row, read_stamp):
+        elif may_be_in_file(table, row, read_timestamp):
             return False
     return True
 

@@ -12,7 +12,7 @@ from cerise.reservations.kernels.memory import Record, get_address, get_record_a
 from cerise.reservations.kernels.shifts import (
     get_end_interval,
     get_id_time_ms,
-    get_last_stamp,
+    get_last_timestamp,
     is_forgotten,
     is_holding,
     is_open,
@@ -35,9 +35,9 @@ class Selection(NamedTuple):
 
     min_id_time_ms: int = 0
     max_id_time_ms: int = MAX_INTEGER
-    # The row's last stamp is above the first of these, and its first is not above the second.
-    after_stamp: int = ANY
-    last_stamp: int = MAX_INTEGER
+    # The row's last timestamp is above the first of these, and its first is not above the second.
+    after_timestamp: int = ANY
+    last_timestamp: int = MAX_INTEGER
     source: int = ANY
     direction: int = ANY
     operator_index: int = ANY
@@ -60,8 +60,8 @@ def is_selected(row: Record, selection: Selection) -> Any:
         and selection.status_mask >> np.int64(row.status) & 1 == 1
         and (selection.include_open if is_open(row) else selection.include_settled)
         and (selection.include_released or is_holding(row))
-        and get_last_stamp(row) > selection.after_stamp
-        and np.int64(row.decided_stamp or row.ended_stamp) <= selection.last_stamp
+        and get_last_timestamp(row) > selection.after_timestamp
+        and np.int64(row.decided_timestamp or row.ended_timestamp) <= selection.last_timestamp
         and selection.min_id_time_ms <= get_id_time_ms(row) < selection.max_id_time_ms
         and (selection.source == ANY or row.source == selection.source)
         and (selection.site_key == ANY or row.site_key == selection.site_key)

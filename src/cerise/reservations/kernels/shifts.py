@@ -85,8 +85,8 @@ def is_replacement(shift: Record) -> Any:
 
 
 @compile_subroutine
-def has_partner(shift: Record) -> Any:
-    return shift.partner_id_high != 0
+def is_paired(shift: Record) -> Any:
+    return shift.paired_id_high != 0
 
 
 @compile_subroutine
@@ -115,13 +115,15 @@ def has_release_offset(shift: Record) -> Any:
 
 
 @compile_subroutine
-def get_released_stamp(shift: Record) -> Any:
-    return 0 if has_partner(shift) else np.int64(view_as_revoked(shift).released_stamp)
+def get_released_timestamp(shift: Record) -> Any:
+    return 0 if is_paired(shift) else np.int64(view_as_revoked(shift).released_timestamp)
 
 
 @compile_subroutine
-def get_last_stamp(shift: Record) -> Any:
-    return max(np.int64(max(shift.decided_stamp, shift.ended_stamp)), get_released_stamp(shift))
+def get_last_timestamp(shift: Record) -> Any:
+    return max(
+        np.int64(max(shift.decided_timestamp, shift.ended_timestamp)), get_released_timestamp(shift)
+    )
 
 
 @compile_subroutine
@@ -152,12 +154,12 @@ def has_waiter(shift: Record) -> Any:
 @compile_subroutine
 def is_open(shift: Record) -> Any:
     """Return whether the shift awaits a message or a timer."""
-    return has_waiter(shift) or shift.flags != 0 or has_partner(shift) or is_inherited(shift)
+    return has_waiter(shift) or shift.flags != 0 or is_paired(shift) or is_inherited(shift)
 
 
 @compile_subroutine
 def was_accepted(shift: Record) -> Any:
-    return shift.decided_stamp != 0 and shift.status != Status.REFUSED
+    return shift.decided_timestamp != 0 and shift.status != Status.REFUSED
 
 
 @compile_subroutine

@@ -1,8 +1,8 @@
 """The log times at which a shift's source accepted and ended it, in rows and in messages.
 
-Stamps are event cursors, so they tell when this region learned of a transition. In a participant,
-or after a forced recovery, that is later than the source's time. Such a row keeps the source's
-times as offsets. Where an offset is 0, the stamp has the time.
+Timestamps are event cursors, so they tell when this region learned of a transition. In a
+participant, or after a forced recovery, that is later than the source's time. Such a row keeps the
+source's times as offsets. Where an offset is 0, the timestamp has the time.
 
 An offset is `time_ms - id_time_ms + 2**31`, limited to 1 to 2**32 - 1, which is 24 days each way.
 """
@@ -12,7 +12,7 @@ from typing import Any
 import numpy as np
 
 from cerise.jit import compile_kernel, compile_subroutine
-from cerise.protocol.codes import INTERVAL_MS, STAMP_COUNTER_BITS, Status
+from cerise.protocol.codes import INTERVAL_MS, TIMESTAMP_COUNTER_BITS, Status
 from cerise.protocol.control import NOT_RELEASED_MS
 from cerise.protocol.records import Records
 from cerise.reservations.kernels.layout import Key
@@ -33,15 +33,19 @@ _START_BIAS = 2**13
 
 
 @compile_subroutine
-def convert_to_offset(shift: Record, stamp: Any) -> Any:
-    offset = (np.int64(stamp) >> STAMP_COUNTER_BITS) - get_id_time_ms(shift) + _OFFSET_BIAS_MS
+def convert_to_offset(shift: Record, timestamp: Any) -> Any:
+    offset = (
+        (np.int64(timestamp) >> TIMESTAMP_COUNTER_BITS) - get_id_time_ms(shift) + _OFFSET_BIAS_MS
+    )
     return min(max(offset, 1), 2 * _OFFSET_BIAS_MS - 1)
 
 
 @compile_subroutine
-def _replace_stamp_time(shift: Record, stamp: Any, offset: int) -> Any:
+def _replace_timestamp_time(shift: Record, timestamp: Any, offset: int) -> Any:
     time_ms = get_id_time_ms(shift) + offset - _OFFSET_BIAS_MS
-    return time_ms << STAMP_COUNTER_BITS | np.int64(stamp) & (1 << STAMP_COUNTER_BITS) - 1
+    return (
+        time_ms << TIMESTAMP_COUNTER_BITS | np.int64(timestamp) & (1 << TIMESTAMP_COUNTER_BITS) - 1
+    )
 
 
 @compile_subroutine
@@ -49,15 +53,15 @@ def get_acceptance_offset(shift: Record) -> Any:
     """Return the offset of the shift's acceptance, or 0 if it has none."""
     if not was_accepted(shift):
         return 0
-    return np.int64(shift.acceptance_offset_ms) or convert_to_offset(shift, shift.decided_stamp)
+    return np.int64(shift.acceptance_offset_ms) or convert_to_offset(shift, shift.decided_timestamp)
 
 
 @compile_subroutine
 def get_ending_offset(shift: Record) -> Any:
     """Return the offset of the shift's cancellation or revocation, or 0 if it has none."""
-    if shift.ended_stamp == 0:
+    if shift.ended_timestamp == 0:
         return 0
-    return np.int64(shift.ending_offset_ms) or convert_to_offset(shift, shift.ended_stamp)
+    return np.int64(shift.ending_offset_ms) or convert_to_offset(shift, shift.ended_timestamp)
 
 
 @compile_subroutine
@@ -97,19 +101,21 @@ def get_ending_ms(shift: Record) -> Any:
 @compile_subroutine
 def get_replacement_offset(replacement: Record) -> Any:
     """Return the time at which `replacement` was accepted, as an offset of the replaced shift."""
-    stamp = _replace_stamp_time(replacement, 0, get_acceptance_offset(replacement))
-    return convert_to_offset(Key(replacement.replaced_id_high, 0, 0), stamp)
+    timestamp = _replace_timestamp_time(replacement, 0, get_acceptance_offset(replacement))
+    return convert_to_offset(Key(replacement.replaced_id_high, 0, 0), timestamp)
 
 
 @compile_kernel
-def move_times_to_stamps(rows: Records) -> None:
-    """Put the source's times into the stamps of copied `rows`, which then are no cursors."""
+def move_times_to_timestamps(rows: Records) -> None:
+    """Put the source's times into the timestamps of copied `rows`, which then are no cursors."""
     for row in rows:
         acceptance_offset, ending_offset = get_acceptance_offset(row), get_ending_offset(row)
         if acceptance_offset != 0:
-            row.decided_stamp = _replace_stamp_time(row, row.decided_stamp, acceptance_offset)
+            row.decided_timestamp = _replace_timestamp_time(
+                row, row.decided_timestamp, acceptance_offset
+            )
         if ending_offset != 0:
-            row.ended_stamp = _replace_stamp_time(row, row.ended_stamp, ending_offset)
+            row.ended_timestamp = _replace_timestamp_time(row, row.ended_timestamp, ending_offset)
         row.acceptance_offset_ms = row.ending_offset_ms = 0
 
 

@@ -26,7 +26,12 @@ from cerise.reservations.kernels.memory import (
     mix_word,
     prefetch,
 )
-from cerise.reservations.kernels.shifts import get_id_time_ms, get_last_stamp, is_forgotten, is_open
+from cerise.reservations.kernels.shifts import (
+    get_id_time_ms,
+    get_last_timestamp,
+    is_forgotten,
+    is_open,
+)
 
 view_as_booking = create_record_cast(np.dtype(BOOKING_FIELDS))
 view_as_key = create_record_cast(np.dtype(KEY_FIELDS))
@@ -53,8 +58,8 @@ def call_store(table: Table, call: int, argument: Any) -> None:
 @compile_subroutine
 def is_newer(row: Record, other: Record) -> Any:
     """Compare two copies of a shift. Only the live table has a current undecided one."""
-    version = (row.status == Status.PENDING, get_last_stamp(row), row.revision)
-    return version > (other.status == Status.PENDING, get_last_stamp(other), other.revision)
+    version = (row.status == Status.PENDING, get_last_timestamp(row), row.revision)
+    return version > (other.status == Status.PENDING, get_last_timestamp(other), other.revision)
 
 
 @compile_subroutine
@@ -167,15 +172,20 @@ def add_to_filter(fingerprints: Any, seed: int, rows: Records, row_indexes: Any)
 
 
 @compile_subroutine
-def may_be_in_file(table: Table, key: Record, min_stamp: int) -> bool:
-    """Return False if no file that was sealed at `min_stamp` or later has the key."""
+def may_be_in_file(table: Table, key: Record, min_timestamp: int) -> bool:
+    """Return False if no file that was sealed at `min_timestamp` or later has the key."""
     header, id_time_ms = table.header[0], get_id_time_ms(key)
-    if id_time_ms <= header.max_unfiltered_id_time_ms and min_stamp <= header.max_unfiltered_stamp:
+    if (
+        id_time_ms <= header.max_unfiltered_id_time_ms
+        and min_timestamp <= header.max_unfiltered_timestamp
+    ):
         return True
     for segment in table.segments:
         if id_time_ms > segment.max_id_time_ms:
             break
-        is_candidate = id_time_ms >= segment.min_id_time_ms and segment.sealed_stamp >= min_stamp
+        is_candidate = (
+            id_time_ms >= segment.min_id_time_ms and segment.sealed_timestamp >= min_timestamp
+        )
         if (
             is_candidate
             and segment.rows_address == 0
@@ -194,7 +204,7 @@ def find_frozen_row(table: Table, key: Record, source: Any, include_sealed: bool
             break
         if id_time_ms < segment.min_id_time_ms or segment.rows_address == 0:
             continue
-        if include_sealed or segment.sealed_stamp == 0:
+        if include_sealed or segment.sealed_timestamp == 0:
             slot = _probe(
                 table,
                 segment.rows_address,

@@ -5,7 +5,7 @@ from typing import Any
 import numpy as np
 
 from cerise.jit import compile_subroutine
-from cerise.protocol.codes import MAX_DESTINATION_COUNT, NO_DIRECTION, NO_REGION, Defect
+from cerise.protocol.codes import MAX_DESTINATION_COUNT, NO_DIRECTION, NO_REGION, InvalidField
 from cerise.reservations.kernels.layout import State
 from cerise.reservations.kernels.memory import Record
 from cerise.reservations.kernels.shifts import is_flexible, is_replacement
@@ -34,26 +34,26 @@ def has_options(request: Record) -> Any:
 
 
 @compile_subroutine
-def find_choice_defect(state: State, request: Record) -> int:
+def find_choice_validation_error(state: State, request: Record) -> int:
     """Check the minimum power, the latest start and the destinations of a reservation."""
     if request.min_power_kw > request.power_kw:
-        return Defect.MIN_POWER.value
+        return InvalidField.MIN_POWER.value
     if request.max_delay_intervals < 0:
-        return Defect.LATEST_START.value
+        return InvalidField.LATEST_START.value
     if request.alternative_count >= MAX_DESTINATION_COUNT:
-        return Defect.DESTINATIONS.value
+        return InvalidField.DESTINATIONS.value
     for rank in range(request.alternative_count + 1):
         destination = get_destination(request, rank)
         if destination >= len(state.routing.routes):
-            return Defect.UNKNOWN_REGION.value
+            return InvalidField.UNKNOWN_REGION.value
         if destination == state.registers[0].region:
-            return Defect.SAME_REGION.value
+            return InvalidField.SAME_REGION.value
         if state.routing.routes[destination, 0, 0] == NO_DIRECTION:
-            return Defect.NO_ROUTE.value
+            return InvalidField.NO_ROUTE.value
         for earlier_rank in range(rank):
             if get_destination(request, earlier_rank) == destination:
-                return Defect.DESTINATIONS.value
-    return Defect.NONE.value
+                return InvalidField.DESTINATIONS.value
+    return InvalidField.NONE.value
 
 
 @compile_subroutine

@@ -13,7 +13,7 @@ from cerise.protocol.codes import MAX_POWER_KW
 from cerise.reservations.kernels.capacity import (
     find_account,
     find_credit,
-    measure_room,
+    measure_free_capacity,
     skip_full_intervals,
 )
 from cerise.reservations.kernels.hints import get_hint_rows
@@ -122,7 +122,9 @@ def _compute_line_windows(state: State, windows: Windows, direction: int, measur
 
 
 @compile_subroutine
-def _read_ledger(state: State, windows: Windows, direction: int, measure: int, room_kw: Any) -> Any:
+def _read_ledger(
+    state: State, windows: Windows, direction: int, measure: int, free_capacity_kw: Any
+) -> Any:
     """Write each interval's power, or 0 if no window can use it. Return whether any window may fit.
 
     Every window contains one interval in each `duration`, so only these are probed, and the others
@@ -131,38 +133,40 @@ def _read_ledger(state: State, windows: Windows, direction: int, measure: int, r
     shift = windows.shift
     account = find_account(state, direction, shift, windows.base_index)
     first, duration = shift.earliest_start_interval + 0, shift.interval_count + 0
-    end, read_end, probe = first + len(room_kw), first, first + duration - 1
+    end, read_end, probe = first + len(free_capacity_kw), first, first + duration - 1
     is_booked_only, min_kw = measure == Measure.UNBOOKED, shift.min_power_kw + 0
-    fill_slice(room_kw, 0)
+    fill_slice(free_capacity_kw, 0)
     while True:
         probe = skip_full_intervals(account, (probe, end, duration), min_kw, is_booked_only)
         if probe >= end:
             return read_end > first
         interval, read_end = max(read_end, probe + 1 - duration), min(probe + duration, end)
         while interval < read_end:
-            free_kw, unbooked_kw, allowed_kw = measure_room(account, interval)
+            free_kw, unbooked_kw, allowed_kw = measure_free_capacity(account, interval)
             power_kw = unbooked_kw if is_booked_only else min(free_kw, allowed_kw)
-            room_kw[interval - first] = min(power_kw, MAX_POWER_KW)
+            free_capacity_kw[interval - first] = min(power_kw, MAX_POWER_KW)
             interval += 1
         probe += duration
 
 
 @compile_subroutine
-def _read_hint(state: State, windows: Windows, direction: int, room_kw: Any) -> None:
+def _read_hint(state: State, windows: Windows, direction: int, free_capacity_kw: Any) -> None:
     operator_index = get_operator_index(windows.shift)
     free_kw, allowed_kw = get_hint_rows(state.routing.hints, direction, operator_index)
     first_interval = np.int64(windows.shift.earliest_start_interval)
     position = first_interval & RING_MASK
-    _merge_rows(room_kw[: RING_LENGTH - position], free_kw[position:], allowed_kw[position:])
-    _merge_rows(room_kw[RING_LENGTH - position :], free_kw, allowed_kw)
+    _merge_rows(
+        free_capacity_kw[: RING_LENGTH - position], free_kw[position:], allowed_kw[position:]
+    )
+    _merge_rows(free_capacity_kw[RING_LENGTH - position :], free_kw, allowed_kw)
     credit = find_credit(state, windows.base_index, direction)
     first_index = max(credit.start_interval - first_interval, 0)
-    credited_kw = room_kw[first_index : max(credit.end_interval - first_interval, 0)]
+    credited_kw = free_capacity_kw[first_index : max(credit.end_interval - first_interval, 0)]
     for index in range(len(credited_kw)):
         credited_kw[index] = min(credited_kw[index] + credit.power_kw, MAX_POWER_KW)
 
 
 @compile_subroutine
-def _merge_rows(room_kw: Any, free_kw: Any, allowed_kw: Any) -> None:
-    for index in range(len(room_kw)):
-        room_kw[index] = max(min(free_kw[index], allowed_kw[index]), np.int32(0))
+def _merge_rows(free_capacity_kw: Any, free_kw: Any, allowed_kw: Any) -> None:
+    for index in range(len(free_capacity_kw)):
+        free_capacity_kw[index] = max(min(free_kw[index], allowed_kw[index]), np.int32(0))

@@ -117,8 +117,8 @@ class ColdMessages:
             return []
         sequences = []
         while self._read_results and not self._reader.is_entry_full:
-            units, rows, read_stamp = self._read_results.popleft()
-            self._reader.attach_rows(rows, read_stamp)
+            units, rows, read_timestamp = self._read_results.popleft()
+            self._reader.attach_rows(rows, read_timestamp)
             for unit in units:
                 sequences.append(unit.sequence)
                 self._remove_unit(unit)
@@ -176,13 +176,13 @@ class ColdMessages:
             each.copy() for each in self._reader.find_message_rows(self._peer, messages)
         )
 
-        def finish_read(read_stamp: int, is_read: NDArray[np.bool_]) -> None:
+        def finish_read(read_timestamp: int, is_read: NDArray[np.bool_]) -> None:
             self._job_count -= 1
             failed_indexes, ready = set(indexes[~is_read].tolist()), list[_Unit]()
             end_indexes = accumulate(len(unit.data) // MESSAGE_SIZE for unit in units)
             for unit, end_index in zip(units, end_indexes, strict=True):
                 (self._failed if end_index - 1 in failed_indexes else ready).append(unit)
-            self._read_results.append((ready, rows.compress(is_read), read_stamp))
+            self._read_results.append((ready, rows.compress(is_read), read_timestamp))
             self._wake()
 
         self._job_count += 1

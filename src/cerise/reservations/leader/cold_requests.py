@@ -172,7 +172,7 @@ class ColdRequests:
             return
         rows, indexes = (array.copy() for array in self._reader.find_request_rows(requests))
 
-        def finish_group(read_stamp: int, is_read: NDArray[np.bool_]) -> None:
+        def finish_group(read_timestamp: int, is_read: NDArray[np.bool_]) -> None:
             self._group_count -= 1
             self._unreleased_count -= release_count
             if self._is_closed:
@@ -180,7 +180,7 @@ class ColdRequests:
             is_served = np.full(len(requests), is_current)
             is_served[indexes[~is_read]] = False
             if is_served.all():
-                self._serve_group(requests, rows, indexes, read_stamp)
+                self._serve_group(requests, rows, indexes, read_timestamp)
             else:
                 reject_requests(
                     self._host, self._machine.region, view_bytes(requests.compress(~is_served))
@@ -188,30 +188,30 @@ class ColdRequests:
                 is_kept = is_served[indexes]
                 new_indexes = (is_served.cumsum() - 1)[indexes[is_kept]]
                 served = view_records(view_bytes(requests.compress(is_served)), REQUEST_DTYPE)
-                self._serve_group(served, rows.compress(is_kept), new_indexes, read_stamp)
+                self._serve_group(served, rows.compress(is_kept), new_indexes, read_timestamp)
             self._start_group()
 
         self._reader.read_rows(rows, finish_group)
 
     def _serve_group(
-        self, requests: Records, rows: Records, indexes: Records, read_stamp: int
+        self, requests: Records, rows: Records, indexes: Records, read_timestamp: int
     ) -> None:
         machine = self._machine
         is_read = np.zeros(len(requests), np.bool_)
         if (
             machine.get_register("rebuilding_mask") == 0
             and machine.streams.get_own_epoch() == self._raft.epoch
-            and residency.refresh_rows(machine.table, rows, read_stamp)
+            and residency.refresh_rows(machine.table, rows, read_timestamp)
         ):
             floor_ms = machine.get_register("admission_floor_ms")
             residency.mark_reads(requests, rows, indexes, floor_ms, is_read)
         if is_read.any():
-            answers = machine.answer_reads(requests.compress(is_read), rows)
-            for gateway_index, part in split_by_gateway(answers):
+            responses = machine.serve_reads(requests.compress(is_read), rows)
+            for gateway_index, part in split_by_gateway(responses):
                 self._host.send_to_gateway(gateway_index, FrameKind.ANSWERS, view_bytes(part))
         if not is_read.all():
             rows = rows.compress(~is_read[indexes])
-            self._reader.attach_rows(rows, read_stamp)
+            self._reader.attach_rows(rows, read_timestamp)
             timeout_seconds = self._host.get_monotonic_seconds() + self._max_wait_seconds
             self._await_releases(timeout_seconds, rows.copy())
             self._ready_requests += view_bytes(requests.compress(~is_read))

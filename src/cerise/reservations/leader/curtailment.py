@@ -10,7 +10,7 @@ from cerise.protocol.codes import HORIZON_INTERVAL_COUNT, INTERVAL_MS, Flag, Sta
 from cerise.protocol.records import Records, copy_prefixes, join_records
 from cerise.reservations.kernels.planning import select_victims, spare_victims
 from cerise.reservations.kernels.scanning import MAX_INTEGER, REFUSED_MASK
-from cerise.reservations.kernels.source_times import move_times_to_stamps
+from cerise.reservations.kernels.source_times import move_times_to_timestamps
 from cerise.reservations.records import VICTIM_DTYPE, join_rows
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.store.view import StoreView
@@ -66,11 +66,11 @@ def _iterate_candidates(view: StoreView, log_time_ms: int, oldest_ms: int) -> It
         if rows is None:
             span_ms //= 2
             continue
-        move_times_to_stamps(rows)
+        move_times_to_timestamps(rows)
         candidates = copy_prefixes(rows, VICTIM_DTYPE)
         candidates["source"] = rows["source"]
         # Subtracting wraps the 0 of an undecided shift around to the highest value.
-        yield candidates.take(np.argsort(rows["decided_stamp"] - np.uint64(1))[::-1])
+        yield candidates.take(np.argsort(rows["decided_timestamp"] - np.uint64(1))[::-1])
         end_ms = start_ms
         if 4 * len(rows) < _MAX_SPAN_ROW_COUNT:
             span_ms *= 2

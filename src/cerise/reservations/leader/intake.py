@@ -5,7 +5,13 @@ from collections.abc import Iterator
 
 from cerise.protocol.codes import Reason, Status
 from cerise.protocol.overload import split_urgent_records
-from cerise.protocol.records import REQUEST_DTYPE, Records, create_answers, view_bytes, view_records
+from cerise.protocol.records import (
+    REQUEST_DTYPE,
+    Records,
+    create_responses,
+    view_bytes,
+    view_records,
+)
 from cerise.protocol.replica_wire import FrameKind
 from cerise.reservations.host import ReplicaHost
 
@@ -26,8 +32,8 @@ def split_by_gateway(requests: Records) -> Iterator[tuple[int, Records]]:
 def reject_requests(host: ReplicaHost, region: int, payload: bytes | memoryview) -> None:
     """Answer requests, which may come from several gateways, with Reason.OVERLOADED."""
     for gateway_index, requests in split_by_gateway(view_records(payload, REQUEST_DTYPE)):
-        answers = create_answers(requests, region, Status.REJECTED, Reason.OVERLOADED)
-        host.send_to_gateway(gateway_index, FrameKind.ANSWERS, view_bytes(answers))
+        responses = create_responses(requests, region, Status.REJECTED, Reason.OVERLOADED)
+        host.send_to_gateway(gateway_index, FrameKind.ANSWERS, view_bytes(responses))
 
 
 class Intake:

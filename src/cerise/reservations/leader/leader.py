@@ -12,7 +12,7 @@ from cerise.protocol.control import ChangeResult, LineChange
 from cerise.protocol.records import (
     REQUEST_DTYPE,
     Records,
-    create_answers,
+    create_responses,
     view_bytes,
     view_records,
 )
@@ -25,7 +25,7 @@ from cerise.reservations.kernels.reference import create_reference
 from cerise.reservations.leader.bulk_work import BulkWork, create_directives
 from cerise.reservations.leader.cold_messages import ColdMessages
 from cerise.reservations.leader.cold_requests import ColdRequests
-from cerise.reservations.leader.early_answers import EarlyAnswers
+from cerise.reservations.leader.early_responses import EarlyResponses
 from cerise.reservations.leader.inbox import Inbox
 from cerise.reservations.leader.intake import Intake
 from cerise.reservations.leader.peer_channel import FULL_CHUNK_BYTE_COUNT, PeerChannel, is_awaited
@@ -84,7 +84,7 @@ class RegionLeader:
         self._timeouts = Timeouts(
             machine, settings.prepare_timeout_ms / 1000, host.get_monotonic_seconds()
         )
-        self.early_answers = EarlyAnswers(machine)
+        self.early_responses = EarlyResponses(machine)
         self._bulk_work = BulkWork(machine, host)
         self._revocations = Revocations(machine, host)
         self._reader = reader = RowReader(machine, host)
@@ -137,7 +137,7 @@ class RegionLeader:
     def close(self) -> None:
         self._machine.set_gateway_count(0)
         self._cold_requests.close()
-        self.early_answers.close()
+        self.early_responses.close()
         self.queries.close()
         for callback in self._change_callbacks:
             callback(None)
@@ -228,11 +228,11 @@ class RegionLeader:
             self._reader.take_rows(),
             deferred_sequences,
             resumptions,
-            not self.early_answers.has_proposed,
+            not self.early_responses.has_proposed,
         )
         self._changes = []
-        if self.early_answers.add_batch(batch):
-            self._send_answers()
+        if self.early_responses.add_batch(batch):
+            self._send_responses()
         return encode_message(batch)
 
     def deliver_results(self, batch: Batch, change_results: list[ChangeResult]) -> None:
@@ -240,9 +240,9 @@ class RegionLeader:
         outputs = self._machine.outputs
         revocation_count, hold_count = outputs.counts.item(0)
         outputs.counts.fill(0)
-        self._send_answers()
+        self._send_responses()
         if revocation_count > 0:
-            for gateway_index in range(len(outputs.answers)):
+            for gateway_index in range(len(outputs.responses)):
                 self._send_records(
                     gateway_index, FrameKind.REVOCATIONS, outputs.revocations[:revocation_count]
                 )
@@ -252,7 +252,7 @@ class RegionLeader:
                 self._timeouts.add_holds(outputs.new_holds[:hold_count], arrival_seconds)
         for result in change_results:
             self._change_callbacks.popleft()(result)
-        self.early_answers.finish_batch()
+        self.early_responses.finish_batch()
 
     def send_stream_messages(self) -> None:
         """Send what the entries that were just applied have put in the outboxes."""
@@ -326,8 +326,8 @@ class RegionLeader:
 
     def _reject_requests(self, gateway_index: int, payload: bytes, reason: Reason) -> None:
         requests = view_records(payload, REQUEST_DTYPE)
-        answers = create_answers(requests, self._machine.region, Status.REJECTED, reason)
-        self._send_records(gateway_index, FrameKind.ANSWERS, answers)
+        responses = create_responses(requests, self._machine.region, Status.REJECTED, reason)
+        self._send_records(gateway_index, FrameKind.ANSWERS, responses)
 
     def _time_out_shifts(self, keys: Records) -> None:
         if len(keys) > 0:
@@ -362,7 +362,7 @@ class RegionLeader:
                     peer,
                     self._reader,
                     self._raft.request_proposal,
-                    self.early_answers.block_unit,
+                    self.early_responses.block_unit,
                 )
                 self.channels[peer] = PeerChannel(
                     machine,
@@ -374,14 +374,14 @@ class RegionLeader:
                     settings=self._alliance.topology.reservations,
                 )
 
-    def _send_answers(self) -> None:
+    def _send_responses(self) -> None:
         outputs = self._machine.outputs
-        answer_counts = outputs.answer_counts.tolist()
-        outputs.answer_counts.fill(0)
-        for gateway_index, count in enumerate(answer_counts):
+        response_counts = outputs.response_counts.tolist()
+        outputs.response_counts.fill(0)
+        for gateway_index, count in enumerate(response_counts):
             if count > 0:
                 self._send_records(
-                    gateway_index, FrameKind.ANSWERS, outputs.answers[gateway_index, :count]
+                    gateway_index, FrameKind.ANSWERS, outputs.responses[gateway_index, :count]
                 )
 
     def _send_records(self, gateway_index: int, kind: FrameKind, records: Records) -> None:

@@ -3,7 +3,7 @@
 import numpy as np
 
 from cerise.protocol.codes import Flag, Status
-from cerise.protocol.records import ANSWER_DTYPE, Records, view_bytes
+from cerise.protocol.records import RESPONSE_DTYPE, Records, view_bytes
 from cerise.protocol.replica_wire import FrameKind
 from cerise.reservations.host import ReplicaHost
 from cerise.reservations.kernels.clock import compute_first_unfinished_interval
@@ -34,7 +34,7 @@ class _Scan:
         self._host = host
         self._selection = selection._replace(source=machine.region, status_mask=1 << Status.REVOKED)
         self._rows = _NO_ROWS
-        self._read_stamp = 0
+        self._read_timestamp = 0
         self._page_key = MIN_KEY
         self._next_key: Key | None = MIN_KEY
         self._is_reading = False
@@ -48,7 +48,7 @@ class _Scan:
         if len(self._rows) == 0 and self._next_key is not None and not self._is_reading:
             self._start_read(self._next_key)
         rows, self._rows = self._rows[:ROWS_PER_TICK], self._rows[ROWS_PER_TICK:]
-        if not refresh_rows(self._machine.table, rows, self._read_stamp):
+        if not refresh_rows(self._machine.table, rows, self._read_timestamp):
             self._rows, self._next_key = _NO_ROWS, self._page_key
             return _NO_ROWS
         return rows.compress(rows["flags"] & Flag.UNACKNOWLEDGED.value != 0)
@@ -58,7 +58,7 @@ class _Scan:
             (self._rows, self._next_key), self._is_reading = page, False
 
         store = self._machine.store
-        self._page_key, self._read_stamp = start_key, self._machine.get_register("stamp")
+        self._page_key, self._read_timestamp = start_key, self._machine.get_register("timestamp")
         view = store.create_open_view(self._selection)
         if store.has_sealed_open_rows or len(view.live_rows) > ROWS_PER_TICK:
             self._is_reading = True
@@ -95,7 +95,7 @@ class Revocations:
             return
         if len(rows := self._replay.take_rows()) > 0:
             self._send_frame(
-                FrameKind.REVOCATIONS, view_bytes(convert_to_public(rows, ANSWER_DTYPE))
+                FrameKind.REVOCATIONS, view_bytes(convert_to_public(rows, RESPONSE_DTYPE))
             )
         if self._replay.is_finished:
             self._send_frame(FrameKind.REVOCATIONS, b"")

@@ -32,7 +32,7 @@ _BUDGET_SECONDS = 0.002
 _BURST_BUDGET_COUNT = 5
 _NO_INDEXES = np.empty(0, np.int64)
 
-# Called with the stamp at which the read began, and which of the rows could be read.
+# Called with the timestamp at which the read began, and which of the rows could be read.
 ReadCallback = Callable[[int, NDArray[np.bool_]], None]
 
 
@@ -50,7 +50,7 @@ class RowReader:
         self._parts: list[bytes] = []
         self._spent_cost = 0.0
         self._search_seconds = host.get_monotonic_seconds()
-        self._read_stamp = 0
+        self._read_timestamp = 0
         self._attached_count = 0
 
     @property
@@ -61,7 +61,7 @@ class RowReader:
         """Also return the index of each row's request."""
         machine, rows = self._machine, self._get_scratch_rows(2 * len(requests))
         count = residency.find_cold_requests(
-            machine.table, machine.warm_stamp, requests, machine.region, rows, self._indexes
+            machine.table, machine.warm_timestamp, requests, machine.region, rows, self._indexes
         )
         return rows[:count], self._indexes[:count]
 
@@ -69,7 +69,13 @@ class RowReader:
         """Also return the index of each row's message."""
         machine, rows = self._machine, self._get_scratch_rows(2 * len(messages))
         count = residency.find_cold_messages(
-            machine.table, machine.warm_stamp, messages, peer, machine.region, rows, self._indexes
+            machine.table,
+            machine.warm_timestamp,
+            messages,
+            peer,
+            machine.region,
+            rows,
+            self._indexes,
         )
         return rows[:count], self._indexes[:count]
 
@@ -79,7 +85,7 @@ class RowReader:
         machine, keys = self._machine, view_records(directive.keys, KEY_DTYPE)
         source = machine.region if directive.kind == Kind.RESEND_AS_SOURCE else directive.region
         rows = self._get_scratch_rows(len(keys))
-        count = residency.find_cold_keys(machine.table, machine.warm_stamp, keys, source, rows)
+        count = residency.find_cold_keys(machine.table, machine.warm_timestamp, keys, source, rows)
         return rows[:count]
 
     def attach_rows_in_memory(self, rows: Records) -> NDArray[np.int64]:
@@ -98,13 +104,13 @@ class RowReader:
         self._spent_cost += cost
         is_complete = count == len(rows)
         self.attach_rows(
-            rows if is_complete else rows.compress(is_read), machine.get_register("stamp")
+            rows if is_complete else rows.compress(is_read), machine.get_register("timestamp")
         )
         return _NO_INDEXES if is_complete else np.flatnonzero(~is_read)
 
     def read_rows(self, rows: Records, callback: ReadCallback) -> None:
         """Fill `rows`, which are cold now, in the background. Without rows, call back at once."""
-        stamp, is_read = self._machine.get_register("stamp"), np.ones(len(rows), np.bool_)
+        timestamp, is_read = self._machine.get_register("timestamp"), np.ones(len(rows), np.bool_)
         starts = range(0, len(rows), ROWS_PER_JOB)
         remaining_count = len(starts)
 
@@ -113,18 +119,20 @@ class RowReader:
             is_read[start : start + ROWS_PER_JOB] = is_part_read
             remaining_count -= 1
             if remaining_count == 0:
-                callback(stamp, is_read)
+                callback(timestamp, is_read)
 
         catalog = self._machine.store.file_set.rows
         for start in starts:
             job = partial(catalog.fill_readable_rows, rows[start : start + ROWS_PER_JOB])
             self._host.run_job("rows", job, partial(finish_job, start))
         if not starts:
-            callback(stamp, is_read)
+            callback(timestamp, is_read)
 
-    def attach_rows(self, rows: Records, read_stamp: int) -> None:
+    def attach_rows(self, rows: Records, read_timestamp: int) -> None:
         if len(rows) > 0:
-            self._read_stamp = min(self._read_stamp, read_stamp) if self._parts else read_stamp
+            self._read_timestamp = (
+                min(self._read_timestamp, read_timestamp) if self._parts else read_timestamp
+            )
             self._parts.append(bytes(view_bytes(rows)))
             self._attached_count += len(rows)
 
@@ -133,7 +141,7 @@ class RowReader:
         if not self._parts:
             return b""
         parts, self._parts, self._attached_count = self._parts, [], 0
-        return b"".join([self._read_stamp.to_bytes(8, "little"), *parts])
+        return b"".join([self._read_timestamp.to_bytes(8, "little"), *parts])
 
     def _allocate_scratch(self, row_count: int) -> None:
         self._scratch_rows = np.empty(row_count, ROW_DTYPE)
@@ -149,7 +157,7 @@ class RowReader:
 class _DelayedDirective:
     directive: Directive
     is_reading: bool = False
-    # The rows and the stamp of a complete read.
+    # The rows and the timestamp of a complete read.
     result: tuple[Records, int] | None = None
 
 
@@ -181,10 +189,10 @@ class ColdDirectives:
         return ready
 
     def _start_read(self, delayed: _DelayedDirective) -> None:
-        def finish_read(read_stamp: int, is_read: NDArray[np.bool_]) -> None:
+        def finish_read(read_timestamp: int, is_read: NDArray[np.bool_]) -> None:
             delayed.is_reading = False
             if is_read.all():
-                delayed.result = rows, read_stamp
+                delayed.result = rows, read_timestamp
                 self._wake()
 
         rows = self._reader.find_directive_rows(delayed.directive).copy()

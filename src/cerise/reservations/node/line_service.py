@@ -64,10 +64,10 @@ def _commit_change(
 
 
 def _create_preview(machine: StateMachine, change: control.LineChange) -> Job:
-    stamp = machine.get_register("stamp")
-    result = machine.lines.evaluate_change(change, stamp)
+    timestamp = machine.get_register("timestamp")
+    result = machine.lines.evaluate_change(change, timestamp)
     excess_kw = machine.lines.compute_excess_kw(
-        change.direction, control.ChangeRecord(change, stamp)
+        change.direction, control.ChangeRecord(change, timestamp)
     )
     scan = result.status == "pending" and create_victim_scan(machine, change.direction, excess_kw)
 

@@ -55,7 +55,7 @@ class ReplicaCollector(Collector):
             "sealed_files": ("Sealed shift files", len(machine.store.file_set.files)),
             "damaged_files": (
                 "Sealed files that await their repair from another replica",
-                len(self._replica.host.files.damaged_names),
+                len(self._replica.host.files.corrupt_names),
             ),
             "blocking_reads": (
                 "Rows that the event loop has read from files, because no entry carried them",

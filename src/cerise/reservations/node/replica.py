@@ -107,7 +107,7 @@ class Replica:
             self.applied_index = entry.log_index
         if self.leader is not None:
             self.leader.send_stream_messages()
-        if self.host.files.damaged_names:
+        if self.host.files.corrupt_names:
             self._snapshotter.repair_files()
         interval_seconds = self.alliance.topology.reservations.snapshot_interval_seconds
         self._snapshotter.start_snapshot_if_due(self.applied_index, interval_seconds)
@@ -139,7 +139,7 @@ class Replica:
             self.leader.handle_tick()
             self._tick_count += 1
             if self._tick_count % _TICKS_PER_ANNOUNCEMENT == 0:
-                for gateway_index in range(len(self.machine.outputs.answers)):
+                for gateway_index in range(len(self.machine.outputs.responses)):
                     self._announce_leadership(gateway_index)
 
     def synchronize_gateway(self, gateway_index: int) -> None:

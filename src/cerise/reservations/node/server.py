@@ -90,7 +90,7 @@ class ReplicaServer:
         router.add_frame_handler(STREAM_FRAME_KIND, self._handle_stream_frame)
         router.add_call_handler(CONTROL_CALL_METHOD, self._handle_call)
         router.add_call_handler(_FETCH_METHOD, self._handle_fetch)
-        self._driver.member.snapshot_store.request_repair = self.files.damaged_names.add
+        self._driver.member.snapshot_store.request_repair = self.files.corrupt_names.add
         self._driver.start(self._replica)
         listener = Listener(
             context.listen_host, context.node.port, lambda: context.tls.peer_server, router

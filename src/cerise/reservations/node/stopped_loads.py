@@ -11,7 +11,7 @@ import numpy as np
 
 from cerise.errors import UnavailableError
 from cerise.protocol import control
-from cerise.protocol.codes import SITE_INDEX_BITS, STAMP_COUNTER_BITS, Flag, Kind
+from cerise.protocol.codes import SITE_INDEX_BITS, TIMESTAMP_COUNTER_BITS, Flag, Kind
 from cerise.protocol.records import Records
 from cerise.reservations.kernels.scanning import ANY, Selection
 from cerise.reservations.leader.bulk_work import create_directives
@@ -127,8 +127,8 @@ def _search_shifts(
 def _create_search(machine: StateMachine, change: _Declaration, source_mask: int) -> Job:
     record = machine.lines.records.get(change.change_id)
     # A repetition does not speak for later revocations.
-    last_stamp = record.stamp if record else machine.get_register("stamp")
-    last_stamp |= (1 << STAMP_COUNTER_BITS) - 1
+    last_timestamp = record.timestamp if record else machine.get_register("timestamp")
+    last_timestamp |= (1 << TIMESTAMP_COUNTER_BITS) - 1
     start_interval = min(machine.lines.current_interval, machine.lines.first_unfinished_interval)
     selection = Selection(
         direction=change.direction, start_interval=start_interval, include_settled=False
@@ -148,7 +148,7 @@ def _create_search(machine: StateMachine, change: _Declaration, source_mask: int
         shift_count, found_rows = 0, join_rows([])
         for page in view.iterate_pages():
             is_covered = page["flags"] & tested_flags.value == Flag.UNACKNOWLEDGED.value
-            rows = page.compress(is_covered & (page["ended_stamp"] <= last_stamp))
+            rows = page.compress(is_covered & (page["ended_timestamp"] <= last_timestamp))
             shift_count += len(rows)
             if len(found_rows) <= _MAX_DIRECTIVE_KEY_COUNT:
                 is_selected = source_mask >> rows["source"].astype(np.int64) & 1 == 1

@@ -10,10 +10,10 @@ from functools import partial
 
 from cerise.errors import InputError
 from cerise.protocol import control
-from cerise.protocol.codes import INTERVAL_SECONDS, STAMP_COUNTER_BITS
+from cerise.protocol.codes import INTERVAL_SECONDS, TIMESTAMP_COUNTER_BITS
 from cerise.protocol.records import SHIFT_DTYPE, Records, view_bytes
 from cerise.reservations.kernels.scanning import ANY, MAX_INTEGER, REFUSED_MASK, Selection
-from cerise.reservations.kernels.source_times import encode_release_times, move_times_to_stamps
+from cerise.reservations.kernels.source_times import encode_release_times, move_times_to_timestamps
 from cerise.reservations.queries.events import read_events
 from cerise.reservations.queries.scheduler import Job
 from cerise.reservations.queries.settlement import read_totals_page
@@ -41,7 +41,7 @@ def create_job(machine: StateMachine, call: Query) -> Job:
             "shifts of this period were deleted before settlement totals were kept; there is data "
             f"from {_format_time(first_interval * INTERVAL_SECONDS)}, so start there or later"
         )
-    if selection.site_key != ANY or selection.after_stamp != ANY:
+    if selection.site_key != ANY or selection.after_timestamp != ANY:
         raise InputError("totals are by operator and interval; use an operator or control token")
     remaining = selection._replace(start_interval=max(selection.start_interval, call.cursor or ANY))
     view = machine.store.create_totals_view(remaining)
@@ -55,11 +55,11 @@ def _create_selection(region: int, shift_filter: control.ShiftFilter) -> Selecti
         check_range(name, value, 0, 2**32)
         if value is not None:
             conditions[name] = value
-    check_range("after_stamp", shift_filter.after_stamp, 0, MAX_INTEGER)
+    check_range("after_timestamp", shift_filter.after_timestamp, 0, MAX_INTEGER)
     return Selection(
         source=region if shift_filter.direction is None else ANY,
         status_mask=ANY if shift_filter.include_refused else ~REFUSED_MASK,
-        after_stamp=shift_filter.after_stamp or ANY,
+        after_timestamp=shift_filter.after_timestamp or ANY,
         **conditions,
     )
 
@@ -68,8 +68,8 @@ def _format_time(seconds: int) -> str:
     return f"{datetime.fromtimestamp(seconds, UTC):%Y-%m-%dT%H:%M:%SZ}"
 
 
-def _format_time_after(stamp: int) -> str:
-    return _format_time((stamp >> STAMP_COUNTER_BITS) // 1000 + 1)
+def _format_time_after(timestamp: int) -> str:
+    return _format_time((timestamp >> TIMESTAMP_COUNTER_BITS) // 1000 + 1)
 
 
 def _create_scan_job(machine: StateMachine, call: control.ScanShifts, selection: Selection) -> Job:
@@ -91,7 +91,7 @@ def _create_scan_job(machine: StateMachine, call: control.ScanShifts, selection:
     if zone := machine.store.find_deleted_zone(selection):
         raise InputError(
             "refusals for this period were deleted after refusal_retention_seconds; there is data "
-            f"from {_format_time_after(zone.max_stamp)}, so pass that or a later time as --since"
+            f"from {_format_time_after(zone.max_timestamp)}, so pass at least that time as --since"
         )
     return partial(_read_shift_page, machine.store.create_page_reader(selection, start_key))
 
@@ -100,7 +100,7 @@ def _read_shift_page(read_page: Callable[[], tuple[Records, Key | None]]) -> con
     rows, next_key = read_page()
     if (is_record := rows["status"] == ATTESTATION_STATUS).any():
         rows = rows.compress(~is_record)
-    move_times_to_stamps(rows)
+    move_times_to_timestamps(rows)
     cursor = b"" if next_key is None else _CURSOR.pack(*next_key)
     shifts = bytes(view_bytes(convert_to_public(rows, SHIFT_DTYPE)))
     return control.ShiftPage(
@@ -112,18 +112,20 @@ def _create_events_job(
     machine: StateMachine, call: control.ReadEvents, selection: Selection
 ) -> Job:
     check_range("limit", call.limit, 1, MAX_INTEGER)
-    stamp = machine.get_register("stamp")
-    selection = selection._replace(after_stamp=stamp if call.cursor is None else call.cursor)
+    timestamp = machine.get_register("timestamp")
+    selection = selection._replace(
+        after_timestamp=timestamp if call.cursor is None else call.cursor
+    )
     if zone := machine.store.find_deleted_zone(selection):
         if call.cursor != 0:
             raise InputError(
                 "events after this cursor were deleted after their retention; there is data from "
-                f"{_format_time_after(zone.max_stamp)}, so pass that or a later time as since"
+                f"{_format_time_after(zone.max_timestamp)}, so pass that or a later time as since"
             )
-        selection = selection._replace(after_stamp=zone.max_stamp)
-    old_stamp = machine.store.file_set.max_unfiltered_stamp
+        selection = selection._replace(after_timestamp=zone.max_timestamp)
+    old_timestamp = machine.store.file_set.max_unfiltered_timestamp
     is_wide = selection.operator_index == ANY and machine.store.has_many_live_rows
-    if is_wide and selection.after_stamp < old_stamp:
-        selection = selection._replace(last_stamp=old_stamp)
+    if is_wide and selection.after_timestamp < old_timestamp:
+        selection = selection._replace(last_timestamp=old_timestamp)
     limit = min(call.limit, control.MAX_PAGE_ROW_COUNT)
-    return partial(read_events, machine.store.create_view(selection), stamp, limit)
+    return partial(read_events, machine.store.create_view(selection), timestamp, limit)

@@ -25,7 +25,7 @@ FORMAT_VERSION = MAX_CLUSTER_VERSION
 _MIN_READABLE_FORMAT = 2
 # Kinds 32 and 33 carried the messages of earlier versions.
 STREAM_FRAME_KIND = 34
-# One record can change a shift, the shift that it replaces, and a partner of each.
+# One record can change a shift, the shift that it replaces, and a paired shift of each.
 _OPERATIONS_PER_RECORD = 4
 # In place of a StreamFrame, from a follower: its region is about to elect a leader.
 FAILOVER_NOTICE = b""
@@ -131,7 +131,8 @@ class Batch(msgspec.Struct, frozen=True, array_like=True, gc=False):
     # `StreamFrame.hints` of other regions, for this and later batches' flexible requests. In
     # version 3, each is the free kW in every ring position, as little-endian int32.
     hints: dict[int, bytes] = {}
-    # Empty, or a stamp in 8 bytes and the sealed rows that the leader has read as of that stamp.
+    # Empty, or a timestamp in 8 bytes and the sealed rows that the leader has read as of that
+    # timestamp.
     stored_rows: bytes = b""
     # By peer, the sequences of the messages in its chunk that wait for their rows (`deferral.py`).
     deferred_sequences: dict[int, list[int]] = {}
@@ -165,7 +166,7 @@ def check_format_version(data: bytes, description: str) -> None:
     """Refuse an encoded array whose first element is not a version that this release reads."""
     version = msgspec.msgpack.decode(data, type=_VersionPrefix).format_version
     if not _MIN_READABLE_FORMAT <= version <= FORMAT_VERSION:
-        # Not a StorageError, which would have the data replaced as damaged.
+        # Not a StorageError, which would have the data replaced as corrupt.
         raise CeriseError(
             f"{description} has format_version={version}, and this release reads "
             f"{_MIN_READABLE_FORMAT} to {FORMAT_VERSION}; upgrade cerise"

@@ -10,7 +10,7 @@ from cerise.protocol.codes import (
     HORIZON_INTERVAL_COUNT,
     INTERVAL_MS,
     NO_DIRECTION,
-    STAMP_COUNTER_BITS,
+    TIMESTAMP_COUNTER_BITS,
 )
 from cerise.protocol.control import (
     AcknowledgeSite,
@@ -50,7 +50,7 @@ _UNBOUNDED_INTERVAL = 2**62
 def _get_range(record: ChangeRecord) -> tuple[int, int]:
     """Return the intervals that a change covers. It never covers those that passed before it."""
     change = record.change
-    first_interval = (record.stamp >> STAMP_COUNTER_BITS) // INTERVAL_MS
+    first_interval = (record.timestamp >> TIMESTAMP_COUNTER_BITS) // INTERVAL_MS
     if isinstance(change, AcknowledgeSite | AttestStopped):
         return first_interval, first_interval + 1 + HORIZON_INTERVAL_COUNT
     if isinstance(change, SetQuota | ConfirmLimits):
@@ -200,19 +200,19 @@ class OwnedLines:
                     is_over[start:end] = False
         return change_ids
 
-    def evaluate_change(self, change: LineChange, stamp: int) -> ChangeResult:
+    def evaluate_change(self, change: LineChange, timestamp: int) -> ChangeResult:
         """Return the result that `change` would have, or has now if it was already applied."""
         record = self.records.get(change.change_id)
-        excess = self.find_excess(record or ChangeRecord(change, stamp))
+        excess = self.find_excess(record or ChangeRecord(change, timestamp))
         if not excess:
             return ChangeResult("applied")
         may_curtail = record is not None or (isinstance(change, SetLimit) and change.curtail)
         return ChangeResult("pending" if may_curtail else "refused", excess)
 
-    def apply_change(self, change: LineChange, stamp: int) -> ChangeResult:
-        result = self.evaluate_change(change, stamp)
+    def apply_change(self, change: LineChange, timestamp: int) -> ChangeResult:
+        result = self.evaluate_change(change, timestamp)
         if result.status != "refused" and change.change_id not in self.records:
-            self.records[change.change_id] = record = ChangeRecord(change, stamp)
+            self.records[change.change_id] = record = ChangeRecord(change, timestamp)
             self._write_change(record)
         return result
 

@@ -26,7 +26,7 @@ def open_loss(registers: np.void, start_interval: int) -> None:
 
 def close_loss(registers: np.void) -> None:
     """End the newest loss with the rebuild, during which the region decides no new shift."""
-    registers["losses"][0, 2] = registers["stamp"]
+    registers["losses"][0, 2] = registers["timestamp"]
 
 
 def compute_unexpirable_id_time_ms(registers: np.void) -> int:

@@ -1,8 +1,8 @@
-"""Replaces a damaged sealed file, with content from another replica of the region.
+"""Replaces a corrupt sealed file, with content from another replica of the region.
 
 Replicas have different files, so the content is fetched by query. Rows may be newer than this
 replica's, and are adopted once it has applied as much. Totals are the other replica's, less what
-this one's remaining files and tables had at the same stamp.
+this one's remaining files and tables had at the same timestamp.
 """
 
 from collections.abc import Callable, Generator
@@ -37,7 +37,7 @@ from cerise.reservations.store.totals import TotalsView, add_totals, compute_tot
 from cerise.reservations.store.view import StoreView, sort_current_rows
 
 _PAGE_ROW_COUNT = 16_384
-# More damaged pages than this are fetched with one query.
+# More corrupt pages than this are fetched with one query.
 _MAX_QUERY_COUNT = 16
 _MAX_OTHER_REPLICA_COUNT = 4
 _logger = structlog.get_logger(__name__)
@@ -50,13 +50,13 @@ class FetchRecords(msgspec.Struct, frozen=True, array_like=True):
     """Asks for a page of rows from `start_key`, or of totals if that is None."""
 
     epoch: int
-    min_stamp: int
+    min_timestamp: int
     selection: Selection
     start_key: Key | None
 
 
 class RecordPage(msgspec.Struct, frozen=True, array_like=True):
-    stamp: int
+    timestamp: int
     records: bytearray
     next_position: Key | int | None
     deleted_zones: list[Zone]
@@ -71,8 +71,8 @@ def serve_fetch(
 ) -> None:
     """Answer a FetchRecords with a RecordPage, or with None if this replica cannot."""
     call = msgspec.msgpack.decode(request, type=FetchRecords)
-    stamp, store = machine.get_register("stamp"), machine.store
-    is_current = call.epoch == machine.streams.get_own_epoch() and stamp > call.min_stamp
+    timestamp, store = machine.get_register("timestamp"), machine.store
+    is_current = call.epoch == machine.streams.get_own_epoch() and timestamp > call.min_timestamp
     if not is_current or (call.start_key is None and _is_recovering(machine)):
         reply(None)
         return
@@ -87,7 +87,7 @@ def serve_fetch(
 
     def encode_page() -> bytes:
         records, position = read_page()
-        return msgspec.msgpack.encode((stamp, view_bytes(records), position, zones.tolist()))
+        return msgspec.msgpack.encode((timestamp, view_bytes(records), position, zones.tolist()))
 
     host.run_job("queries", partial(run_file_job, encode_page), reply)
 
@@ -106,7 +106,7 @@ def _copy_intact_rows(writer: FileWriter, file: SealedFile, region: int) -> list
         return sort_current_rows(rows)
 
     content = encode_rows(map(read_rows, range(group_count)), region, info.category)
-    writer.write_file(info.category, content, info.sealed_stamp, info.checked_stamp)
+    writer.write_file(info.category, content, info.sealed_timestamp, info.checked_timestamp)
     zones = join_records(lost_zones, ZONE_DTYPE)
     if len(zones) > _MAX_QUERY_COUNT:
         return [merge_zones(zones)]
@@ -123,12 +123,14 @@ def _select_zone(zone: Zone, category: str) -> Selection:
         return mask.bit_length() - 1 if mask.bit_count() == 1 else ANY
 
     is_ended = zone.status_mask & (1 << Status.ACCEPTED | REFUSED_MASK) == 0
-    first_stamp = min(zone.min_ended_stamp, MAX_INTEGER if is_ended else zone.min_decided_stamp)
+    first_timestamp = min(
+        zone.min_ended_timestamp, MAX_INTEGER if is_ended else zone.min_decided_timestamp
+    )
     return Selection(
         zone.min_id_time_ms,
         zone.max_id_time_ms + 1,
-        after_stamp=first_stamp - 1,
-        last_stamp=zone.max_stamp,
+        after_timestamp=first_timestamp - 1,
+        last_timestamp=zone.max_timestamp,
         source=get_only_bit(zone.source_mask),
         operator_index=get_only_bit(zone.operator_mask),
         # A cancellation that overtook its request has the empty window at 0.
@@ -139,10 +141,10 @@ def _select_zone(zone: Zone, category: str) -> Selection:
 
 
 def _compute_missing_totals(page: RecordPage, own: TotalsView, later: StoreView) -> Records:
-    stamps = (page.stamp, MAX_INTEGER)
+    timestamps = (page.timestamp, MAX_INTEGER)
     added = [np.frombuffer(page.records, TOTAL_DTYPE)]
     for rows in later.iterate_pages():
-        added.append(select_totals(compute_totals(rows, stamps, stamps), own.selection))
+        added.append(select_totals(compute_totals(rows, timestamps, timestamps), own.selection))
     known = own.read_totals()
     return add_totals(added, [known.compress(known["is_imported"] == 0)])
 
@@ -163,7 +165,7 @@ class Repairer:
 
     def advance(self) -> None:
         """Call after applying entries, while a file is reported and no change awaits adoption."""
-        names = self._host.files.damaged_names
+        names = self._host.files.corrupt_names
         if self._resume is not None:
             resume, self._resume = self._resume, None
             resume(True)
@@ -193,10 +195,12 @@ class Repairer:
         )
         return result
 
-    def _fetch_page(self, selection: Selection, start_key: Key | None, min_stamp: int) -> _Steps:
+    def _fetch_page(
+        self, selection: Selection, start_key: Key | None, min_timestamp: int
+    ) -> _Steps:
         """Return a page once this replica has applied more than its sender had."""
         machine = self._machine
-        call = FetchRecords(machine.streams.get_own_epoch(), min_stamp, selection, start_key)
+        call = FetchRecords(machine.streams.get_own_epoch(), min_timestamp, selection, start_key)
         request = msgspec.msgpack.encode(call)
 
         def call_members(remaining_count: int, finish_step: Callable[[Any], None]) -> None:
@@ -211,7 +215,7 @@ class Repairer:
 
         data = yield partial(call_members, _MAX_OTHER_REPLICA_COUNT)
         page = msgspec.msgpack.decode(data, type=RecordPage)
-        while machine.get_register("stamp") <= page.stamp:
+        while machine.get_register("timestamp") <= page.timestamp:
             yield partial(setattr, self, "_resume")
         return page
 
@@ -230,7 +234,7 @@ class Repairer:
     def _restore_rows(self, writer: FileWriter, file: SealedFile) -> _Steps:
         info, region = file.info, self._machine.region
         # Fail before the file is copied, if no other replica answers.
-        yield from self._fetch_page(Selection(max_id_time_ms=0), MIN_KEY, info.sealed_stamp)
+        yield from self._fetch_page(Selection(max_id_time_ms=0), MIN_KEY, info.sealed_timestamp)
         zones = yield from self._run_job(partial(_copy_intact_rows, writer, file, region))
 
         def write_rows(page: RecordPage) -> None:
@@ -238,13 +242,13 @@ class Repairer:
             floor_ms = 0 if info.category == "accepted" else MAX_INTEGER
             for category, order in split_rows(rows, floor_ms, len(rows)):
                 content = encode_indexed_rows(rows, order, region, category)
-                writer.write_file(category, content, info.sealed_stamp, info.checked_stamp)
+                writer.write_file(category, content, info.sealed_timestamp, info.checked_timestamp)
 
         deleted_zones: list[Zone] = []
         for zone in zones:
             selection, start_key = _select_zone(zone, info.category), MIN_KEY
             while start_key is not None:
-                page = yield from self._fetch_page(selection, start_key, info.sealed_stamp)
+                page = yield from self._fetch_page(selection, start_key, info.sealed_timestamp)
                 yield from self._run_job(partial(write_rows, page))
                 start_key = page.next_position
             deleted_zones += page.deleted_zones
@@ -253,15 +257,15 @@ class Repairer:
     def _restore_totals(self, writer: FileWriter, files: list[SealedFile]) -> _Steps:
         start = min(file.info.zone.start_interval for file in files)
         end = max(file.info.zone.end_interval for file in files)
-        stamp = max(file.info.sealed_stamp for file in files)
+        timestamp = max(file.info.sealed_timestamp for file in files)
         while start < end:
             selection = Selection(start_interval=start, end_interval=end)
-            page = yield from self._fetch_page(selection, None, stamp)
+            page = yield from self._fetch_page(selection, None, timestamp)
             start = page.next_position or end
             selection, store = selection._replace(end_interval=start), self._machine.store
             intact = Catalog(each for each in store.file_set.totals.files if each not in files)
             own = replace(store.create_totals_view(selection), catalog=intact)
-            later = store.create_view(selection._replace(after_stamp=page.stamp))
+            later = store.create_view(selection._replace(after_timestamp=page.timestamp))
             totals = yield from self._run_job(partial(_compute_missing_totals, page, own, later))
             content = encode_totals(totals)
-            yield from self._run_job(partial(writer.write_file, "totals", content, stamp))
+            yield from self._run_job(partial(writer.write_file, "totals", content, timestamp))

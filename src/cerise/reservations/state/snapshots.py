@@ -138,4 +138,4 @@ def _open_files(image: Image, storage: FileStorage, times: StoreTimes) -> FileSe
         file for file in files if file.info.category != "totals" and times.is_recent(file.info)
     )
     deleted_zones = np.frombuffer(bytearray(image.deleted_zones), ZONE_DTYPE)
-    return FileSet(files, times.stamp, deleted_zones, image.first_total_interval, filters)
+    return FileSet(files, times.timestamp, deleted_zones, image.first_total_interval, filters)

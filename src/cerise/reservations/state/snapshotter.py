@@ -100,7 +100,7 @@ class Snapshotter:
             self._seal_oldest()
 
     def repair_files(self) -> None:
-        """Call after applying entries, while the storage has `damaged_names`."""
+        """Call after applying entries, while the storage has `corrupt_names`."""
         if not self._has_unadopted_changes():
             self._repairer.advance()
 

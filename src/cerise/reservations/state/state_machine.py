@@ -11,14 +11,14 @@ from cerise.config.sharing import UNLIMITED_PERCENT
 from cerise.protocol.codes import (
     INTERVAL_MS,
     NO_DIRECTION,
-    STAMP_COUNTER_BITS,
+    TIMESTAMP_COUNTER_BITS,
     Kind,
     Status,
 )
 from cerise.protocol.control import ChangeResult
 from cerise.protocol.records import (
-    ANSWER_DTYPE,
     REQUEST_DTYPE,
+    RESPONSE_DTYPE,
     Records,
     join_records,
     view_bytes,
@@ -61,7 +61,7 @@ from cerise.reservations.store.retention import StoreTimes
 from cerise.reservations.store.shift_store import (
     FrozenTable,
     ShiftStore,
-    compute_warm_stamp,
+    compute_warm_timestamp,
     create_table,
 )
 from cerise.reservations.store.view import select_rows, sort_current_rows
@@ -71,8 +71,8 @@ _REGISTER_INDEXES = {name: field[1] // 8 for name, field in (REGISTERS_DTYPE.fie
 
 def _create_outputs(gateway_count: int, capacity: int, tallies: Records) -> Outputs:
     return Outputs(
-        np.empty((gateway_count, capacity), ANSWER_DTYPE),
-        np.empty(capacity, ANSWER_DTYPE),
+        np.empty((gateway_count, capacity), RESPONSE_DTYPE),
+        np.empty(capacity, RESPONSE_DTYPE),
         np.empty(capacity, KEY_DTYPE),
         np.zeros(gateway_count, np.int64),
         np.zeros(1, OUTPUT_COUNTS_DTYPE),
@@ -142,7 +142,9 @@ class StateMachine:
         """Make room for `record_count` records in `outputs`, which must be empty."""
         outputs = self.outputs
         if record_count > len(outputs.new_holds):
-            self.outputs = _create_outputs(len(outputs.answers), 2 * record_count, outputs.tallies)
+            self.outputs = _create_outputs(
+                len(outputs.responses), 2 * record_count, outputs.tallies
+            )
             self.refresh_arrays()
 
     def get_register(self, name: str) -> int:
@@ -164,9 +166,9 @@ class StateMachine:
         )
 
     @property
-    def warm_stamp(self) -> int:
-        """Every replica has the rows with a later stamp in memory, even if they are sealed."""
-        return compute_warm_stamp(self.get_register("stamp"))
+    def warm_timestamp(self) -> int:
+        """Every replica has the rows with a later timestamp in memory, even if they are sealed."""
+        return compute_warm_timestamp(self.get_register("timestamp"))
 
     def get_store_times(self) -> StoreTimes:
         return StoreTimes(*map(self.get_register, StoreTimes._fields))
@@ -179,21 +181,21 @@ class StateMachine:
     def freeze_table(self, operation_count: int) -> FrozenTable:
         """Freeze the live table, leaving room for `operation_count` new rows."""
         table = self.store.freeze_table(
-            operation_count, self.get_register("stamp"), self.get_register("open_count")
+            operation_count, self.get_register("timestamp"), self.get_register("open_count")
         )
         self.refresh_arrays()
         return table
 
-    def answer_reads(self, requests: Records, rows: Records) -> Records:
+    def serve_reads(self, requests: Records, rows: Records) -> Records:
         """Return the answers to `requests`, which change nothing, from their current `rows`."""
         table = create_table(len(rows))
         load_stored_rows(table, view_records(view_bytes(rows), ROW_DTYPE), 0)
-        outputs = _create_outputs(len(self.outputs.answers), len(requests), self.outputs.tallies)
+        outputs = _create_outputs(len(self.outputs.responses), len(requests), self.outputs.tallies)
         arrays, _ = create_references(self._arrays._replace(table=table, outputs=outputs))
         apply_requests(arrays, view_records(view_bytes(requests), REQUEST_DTYPE))
-        counts = enumerate(outputs.answer_counts.tolist())
+        counts = enumerate(outputs.response_counts.tolist())
         return join_records(
-            [outputs.answers[index, :count] for index, count in counts], ANSWER_DTYPE
+            [outputs.responses[index, :count] for index, count in counts], RESPONSE_DTYPE
         )
 
     def apply_configuration(self, configuration: Configuration) -> None:
@@ -245,13 +247,13 @@ class StateMachine:
                 if directive.epochs in (None, self.streams.get_epochs(directive.region)):
                     self._apply_directive(directive)
             results = [
-                self.lines.apply_change(change, time_ms << STAMP_COUNTER_BITS)
+                self.lines.apply_change(change, time_ms << TIMESTAMP_COUNTER_BITS)
                 for change in batch.changes
             ]
             if batch.requests:
                 apply_requests(self.arrays, view_records(batch.requests, REQUEST_DTYPE))
         except OSError:
-            self.store.discard_damaged_file()
+            self.store.discard_corrupt_file()
             raise
         return results
 
@@ -298,7 +300,7 @@ class StateMachine:
 
     def _finish_rebuilding(self) -> None:
         close_loss(self.registers)
-        # The order of the live rows differs between replicas, and would show in the stamps.
+        # The order of the live rows differs between replicas, and would show in the timestamps.
         undecided = sort_current_rows(self.select_pending_shifts())
         revoke_undecided_shifts(self.arrays, undecided)
 

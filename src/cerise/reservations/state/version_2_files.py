@@ -10,7 +10,12 @@ import msgspec
 import numpy as np
 
 from cerise.errors import StorageError
-from cerise.protocol.codes import HORIZON_INTERVAL_COUNT, INTERVAL_MS, STAMP_COUNTER_BITS, Status
+from cerise.protocol.codes import (
+    HORIZON_INTERVAL_COUNT,
+    INTERVAL_MS,
+    TIMESTAMP_COUNTER_BITS,
+    Status,
+)
 from cerise.protocol.records import SHIFT_DTYPE, Records
 from cerise.reservations.host import FileStorage
 from cerise.reservations.kernels.scanning import MAX_INTEGER, REFUSED_MASK, Selection
@@ -41,8 +46,8 @@ class OldFileInfo(msgspec.Struct, frozen=True, array_like=True):
     row_count: int
     min_key: Key
     max_key: Key
-    min_stamp: int
-    max_stamp: int
+    min_timestamp: int
+    max_timestamp: int
 
     @property
     def name(self) -> str:
@@ -67,7 +72,7 @@ def _write_totals(writer: FileWriter, view: StoreView, machine: StateMachine) ->
     """Also return the number of the region's own refusals that are stored."""
     refused_count = 0
     parts: list[Records] = []
-    stamp = machine.get_register("stamp")
+    timestamp = machine.get_register("timestamp")
     for rows in view.iterate_pages():
         statuses = rows["status"][rows["source"] == machine.region]
         refused_count += int(np.count_nonzero(statuses == Status.REFUSED))
@@ -75,8 +80,8 @@ def _write_totals(writer: FileWriter, view: StoreView, machine: StateMachine) ->
         if sum(map(len, parts)) > 2 * _FILE_TOTAL_COUNT:
             parts = [add_totals(parts)]
             if len(parts[0]) > _FILE_TOTAL_COUNT // 2:
-                writer.write_file("totals", encode_totals(parts.pop()), stamp)
-    writer.write_file("totals", encode_totals(add_totals(parts)), stamp)
+                writer.write_file("totals", encode_totals(parts.pop()), timestamp)
+    writer.write_file("totals", encode_totals(add_totals(parts)), timestamp)
     return refused_count
 
 
@@ -94,7 +99,7 @@ def convert_files(
 
     def convert_file(info: OldFileInfo) -> None:
         groups = encode_rows(_iterate_rows(storage, info), machine.region, info.category)
-        writer.write_file(info.category, groups, info.max_stamp)
+        writer.write_file(info.category, groups, info.max_timestamp)
 
     with FileWriter(storage) as writer:
         with ThreadPoolExecutor(4) as executor:
@@ -113,9 +118,11 @@ def convert_files(
         window_ms = 1000 * machine.configuration.admission_window_seconds
         time_ms = machine.get_register("refusal_floor_ms") + window_ms
         zone = create_past_zone(time_ms // INTERVAL_MS + HORIZON_INTERVAL_COUNT + 1)
-        stamp = time_ms << STAMP_COUNTER_BITS
+        timestamp = time_ms << TIMESTAMP_COUNTER_BITS
         zones.append(
-            zone._replace(status_mask=REFUSED_MASK, max_decided_stamp=stamp, max_ended_stamp=0)
+            zone._replace(
+                status_mask=REFUSED_MASK, max_decided_timestamp=timestamp, max_ended_timestamp=0
+            )
         )
     deleted_zones = add_deleted_zones(FileSet().deleted_zones, zones)
-    return FileSet(writer.files, machine.get_register("stamp"), deleted_zones, first_interval)
+    return FileSet(writer.files, machine.get_register("timestamp"), deleted_zones, first_interval)

@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from itertools import accumulate
 
-from cerise.protocol.codes import INTERVAL_MS, STAMP_COUNTER_BITS
+from cerise.protocol.codes import INTERVAL_MS, TIMESTAMP_COUNTER_BITS
 from cerise.reservations.kernels.scanning import Selection
 from cerise.reservations.store.file_set import Catalog, FileSet
 from cerise.reservations.store.retention import StoreTimes
@@ -30,25 +30,28 @@ _PERIOD_COUNT = 8
 def plan_merges(file_set: FileSet, times: StoreTimes) -> Iterator[Sequence[SealedFile]]:
     """Yield disjoint lists of files, each of one category."""
     retention_ms = times.log_time_ms - times.retention_floor_interval * INTERVAL_MS
-    period_bits = STAMP_COUNTER_BITS + (retention_ms // _PERIOD_COUNT).bit_length()
+    period_bits = TIMESTAMP_COUNTER_BITS + (retention_ms // _PERIOD_COUNT).bit_length()
     tiers: dict[tuple[str, int, int], list[SealedFile]] = defaultdict(list)
     for file in file_set.list_files(*MERGE_LIMITS):
         info = file.info
         file_count, record_count = MERGE_LIMITS[info.category]
         if 2 * info.record_count < record_count and file not in file_set.filters:
-            period = 0 if info.category == "totals" else info.sealed_stamp >> period_bits
+            period = 0 if info.category == "totals" else info.sealed_timestamp >> period_bits
             tier = max(info.record_count.bit_length() - 8, 0) // (file_count.bit_length() - 1)
             tiers[info.category, period, tier].append(file)
     for (category, _, _), files in tiers.items():
         file_count, record_count = MERGE_LIMITS[category]
-        files.sort(key=lambda file: file.info.sealed_stamp)
+        files.sort(key=lambda file: file.info.sealed_timestamp)
         for count, total in enumerate(accumulate(file.info.record_count for file in files), 1):
             if count == file_count or total >= record_count:
                 yield files[:count]
                 break
     if files := [file for file in file_set.list_files("open") if file not in file_set.filters]:
         counts = sorted(file.info.record_count for file in files)
-        age_ms = times.stamp - min(file.info.checked_stamp for file in files) >> STAMP_COUNTER_BITS
+        age_ms = (
+            times.timestamp - min(file.info.checked_timestamp for file in files)
+            >> TIMESTAMP_COUNTER_BITS
+        )
         if age_ms > OPEN_REWRITE_MS or 8 * sum(counts[:-1]) >= counts[-1]:
             yield files
 
@@ -58,8 +61,8 @@ def merge_files(
 ) -> None:
     """Write the file that replaces `files`."""
     category = files[0].info.category
-    stamp = max(file.info.sealed_stamp for file in files)
-    checked_stamp = max(file.info.checked_stamp for file in files)
+    timestamp = max(file.info.sealed_timestamp for file in files)
+    checked_timestamp = max(file.info.checked_timestamp for file in files)
     if category == "totals":
         content = encode_totals(TotalsView(Selection(), Catalog(files)).read_totals())
     elif category == "open":
@@ -69,9 +72,9 @@ def merge_files(
             max_id_time_ms=max(file.info.zone.max_id_time_ms for file in files) + 1,
         )
         pages = StoreView(selection, file_set.open_rows).iterate_pages()
-        content, checked_stamp = encode_rows(pages, region, category), file_set.sealed_stamp
+        content, checked_timestamp = encode_rows(pages, region, category), file_set.sealed_timestamp
     else:
         content = encode_rows(
             StoreView(Selection(), Catalog(files)).iterate_pages(), region, category
         )
-    writer.write_file(category, content, stamp, checked_stamp)
+    writer.write_file(category, content, timestamp, checked_timestamp)

@@ -16,7 +16,7 @@ class DirectoryStorage:
 
     def __init__(self, directory: Path) -> None:
         self._directory = directory
-        self.damaged_names: set[str] = set()
+        self.corrupt_names: set[str] = set()
 
     def generate_file_id(self) -> int:
         return int.from_bytes(os.urandom(8)) >> 1

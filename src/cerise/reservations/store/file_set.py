@@ -80,14 +80,14 @@ class Catalog:
         failed_indexes = search_files(self.records, rows)
         for index in set(failed_indexes.tolist()) - {NO_FILE}:
             with contextlib.suppress(UnreadableFileError):
-                self.files[index].report_damage()
+                self.files[index].report_corruption()
         is_read: NDArray[np.bool_] = failed_indexes == NO_FILE
         return is_read
 
     def fill_rows(self, rows: Records) -> None:
         """Like `fill_readable_rows`, but raise UnreadableFileError unless all can be read."""
         if (index := search_files(self.records, rows).max(initial=NO_FILE)) != NO_FILE:
-            self.files[index].report_damage()
+            self.files[index].report_corruption()
 
 
 def _describe_filter(file: SealedFile, fingerprints: NDArray[np.uint32]) -> tuple[int, ...]:
@@ -99,23 +99,23 @@ def _describe_filter(file: SealedFile, fingerprints: NDArray[np.uint32]) -> tupl
         0,
         fingerprints.ctypes.data,
         len(fingerprints),
-        info.sealed_stamp,
+        info.sealed_timestamp,
     )
 
 
 class FileSet:
-    """Immutable. `totals` count every event up to `sealed_stamp`."""
+    """Immutable. `totals` count every event up to `sealed_timestamp`."""
 
     def __init__(
         self,
         files: Iterable[SealedFile] = (),
-        sealed_stamp: int = 0,
+        sealed_timestamp: int = 0,
         deleted_zones: Records | None = None,
         first_total_interval: int = 0,
         filters: Mapping[SealedFile, NDArray[np.uint32]] | None = None,
     ) -> None:
         self.files = list(files)
-        self.sealed_stamp = sealed_stamp
+        self.sealed_timestamp = sealed_timestamp
         # For each operator a zone that covers its deleted refusals, then one for its other shifts.
         self.deleted_zones = (
             create_empty_zones(2 * MAX_OPERATOR_COUNT) if deleted_zones is None else deleted_zones
@@ -131,15 +131,15 @@ class FileSet:
         self.totals = Catalog(self.list_files("totals"))
         unfiltered = [file.info for file in self.rows.files if file not in self.filters]
         self.max_unfiltered_id_time_ms = max([-1, *(x.zone.max_id_time_ms for x in unfiltered)])
-        self.max_unfiltered_stamp = max([-1, *(info.sealed_stamp for info in unfiltered)])
+        self.max_unfiltered_timestamp = max([-1, *(info.sealed_timestamp for info in unfiltered)])
         # The `open` files, and all that may supersede their rows.
         open_files = self.list_files("open")
-        checked_stamp = min((file.info.checked_stamp for file in open_files), default=None)
+        checked_timestamp = min((file.info.checked_timestamp for file in open_files), default=None)
         self.open_rows = Catalog(
             file
             for file in self.rows.files
-            if checked_stamp is not None
-            and (file.info.category == "open" or file.info.checked_stamp >= checked_stamp)
+            if checked_timestamp is not None
+            and (file.info.category == "open" or file.info.checked_timestamp >= checked_timestamp)
         )
 
     def list_files(self, *categories: str) -> list[SealedFile]:

@@ -1,4 +1,4 @@
-"""Merges sealed files, and reads them slowly to find damage before a request does."""
+"""Merges sealed files, and reads them slowly to find corruption before a request does."""
 
 import contextlib
 from collections.abc import Sequence

@@ -34,7 +34,7 @@ class OutboxSegment:
                 Group(Zone(), len(records), (encode_pages(records.view(np.int64), columns),))
                 for records, columns in zip(self.content or (), _COLUMNS, strict=True)
             )
-            writer.write_file("outbox", groups, stamp=0)
+            writer.write_file("outbox", groups, timestamp=0)
             self.file = writer.files[-1]
         return self.file
 
@@ -52,7 +52,7 @@ class OutboxSegment:
         def finish_loading(content: tuple[Records, ...] | None) -> None:
             self.content, self.is_loading = content, False
             if content is None and not self.is_obsolete:
-                file.discard_damaged()
+                file.discard_corrupt()
 
         self.is_loading = True
         host.run_job("rows", read_content, finish_loading)

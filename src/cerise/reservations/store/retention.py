@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from cerise.config.topology import MAX_OPERATOR_COUNT
-from cerise.protocol.codes import INTERVAL_MS, STAMP_COUNTER_BITS
+from cerise.protocol.codes import INTERVAL_MS, TIMESTAMP_COUNTER_BITS
 from cerise.protocol.records import Records
 from cerise.reservations.kernels.scanning import REFUSED_MASK
 from cerise.reservations.store.file_set import FileSet
@@ -20,7 +20,7 @@ RECENT_FILE_MS = 60_000
 class StoreTimes(NamedTuple):
     """The registers of these names, when a table was frozen."""
 
-    stamp: int
+    timestamp: int
     log_time_ms: int
     admission_floor_ms: int
     refusal_floor_ms: int
@@ -31,20 +31,25 @@ class StoreTimes(NamedTuple):
         return max(self.admission_floor_ms, self.log_time_ms - RECENT_FILE_MS)
 
     def is_recent(self, info: FileInfo) -> bool:
-        last_time_ms = max(info.zone.max_id_time_ms, info.sealed_stamp >> STAMP_COUNTER_BITS)
+        last_time_ms = max(
+            info.zone.max_id_time_ms, info.sealed_timestamp >> TIMESTAMP_COUNTER_BITS
+        )
         return last_time_ms >= self.recent_floor_ms
 
 
 def find_expired_files(file_set: FileSet, times: StoreTimes) -> set[SealedFile]:
     """Return the files whose shifts are all forgotten, and whose events are as old."""
-    floor_stamp = times.retention_floor_interval * INTERVAL_MS << STAMP_COUNTER_BITS
+    floor_timestamp = times.retention_floor_interval * INTERVAL_MS << TIMESTAMP_COUNTER_BITS
     expired = {
         file
         for file in file_set.rows.files
         if (zone := file.info.zone).max_id_time_ms < times.refusal_floor_ms
         and (
             file.info.category == "refused"
-            or (zone.end_interval < times.retention_floor_interval and zone.max_stamp < floor_stamp)
+            or (
+                zone.end_interval < times.retention_floor_interval
+                and zone.max_timestamp < floor_timestamp
+            )
         )
     }
     # Deleting the last copy of a shift would bring its copy in an `open` file back.
@@ -80,5 +85,5 @@ def list_unrestored_zones(total_messages: Records) -> list[Zone]:
 def create_past_zone(end_interval: int, operator_mask: int = -1) -> Zone:
     """Return a zone that covers every shift, but no refusal, that ends by `end_interval`."""
     end_ms = end_interval * INTERVAL_MS
-    stamps = (end_ms << STAMP_COUNTER_BITS,) * 2
-    return Zone(0, 0, 0, 0, end_ms, *stamps, end_interval, operator_mask, -1, -1, ~REFUSED_MASK)
+    timestamps = (end_ms << TIMESTAMP_COUNTER_BITS,) * 2
+    return Zone(0, 0, 0, 0, end_ms, *timestamps, end_interval, operator_mask, -1, -1, ~REFUSED_MASK)

@@ -30,7 +30,7 @@ from cerise.reservations.store.kernels.zones import ZONE_DTYPE, Zone, merge_zone
 
 FORMAT_VERSION = 3
 _MAGIC = b"CRSSHIFT"
-# Magic, version and the CRC-32 of both, which tells a newer version from a damaged one.
+# Magic, version and the CRC-32 of both, which tells a newer version from a corrupt one.
 HEADER = struct.Struct("<8sII")
 
 # (id_high, id_low, site_key, source)
@@ -40,7 +40,7 @@ Category = Literal[RowCategory, "totals", "outbox"]
 
 
 class UnreadableFileError(UnavailableError):
-    """A read failed: the file is damaged, was merged meanwhile, or could not be opened."""
+    """A read failed: the file is corrupt, was merged meanwhile, or could not be opened."""
 
     def __init__(self, file: "SealedFile") -> None:
         super().__init__(f"sealed file {file.name} cannot be read now; repeat the call")
@@ -82,10 +82,10 @@ class FileInfo(msgspec.Struct, frozen=True, array_like=True):
     group_count: int
     footer_page: int
     page_count: int
-    # The region's stamp when the newest table that the file has rows of was frozen.
-    sealed_stamp: int
-    # No file that was sealed before this stamp supersedes a row of this `open` file.
-    checked_stamp: int
+    # The region's timestamp when the newest table that the file has rows of was frozen.
+    sealed_timestamp: int
+    # No file that was sealed before this timestamp supersedes a row of this `open` file.
+    checked_timestamp: int
 
 
 class Group(NamedTuple):
@@ -111,7 +111,7 @@ class SealedFile:
         self._groups = np.empty(info.group_count, groups.GROUP_DTYPE)
         self._has_footer = False
         if read_version(storage, self.name) != FORMAT_VERSION:
-            storage.damaged_names.add(self.name)
+            storage.corrupt_names.add(self.name)
         with contextlib.suppress(UnreadableFileError):
             self._read_pages(info.footer_page, info.page_count, groups.GROUP_COLUMNS, self._groups)
             self._has_footer = True
@@ -124,15 +124,15 @@ class SealedFile:
     @property
     def groups(self) -> Records:
         if not self._has_footer:
-            self.report_damage()
+            self.report_corruption()
         return self._groups
 
-    def report_damage(self) -> NoReturn:
+    def report_corruption(self) -> NoReturn:
         """Have the file repaired, and raise UnreadableFileError."""
-        self._storage.damaged_names.add(self.name)
+        self._storage.corrupt_names.add(self.name)
         raise UnreadableFileError(self)
 
-    def discard_damaged(self) -> NoReturn:
+    def discard_corrupt(self) -> NoReturn:
         """Raise an error that stops the replica, after an entry needed a page that was unreadable.
 
         Only a corrupt file is set aside, which makes the next start take a snapshot from a peer.
@@ -199,7 +199,7 @@ class SealedFile:
         file = (self._path_address, self.info.file_id)
         row_count, page_count = group_scans.scan_groups(file, selected, is_read, selection, rows)
         if row_count < 0:
-            self.report_damage()
+            self.report_corruption()
         rows.resize(row_count, refcheck=False)
         return rows, page_count
 
@@ -217,11 +217,11 @@ class SealedFile:
         if not pages.read_records(
             self._path_address, self.info.file_id, (start, end), columns, output.view(np.int64)
         ):
-            self.report_damage()
+            self.report_corruption()
 
 
 def read_version(storage: FileStorage, name: str) -> int | None:
-    """Return the file's format version, or None if its header is damaged."""
+    """Return the file's format version, or None if its header is corrupt."""
     try:
         with storage.get_path(name).open("rb") as file:
             header = file.read(HEADER.size)
@@ -233,7 +233,7 @@ def read_version(storage: FileStorage, name: str) -> int | None:
     if header != encode_header(version):
         return None
     if version > FORMAT_VERSION:
-        # Not a StorageError, which would have the data replaced as damaged.
+        # Not a StorageError, which would have the data replaced as corrupt.
         raise CeriseError(
             f"sealed file {name} has format_version={version}, and this release reads "
             f"1 to {FORMAT_VERSION}; upgrade cerise"
@@ -261,9 +261,13 @@ class FileWriter:
             self._storage.delete_file(name)
 
     def write_file(
-        self, category: Category, content: Iterable[Group], stamp: int, checked_stamp: int = 0
+        self,
+        category: Category,
+        content: Iterable[Group],
+        timestamp: int,
+        checked_timestamp: int = 0,
     ) -> SealedFile | None:
-        """Write a file with `sealed_stamp=stamp`, unless `content` is empty."""
+        """Write a file with `sealed_timestamp=stamp`, unless `content` is empty."""
         content = iter(content)
         if (first_group := next(content, None)) is None:
             return None
@@ -297,7 +301,12 @@ class FileWriter:
         footer = np.array(entries, groups.GROUP_DTYPE)
         counts = (int(footer["record_count"].sum()), len(footer), footer_page, page_count)
         info = FileInfo(
-            category, file_id, merge_zones(footer), *counts, stamp, checked_stamp or stamp
+            category,
+            file_id,
+            merge_zones(footer),
+            *counts,
+            timestamp,
+            checked_timestamp or timestamp,
         )
         self.files.append(file := SealedFile(self._storage, info))
         return file

@@ -7,7 +7,7 @@ from typing import get_args
 
 import numpy as np
 
-from cerise.protocol.codes import STAMP_COUNTER_BITS
+from cerise.protocol.codes import TIMESTAMP_COUNTER_BITS
 from cerise.protocol.records import Records
 from cerise.reservations.host import FileStorage
 from cerise.reservations.store.file_set import FileChange, FileSet
@@ -46,7 +46,7 @@ def _separate_old_rows(table: TableRecords, order: Words) -> list[Words]:
 
     They would stretch a full group over the key ranges of many others, which are then read at once.
     """
-    start_id_high = (table.after_stamp >> STAMP_COUNTER_BITS) - _USUAL_ID_AGE_MS << 16
+    start_id_high = (table.after_timestamp >> TIMESTAMP_COUNTER_BITS) - _USUAL_ID_AGE_MS << 16
     return np.split(
         order, [bisect.bisect_left(order, start_id_high, key=table.rows["id_high"].item)]
     )
@@ -69,9 +69,9 @@ def seal_table(
                 encode_indexed_rows(records.rows, part, region, category)
                 for part in _separate_old_rows(records, order)
             )
-            if file := writer.write_file(category, groups, times.stamp):
+            if file := writer.write_file(category, groups, times.timestamp):
                 filters[file] = create_filter(file, [(records.rows, order)])
-        writer.write_file("totals", encode_totals(compute_table_totals(records)), times.stamp)
+        writer.write_file("totals", encode_totals(compute_table_totals(records)), times.timestamp)
 
     expired = find_expired_files(previous, times)
     deleted_zones = [file.info.zone for file in expired]
@@ -90,7 +90,7 @@ def seal_table(
                 storage.delete_file(file.name)
     return FileSet(
         [*files, *writer.files],
-        times.stamp,
+        times.timestamp,
         add_deleted_zones(previous.deleted_zones, deleted_zones),
         previous.first_total_interval,
         {file: each for file, each in filters.items() if file in files or file in writer.files},

@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cerise.protocol.codes import SITE_INDEX_BITS, STAMP_COUNTER_BITS
+from cerise.protocol.codes import SITE_INDEX_BITS, TIMESTAMP_COUNTER_BITS
 from cerise.protocol.records import Records
 from cerise.reservations.kernels import table as kernels
 from cerise.reservations.kernels.layout import SEGMENT_DTYPE, SLOT_DTYPE, TABLE_HEADER_DTYPE, Table
@@ -57,8 +57,8 @@ class FrozenTable(NamedTuple):
         )
 
 
-def compute_warm_stamp(stamp: int, period_factor: float = 1) -> int:
-    return stamp - (int(period_factor * WARM_PERIOD_MS) << STAMP_COUNTER_BITS)
+def compute_warm_timestamp(timestamp: int, period_factor: float = 1) -> int:
+    return timestamp - (int(period_factor * WARM_PERIOD_MS) << TIMESTAMP_COUNTER_BITS)
 
 
 def create_table(row_count: int) -> Table:
@@ -96,7 +96,7 @@ class ShiftStore:
         self._read_error: UnreadableFileError | None = None
         store = weakref.proxy(self)
         self._callback = _Callback(lambda *arguments: store._handle_kernel_call(*arguments))
-        self._start_table(2 * len(open_rows), 0, file_set.sealed_stamp)
+        self._start_table(2 * len(open_rows), 0, file_set.sealed_timestamp)
         kernels.insert_rows(self.table, open_rows, np.arange(len(open_rows)))
         self._index_segments()
 
@@ -124,24 +124,27 @@ class ShiftStore:
             return not self._frozen_tables[-1].has_carried_all
         return bool(self.file_set.open_rows.files)
 
-    def freeze_table(self, spare_row_count: int, stamp: int, open_count: int) -> FrozenTable:
-        """Start a new live table. `stamp` and `open_count` are the registers."""
+    def freeze_table(self, spare_row_count: int, timestamp: int, open_count: int) -> FrozenTable:
+        """Start a new live table. `timestamp` and `open_count` are the registers."""
         rows, table = self.live_rows, self.table
         indexes = np.empty(min(len(rows), open_count), np.int64)
         count, carried_index = kernels.find_carried_rows(rows, MAX_CARRIED_ROW_COUNT, indexes)
         frozen = FrozenTable(self._collect_records(rows), table, carried_index, count == open_count)
         self._frozen_tables.append(frozen)
         usual_count = min(2 * len(rows) + 1, _MAX_TABLE_CAPACITY)
-        self._start_table(2 * (count + spare_row_count), usual_count, stamp)
+        self._start_table(2 * (count + spare_row_count), usual_count, timestamp)
         kernels.insert_rows(self.table, rows, indexes[:count][::-1].copy())
         self._index_segments()
         return frozen
 
     def replace_oldest_frozen_table(self, file_set: FileSet) -> None:
         """Switch to `file_set`, which holds the earlier files' rows and that table's."""
-        tables, kept_stamp = self._sealed_tables, compute_warm_stamp(self._start_stamp, 1.25)
+        tables, kept_timestamp = (
+            self._sealed_tables,
+            compute_warm_timestamp(self._start_timestamp, 1.25),
+        )
         tables.append(self._frozen_tables.pop(0))
-        while len(tables) > 1 and tables[1].records.after_stamp <= kept_stamp:
+        while len(tables) > 1 and tables[1].records.after_timestamp <= kept_timestamp:
             tables.popleft()
         self.file_set = file_set
         self._index_segments()
@@ -163,10 +166,10 @@ class ShiftStore:
     def set_spare_table(self, table: Table) -> None:
         self._spare_table = table
 
-    def discard_damaged_file(self) -> None:
+    def discard_corrupt_file(self) -> None:
         """Raise StorageError if an entry has needed a row that could not be read."""
         if self._read_error is not None:
-            self._read_error.file.discard_damaged()
+            self._read_error.file.discard_corrupt()
 
     def create_view(self, selection: Selection) -> StoreView:
         """Return the selected shifts as they are now. Only matching live rows are copied."""
@@ -201,7 +204,9 @@ class ShiftStore:
 
     def create_totals_view(self, selection: Selection) -> TotalsView:
         """Return the totals of the selected operator, source, direction and intervals."""
-        recent = widen_selection(selection)._replace(after_stamp=self._start_stamp, site_key=ANY)
+        recent = widen_selection(selection)._replace(
+            after_timestamp=self._start_timestamp, site_key=ANY
+        )
         tables = [table.records for table in self._frozen_tables]
         tables.append(self._collect_records(self._select_live_rows(recent)))
         return TotalsView(selection, self.file_set.totals, tables)
@@ -233,7 +238,7 @@ class ShiftStore:
     def _collect_records(self, rows: Records) -> TableRecords:
         superseded_rows = np.frombuffer(self._superseded_rows.copy(), ROW_DTYPE)
         messages = np.frombuffer(self._total_messages.copy(), TOTAL_MESSAGE_DTYPE)
-        return TableRecords(self._start_stamp, rows, superseded_rows, messages)
+        return TableRecords(self._start_timestamp, rows, superseded_rows, messages)
 
     def _handle_kernel_call(self, call: int, argument: int) -> bool:
         if call == kernels.StoreCall.RECORD_SUPERSEDED_ROW:
@@ -248,13 +253,13 @@ class ShiftStore:
                 self._read_error = error
         return self._read_error is None
 
-    def _start_table(self, min_row_count: int, usual_row_count: int, stamp: int) -> None:
+    def _start_table(self, min_row_count: int, usual_row_count: int, timestamp: int) -> None:
         table, self._spare_table = self._spare_table, None
         if table is None or len(table.rows) < max(min_row_count, usual_row_count // 2):
             table = create_table(max(min_row_count, usual_row_count, MIN_TABLE_CAPACITY))
         self.table = table
         self.table.header["callback_address"] = ctypes.c_void_p.from_buffer(self._callback).value
-        self._start_stamp = stamp
+        self._start_timestamp = timestamp
         self._superseded_rows, self._total_messages = bytearray(), bytearray()
         self._site_keys, self._site_key_count = np.empty(len(self.table.rows), np.uint32), 0
 
@@ -264,5 +269,5 @@ class ShiftStore:
         descriptors += [table.describe_segment(is_sealed=True) for table in self._sealed_tables]
         segments = np.concatenate([np.array(descriptors, SEGMENT_DTYPE), file_set.filter_segments])
         self.table.header["max_unfiltered_id_time_ms"] = file_set.max_unfiltered_id_time_ms
-        self.table.header["max_unfiltered_stamp"] = file_set.max_unfiltered_stamp
+        self.table.header["max_unfiltered_timestamp"] = file_set.max_unfiltered_timestamp
         self.table = self.table._replace(segments=segments[np.argsort(-segments["max_id_time_ms"])])

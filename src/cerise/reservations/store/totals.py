@@ -22,9 +22,9 @@ _RANGE_TOTAL_COUNT = 2**17
 
 
 class TableRecords(NamedTuple):
-    """What a table adds to the totals: the events of its rows that follow `after_stamp`."""
+    """What a table adds to the totals: the events of its rows that follow `after_timestamp`."""
 
-    after_stamp: int
+    after_timestamp: int
     rows: Records
     # Copies of rows from before a forced recovery replaced their ending by an earlier one.
     superseded_rows: Records
@@ -45,7 +45,7 @@ def add_totals(added: Sequence[Records], subtracted: Sequence[Records] = ()) -> 
 
 
 def compute_totals(rows: Records, accepted: tuple[int, int], ended: tuple[int, int]) -> Records:
-    """Add up the acceptances and endings within (after_stamp, last_stamp) of distinct shifts."""
+    """Add up distinct shifts' acceptances and endings in (after_timestamp, last_timestamp)."""
     blocks = np.split(rows, range(_BLOCK_ROW_COUNT, len(rows), _BLOCK_ROW_COUNT))
     # The copy frees the room that the kernel has allocated for the worst case.
     steps = add_totals(
@@ -64,11 +64,11 @@ def convert_totals(records: Records, dtype: np.dtype[Any]) -> Records:
 
 
 def compute_table_totals(table: TableRecords) -> Records:
-    stamps = (table.after_stamp, MAX_INTEGER)
-    totals = compute_totals(table.rows, stamps, stamps)
+    timestamps = (table.after_timestamp, MAX_INTEGER)
+    totals = compute_totals(table.rows, timestamps, timestamps)
     if len(table.superseded_rows) == len(table.total_messages) == 0:
         return totals
-    superseded = compute_totals(table.superseded_rows, (0, 0), (0, table.after_stamp))
+    superseded = compute_totals(table.superseded_rows, (0, 0), (0, table.after_timestamp))
     imported = convert_totals(table.total_messages, TOTAL_DTYPE)
     imported["is_imported"] = True
     return add_totals([totals, imported], [superseded])

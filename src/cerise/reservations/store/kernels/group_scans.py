@@ -200,7 +200,8 @@ def scan_groups(
     """Read the selected rows of the groups that are not marked `is_read`, and mark them.
 
     `file` is the path's address and the file's ID. Stop once most rows match, or `output` has no
-    room for a group. Return the row count, or -1 for damage, and about how many pages were read.
+    room for a group. Return the row count, or -1 for corruption, and about how many pages were
+    read.
     """
     descriptor = open_file(file[0])
     row_count = page_count = scanned_count = requested_index = 0

@@ -16,14 +16,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cerise.jit import compile_cold_subroutine, compile_kernel, compile_subroutine
-from cerise.protocol.codes import SITE_INDEX_BITS, STAMP_COUNTER_BITS, Status
+from cerise.protocol.codes import SITE_INDEX_BITS, TIMESTAMP_COUNTER_BITS, Status
 from cerise.protocol.records import Records
 from cerise.reservations.kernels.memory import Record, mix_word
 from cerise.reservations.kernels.scanning import (
     GATHER_DISTANCE,
     prefetch_row,
 )
-from cerise.reservations.kernels.shifts import get_id_time_ms, get_last_stamp, is_open
+from cerise.reservations.kernels.shifts import get_id_time_ms, get_last_timestamp, is_open
 from cerise.reservations.records import ROW_DTYPE
 from cerise.reservations.store.kernels.page_cache import (
     PageCache,
@@ -69,7 +69,7 @@ GROUP_DTYPE = np.dtype(
         ("end_page", "<i8"),
     ]
 )
-# A sealed file as the kernels see it. `group_count` is -1 if its footer is damaged.
+# A sealed file as the kernels see it. `group_count` is -1 if its footer is corrupt.
 FILE_DTYPE = np.dtype(
     [
         *ZONE_FIELDS,
@@ -91,8 +91,8 @@ ROW_COLUMNS = create_columns(
     {
         "id_high": 16,
         "site_key": SITE_INDEX_BITS,
-        "decided_stamp": STAMP_COUNTER_BITS,
-        "ended_stamp": STAMP_COUNTER_BITS,
+        "decided_timestamp": TIMESTAMP_COUNTER_BITS,
+        "ended_timestamp": TIMESTAMP_COUNTER_BITS,
     },
 )
 ZONE_COLUMNS = create_columns(ZONE_DTYPE, {})
@@ -128,8 +128,8 @@ def classify_rows(
 
 
 @compile_kernel
-def compute_cluster_keys(rows: Records, order: Words, region: int, is_by_stamp: bool) -> Words:
-    """Return sort keys: by the last stamp, or by the region's role, the operator and the start."""
+def compute_cluster_keys(rows: Records, order: Words, region: int, is_by_timestamp: bool) -> Words:
+    """Return sort keys: by the last timestamp, or by the region's role, operator and start."""
     keys = np.empty(len(order), np.int64)
     for index, row_index in enumerate(order):
         prefetch_row(rows, order[min(index + GATHER_DISTANCE, len(order) - 1)])
@@ -137,8 +137,8 @@ def compute_cluster_keys(rows: Records, order: Words, region: int, is_by_stamp: 
         role = 0 if row.source == region else 1 + (row.destination == region)
         operator_index = np.int64(row.site_key) >> SITE_INDEX_BITS
         key = (role << 8 | operator_index) << 32 | np.int64(row.start_interval)
-        if is_by_stamp:
-            key = get_last_stamp(row) >> STAMP_COUNTER_BITS
+        if is_by_timestamp:
+            key = get_last_timestamp(row) >> TIMESTAMP_COUNTER_BITS
         keys[index] = key << _INDEX_BITS | index
     return keys
 

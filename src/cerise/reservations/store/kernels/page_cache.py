@@ -1,7 +1,7 @@
 """Reads single pages of sealed files, and keeps verified pages in memory.
 
 A cache belongs to one thread. That of the event loop never waits for a disk: a page that the
-operating system does not have in memory fails like a damaged one, and a thread reads it instead.
+operating system does not have in memory fails like a corrupt one, and a thread reads it instead.
 """
 
 import os

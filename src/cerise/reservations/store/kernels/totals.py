@@ -1,8 +1,8 @@
 """Adds up shifts into exact integer totals by operator, route and interval.
 
 An acceptance adds the energy from its time to the end of the window, and an ending subtracts the
-energy from its own time on. Each is counted once, by the stamp that this region gave it, so the
-totals of consecutive ranges of stamps add up.
+energy from its own time on. Each is counted once, by the timestamp that this region gave it, so the
+totals of consecutive ranges of timestamps add up.
 
 Revoked shifts also have a total for each reason. There the revocation adds the energy from its time
 on, and the release of the last line subtracts it again.
@@ -20,7 +20,7 @@ from cerise.reservations.kernels.memory import Record, load_word, mix_word
 from cerise.reservations.kernels.scanning import ANY, MAX_INTEGER, Selection
 from cerise.reservations.kernels.shifts import (
     get_end_interval,
-    get_released_stamp,
+    get_released_timestamp,
     has_direction,
     has_release_offset,
     was_accepted,
@@ -138,16 +138,16 @@ def _add_event(
 
 
 @compile_subroutine
-def _is_in_range(stamp: Any, stamp_range: tuple[int, int]) -> Any:
-    return stamp != 0 and stamp_range[0] < np.int64(stamp) <= stamp_range[1]
+def _is_in_range(timestamp: Any, timestamp_range: tuple[int, int]) -> Any:
+    return timestamp != 0 and timestamp_range[0] < np.int64(timestamp) <= timestamp_range[1]
 
 
 @compile_kernel
 def compute_steps(rows: Records, accepted: tuple[int, int], ended: tuple[int, int]) -> Records:
     """Return by how much each total differs from that of the interval before.
 
-    Count the acceptances whose stamps are above the first and up to the second value of `accepted`,
-    and the endings and releases within `ended`. `start_count` is no difference.
+    Count the acceptances whose timestamps are above the first and up to the second value of
+    `accepted`, and the endings and releases within `ended`. `start_count` is no difference.
     """
     total_count = len(rows)
     for row in rows:
@@ -166,19 +166,19 @@ def compute_steps(rows: Records, accepted: tuple[int, int], ended: tuple[int, in
         power_kw, end_ms = np.int64(row.power_kw), get_end_interval(row) * INTERVAL_MS
         start_ms = np.int64(row.start_interval) * INTERVAL_MS
         time_ms = min(max(start_ms, get_acceptance_ms(row)), end_ms)
-        if _is_in_range(row.decided_stamp, accepted):
+        if _is_in_range(row.decided_timestamp, accepted):
             _add_event(steps, slots, key, row, time_ms, (power_kw, 0, 1))
-        if row.ended_stamp == 0:
+        if row.ended_timestamp == 0:
             continue
         time_ms = min(max(time_ms, get_ending_ms(row)), end_ms)
-        if _is_in_range(row.ended_stamp, ended):
+        if _is_in_range(row.ended_timestamp, ended):
             cancelled_kw = 0 if row.status == Status.REVOKED else power_kw
             _add_event(steps, slots, key, row, time_ms, (-power_kw, cancelled_kw, 0))
         if has_release_offset(row):
             key.reason = row.reason
-            if _is_in_range(row.ended_stamp, ended):
+            if _is_in_range(row.ended_timestamp, ended):
                 _add_event(steps, slots, key, row, time_ms, (power_kw, power_kw, 0))
-            if _is_in_range(get_released_stamp(row), ended):
+            if _is_in_range(get_released_timestamp(row), ended):
                 time_ms = min(max(time_ms, get_release_ms(row)), end_ms)
                 _add_event(steps, slots, key, row, time_ms, (-power_kw, 0, 0))
     return steps[: slots[-1]]

@@ -14,7 +14,7 @@ from cerise.reservations.kernels.shifts import (
     count_hops,
     get_end_interval,
     get_id_time_ms,
-    get_last_stamp,
+    get_last_timestamp,
 )
 
 
@@ -22,12 +22,12 @@ class Zone(NamedTuple):
     """Four minima, four maxima and four masks, with the bit `value % 64` of each value."""
 
     min_id_time_ms: int = MAX_INTEGER
-    min_decided_stamp: int = MAX_INTEGER
-    min_ended_stamp: int = MAX_INTEGER
+    min_decided_timestamp: int = MAX_INTEGER
+    min_ended_timestamp: int = MAX_INTEGER
     start_interval: int = MAX_INTEGER
     max_id_time_ms: int = 0
-    max_decided_stamp: int = 0
-    max_ended_stamp: int = 0
+    max_decided_timestamp: int = 0
+    max_ended_timestamp: int = 0
     end_interval: int = 0
     operator_mask: int = 0
     source_mask: int = 0
@@ -35,8 +35,8 @@ class Zone(NamedTuple):
     status_mask: int = 0
 
     @property
-    def max_stamp(self) -> int:
-        return max(self.max_decided_stamp, self.max_ended_stamp)
+    def max_timestamp(self) -> int:
+        return max(self.max_decided_timestamp, self.max_ended_timestamp)
 
 
 ZONE_FIELDS = [(name, "<i8") for name in Zone._fields]
@@ -69,12 +69,16 @@ def add_route(zone: Record, operator_index: Any, source: Any, route: Any) -> Non
 def add_row(zone: Record, row: Record) -> None:
     zone.min_id_time_ms = min(zone.min_id_time_ms, get_id_time_ms(row))
     zone.max_id_time_ms = max(zone.max_id_time_ms, get_id_time_ms(row))
-    if row.decided_stamp != 0:
-        zone.min_decided_stamp = min(zone.min_decided_stamp, np.int64(row.decided_stamp))
-        zone.max_decided_stamp = max(zone.max_decided_stamp, np.int64(row.decided_stamp))
-    if row.ended_stamp != 0:
-        zone.min_ended_stamp = min(zone.min_ended_stamp, np.int64(row.ended_stamp))
-        zone.max_ended_stamp = max(zone.max_ended_stamp, get_last_stamp(row))
+    if row.decided_timestamp != 0:
+        zone.min_decided_timestamp = min(
+            zone.min_decided_timestamp, np.int64(row.decided_timestamp)
+        )
+        zone.max_decided_timestamp = max(
+            zone.max_decided_timestamp, np.int64(row.decided_timestamp)
+        )
+    if row.ended_timestamp != 0:
+        zone.min_ended_timestamp = min(zone.min_ended_timestamp, np.int64(row.ended_timestamp))
+        zone.max_ended_timestamp = max(zone.max_ended_timestamp, get_last_timestamp(row))
     zone.start_interval = min(zone.start_interval, np.int64(row.start_interval))
     zone.end_interval = max(zone.end_interval, get_end_interval(row))
     zone.status_mask |= 1 << np.int64(row.status)
@@ -87,8 +91,8 @@ def _has_bit(mask: Any, value: Any) -> Any:
 
 
 @compile_subroutine
-def _has_stamp(selection: Selection, min_stamp: Any, max_stamp: Any) -> Any:
-    return max_stamp > selection.after_stamp and min_stamp <= selection.last_stamp
+def _has_timestamp(selection: Selection, min_timestamp: Any, max_timestamp: Any) -> Any:
+    return max_timestamp > selection.after_timestamp and min_timestamp <= selection.last_timestamp
 
 
 @compile_subroutine
@@ -105,9 +109,9 @@ def may_match(zone: Record, selection: Selection) -> Any:
         and _has_bit(zone.source_mask, selection.source)
         and _has_bit(zone.direction_mask, selection.direction)
         and (
-            selection.after_stamp == ANY
-            or _has_stamp(selection, zone.min_decided_stamp, zone.max_decided_stamp)
-            or _has_stamp(selection, zone.min_ended_stamp, zone.max_ended_stamp)
+            selection.after_timestamp == ANY
+            or _has_timestamp(selection, zone.min_decided_timestamp, zone.max_decided_timestamp)
+            or _has_timestamp(selection, zone.min_ended_timestamp, zone.max_ended_timestamp)
         )
     )
 

@@ -7,7 +7,7 @@ from cerise.errors import UnavailableError
 from cerise.protocol.codes import Kind, Status
 from cerise.protocol.control import ReadEvents, ScanShifts
 from cerise.protocol.records import SHIFT_DTYPE, view_records
-from cerise.reservations.leader import early_answers
+from cerise.reservations.leader import early_responses
 from cerise.reservations.node.control_service import handle_call
 from cerise.reservations.queries.jobs import create_job
 from cerise.reservations.state import streams
@@ -31,9 +31,9 @@ class _Faults:
         self.end_seconds = grid.simulation.now + _TRAFFIC_SECONDS
         self.counts = Counter()
 
-    def handle_early_answer(self, machine, shift):
+    def handle_early_response(self, machine, shift):
         grid, generator = self._grid, self._grid.generator
-        self.counts["early_answers"] += 1
+        self.counts["early_responses"] += 1
         if grid.simulation.now > self.end_seconds:
             return
         for delay_seconds in (0.001, generator.uniform(0, 0.3)):
@@ -78,8 +78,8 @@ class _Faults:
                 self.counts["unavailable_exports"] += 1
             elif not page.has_more or page.next_cursor > cursor[:16] + b"\xff":
                 rows = view_records(page.rows, SHIFT_DTYPE)
-                stamps = rows["decided_stamp"][rows["id_low"] == shift.request["id_low"]]
-                assert stamps.any() or self.spared_region is not None, "an export lacks a shift"
+                timestamps = rows["decided_timestamp"][rows["id_low"] == shift.request["id_low"]]
+                assert timestamps.any() or self.spared_region is not None, "an export lacks a shift"
                 self.counts["checked_exports"] += 1
 
         cursor = b"".join(shift.request[x].item().to_bytes(8) for x in ("id_high", "id_low"))
@@ -132,7 +132,7 @@ def _recover_region(grid, faults):
     old_disk = survivor.copy_disk()
     simulation.run_for(generator.uniform(0.1, 0.8))
     grid.force_recovery(region, survivor, old_disk)
-    grid.history.excuse_lost_answers(region)
+    grid.history.excuse_lost_responses(region)
     simulation.run_for(generator.uniform(0, 1.5))
     grid.control_room.confirm_lines(region)
 
@@ -142,7 +142,7 @@ def run_random_scenario(seed):
     with (
         patch.object(shift_store, "MIN_TABLE_CAPACITY", 8),
         patch.object(streams, "MIN_OUTBOX_CAPACITY", 4),
-        patch.object(early_answers, "TALLY_COUNT", (2, 1024, 1024)[seed // 5 % 3]),
+        patch.object(early_responses, "TALLY_COUNT", (2, 1024, 1024)[seed // 5 % 3]),
         shrink_store(max_carried_row_count=(100, 2, 0)[seed // 3 % 3]),
     ):
         grid = SimulatedGrid(
@@ -156,7 +156,7 @@ def run_random_scenario(seed):
         # Slow commits keep several entries unapplied.
         grid.simulation.network.local_latency_seconds = (0.0005, 0.002)[seed // 2 % 2]
         faults = _Faults(grid)
-        grid.handle_early_answer = faults.handle_early_answer
+        grid.handle_early_response = faults.handle_early_response
         generate_requests(grid, faults.end_seconds, is_flexible=seed % 4 >= 2)
         faults.cancel_undecided_shifts()
         # A forced recovery repeats events.

@@ -8,8 +8,8 @@ from msgspec.structs import replace
 
 from cerise.protocol.codes import Kind, Reason, Status
 from cerise.protocol.records import REQUEST_DTYPE, view_records
-from cerise.reservations.leader import early_answers
-from cerise.reservations.leader.early_answers import EarlyAnswers
+from cerise.reservations.leader import early_responses
+from cerise.reservations.leader.early_responses import EarlyResponses
 from cerise.reservations.leader.leader import RegionLeader
 from cerise.reservations.records import (
     KEY_DTYPE,
@@ -30,7 +30,7 @@ def _clear_inheritance(machine, is_selected):
     rows = machine.store.live_rows
     is_selected = is_selected & (rows["missing_vote_mask"] != 0)
     is_closed = (rows["status"] != Status.PENDING) & (rows["status"] != Status.CANCELLING)
-    is_closed &= (rows["flags"] == 0) & (rows["partner_id_high"] == 0)
+    is_closed &= (rows["flags"] == 0) & (rows["paired_id_high"] == 0)
     machine.registers["open_count"] -= np.count_nonzero(is_selected & is_closed)
     machine.registers["inherited_count"] -= np.count_nonzero(is_selected)
     rows["missing_vote_mask"][is_selected] = 0
@@ -118,27 +118,27 @@ def plant_refused_replacement(monkeypatch):
     _wrap_function(monkeypatch, StateMachine, "apply_batch", apply_batch)
 
 
-def plant_answer_before_first_entry(monkeypatch):
-    def initialize(original, answers, machine):
-        original(answers, machine)
-        answers._suspending_number = 0
+def plant_response_before_first_entry(monkeypatch):
+    def initialize(original, responses, machine):
+        original(responses, machine)
+        responses._suspending_number = 0
 
-    _wrap_function(monkeypatch, EarlyAnswers, "__init__", initialize)
+    _wrap_function(monkeypatch, EarlyResponses, "__init__", initialize)
 
 
 def plant_export_before_votes(monkeypatch):
-    monkeypatch.setattr(EarlyAnswers, "has_inherited_holds", lambda _: False)
+    monkeypatch.setattr(EarlyResponses, "has_inherited_holds", lambda _: False)
 
 
 def plant_export_before_apply(monkeypatch):
-    monkeypatch.setattr(EarlyAnswers, "wait_until_applied", lambda _, callback: callback(True))
+    monkeypatch.setattr(EarlyResponses, "wait_until_applied", lambda _, callback: callback(True))
 
 
 def _change_batch(monkeypatch, **fields):
-    def add_batch(original, answers, batch):
-        return original(answers, replace(batch, **fields))
+    def add_batch(original, responses, batch):
+        return original(responses, replace(batch, **fields))
 
-    _wrap_function(monkeypatch, EarlyAnswers, "add_batch", add_batch)
+    _wrap_function(monkeypatch, EarlyResponses, "add_batch", add_batch)
 
 
 def plant_ignored_cancellation(monkeypatch):
@@ -150,22 +150,22 @@ def plant_ignored_directive(monkeypatch):
 
 
 def plant_ignored_deferral(monkeypatch):
-    monkeypatch.setattr(EarlyAnswers, "block_unit", lambda _answers, _unit: None)
+    monkeypatch.setattr(EarlyResponses, "block_unit", lambda _responses, _unit: None)
 
 
 def plant_ignored_stream_positions(monkeypatch):
-    monkeypatch.setattr(early_answers, "_continues_stream", lambda _streams, _chunk: True)
+    monkeypatch.setattr(early_responses, "_continues_stream", lambda _streams, _chunk: True)
 
 
 def _change_messages(monkeypatch, change_messages):
     """Give the leader's kernel changed messages, with the hashes that it expects for them."""
 
-    def join_chunks(original, answers, batch):
-        headers, messages = (records.copy() for records in original(answers, batch))
+    def join_chunks(original, responses, batch):
+        headers, messages = (records.copy() for records in original(responses, batch))
         change_messages(messages.view(REPLY_MESSAGE_DTYPE))
         words = iter(messages.view("<u8").tolist())
         for header in headers:
-            stream = answers._machine.streams.outboxes.streams[header["sender"]]
+            stream = responses._machine.streams.outboxes.streams[header["sender"]]
             is_next = header["first_sequence"] == stream["received_sequence"]
             digest = int(stream["received_hash"] if is_next else header["previous_hash"])
             word_count = (header["end_sequence"] - header["first_sequence"]) * 6
@@ -175,7 +175,7 @@ def _change_messages(monkeypatch, change_messages):
             header["running_hash"] = digest
         return tuple(view_records(each.tobytes(), each.dtype) for each in (headers, messages))
 
-    _wrap_function(monkeypatch, EarlyAnswers, "_join_chunks", join_chunks)
+    _wrap_function(monkeypatch, EarlyResponses, "_join_chunks", join_chunks)
 
 
 def plant_ignored_hash(monkeypatch):
@@ -195,15 +195,15 @@ def plant_ignored_grant(monkeypatch):
 
 
 def _change_rows_for_batch(monkeypatch, change_rows):
-    def add_batch(original, answers, batch):
-        rows = answers._machine.store.live_rows
+    def add_batch(original, responses, batch):
+        rows = responses._machine.store.live_rows
         saved = rows.copy()
         change_rows(rows)
-        result = original(answers, batch)
+        result = original(responses, batch)
         rows[:] = saved
         return result
 
-    _wrap_function(monkeypatch, EarlyAnswers, "add_batch", add_batch)
+    _wrap_function(monkeypatch, EarlyResponses, "add_batch", add_batch)
 
 
 def plant_early_replacement(monkeypatch):
@@ -213,7 +213,7 @@ def plant_early_replacement(monkeypatch):
     _change_rows_for_batch(monkeypatch, hide_bases)
 
 
-def plant_answer_to_uncommitted_request(monkeypatch):
+def plant_response_to_uncommitted_request(monkeypatch):
     waiters = {}
 
     def record_waiters(original, leader, gateway_index, payload):

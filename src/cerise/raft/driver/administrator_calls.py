@@ -9,11 +9,11 @@ from cerise.config.units import format_time
 from cerise.errors import AuthorizationError, InputError, UnavailableError
 from cerise.identity.tls import PeerIdentity
 from cerise.raft.core.clock import MAX_TIME_ERROR_MS
-from cerise.raft.core.resumption import vouch_for_members
+from cerise.raft.core.resumption import attest_members
 from cerise.raft.driver.member import RaftMember
 from cerise.transport import Connection, Router
 
-OPERATOR_CALL_METHOD = 31
+ADMINISTRATOR_CALL_METHOD = 31
 
 _RESUME_ACTION = (
     "the group cannot elect a leader without its absent members; start them or, if they stay down "
@@ -39,7 +39,7 @@ class ConfirmTime(msgspec.Struct, tag=True, frozen=True):
     time_ms: int
 
 
-OperatorCall = Resume | ConfirmTime
+AdministratorCall = Resume | ConfirmTime
 
 
 def describe_member(member: RaftMember) -> dict[str, object]:
@@ -56,7 +56,7 @@ def describe_member(member: RaftMember) -> dict[str, object]:
     }
 
 
-def serve_operator_calls(
+def serve_administrator_calls(
     router: Router, member: RaftMember, member_identities: Collection[PeerIdentity]
 ) -> None:
     """Answer calls that carry the certificate of one of the group's own members.
@@ -67,15 +67,15 @@ def serve_operator_calls(
     async def handle_call(connection: Connection, request: bytes) -> bytes:
         if connection.peer not in member_identities:
             raise AuthorizationError(f"{connection.peer} is not a member of this group")
-        call: OperatorCall = msgspec.msgpack.decode(request, type=OperatorCall)
+        call: AdministratorCall = msgspec.msgpack.decode(request, type=AdministratorCall)
         if isinstance(call, ConfirmTime):
             _confirm_time(member, call.time_ms)
-        elif member.leader_slot is None and not member.state.vouched_nonces:
-            vouch_for_members(member.state)
+        elif member.leader_slot is None and not member.state.attested_incarnation_ids:
+            attest_members(member.state)
             _logger.warning("an operator resumes the group without its absent members")
         return msgspec.msgpack.encode(member.leader_slot is not None)
 
-    router.add_call_handler(OPERATOR_CALL_METHOD, handle_call)
+    router.add_call_handler(ADMINISTRATOR_CALL_METHOD, handle_call)
 
 
 def _confirm_time(member: RaftMember, time_ms: int) -> None:

@@ -12,8 +12,8 @@ from cerise.jit import compile_loop_kernel, compile_subroutine
 from cerise.protocol.codes import Kind, Reason, Status
 from cerise.protocol.records import Records
 from cerise.reservations.kernels.effects import (
-    append_answer,
-    copy_to_answer,
+    append_response,
+    copy_to_response,
     get_tally,
     has_tally_key,
     hash_message,
@@ -51,11 +51,11 @@ def _block_shift(state: State, entry_number: int, key: Record) -> None:
 
 
 @compile_loop_kernel
-def answer_on_votes(
+def response_on_votes(
     state: State,
     entry_number: int,
     applied_number: int,
-    may_answer: bool,
+    may_response: bool,
     headers: Records,
     messages: Records,
     requests: Records,
@@ -64,23 +64,23 @@ def answer_on_votes(
 
     Return the answer count, or -1 if a chunk has a wrong hash. Earlier chunks' answers stand.
     """
-    answer_count = start = 0
+    response_count = start = 0
     for header in headers:
         chunk = messages[start : start + header.end_sequence - header.first_sequence]
         start += len(chunk)
         if not _has_expected_hash(state, header, chunk):
-            answer_count, may_answer = -1, False
+            response_count, may_response = -1, False
         for message in chunk:
             if message.kind == Kind.VOTE and message.reason == Reason.NONE:
-                if may_answer:
+                if may_response:
                     vote = view_as_reply(message)
-                    answer_count += _tally_vote(state, entry_number, applied_number, header, vote)
+                    response_count += _tally_vote(state, entry_number, applied_number, header, vote)
             elif message.kind == Kind.VOTE or Kind.REVOKE <= message.kind <= Kind.REPORT_RELEASE:
                 _block_shift(state, entry_number, message)
     for request in requests:
         if request.kind == Kind.CANCEL:
             _block_shift(state, entry_number, request)
-    return answer_count
+    return response_count
 
 
 @compile_subroutine
@@ -110,7 +110,7 @@ def _tally_vote(
         or tally.blocking_entry_number > applied_number
         # Its site would acknowledge a revocation of the base that may be lost with the entry.
         or is_replacement(shift)
-        or shift.gateway_index >= len(state.outputs.answers)
+        or shift.gateway_index >= len(state.outputs.responses)
     ):
         return 0
     if tally.voting_entry_number <= applied_number or not has_tally_key(tally, shift):
@@ -124,7 +124,7 @@ def _tally_vote(
         return 0
     # The row names only a waiter whose request is committed.
     tally.is_answered, tally.tag, tally.gateway_index = 1, shift.tag, shift.gateway_index
-    answer = append_answer(state, shift.gateway_index)
-    copy_to_answer(answer, shift)
-    answer.status, answer.flags, answer.power_kw = Status.ACCEPTED.value, 0, tally.power_kw
+    response = append_response(state, shift.gateway_index)
+    copy_to_response(response, shift)
+    response.status, response.flags, response.power_kw = Status.ACCEPTED.value, 0, tally.power_kw
     return 1

@@ -10,10 +10,10 @@ from collections.abc import Callable
 
 from cerise.protocol.codes import Kind
 from cerise.protocol.records import REQUEST_DTYPE, Records, view_records
-from cerise.reservations.kernels.early_answers import (
+from cerise.reservations.kernels.early_responses import (
     CHUNK_HEADER_DTYPE,
-    answer_on_votes,
     block_shifts,
+    response_on_votes,
 )
 from cerise.reservations.records import KEY_DTYPE, MESSAGE_DTYPE
 from cerise.reservations.state.batch import Batch, Chunk
@@ -44,7 +44,7 @@ def _continues_stream(streams: Streams, chunk: Chunk) -> bool:
     )
 
 
-class EarlyAnswers:
+class EarlyResponses:
     """Follows the entries of one term, numbered from 1, from their proposal until they apply."""
 
     def __init__(self, machine: StateMachine) -> None:
@@ -89,15 +89,15 @@ class EarlyAnswers:
         if batch.requests:
             requests = view_records(batch.requests, REQUEST_DTYPE)
         applied_number = self._applied_number
-        may_answer = self._suspending_number <= applied_number
-        answer_count = answer_on_votes(
-            machine.arrays, number, applied_number, may_answer, headers, messages, requests
+        may_response = self._suspending_number <= applied_number
+        response_count = response_on_votes(
+            machine.arrays, number, applied_number, may_response, headers, messages, requests
         )
-        if answer_count < 0:
+        if response_count < 0:
             self._suspending_number = number
-        if answer_count != 0:
+        if response_count != 0:
             self._answering_number = number
-        return answer_count != 0
+        return response_count != 0
 
     def finish_batch(self) -> None:
         """Note that the oldest unapplied entry has been applied, and serve the reads behind it."""

@@ -7,8 +7,8 @@ from cerise.protocol.codes import Kind, Reason, Status
 from cerise.protocol.control import ScanShifts
 from cerise.protocol.records import SHIFT_DTYPE, view_records
 from cerise.reservations.node.control_service import handle_call
-from tests.reservations.simulation import early_answer_bugs as bugs
-from tests.reservations.simulation.early_answer_scenario import run_random_scenario
+from tests.reservations.simulation import early_response_bugs as bugs
+from tests.reservations.simulation.early_response_scenario import run_random_scenario
 from tests.reservations.simulation.grid import SimulatedGrid
 from tests.reservations.simulation.test_deferral import force_deferrals
 from tests.reservations.support import CENTRAL, NORTH, NORTH_TO_CENTRAL, SOUTH
@@ -96,7 +96,7 @@ def check_recovered_participant_books_an_inherited_hold(grid):
     rival = grid.request_shift(CENTRAL, SOUTH, 300_000)
     grid.submit(shift, Kind.LOOKUP)
     grid.simulation.run_for(0.2)
-    assert (shift.last_status, rival.first_answer["reason"]) == (Status.REVOKED, Reason.CAPACITY)
+    assert (shift.last_status, rival.first_response["reason"]) == (Status.REVOKED, Reason.CAPACITY)
     grid.acknowledges_revocations = True
     heal_and_check(grid)
 
@@ -122,7 +122,7 @@ def check_replacement_is_answered_on_apply(grid):
     base = grid.request_shift(NORTH, SOUTH, 1)
     grid.simulation.run_for(0.1)
     early_shifts = []
-    grid.handle_early_answer = lambda _machine, shift: early_shifts.append(shift)
+    grid.handle_early_response = lambda _machine, shift: early_shifts.append(shift)
     replacement = grid.create_shift(NORTH, SOUTH, 2, replaces=base.request)
     replacement.base = base
     grid.submit(replacement)
@@ -141,7 +141,7 @@ def check_replacement_of_an_inherited_hold_waits(grid):
     assert replacement.is_running
 
 
-def check_deposed_leader_answers_no_later_request(grid):
+def check_deposed_leader_responses_no_later_request(grid):
     network, leader = grid.simulation.network, grid.groups[NORTH].get_leader()
     shift = grid.request_shift(NORTH, SOUTH, 1)
     grid.simulation.run_for(0.01)
@@ -200,8 +200,8 @@ CASES = [
     (check_replacement_is_answered_on_apply, bugs.plant_early_replacement, "before its base"),
     (check_replacement_of_an_inherited_hold_waits, bugs.plant_refused_replacement, "its base"),
     (
-        check_deposed_leader_answers_no_later_request,
-        bugs.plant_answer_to_uncommitted_request,
+        check_deposed_leader_responses_no_later_request,
+        bugs.plant_response_to_uncommitted_request,
         "after its ending",
     ),
     (check_cancellations_around_the_last_vote, bugs.plant_ignored_cancellation, "export lacks"),
@@ -237,7 +237,7 @@ def recover_source_after_replacement(grid, is_cut_off):
     grid.simulation.run_for(0.6)
     assert replacement.is_running
     grid.force_recovery(NORTH, survivor, old_disk)
-    grid.history.excuse_lost_answers(NORTH)
+    grid.history.excuse_lost_responses(NORTH)
     grid.control_room.confirm_lines(NORTH)
     return replacement
 
@@ -259,10 +259,10 @@ def test_forced_recovery_loses_only_a_replacement_that_no_peer_has_heard_of(
 
 @pytest.mark.parametrize("seed", [0, 3, 4, 6])
 def test_promises_hold_when_answered_entries_are_lost(seed):
-    assert run_random_scenario(seed)["early_answers"] > 0
+    assert run_random_scenario(seed)["early_responses"] > 0
 
 
 def test_promises_hold_when_votes_are_deferred(monkeypatch):
     force_deferrals(monkeypatch)
 
-    assert run_random_scenario(2)["early_answers"] > 0
+    assert run_random_scenario(2)["early_responses"] > 0

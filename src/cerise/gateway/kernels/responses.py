@@ -9,26 +9,26 @@ from numba import boolean, int64
 from cerise.gateway.kernels.admission import IS_CHARGED, charge_site
 from cerise.gateway.kernels.checked import compile_checked_kernel, compile_checked_subroutine
 from cerise.gateway.kernels.layout import (
-    ANSWER_WORD_COUNT,
-    DEFECT_OFFSET,
     FLAGS_OFFSET,
     ID_WORD_COUNT,
     KIND_OFFSET,
     REASON_OFFSET,
     RECEIPT_HEADER,
+    RESPONSE_WORD_COUNT,
     SLOT_MASK,
     STATUS_OFFSET,
     TAG_MASK,
     TAG_WORD,
+    VALIDATION_ERROR_OFFSET,
     State,
     Words,
 )
 from cerise.gateway.kernels.outputs import (
-    add_answer,
     add_frame,
-    add_local_answer,
+    add_local_response,
+    add_response,
     get_byte,
-    group_answers,
+    group_responses,
     start_call,
 )
 from cerise.protocol.codes import Flag, Reason, Status
@@ -46,19 +46,22 @@ _IS_DECISION = np.isin(np.arange(256), list(DECISIONS))
 # By reason and defect, whether a rejection also holds for the other copies of its request.
 _HOLDS_FOR_ALL_COPIES = np.zeros((256, 256), np.bool_)
 _HOLDS_FOR_ALL_COPIES[list(Reason)] = [
-    [is_final(Status.REJECTED, reason, defect, has_other_copy=True) for defect in range(256)]
+    [
+        is_final(Status.REJECTED, reason, validation_error, has_other_copy=True)
+        for validation_error in range(256)
+    ]
     for reason in Reason
 ]
 
 
 @compile_checked_subroutine
-def _finish_request(state: State, slot: int, answer_index: int, now: float) -> None:
+def _finish_request(state: State, slot: int, response_index: int, now: float) -> None:
     """Free the slot and account for its answer, which is already in `answers`."""
-    request, answer = state.requests[slot], state.answers[answer_index]
+    request, response = state.requests[slot], state.responses[response_index]
     sender = state.senders[request.sender_index]
     kind = get_byte(state.forwarded_records[slot], int64(KIND_OFFSET))
-    status = get_byte(answer, int64(STATUS_OFFSET))
-    answer[TAG_WORD] = request.client_tag
+    status = get_byte(response, int64(STATUS_OFFSET))
+    response[TAG_WORD] = request.client_tag
     state.sequences[slot] = 0
 
     sender.open_count -= 1
@@ -91,38 +94,40 @@ def _schedule_repeat(state: State, slot: int, now: float) -> None:
 
 
 @compile_checked_subroutine
-def _handle_answer(state: State, answer: Words, now: float) -> None:
-    slot = int64(answer[TAG_WORD]) & SLOT_MASK
+def _handle_response(state: State, response: Words, now: float) -> None:
+    slot = int64(response[TAG_WORD]) & SLOT_MASK
     sequence, request = state.sequences[slot], state.requests[slot]
-    if not sequence or sequence & TAG_MASK != answer[TAG_WORD]:
+    if not sequence or sequence & TAG_MASK != response[TAG_WORD]:
         return
     for index in range(ID_WORD_COUNT):
-        if answer[index] != state.forwarded_records[slot, index]:
+        if response[index] != state.forwarded_records[slot, index]:
             return
-    status = get_byte(answer, int64(STATUS_OFFSET))
-    reason = get_byte(answer, int64(REASON_OFFSET))
+    status = get_byte(response, int64(STATUS_OFFSET))
+    reason = get_byte(response, int64(REASON_OFFSET))
     is_rejection = status == Status.REJECTED.value
     if _IS_DECISION[status] or (
         is_rejection
         and (
             request.send_count + request.repeat_count <= 1
-            or _HOLDS_FOR_ALL_COPIES[reason, get_byte(answer, int64(DEFECT_OFFSET))]
+            or _HOLDS_FOR_ALL_COPIES[reason, get_byte(response, int64(VALIDATION_ERROR_OFFSET))]
         )
     ):
-        _finish_request(state, slot, add_answer(state, int64(request.sender_index), answer), now)
+        _finish_request(
+            state, slot, add_response(state, int64(request.sender_index), response), now
+        )
         return
     if status == Status.CANCELLING.value:
-        request.has_cancelling_answer = True
-        for index in range(ANSWER_WORD_COUNT):
-            state.cancelling_answers[slot, index] = answer[index]
-    if get_byte(answer, int64(FLAGS_OFFSET)) & _REPEAT_FLAG or (
+        request.has_cancelling_response = True
+        for index in range(RESPONSE_WORD_COUNT):
+            state.cancelling_responses[slot, index] = response[index]
+    if get_byte(response, int64(FLAGS_OFFSET)) & _REPEAT_FLAG or (
         is_rejection and reason != Reason.OVERLOADED.value
     ):
         _schedule_repeat(state, slot, now)
 
 
 @compile_checked_kernel
-def handle_answers(
+def handle_responses(
     states: Any, words: Words, now: float, congested_seconds: float
 ) -> tuple[int, int, int, float, bool]:
     """Process a replica's answers.
@@ -133,12 +138,12 @@ def handle_answers(
     state = states[0]
     start_call(state)
     state.congested_seconds = congested_seconds
-    for start in range(0, len(words), ANSWER_WORD_COUNT):
-        _handle_answer(state, words[start : start + ANSWER_WORD_COUNT], now)
-    group_answers(state)
+    for start in range(0, len(words), RESPONSE_WORD_COUNT):
+        _handle_response(state, words[start : start + RESPONSE_WORD_COUNT], now)
+    group_responses(state)
     return (
         state.segment_count,
-        state.answer_count,
+        state.response_count,
         state.timely_count,
         state.call_latency_seconds,
         state.repeat_count > 0,
@@ -172,14 +177,14 @@ def _expire_requests(
         sender_index = int64(request.sender_index)
         if request.send_count and is_early:
             continue
-        if request.has_cancelling_answer:
-            answer_index = add_answer(state, sender_index, state.cancelling_answers[slot])
+        if request.has_cancelling_response:
+            response_index = add_response(state, sender_index, state.cancelling_responses[slot])
         else:
             status = Status.UNKNOWN.value if request.send_count else Status.REJECTED.value
             reason = Reason.NONE.value if request.send_count else Reason.NO_LEADER.value
             forwarded = state.forwarded_records[slot]
-            answer_index = add_local_answer(state, sender_index, forwarded, status, reason)
-        _finish_request(state, slot, answer_index, now)
+            response_index = add_local_response(state, sender_index, forwarded, status, reason)
+        _finish_request(state, slot, response_index, now)
 
 
 @compile_checked_subroutine
@@ -231,7 +236,7 @@ def handle_tick(states: Any, now: float, sends_receipts: bool) -> tuple[int, boo
     state.timeout_cursor = _expire_requests(
         state, state.timeout_cursor, state.timeout_seconds, boolean(False), now
     )
-    group_answers(state)
+    group_responses(state)
     _add_receipts(state, now, sends_receipts)
     # The oldest open request is at the last cursor.
     tick_time = math.inf
