@@ -1,7 +1,8 @@
 # Journal
 
 One entry for each design decision: the problem, the options with their numbers, and what failed. An entry
-describes the code of its time; [the manual](../README.md#documentation) describes today's.
+describes the code of its time; [the manual](../README.md#documentation) describes today's. Older
+entries say *nonce* for a Raft member's incarnation ID, *stamp* for timestamp and *vouching* for attestation.
 
 The *initial plan* is what was sketched, and tried in throwaway prototypes, before a part was built. Each entry
 restates what it takes from that plan. Its figures were not measured on this code. The *floor* is a plain

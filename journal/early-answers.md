@@ -11,7 +11,7 @@ Its model had no time, quotas, retention, flexible grants, replacements or recov
 
 ## Design
 The leader answers `accepted` while it builds the entry that holds a shift's last yes vote
-(`leader/early_answers.py`). Apply is unchanged for that entry, except that it does not answer twice.
+(`leader/early_responses.py`). Apply is unchanged for that entry, except that it does not answer twice.
 The first entry of each term marks the undecided holds as *inherited* (`kernels/inheritance.py`).
 
 ## Why the answer stays true
@@ -76,7 +76,7 @@ takes the two high bytes of the row's `revision`, which count changes and were a
   and hold capacity until it heals or is recovered. The source's exports are unavailable for that time.
   Before, those shifts were refused 150 ms after the election.
 - One kernel call for each entry, and a second if it has directives. With ten requests and votes,
-  `EarlyAnswers.add_batch` takes 3.6 µs without a chunk, 7.7 with one and 9.6 with two (best of 200 loops).
+  `EarlyResponses.add_batch` takes 3.6 µs without a chunk, 7.7 with one and 9.6 with two (best of 200 loops).
 
 ## Options
 All were considered only.
@@ -105,7 +105,7 @@ sent after an ending is answered `accepted`.
 | `cerise bench faults`, 14 pauses, kills, cuts and curtailments; and 6 forced recoveries | No violation |
 | The same with 30 faults of both sorts | `event_feed` failed for three shifts. The record was not kept |
 
-Twenty-one planted bugs have a directed test in `test_early_answers.py` or `test_vote_tallies.py`.
+Twenty-one planted bugs have a directed test in `test_early_responses.py` or `test_vote_tallies.py`.
 
 In the two failed seeds, a partition kept an acceptance from every other region, and the source then lost
 its log. That is the documented loss of a forced recovery, whose window a slow commit now widens. The
