@@ -7,6 +7,7 @@ from cerise.protocol.control import ReadEvents
 from cerise.protocol.records import SHIFT_DTYPE, view_records
 from cerise.reservations.queries.jobs import create_job
 from tests.reservations.simulation.grid import SimulatedGrid
+from tests.reservations.simulation.scenario import run_random_scenario
 from tests.reservations.simulation.test_early_responses import accept_and_lose_votes, heal_and_check
 from tests.reservations.support import NORTH, NORTH_TO_CENTRAL, SOUTH
 
@@ -51,3 +52,8 @@ def test_ending_is_reported_when_a_forced_recovery_loses_the_last_vote():
     actual = early_statuses + read_statuses(grid, cursor)[0]
     assert actual.count(Status.REVOKED) == 1
     assert sorted(actual) == sorted(read_statuses(grid, 0)[0])
+
+
+def test_ending_of_a_restored_inherited_hold_is_settled_once():
+    # In this seed, a report ends an inherited hold, and its votes stop counting after a snapshot.
+    assert run_random_scenario(34700059)["forced_recovery"] == 1

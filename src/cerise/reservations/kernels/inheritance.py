@@ -21,6 +21,7 @@ from cerise.reservations.kernels.shifts import (
     is_open,
     is_replacement,
     set_limiting_line,
+    was_accepted,
 )
 from cerise.reservations.kernels.source_times import convert_to_offset, get_ending_offset
 from cerise.reservations.records import NO_RELEASE_OFFSET
@@ -54,7 +55,9 @@ def set_missing_votes(state: State, shift: Record, missing_vote_mask: Any) -> No
 def stop_counting_votes(state: State, shift: Record) -> None:
     """End the inheritance of a hold that can no longer get all of its yes votes."""
     set_missing_votes(state, shift, 0)
-    if shift.ended_timestamp != 0:
+    # After a forced recovery, a report may have added the acceptance. The totals then count the
+    # ending by its timestamp, and would count a second one again.
+    if shift.ended_timestamp != 0 and not was_accepted(shift):
         # The event feed has omitted the ending so far, and a cursor may have passed its timestamp.
         shift.ending_offset_ms = get_ending_offset(shift)
         shift.ended_timestamp = take_timestamp(state)

@@ -39,9 +39,10 @@ def _expand_events(rows: Records, after_timestamp: int, last_timestamp: int) -> 
         select_by_timestamp("decided_timestamp"),
         select_by_timestamp("ended_timestamp"),
     )
-    # An inherited hold's ending gets a new timestamp, after any acceptance, once no vote is
-    # missing.
-    endings = endings.compress(endings["missing_vote_mask"] == 0)
+    # An inherited hold's ending gets a new timestamp once no vote is missing, unless it already
+    # follows the acceptance.
+    is_final = (endings["missing_vote_mask"] == 0) | (endings["decided_timestamp"] != 0)
+    endings = endings.compress(is_final)
     has_ended = decisions["ended_timestamp"] != 0
     original_values = {
         "status": Status.ACCEPTED,
