@@ -229,12 +229,15 @@ requested before its response and revoked at any time. That misses an attestatio
 `second-restart` required only a leader, and now requires a commit. Token renewal, the HTTP API and the site daemon are
 still outside the load. Retry budgets are inside, because its sites use the client's sessions, but only answer times show them.
 
-The first campaigns found two bugs in the system. The other failures were in the checker and the simulators.
+The first campaigns found two bugs in the system, and a third in the fix of the first. The other failures were in the checker and the simulators.
 
 1. **The feed reported an ending twice** (3 of 835,000 requests, at 4,000 a second on 8 cores). A shift that a new leader had
    [inherited](early-answers.md) was cancelled before its last vote, which then added the acceptance and stamped the ending again.
    The source's feed now omits an ending while votes are missing. A transit region does not know that they are, so a line's
    feed can still repeat one. Omitting every ending without an acceptance was only considered: an owner needs those revocations.
+   A later change stamped the ending again when the votes stopped counting, so that no cursor would skip it. If a forced recovery had
+   restored the acceptance meanwhile, **the totals counted that ending twice**: `settlement_total` failed in two runs of six, by up to
+   4.8%, as did seed 34700059 of the `reservations` simulator. Only an ending without an acceptance is now omitted or stamped again.
 2. **A region stopped for good** (seed 7100081 of the `reservations` simulator). Its leader had a corrupt page, one follower had
    restarted, and the other needed the snapshot. A repair needs commits, so the leader resigned, but it won all 59 following elections.
    It now does not campaign for 4 s. Abstaining until the repair was only considered: it may have the only current log.
@@ -242,7 +245,10 @@ The first campaigns found two bugs in the system. The other failures were in the
 4. `closure_ignored` took a replaced shift for 0 kW if its acceptance had not reached the site.
 5. The `operators` simulator could not restore a disk with a checkpoint.
 6. `faulty-operator` also corrupted the ciphertext with which a starting operator loads its kernels, so that operator exited.
-7. The compiled gateway bypassed the method in which a test planted its bug. The test failed, as it should.
+   `corrupt-page` reported the documented exit of a replica that needs the page while it replays its log.
+7. The control room repeated each attestation with a new `change_id`. On an overloaded machine it stayed `pending` for 120 s,
+   probably because each repetition covered new revocations.
+8. The compiled gateway bypassed the method in which a test planted its bug. The test failed, as it should.
 
 A local cluster takes its ports from 10,000 to 32,767, and assumes that ephemeral ports begin above. On machines where they begin at
 16,384, the proxies took a node's port in four starts of seven. The campaigns there allocate from 10,000.

@@ -53,6 +53,8 @@ class FaultActions:
         self.disk_audits: list[tuple[float, list[Rows]]] = []
         # By node, how many exits the faults so far explain.
         self.explained_exit_counts: Counter[str] = Counter()
+        # A replica whose event loop needs a page of one of these sets the file aside and exits.
+        self.corrupt_file_names: set[str] = set()
         self._cluster = cluster
         self._alliance = cluster.alliance
         self.block_links = network.block_links
@@ -179,15 +181,12 @@ class FaultActions:
             while not (path := _corrupt_page(directory, generator)) and time.monotonic() < deadline:
                 time.sleep(_POLL_SECONDS)
             paths += filter(None, [path])
+        self.corrupt_file_names.update(path.name for path in paths)
         yield
         while paths := [path for path in paths if path.exists()]:
             if time.monotonic() > deadline:
                 self._session.observations.recovery_failures.append(f"{paths} were not repaired")
                 return
-            # A replica exits once if its event loop needs the page, as documented.
-            for node in nodes:
-                if self._cluster.get_pid(node.name) is None:
-                    self._cluster.start_node(node.name, wait=False)
             time.sleep(_POLL_SECONDS)
 
     @contextmanager

@@ -174,15 +174,13 @@ class ControlRoom:
     async def _attest_revocations(self, direction: int) -> None:
         async def attest_operator(client: AsyncClient, operator_index: int) -> None:
             name = self._topology.operators[operator_index].name
-            while True:
-                attestation = Attestation(direction, operator_index, time.monotonic())
-                self._observations.attestations.append(attestation)
-                change = SiteAttestation(operator=name, site_index=None)
-                attestation.status = await self._change_line(client, direction, change)
-                attestation.response_time = time.monotonic()
-                if attestation.status != "pending":
-                    return
+            attestation = Attestation(direction, operator_index, time.monotonic())
+            self._observations.attestations.append(attestation)
+            # With a new `change_id`, a repetition would also await the newest revocations.
+            change = SiteAttestation(operator=name, site_index=None)
+            while (status := await self._change_line(client, direction, change)) == "pending":
                 await asyncio.sleep(_POLL_SECONDS)
+            attestation.status, attestation.response_time = status, time.monotonic()
 
         async with self._connect_owner(direction) as client:
             operator_indexes = range(len(self._topology.operators))

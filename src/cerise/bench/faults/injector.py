@@ -97,10 +97,10 @@ class FaultInjector:
     def _restart_if_exited(self, name: str) -> None:
         if self._cluster.get_pid(name) is not None:
             return
+        log = self._cluster.get_node_directory(name).log_path.read_text(errors="replace")
         if self._actions.explained_exit_counts[name] > 0:
             self._actions.explained_exit_counts[name] -= 1
-        else:
-            log = self._cluster.get_node_directory(name).log_path.read_text(errors="replace")
+        elif self._actions.corrupt_file_names.isdisjoint(log[-400:].split()):
             self._observations.recovery_failures.append(f"{name} exited: {log[-400:]}")
         self._cluster.start_node(name, wait=False)
 
