@@ -92,6 +92,9 @@ def test_other_checkout_with_a_store_a_flood_and_a_slow_machine(tmp_path: Path) 
     assert list(report["steal_cores_by_machine"]) == ["load-1"]
     commands = marker_path.read_text()
     assert "replica" in commands and "cerise.bench" not in commands
+    # Only the checkout's own `precompile_kernels` selects the modules that run in it.
+    assert "precompile_kernels(Role)" in commands
+    assert commands.count("-m cerise.gateway.precompile") == 1
 
 
 def test_other_checkout_gets_only_the_settings_that_differ_from_the_defaults() -> None:

@@ -9,7 +9,9 @@ from pathlib import Path
 
 import msgspec
 
+from cerise.cluster.precompile import precompile_kernels
 from cerise.cluster.provisioning import initialize_cluster
+from cerise.config.alliance import Role
 from cerise.config.topology import Topology
 from cerise.errors import CeriseError
 
@@ -68,6 +70,8 @@ def create_cluster(path: Path, topology: Topology, checkout: Path | None) -> Non
 
 def precompile_checkout(checkout: Path) -> None:
     """Compile the kernels of `checkout`, which its nodes would otherwise compile under load."""
+    # Otherwise `LocalCluster` would run this version's modules in `checkout`, which may lack them.
+    precompile_kernels(Role)
     with use_checkout(checkout):
         run_python(["-c", _PRECOMPILATION_SCRIPT], f"{checkout} cannot compile its kernels")
 

@@ -128,8 +128,8 @@ class ShiftRun:
         )
         self._demand, plans = plan_generators(options, topology, directory, path)
         self._network = None
-        if options.upgrade_checkout is not None:
-            precompile_checkout(options.upgrade_checkout)
+        for checkout in filter(None, (options.server_checkout, options.upgrade_checkout)):
+            precompile_checkout(checkout)
         # A node that is restarted in somebody else's cluster must outlive this process.
         self._cluster = LocalCluster(path, detached=not owns_cluster)
         if owns_cluster:
