@@ -301,3 +301,7 @@ def test_forwarded_meter_gets_no_budget_if_it_may_be_a_lost_one(
         producer.compute_update(STATE, round_number)
 
     assert len(load_ledger(tmp_path).schedule.first_round_by_site) == 1
+    assert store.list_unconfirmed_names() == {"site-7"}
+    store.confirm_meters(["site-7"])
+    producer.compute_update(STATE, 2)
+    assert len(load_ledger(tmp_path).schedule.first_round_by_site) == 2
