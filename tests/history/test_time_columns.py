@@ -5,6 +5,7 @@ from pathlib import Path
 import pytest
 
 from cerise.errors import InputError
+from cerise.learning.history.formats import csv_table
 from tests.history.support import describe_series, parse_time, read_text, write_text
 from tests.support.clusters import run_cerise_json
 
@@ -132,6 +133,14 @@ def format_sections(titles: tuple[str, str], second_header: str = "start_utc,dep
 )
 def test_sections_of_one_meter_are_one_series(tmp_path: Path, titles) -> None:
     assert list(map(describe_series, read_text(tmp_path, format_sections(titles)))) == EXPECTED
+
+
+def test_header_search_masks_no_row_of_a_table_without_titles(tmp_path: Path, monkeypatch) -> None:
+    masked_rows = []
+    monkeypatch.setattr(csv_table, "mask_title", masked_rows.append)
+    series = read_text(tmp_path, format_table("start_utc", "2025-02-20 {utc:02}:00"))
+    assert list(map(describe_series, series)) == EXPECTED
+    assert masked_rows == []
 
 
 @pytest.mark.parametrize(

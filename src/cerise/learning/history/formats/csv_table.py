@@ -87,13 +87,16 @@ def _find_header(lines: Sequence[str], separator: str, options: ReadOptions) -> 
         return None
     rows = [(line_number, cells) for line_number, cells in rows if any(cells)]
     for position, (line_number, cells) in enumerate(rows[:MAX_HEADER_LINE_NUMBER]):
+        # With a wrong separator each line is one cell, and masking long cells is slow.
+        if len(cells) < 2:
+            continue
         titles = frozenset(mask_title(row) for _, row in rows[:position] if _is_title(row))
         sample_rows = [
             row
             for _, row in rows[position + 1 :][:SAMPLE_ROW_COUNT]
             if row != cells and not (titles and _is_title(row) and mask_title(row) in titles)
         ]
-        if len(cells) < 2 or not sample_rows:
+        if not sample_rows:
             continue
         if any(is_timestamp("", cell) for cell in cells) or NUMBER_PATTERN.fullmatch(cells[0]):
             continue
