@@ -2,10 +2,12 @@
 
 import asyncio
 import multiprocessing
+import signal
 
 import numpy as np
 import pytest
 
+from cerise.cli.client_options import ClusterAccess
 from cerise.client import AsyncClient
 from cerise.errors import InputError
 from tests.gateway.support import TIMEOUT_SECONDS, allocate_start, create_client, create_request
@@ -61,3 +63,23 @@ def test_request_is_repeated_before_a_paused_gateways_deadline(cluster, name):
                 cluster.resume_node(name)
 
     assert {shift.status for shift in asyncio.run(request_shifts())} == {"accepted"}
+
+
+def test_command_does_not_build_the_repr_of_its_result(cluster):
+    repr_calls = []
+
+    class Listing:
+        def __repr__(self):
+            repr_calls.append(self)
+            return "Listing"
+
+    listing = Listing()
+    access = ClusterAccess(cluster.path, None, None, TIMEOUT_SECONDS)
+    # asyncio replaces only the default handler, and a background job ignores SIGINT.
+    previous_handler = signal.signal(signal.SIGINT, signal.default_int_handler)
+    try:
+        result = access.run_client(issue_test_token(cluster), lambda _: asyncio.sleep(0, listing))
+    finally:
+        signal.signal(signal.SIGINT, previous_handler)
+    assert result is listing
+    assert not repr_calls

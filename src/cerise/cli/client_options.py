@@ -66,12 +66,15 @@ class ClusterAccess:
 
     def run_client(self, token: str, use: Callable[[AsyncClient], Awaitable[_Result]]) -> _Result:
         """Return `await use(client)` for a new client."""
+        # Not the task's result, whose repr Python 3.11 builds when it restores the SIGINT handler.
+        results: list[_Result] = []
 
-        async def run() -> _Result:
+        async def run() -> None:
             async with self.create_client(token) as client:
-                return await use(client)
+                results.append(await use(client))
 
-        return asyncio.run(run())
+        asyncio.run(run())
+        return results[0]
 
 
 def access_options(function: Callable[..., None]) -> Callable[..., None]:
@@ -141,6 +144,7 @@ def parse_moment(text: str) -> datetime:
     return _convert_time(parse_time_seconds(text))
 
 
+@functools.lru_cache(maxsize=4096)
 def format_moment(moment: datetime | None) -> str | None:
     return None if moment is None else format_time(moment.timestamp())
 
