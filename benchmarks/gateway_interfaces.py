@@ -1,16 +1,14 @@
-"""Times the clients, the commands and the export on a new two-region cluster.
+"""Times the export of millions of shifts on a new two-region cluster.
 
 python benchmarks/gateway_interfaces.py [SHIFT_COUNT]
 """
 
 import os
 import socket
-import statistics
 import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
@@ -18,7 +16,6 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from cerise.client import Client, ShiftRequest
 from cerise.cluster.local import LocalCluster
 from cerise.cluster.provisioning import initialize_cluster
 from cerise.config.alliance import Role
@@ -96,36 +93,6 @@ def run_command(cluster: LocalCluster, *arguments: str) -> tuple[dict, float, in
     return msgspec.json.decode(output), time.perf_counter() - start_time, usage.ru_maxrss // 1024
 
 
-def measure_median_seconds(action: Callable[[], object], count: int) -> float:
-    durations = []
-    for _ in range(count):
-        start_time = time.perf_counter()
-        action()
-        durations.append(time.perf_counter() - start_time)
-    return statistics.median(durations)
-
-
-def measure_clients(cluster: LocalCluster) -> None:
-    def request_shifts(count: int) -> None:
-        window = {"start": START + timedelta(hours=5), "end": START + timedelta(hours=6)}
-        requests = [
-            ShiftRequest(source="north", destination="south", power_kw=1, **window)
-            for _ in range(count)
-        ]
-        if {shift.status for shift in client.request_shifts(requests)} != {"accepted"}:
-            raise RuntimeError("a shift was not accepted")
-
-    token = load_default_token(cluster.path, cluster.alliance, TokenRole.SITE)
-    with Client(cluster.alliance, token) as client:
-        single_ms = 1000 * measure_median_seconds(lambda: request_shifts(1), 200)
-        rate = 50_000 / measure_median_seconds(lambda: request_shifts(50_000), 1)
-    print(f"blocking client: {single_ms:.1f} ms for one shift, {rate:.0f}/s for 50,000")
-    request = "shift request --from north --to south --power 1MW --start +9h --duration 15m"
-    for command in (request, "line list"):
-        seconds = statistics.median(run_command(cluster, *command.split())[1] for _ in range(7))
-        print(f"{command[:13]}: {seconds:.3f} s")
-
-
 def measure_export(cluster: LocalCluster, shift_count: int) -> None:
     with ThreadPoolExecutor(OPERATOR_COUNT) as executor:
         count = shift_count // OPERATOR_COUNT
@@ -156,5 +123,4 @@ if __name__ == "__main__":
         initialize_cluster(Path(directory) / "cluster", parse_topology(TOPOLOGY))
         with LocalCluster(Path(directory) / "cluster") as local_cluster:
             local_cluster.start()
-            measure_clients(local_cluster)
             measure_export(local_cluster, int(sys.argv[1]) if len(sys.argv) > 1 else 10_000_000)
