@@ -24,3 +24,7 @@ a result from a host that withheld cores.
 - Fault runs without flexible requests did not read the settlement totals.
 
 A test plants both bugs in real nodes.
+
+## Revocations in the next frame
+With replacements in the traffic, most entries revoke a few shifts. Each such entry cost the leader a second
+write to every gateway. The revocations now join that gateway's next frame. The gain was not measured alone.
