@@ -33,4 +33,8 @@ before any gain was measured. They stay at nice 10. An I/O priority was only con
 
 A later prototype left `SCHED_IDLE` when its threads waited 8 times as long as they ran, which needs root or
 `LimitNICE`. Beside a busy loop on its core, on a loaded machine, it took 8 s to do so and stalled for 2 s
-meanwhile, longer than an aggregator's election timeout. Its gain was not measured with it.
+meanwhile, longer than an aggregator's election timeout. On 32 quiet cores, at 25,000 requests a second with a
+round every 5 s, it lowered acceptance p99 in each of three alternating pairs: from 191 (disturbed), 91 and 84 ms
+to 80, 64 and 77. Four rounds were published either way, and sites downloaded up to 17% fewer models. It stays
+in `experiments/idle_training.patch`: the target of 52 ms is missed either way, both figures are far within the
+deadline, and its stalls would cost rounds on a full machine. It has no test.
