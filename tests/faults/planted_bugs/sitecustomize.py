@@ -33,6 +33,13 @@ def _acknowledge_before_writing():
     ring_syncer.RingSyncer = ThreadSyncer
 
 
+def _export_without_votes():
+    """Lost writes also lose votes for good, and an export would wait for those."""
+    from cerise.reservations.leader.early_responses import EarlyResponses
+
+    EarlyResponses.has_inherited_holds = lambda _: False
+
+
 def _inflate_limits():
     from msgspec.structs import replace
 
@@ -49,5 +56,6 @@ def _inflate_limits():
 install_hooks()
 if any("-replica-" in argument for argument in sys.orig_argv):
     _acknowledge_before_writing()
+    _export_without_votes()
 if any("-gateway-" in argument for argument in sys.orig_argv):
     _inflate_limits()
