@@ -64,12 +64,12 @@ def list_published_rounds(record):
 
 
 @register_forgery
-def forge_response_identity(record):
+def forge_answer_identity(record):
     record.responses = concatenate_rows([record.responses, find_booking(record)[0]], RESPONSE_DTYPE)
 
 
 @register_forgery
-def forge_response_status(record):
+def forge_answer_status(record):
     append_exchange(record, Kind.LOOKUP, Status.FORGOTTEN)
 
 
@@ -94,12 +94,12 @@ def forge_unrequested_cancellation(record):
 
 
 @register_forgery
-def forge_stale_response(record):
+def forge_stale_answer(record):
     append_exchange(record, Kind.LOOKUP, Status.REJECTED, Reason.NOT_FOUND)
 
 
 @register_forgery
-def forge_stale_response__after_cancellation(record):
+def forge_stale_answer__after_cancellation(record):
     append_exchange(record, Kind.CANCEL, Status.CANCELLED)
     append_exchange(record, Kind.LOOKUP, Status.ACCEPTED, delay_seconds=1)
 
