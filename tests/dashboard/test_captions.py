@@ -201,6 +201,19 @@ def test_rounds_name_refused_and_faulty_operators(page):
     assert "Missing: cedar." in text and "Last learned: 1970-01-02 00:00 UTC (round 5)" in text
 
 
+def test_nodes_that_are_behind_are_named_without_a_fault(page):
+    changes = {"behind_names": ["north-replica-1", "south-gateway-0"]}
+
+    class_name, text = page.execute_async_script(
+        RENDER_SCRIPT, "health", "describeHealth", changes, None
+    )
+    table = page.execute_async_script(RENDER_SCRIPT, "service", "renderService", changes, "regions")
+
+    assert class_name == "good"
+    assert text.endswith("Behind in the upgrade: north-replica-1, south-gateway-0.")
+    assert table.count("(behind)") == 2
+
+
 def test_banner_is_not_healthy_while_lines_are_unknown(page):
     arguments = ("health", "describeHealth", {"directions": []}, None)
 
@@ -263,16 +276,3 @@ def test_line_over_its_limit_and_lines_into_a_dead_region(cluster, page):
     text = wait_for_figure(page, "central → north", "Takes no shifts: north is unreachable")
     assert "free" not in text
     assert get_map_label(page, "north-central: central to north").text == "no shifts"
-
-
-def test_nodes_that_are_behind_are_named_without_a_fault(page):
-    changes = {"behind_names": ["north-replica-1", "south-gateway-0"]}
-
-    class_name, text = page.execute_async_script(
-        RENDER_SCRIPT, "health", "describeHealth", changes, None
-    )
-    table = page.execute_async_script(RENDER_SCRIPT, "service", "renderService", changes, "regions")
-
-    assert class_name == "good"
-    assert text.endswith("Behind in the upgrade: north-replica-1, south-gateway-0.")
-    assert table.count("(behind)") == 2
