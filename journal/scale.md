@@ -62,3 +62,35 @@ ReadIndex instead of through the log. [Cold shifts](cold-shifts.md) has what was
 Three quiet runs after the GOAWAY change had 0, 14,152 and 51,270 late answers and no lost connection,
 against 3,680 to 9,728 in three shorter runs before it. So the change removed the lost requests and
 shows no gain in late answers. The load generators lagged by up to 600 ms in the two bad runs.
+
+## Ten times the alliance, with the gateway's kernels
+41 servers with 4 cores: 18 replicas, and 23 gateways (9 and 6 in the two busiest regions, 2 elsewhere). Real
+traffic unless stated, no training and no fault. The load starts at full rate on empty stores. One run each.
+
+| Load machines | Offered a second; sites | Late | Acceptance p50; p99, ms | Disturbed |
+| --- | --- | --- | --- | --- |
+| 19 | 125,000; 45,000, for 24 s | 2.9%; 0.3% after the first 2.4 s | 84; 193 | Yes |
+| 19 | 175,000; 63,000 | 22% | 102; 2,298 | Yes |
+| 19 | 250,000; 90,000 | 36% | 106; 12,351 | Yes |
+| 19 | The same, young cancellations | 20%; 5% in the last 2.4 s | 92; 4,509 | No |
+| 12 | 125,000; 45,000, for 15 s | 5.4%; 0.04% after the first 3 s | 81; 393 | Yes |
+| 12 | 175,000; 63,000 | 45% | 130; 7,306 | Yes |
+| 12 | 250,000; 90,000, with 4 and with 8 generators on each | 89%, 88% | 598, 909; 8,631, 21,935 | Yes |
+| 12 | The same, young cancellations | 66%, 79% | 267, 512; 4,944, 19,014 | Yes |
+
+**The target is missed**, so the trial with a killed leader was not made.
+
+- **The busiest leader's loop is full** at 250,000, and its followers use 30 to 55% of a core. Its profile is
+  flat: 19% writes to TLS sockets, 19% applying entries, 14% taking proposals and 11% reads. No single change
+  doubles it. A sender process, narrower records and several logs for a region remain unbuilt.
+- **A machine's network tunnel** is one thread, which used 92% of a core at 21,000 requests a second. Twelve
+  load machines were therefore the limit, and more generators on them made it worse.
+- **Reconnection amplifies overload.** At 250,000, sites closed 19,000 connections with 19 load machines, and
+  some requests of the first seconds took 30 s. A pause only reaches a site whose gateway still answers.
+- **A step from idle costs the first seconds**, with elections in the two busiest regions. Untouched table pages
+  are the suspected cause; see [snapshot stalls](snapshot-stalls.md).
+
+Three of the runs with 12 load machines reported `stale_answer`. The script had replaced the servers' disks for the
+next run while generators still waited for a request. In the six shards that were examined, from two of those runs,
+every such answer was a `not_found` to a final lookup at least 69 s after the start, when the disks were already new.
+With a longer wait, the four runs with 19 load machines had no violation.
