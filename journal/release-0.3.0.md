@@ -61,6 +61,7 @@ private keys in `grid/`, which Git did not ignore. `make test` was not run in th
 | A planned stop may take until 1 s of silence, not 0.1 s | A looser limit, for a [deliberate change](healthy-majority.md) that the changelog names |
 | The feed and replacement checks excuse an acceptance that a forced recovery lost | Looser, but only for the loss that 0.2.0 already documented: in the recovered source, at most 1 s before the fault, and stored without its acceptance |
 | Two final checks are reordered | Both still run |
+| The planted lost writes also let exports ignore inherited holds | As strict, by reading: that only lifts the refusal of an export. A real run that loses votes for good fails after 900 s with a timeout, and names no violation |
 | In `bench faults`, `retry-storm` and `mass-curtailment` exclude each other | **Less coverage,** and left: they could overlap in 0.2.0 |
 
 The other changed limits and seeds in the Raft, clock, reservation, round and site tests were read, and follow
