@@ -66,3 +66,10 @@ private keys in `grid/`, which Git did not ignore. `make test` was not run in th
 
 The other changed limits and seeds in the Raft, clock, reservation, round and site tests were read, and follow
 documented changes of behaviour.
+
+## The tests and the quick start on two quiet cores
+Each test directory but `dashboard` ran on its own virtual machine, confined to two cores, in 2,050 s together. Those machines
+had no Git history, which the upgrade tests need. Two files lacked `hypothesis` there and one test `matplotlib`. Everything else passed.
+
+The quick start ran 20 times on two cores. Of 38 requests, all were accepted. One start failed with `Address already in use`:
+that machine's ephemeral ports began at 16,384, and `cerise init` assumes Linux's default of 32,768. This is not fixed.
