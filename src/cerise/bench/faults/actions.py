@@ -55,6 +55,7 @@ class FaultActions:
         self.explained_exit_counts: Counter[str] = Counter()
         # A replica whose event loop needs a page of one of these sets the file aside and exits.
         self.corrupt_file_names: set[str] = set()
+        self._corrupted_node_names: set[str] = set()
         self._cluster = cluster
         self._alliance = cluster.alliance
         self.block_links = network.block_links
@@ -209,6 +210,7 @@ class FaultActions:
                     path.write_bytes(content)
                 # A node that finds the corruption while it runs exits, as documented.
                 self.explained_exit_counts[node.name] += 1
+                self._corrupted_node_names.add(node.name)
             yield
 
     @contextmanager
@@ -247,12 +249,14 @@ class FaultActions:
         return restore_copy
 
     def _read_majority(self, region: int) -> Rows:
-        disks = [
-            read_shift_numbers(
-                self._cluster.get_node_directory(node.name).raft_directory,
-                self._session.observations.marker,
-            )
-            for node in self._alliance.list_nodes(Role.REPLICA, region)
-        ]
+        """A disk with a corrupt page that awaits its repair is taken to have had every shift."""
+        nodes, disks = self._alliance.list_nodes(Role.REPLICA, region), []
+        for node in nodes:
+            directory = self._cluster.get_node_directory(node.name).raft_directory
+            try:
+                disks.append(read_shift_numbers(directory, self._session.observations.marker))
+            except UnavailableError:
+                if node.name not in self._corrupted_node_names:
+                    raise
         numbers, copy_counts = np.unique(np.concatenate(disks), return_counts=True)
-        return numbers[copy_counts > len(disks) // 2]
+        return numbers[copy_counts + len(nodes) - len(disks) > len(nodes) // 2]
