@@ -9,6 +9,8 @@ from collections import Counter, OrderedDict
 from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterator, Sequence
 from typing import Any
 
+from msgspec.structs import replace
+
 from cerise.concurrency import cancel_tasks
 from cerise.errors import AuthorizationError
 from cerise.protocol.shifts import Shift
@@ -51,7 +53,11 @@ class EndingTracker:
             if shift.status in _ENDED_STATUSES:
                 self.record_ending(shift)
             elif self._endings and shift.status in ("accepted", "unknown"):
-                _, shifts[index] = self._endings.get((shift.source, shift.id), (0, shift))
+                _, ending = self._endings.get((shift.source, shift.id), (0, shift))
+                if ending.power_kw is None and shift.status == "accepted":
+                    # The acceptance of a replacement does not name the replaced shift's grant.
+                    ending = replace(shift, status=ending.status, reason=ending.reason)
+                shifts[index] = ending
         oldest_number = next(iter(self._call_numbers), float("inf"))
         while self._endings and next(iter(self._endings.values()))[0] < oldest_number:
             self._endings.popitem(last=False)

@@ -1,0 +1,16 @@
+"""An acceptance that arrives after its shift's replacement is returned as that ending."""
+
+from cerise.client.revocations import EndingTracker
+from cerise.protocol.shifts import Shift
+
+
+def test_overtaken_acceptance_keeps_its_grant():
+    tracker = EndingTracker()
+    grant = {"route": ("north-south",), "source": "north", "destination": "south", "power_kw": 7}
+    shifts = [Shift("id", "accepted", **grant)]
+    call_number = tracker.start_call()
+    tracker.record_ending(Shift("id", "revoked", "replaced", source="north"))
+
+    tracker.finish_call(call_number, shifts)
+
+    assert shifts == [Shift("id", "revoked", "replaced", **grant)]
