@@ -246,12 +246,47 @@ The first campaigns found two bugs in the system, and a third in the fix of the 
 5. The `operators` simulator could not restore a disk with a checkpoint.
 6. `faulty-operator` also corrupted the ciphertext with which a starting operator loads its kernels, so that operator exited.
    `corrupt-page` reported the documented exit of a replica that needs the page while it replays its log.
-7. The control room repeated each attestation with a new `change_id`. On an overloaded machine it stayed `pending` for 120 s,
-   probably because each repetition covered new revocations.
-8. The compiled gateway bypassed the method in which a test planted its bug. The test failed, as it should.
+7. Twice, a mass curtailment at 3,000 requests a second did not end within 120 s. The first guess was that each repeated attestation
+   had a new `change_id` and so covered new revocations. Keeping the ID did not help. A trace showed 12 concurrent attestations of a line
+   timing out in the leader's queue, where abandoned calls still run. The control room now sends one at a time, and that seed passes.
+8. The audit of the disks ended the run if it met a page that `corrupt-disk` had overwritten. That disk now counts as complete.
+9. The compiled gateway bypassed the method in which a test planted its bug. The test failed, as it should.
 
 A local cluster takes its ports from 10,000 to 32,767, and assumes that ephemeral ports begin above. On machines where they begin at
 16,384, the proxies took a node's port in four starts of seven. The campaigns there allocate from 10,000.
+
+### The runs
+Each local run had 58 to 64 faults of `--kind all` on its own 8-core machine, at 500 requests a second. Starred seeds had 3,000 to
+4,000, which saturates it, and 302 omitted the two optional kinds. Seeds 301, 322, 332, 342 and 352 used the policy trainer.
+The numbers in brackets refer to the list above. A seed was repeated only after a fix.
+
+| Commit | Passed | Failed |
+| --- | --- | --- |
+| c9e0ea3 to c221a3e | 300, 312 | 301 and 315 (6), 316 (3) |
+| 2b29dfb | 310, 311, 314, 325 | 302* (1); 313, 322 and 326 (3) |
+| e2d85be, 62e724b | 302*, 332 to 337 | 331* (4) |
+| 3bdb407 | 343, 346, 347 | 341* and 345 (1), 342 (6), 340* (7) |
+| 17251a5 | 341*, 342 to 347 | 340* (7) |
+| The servers of 1747ffc | 340*, 351*, 352 to 357, 363 to 367 | 352 at first (8), 361* |
+
+In seed 361, the rebuild and confirmation after a forced recovery took over 120 s, so the run ended without a record. The confirmation
+was on the disks afterwards, and the region served after a restart. Why it took so long is not known; other recoveries took 5 to 17 s.
+One more run was discarded, because its source changed under it.
+
+On 1747ffc's servers, the simulators passed 2,720 seeds each of `raft` and `fencing`, 4,640 of `liveness`, 800 of `reservations`, 480 of
+`flexible`, 320 of `early-answers`, 240 of `reservations-liveness`, 2,080 of `rounds` and 56 of `operators`. `reservations-liveness` once
+needed over 4 GB for each process.
+
+**18 machines.** Three load machines sent for 300 s, with a round every 15 s, while 50 faults came about 5 s apart. They included a region that
+was down for 70 s and a crash of every process, but no faulty operator. No safety check failed, no node logged an exit with an error, and all 72
+digests of this run and the next matched. 11.8% of the requests missed the deadline. `--check-times` failed: `gateway_deadline` for 83,580
+requests, `no_refusal_in_time` for 7,493, `late_during_failover` for 5,892 and `late_during_rejoin` for 3,527. Each fault fell into the
+aftermath of others, the generators lagged by up to 1.8 s, and the floor was not measured, so these counts describe no single fault.
+Two earlier attempts were void: the injection scripts had not synced the nodes' configuration, and then stopped the nodes that they restarted.
+
+A mass curtailment at 25,000 a second followed, from one starved load machine. In 1,189,545 requests, `shift_fields` failed once, for
+**a bug in the Python client**: an acceptance that arrived after its replacement's was returned as `revoked` without power, route or times.
+It now keeps them. That fix has a unit test, and the run was not repeated. An `unknown` that is overtaken in this way still lacks them.
 
 ## Bugs found
 1. **A leader with a nearly full disk stopped its region.** Preallocated segments kept its log
