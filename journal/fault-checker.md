@@ -288,6 +288,13 @@ A mass curtailment at 25,000 a second followed, from one starved load machine. I
 **a bug in the Python client**: an acceptance that arrived after its replacement's was returned as `revoked` without power, route or times.
 It now keeps them. That fix has a unit test, and the run was not repeated. An `unknown` that is overtaken in this way still lacks them.
 
+**The repeat after that fix.** On f9a066b, seeds 901 to 908 ran 512 faults, and 14,384 further simulator seeds passed. Seven runs had no violation.
+**Seed 902 failed `hold_left`**: 6 kW stayed held on one direction for two intervals. The record has a shift with that power, period and direction.
+It was replaced, and its site acknowledged that once, as its source region's forced recovery began. The region then pushed the revocation again
+until the end of the run, so it had lost the acknowledgement. The benchmark's sites acknowledge each shift only once (`revoked_ids` in
+`site_driver.py`), whereas the Python client acknowledges every repetition. By this reading the servers were right to keep the hold, and the
+benchmark's site is wrong. That is neither fixed nor confirmed by another run.
+
 ## Bugs found
 1. **A leader with a nearly full disk stopped its region.** Preallocated segments kept its log
    writable, so it stayed leader and rejected every shift: a fault of 2 s gave a gap of 2,075 ms with

@@ -68,3 +68,8 @@ The rest was not traced; all the nodes share one disk and react at once.
 A mistake in the patch showed what activation does not protect against. It widened the requests before the leader had
 finished reading them, so every leader crashed at its first new entry, with no way back. New-version code first runs
 at activation, which is why [Changing a format](../docs/changing-formats.md) asks for a roll under load before a release.
+
+## Further runs at 25,000 a second
+On another, slower 32-core machine with nothing else running, in this order, for 135 s each: an upgrade had no late decision, a rolling
+restart 8,152 (disturbed), and an upgrade 1,761 (disturbed). None had a violation. The restarts outlasted the load there, so both
+activations came after it. With the [earlier pair](measurements-0.3.0.md), these runs show neither that an upgrade is worse than a restart nor that it is not.
