@@ -46,7 +46,7 @@ Steal is the most cores that the host withheld from a load machine, or from a se
 | The same, ten minutes later | 7, 6, 1, 15, 0, 42 f | None | 0.4-1.2 | 130 |
 
 ## Results
-[Faults](../docs/faults.md#what-clients-see) has the 24 trials, the slow machines, the rolling restart and the packet loss at d61cf51, which
+[Faults](../docs/performance/faults.md#what-clients-see) has the 24 trials, the slow machines, the rolling restart and the packet loss at d61cf51, which
 answers on the votes. Their steal also covers south. Every target is missed. Only three trials were undisturbed, all of a follower's
 machine, with 449, 36 and 109 late; a server of another region was losing 0.9 cores during each.
 

@@ -306,7 +306,7 @@ benchmark's site is wrong. That is neither fixed nor confirmed by another run.
    scanned the last six minutes of shifts. It now starts with 2 s; that was not measured here.
 3. **A new cluster stalled once under its first load.** 15,464 requests missed in the first 4 s, with
    p99 1.2 s. The next new cluster had none. The cause is unknown.
-4. **Answer times are not kept for every request.** [The table](../docs/faults.md#what-clients-see)
+4. **Answer times are not kept for every request.** [The table](../docs/performance/faults.md#what-clients-see)
    has the current counts. At 143ea6f, isolations and rejoins missed about as often as the time between faults (4 in 10,000),
    so these machines can neither confirm nor refute "no late answer". A silent leader cost 231-334 ms
    in four of five cases, against an election timeout of 60 ms. The timeout rose after stalls. With

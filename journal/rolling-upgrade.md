@@ -67,7 +67,7 @@ The rest was not traced; all the nodes share one disk and react at once.
 
 A mistake in the patch showed what activation does not protect against. It widened the requests before the leader had
 finished reading them, so every leader crashed at its first new entry, with no way back. New-version code first runs
-at activation, which is why [Changing a format](../docs/changing-formats.md) asks for a roll under load before a release.
+at activation, which is why [Changing a format](../docs/development.md#changing-a-format) asks for a roll under load before a release.
 
 ## Further runs at 25,000 a second
 On another, slower 32-core machine with nothing else running, in this order, for 135 s each: an upgrade had no late decision, a rolling

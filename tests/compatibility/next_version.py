@@ -2,7 +2,7 @@
 
     python -m tests.compatibility.next_version OUTPUT_DIRECTORY
 
-It follows docs/changing-formats.md. The new version changes three formats, none of which this
+It follows docs/development.md. The new version changes three formats, none of which this
 release can read, and one rule:
 
 - a request in a log entry grows from 64 to 72 bytes;

@@ -35,7 +35,7 @@ EXPECTED_OUTPUT_BY_PAGES = {
 # The tests of these pages' packages run their examples, on fixtures that they share.
 SEPARATELY_TESTED_PAGES = {"docs/cryptography.md", "docs/policy.md", "docs/rounds.md"}
 # Their commands take minutes, so only their options are checked.
-MEASUREMENT_PAGE_PATTERN = re.compile(r"docs/(performance/|benchmarks|faults|demo|dashboard)")
+MEASUREMENT_PAGE_PATTERN = re.compile(r"docs/(performance/|benchmarks|faults)")
 
 
 @pytest.fixture

@@ -1,6 +1,6 @@
 """The versions of the wire formats, stored formats and decision rules that this release speaks.
 
-The manifest names the active one. docs/changing-formats.md says how to add the next.
+The manifest names the active one. docs/development.md says how to add the next.
 """
 
 from cerise import __version__
