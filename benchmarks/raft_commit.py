@@ -25,8 +25,8 @@ from cerise.config.alliance import Role
 from cerise.identity.tls import NodeTls, get_node_identity
 from cerise.raft.core.timing import RaftOptions
 from cerise.raft.driver.driver import RaftDriver, RaftPeer, initialize_storage
-from cerise.raft.driver.member import RaftMember
 from cerise.raft.interface import Entry, Snapshot
+from cerise.raft.member.member import RaftMember
 from cerise.transport import Listener, Router
 from experiments.raft_syncers import SYNCER_BY_NAME
 from tests.support.clusters import create_cluster, format_topology

@@ -10,8 +10,8 @@ from unittest import mock
 from cerise.config.alliance import Alliance, load_alliance
 from cerise.config.layout import ClusterDirectory, NodeDirectory
 from cerise.raft.core.timing import RaftOptions
-from cerise.raft.driver.member import RaftMember
 from cerise.raft.interface import Application, Entry
+from cerise.raft.member.member import RaftMember
 from cerise.raft.storage.directory import MemberDirectory
 from cerise.raft.storage.segmented_log import SegmentedLog
 from cerise.reservations.node.replica import Replica

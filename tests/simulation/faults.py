@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Callable, Collection
 
 from cerise.raft.core.resumption import attest_members, list_resumable_incarnation_ids
-from cerise.raft.driver.member import RaftMember
+from cerise.raft.member.member import RaftMember
 from tests.simulation.disk import DiskImage
 from tests.simulation.node import SimulatedNode
 from tests.simulation.simulation import Group, Simulation

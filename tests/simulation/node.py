@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Any
 from cerise.errors import StorageError
 from cerise.raft.core.log import HardState, LogWrite
 from cerise.raft.core.messages import BaseMessage, DiskState, Message
-from cerise.raft.driver.member import RaftMember
+from cerise.raft.member.member import RaftMember
 from cerise.raft.storage.force_recovery import create_forced_state
 from tests.simulation.checker import CheckedApplication
 from tests.simulation.disk import DiskImage, SimulatedCrash, SimulatedDisk

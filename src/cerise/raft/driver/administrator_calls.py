@@ -10,7 +10,7 @@ from cerise.errors import AuthorizationError, InputError, UnavailableError
 from cerise.identity.tls import PeerIdentity
 from cerise.raft.core.clock import MAX_TIME_ERROR_MS
 from cerise.raft.core.resumption import attest_members
-from cerise.raft.driver.member import RaftMember
+from cerise.raft.member.member import RaftMember
 from cerise.transport import Connection, Router
 
 ADMINISTRATOR_CALL_METHOD = 31

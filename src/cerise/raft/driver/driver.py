@@ -17,10 +17,10 @@ from cerise.raft.core.log import HardState
 from cerise.raft.core.messages import DiskState, Message, decode_message, encode_message
 from cerise.raft.core.timing import RaftOptions
 from cerise.raft.driver.duplicates import DuplicateDetector
-from cerise.raft.driver.member import RaftMember
 from cerise.raft.driver.scheduler import LoopScheduler
 from cerise.raft.host import ResultT
 from cerise.raft.interface import Application
+from cerise.raft.member.member import RaftMember
 from cerise.raft.storage import ring_syncer
 from cerise.raft.storage.directory import MemberDirectory
 from cerise.raft.storage.segmented_log import SegmentedLog

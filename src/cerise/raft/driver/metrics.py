@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from cerise.raft.driver.member import RaftMember
+from cerise.raft.member.member import RaftMember
 
 # By field of MemberStatus.
 _GAUGE_DESCRIPTIONS = {

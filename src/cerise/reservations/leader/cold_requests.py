@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from cerise.protocol.codes import Kind
 from cerise.protocol.records import REQUEST_DTYPE, Records, view_bytes, view_records
 from cerise.protocol.replica_wire import FrameKind
-from cerise.raft.interface import RaftHandle
+from cerise.raft.member.member import RaftMember
 from cerise.reservations.host import ReplicaHost
 from cerise.reservations.kernels import residency
 from cerise.reservations.leader.intake import reject_requests, split_by_gateway
@@ -78,7 +78,7 @@ class ColdRequests:
     def __init__(
         self,
         machine: StateMachine,
-        raft: RaftHandle,
+        raft: RaftMember,
         host: ReplicaHost,
         reader: RowReader,
         max_wait_seconds: float,

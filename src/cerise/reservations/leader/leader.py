@@ -18,7 +18,7 @@ from cerise.protocol.records import (
 )
 from cerise.protocol.replica_wire import MAX_REQUESTS_PER_FRAME, FrameKind
 from cerise.raft.core.clock import UNUSABLE_CLOCK_STATES
-from cerise.raft.interface import RaftHandle
+from cerise.raft.member.member import RaftMember
 from cerise.reservations.host import ReplicaHost
 from cerise.reservations.kernels.planning import add_route_hints
 from cerise.reservations.kernels.reference import create_reference
@@ -65,7 +65,7 @@ class RegionLeader:
     def __init__(
         self,
         machine: StateMachine,
-        raft: RaftHandle,
+        raft: RaftMember,
         host: ReplicaHost,
         alliance: Alliance,
         inboxes: Mapping[int, Inbox],

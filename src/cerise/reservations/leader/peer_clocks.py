@@ -2,7 +2,7 @@
 
 from cerise.config.alliance import Alliance
 from cerise.raft.core.clock import ClockReading
-from cerise.raft.interface import RaftHandle
+from cerise.raft.member.member import RaftMember
 from cerise.reservations.host import ReplicaHost
 from cerise.reservations.state.batch import Chunk, StreamFrame, encode_message
 
@@ -19,7 +19,7 @@ class PeerClocks:
     its streams only after its first entry, and that entry needs the time.
     """
 
-    def __init__(self, region: int, raft: RaftHandle, host: ReplicaHost) -> None:
+    def __init__(self, region: int, raft: RaftMember, host: ReplicaHost) -> None:
         self._region = region
         self._raft = raft
         self._host = host

@@ -16,7 +16,8 @@ from cerise.protocol.records import (
     REQUEST_DTYPE,
 )
 from cerise.protocol.replica_wire import MAX_REQUESTS_PER_FRAME, FrameKind, Leadership
-from cerise.raft.interface import Entry, RaftHandle, Snapshot
+from cerise.raft.interface import Entry, Snapshot
+from cerise.raft.member.member import RaftMember
 from cerise.reservations.host import ReplicaHost
 from cerise.reservations.leader.inbox import Inbox
 from cerise.reservations.leader.leader import TICK_SECONDS, RegionLeader
@@ -39,7 +40,7 @@ class Replica:
     """The Raft application. Only a leader has timers."""
 
     def __init__(
-        self, alliance: Alliance, region: int, raft: RaftHandle, host: ReplicaHost, slot: int = 0
+        self, alliance: Alliance, region: int, raft: RaftMember, host: ReplicaHost, slot: int = 0
     ) -> None:
         self.alliance = alliance
         self.raft = raft

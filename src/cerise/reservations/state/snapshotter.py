@@ -9,7 +9,8 @@ from collections.abc import Iterable, Sequence
 from functools import partial
 from typing import NamedTuple
 
-from cerise.raft.interface import RaftHandle, Snapshot
+from cerise.raft.interface import Snapshot
+from cerise.raft.member.member import RaftMember
 from cerise.reservations.host import FileStorage, ReplicaHost
 from cerise.reservations.state.repair import Repairer
 from cerise.reservations.state.snapshots import Image, create_image, encode_image
@@ -56,7 +57,7 @@ class Snapshotter:
     """Seals the frozen tables of one StateMachine in order, and maintains its files."""
 
     def __init__(
-        self, machine: StateMachine, raft: RaftHandle, host: ReplicaHost, phase: float = 0.0
+        self, machine: StateMachine, raft: RaftMember, host: ReplicaHost, phase: float = 0.0
     ) -> None:
         """`phase`, from 0 to 1, is the point in each interval of log time to take a snapshot at."""
         self._phase = phase

@@ -6,7 +6,7 @@ import time
 from cerise.concurrency import ChangeSignal, Result
 from cerise.crypto import PublicKey, RoundCipher
 from cerise.errors import UnavailableError
-from cerise.raft.driver.member import RaftMember
+from cerise.raft.member.member import RaftMember
 from cerise.rounds.keys import EpochCertificate
 from cerise.rounds.log.application import Outcome, RoundLog
 from cerise.rounds.log.commands import Command

@@ -7,7 +7,8 @@ import msgspec
 
 from cerise.config.cluster_version import MAX_CLUSTER_VERSION, MIN_CLUSTER_VERSION
 from cerise.errors import CeriseError
-from cerise.raft.interface import Entry, RaftHandle, Snapshot
+from cerise.raft.interface import Entry, Snapshot
+from cerise.raft.member.member import RaftMember
 from cerise.rounds.log.commands import Command
 from cerise.rounds.log.state import LogState
 from cerise.rounds.log.transitions import apply_command
@@ -39,7 +40,7 @@ class RoundLog:
 
     def __init__(
         self,
-        raft: RaftHandle,
+        raft: RaftMember,
         on_change: Callable[[], None],
         get_monotonic_seconds: Callable[[], float],
         snapshot_entry_count: int = _SNAPSHOT_ENTRY_COUNT,

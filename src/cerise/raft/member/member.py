@@ -24,11 +24,11 @@ from cerise.raft.core.reads import ReadQueue
 from cerise.raft.core.slowdown import SlowdownDetector
 from cerise.raft.core.state import MemberState
 from cerise.raft.core.timing import EntryPacer, RaftOptions
-from cerise.raft.driver.entry_reader import EntryReader
-from cerise.raft.driver.snapshot_manager import SnapshotManager
 from cerise.raft.driver.step_timer import StepTimer
 from cerise.raft.host import FileStore, LogStore, MemberHost
 from cerise.raft.interface import Application, Entry, Snapshot
+from cerise.raft.member.entry_reader import EntryReader
+from cerise.raft.member.snapshot_manager import SnapshotManager
 from cerise.raft.status import MemberStatus
 from cerise.raft.storage.snapshots import SnapshotStore
 from cerise.raft.storage.startup import StoredState, discard_state, load_state
@@ -45,7 +45,7 @@ _SNAPSHOT_MESSAGE_TYPES = (SnapshotOffer, ChunkRequest, ChunkResponse)
 
 
 class RaftMember:
-    """Implements `RaftHandle`. Inputs record what happened, and `run_step` acts on all of them.
+    """Inputs record what happened, and `run_step` acts on all of them.
 
     An exception from any method leaves the member unusable, and the process must stop.
     """

@@ -15,9 +15,9 @@ from cerise.raft.core.messages import (
     SnapshotMetadata,
     SnapshotOffer,
 )
-from cerise.raft.driver.download import Download
 from cerise.raft.host import LogStore, MemberHost, ResultT, is_disk_full_error
 from cerise.raft.interface import Snapshot
+from cerise.raft.member.download import Download
 from cerise.raft.storage.snapshots import SnapshotStore, StoredSnapshot, prepare_snapshot
 
 # A peer that has been silent for this many retry intervals holds back neither saves nor compaction.
