@@ -1,4 +1,4 @@
-"""Key generation without a dealer, and key epochs. See docs/key-generation.md."""
+"""Key generation without a dealer, and key epochs. See docs/cryptography.md."""
 
 from cerise.rounds.keys.certificate import EpochCertificate
 from cerise.rounds.keys.manager import KeyManager
