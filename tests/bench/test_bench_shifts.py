@@ -81,13 +81,14 @@ def test_other_checkout_with_a_store_a_flood_and_a_slow_machine(tmp_path: Path) 
 
     report = run_benchmark(
         *("--topology", topology_path, "--rate", 200, "--sites", 20, "--duration", 3),
-        *("--stored", 1000, "--flood", "lookups", "--flood-rate", 100),
+        *("--stored", 1000, "--flood", "lookups", "--flood-rate", 100, "--cold-cache"),
         *("--fault", "slow-machine", "--servers", tmp_path),
     )
 
     assert (report["request_count"], report["flood"]["request_count"]) == (600, 300)
     assert report["lookup_count"] > 0
     assert report["snapshot_seconds"]
+    assert report["file_eviction_count"] > 0
     assert report["stages_by_region"]["north"].keys() >= {"batch", "commit", "peer", "gateway"}
     assert list(report["steal_cores_by_machine"]) == ["load-1"]
     commands = marker_path.read_text()

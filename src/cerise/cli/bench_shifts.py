@@ -87,6 +87,11 @@ _TEXT_KEYS = (
     help="Book this many shifts before the timed load, at 100,000 a second.",
 )
 @click.option(
+    "--cold-cache",
+    is_flag=True,
+    help="Evict the replicas' shift files from the page cache ten times a second.",
+)
+@click.option(
     "--flood",
     type=click.Choice([each.value for each in Flood]),
     help="One further site of the busiest region sends only such requests. It is reported apart.",
@@ -234,6 +239,7 @@ def _parse_options(
     mix: str,
     traffic: str,
     stored: int,
+    cold_cache: bool,
     flood: str | None,
     flood_rate: int,
     servers: Path | None,
@@ -260,6 +266,8 @@ def _parse_options(
             "--round-trip-ms, --topology, --gateways, --servers, --upgrade-to and --fault "
             "partition-region configure the benchmark's own cluster; omit them or --cluster"
         )
+    if cluster and cold_cache:
+        raise InputError("--cold-cache needs the benchmark's own cluster; omit it or --cluster")
     if (fault == Fault.ROLLING_UPGRADE) != (upgrade_to is not None):
         raise InputError("pass --fault rolling-upgrade and --upgrade-to together")
     for option, path in (("--servers", servers), ("--upgrade-to", upgrade_to)):
@@ -313,6 +321,7 @@ def _parse_options(
         upgrade_checkout=upgrade_to,
         round_trip_ms=_DEFAULT_ROUND_TRIP_MS if round_trip_ms is None else round_trip_ms,
         runs_rounds=rounds,
+        evicts_files=cold_cache,
         fault=None if fault is None else Fault(fault),
         storm_site_count=reconnect_storm,
         generator_count=generators,

@@ -60,6 +60,7 @@ class RunOptions:
     upgrade_checkout: Path | None = None
     round_trip_ms: float = 0.0
     runs_rounds: bool = False
+    evicts_files: bool = False
     fault: Fault | None = None
     storm_site_count: int = 0
     generator_count: int | None = None

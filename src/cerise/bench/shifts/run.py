@@ -26,6 +26,7 @@ from cerise.bench.models.run import TARGET_SECONDS, query_sites, start_sites
 from cerise.bench.network import WideAreaNetwork
 from cerise.bench.resources import ResourceMonitor
 from cerise.bench.shifts.checkout import create_cluster, precompile_checkout, use_checkout
+from cerise.bench.shifts.eviction import evict_shift_files_until
 from cerise.bench.shifts.faults import apply_fault, get_fault_offset_seconds
 from cerise.bench.shifts.options import (
     Demand,
@@ -209,9 +210,13 @@ class ShiftRun:
         initial_download_count = _count_downloads(self._downloaders)
         with ThreadPoolExecutor() as executor:
             storm = executor.submit(self._start_storm, start + duration_seconds / 4)
+            if options.evicts_files:
+                eviction = executor.submit(evict_shift_files_until, self._cluster, observations.end)
             if options.fault is not None:
                 self._apply_fault(options.fault, observations)
             storm.result()
+            if options.evicts_files:
+                details["file_eviction_count"] = eviction.result()
         _sleep_until(observations.end)
         observations.usage_by_role = monitor.stop()
         if options.runs_rounds:
