@@ -2,7 +2,7 @@
 
 ## The problem
 After the [hour-long run](scale.md), random lookups caused elections. Page faults inside the event loop
-were the guess. `benchmarks/cold_shifts.py` confirmed it by counting the major faults of the replicas'
+were the guess. `benchmarks/cold_shifts.py` (in commit 3fab97d) confirmed it by counting the major faults of the replicas'
 main threads: one site sending frames of 4,000 cold IDs stopped a region for the whole run.
 
 Every figure below is from 10,000 ordinary requests in 5 s, on 6 cores of a machine with a load average
