@@ -137,14 +137,15 @@ class SiteSession:
     def get_direct_link(self, now: float) -> Link | None:
         """Return the link to which `submit_requests` would write a new frame at once, if healthy.
 
-        Until the session next runs, a driver may write frames there itself, and take their
-        decisions. It must pass every other such request to `adopt_frames`: before any other
-        answer to it, once the link may be silent or the request overdue, and when this method
-        returns another link. It must also report their number to `throttle.record_frames`.
+        Until the session next runs, a driver may apply the pause of `throttle` itself, write frames
+        there, and take their decisions. It must pass every other such request to
+        `handle_responses` with its answer, or to `adopt_frames`: once the link may be silent or the
+        request overdue, and when this method returns another link. It must also report the number
+        of frames to `throttle.record_frames`.
         """
-        link = self.pool.primary
-        is_paused = now < self.throttle.lookup_pause_end_time
-        return link if link is not None and link.is_healthy and not is_paused else None
+        link, throttle = self.pool.primary, self.throttle
+        is_waiting = now < throttle.lookup_pause_end_time and throttle.can_wait(1)
+        return link if link is not None and link.is_healthy and not is_waiting else None
 
     def adopt_frames(self, link: Link, frames: Iterable[SentFrame], now: float) -> None:
         """Take over the unanswered requests that the driver has written to `link`."""
@@ -152,6 +153,15 @@ class SiteSession:
             self._await_responses(link, frame)
         if link.state is not _RESPONSIVE:
             self._handle_link_change(link, now)
+
+    def handle_responses(
+        self, link: Link, frames: Iterable[SentFrame], responses: bytes, now: float
+    ) -> None:
+        """Process the payload of an ANSWERS frame. It answers all of the driver's `frames`."""
+        link.receive_time = now
+        for frame in frames:
+            link.pending.update(dict.fromkeys(frame.list_tags(), frame))
+        self._handle_responses(link, responses, now)
 
     def discard_requests(self, tags: Collection[int]) -> None:
         """Stop repeating these requests, and ignore their answers."""

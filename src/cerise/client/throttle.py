@@ -28,14 +28,15 @@ class Throttle:
     has the kind byte of each request.
     """
 
-    __slots__ = ("_budget", "_random", "_rejection", "lookup_pause_end_time", "pause_end_time")
+    __slots__ = ("_budget", "_random", "lookup_pause_end_time", "pause_end_time", "rejection")
 
     def __init__(self, random: Random) -> None:
         # `lookup_pause_end_time` is never the earlier one.
         self.pause_end_time = self.lookup_pause_end_time = -math.inf
         self._random = random
         self._budget = _MAX_RETRY_BUDGET
-        self._rejection = b""
+        # The last `overloaded` answer.
+        self.rejection = b""
 
     def record_frames(self, frame_count: int) -> None:
         """Add the share of `frame_count` new frames to the retry budget."""
@@ -54,7 +55,7 @@ class Throttle:
         self.lookup_pause_end_time = max(self.lookup_pause_end_time, end_time)
         if kinds.strip(_LOOKUP):
             self.pause_end_time = max(self.pause_end_time, end_time)
-        self._rejection = rejection
+        self.rejection = rejection
 
     def is_pause_short(self, kinds: bytes, now: float) -> bool:
         """Return whether requests can wait for the end of their pause and still be timely."""
@@ -66,7 +67,7 @@ class Throttle:
         A rejection without a pause is the leader's, which also has other causes than load, such
         as a full disk or a file under repair.
         """
-        has_pause = PAUSE_FIELD.unpack_from(self._rejection, PAUSE_OFFSET)[0]
+        has_pause = PAUSE_FIELD.unpack_from(self.rejection, PAUSE_OFFSET)[0]
         return not has_pause and request_count <= _MAX_WAITING_COUNT
 
     def can_retry(self, kinds: bytes, now: float) -> bool:
@@ -82,7 +83,7 @@ class Throttle:
 
     def create_rejections(self, records: bytes, record_size: int) -> bytes:
         """Return `overloaded` answers to requests that are not sent because of the pause."""
-        return copy_response(self._rejection, records, record_size)
+        return copy_response(self.rejection, records, record_size)
 
     def _draw_delay_seconds(self) -> float:
         return self._random.uniform(*_EXHAUSTED_DELAY_RANGE_SECONDS)

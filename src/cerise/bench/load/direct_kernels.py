@@ -1,108 +1,208 @@
-"""The work for each direct message, compiled. `direct_requests` has the rules and the state."""
+"""The work for each direct message, compiled. `direct_requests` has the rules.
+
+`rows` are the logged requests by tag, `row_words` the same as 32-bit words, and `tags` their
+TAG_DTYPE records.
+"""
 
 import math
+import random
 import termios
 from typing import Any
 
 import numpy as np
 from numba import int64, types
 
+from cerise.bench.load import careless
+from cerise.bench.load.direct_layout import (
+    CLOSED,
+    FLEXIBLE_WORD_COUNT,
+    MAX_START_COUNT,
+    MAX_START_REQUEST_COUNT,
+    RING_MASK,
+)
+from cerise.client.async_client import DEFAULT_TIMEOUT_SECONDS
+from cerise.client.throttle import MAX_WAIT_SECONDS
+from cerise.gateway.kernels.admission import IS_URGENT
 from cerise.gateway.kernels.checked import compile_checked_kernel, compile_checked_subroutine
 from cerise.gateway.kernels.layout import (
+    FLEXIBLE_REQUESTS_HEADER,
     HEADER_WORD_COUNT,
+    REASON_OFFSET,
     RECEIPT_HEADER,
+    REQUESTS_HEADER,
     RESPONSE_WORD_COUNT,
     RESPONSES_HEADER,
+    SITE_KEY_WORD,
     STATUS_OFFSET,
     TAG_WORD,
 )
 from cerise.gateway.kernels.outputs import get_byte
+from cerise.protocol.codes import Kind, Reason
 from cerise.protocol.outcomes import DECISIONS
+from cerise.protocol.wire import REQUEST_RECORD
 from cerise.transport.batch.kernels import declare_function
 from cerise.transport.batch.segments import NO_DESCRIPTOR, NO_OWNER, Outcome
 
 # Below every session's `attempt_seconds`, after which a request is overdue despite receipts.
 _MAX_AGE_SECONDS = 0.5
-# Far more than a process sends in _MAX_AGE_SECONDS.
-RING_SIZE = 1 << 20
-_RING_MASK = RING_SIZE - 1
+_PLAIN_WORD_COUNT = REQUEST_RECORD.size // 4
+# A row has its lag in this word, which is reserved on the wire. The options follow it.
+_LAG_WORD = _PLAIN_WORD_COUNT
 _IS_DECISION = np.isin(np.arange(256), list(DECISIONS))
 # For a socket, the request for its number of unacknowledged bytes.
 _SIOCOUTQ = termios.TIOCOUTQ
 _control_device = declare_function("ioctl", types.intc(types.intc, types.intp, types.intp))
 
-SITE_DTYPE = np.dtype(
-    [
-        # When its connection last had a frame that the session did not see.
-        ("receive_time", "<f8"),
-        # The socket of `SiteSession.get_direct_link`, or NO_DESCRIPTOR.
-        ("descriptor", "<i8"),
-        # The messages that its session has not counted for its retry budget.
-        ("message_count", "<i8"),
-        # The index of its last direct message, or -1.
-        ("last_index", "<i8"),
-    ]
-)
-QUEUED_DTYPE = np.dtype(
-    [("due_time", "<f8"), *((name, "<i8") for name in ("site_index", "tag", "count", "size"))]
-)
-_SENT_DTYPE = np.dtype(
-    [("send_time", "<f8"), *((name, "<i8") for name in ("site_index", "tag", "count", "previous"))]
-)
-STATE_DTYPE = np.dtype(
-    [
-        # Messages are numbered in the order of the schedule. These are the oldest that may be
-        # open, the oldest that has had no check, and the next.
-        ("oldest_index", "<i8"),
-        ("unchecked_index", "<i8"),
-        ("next_index", "<i8"),
-        ("unacknowledged_size", "<i4", (2,)),
-        # By index, modulo RING_SIZE. The check time is infinite once no request is open.
-        ("check_times", "<f8", (RING_SIZE,)),
-        ("messages", _SENT_DTYPE, (RING_SIZE,)),
-        ("expired_indexes", "<i8", (RING_SIZE,)),
-    ]
-)
+
+@compile_checked_subroutine
+def _defer_message(
+    state: Any, due_time: float, site_index: int, tag: int, count: int, failure_count: int
+) -> None:
+    heap, index = state.deferred, state.deferred_count
+    state.deferred_count += 1
+    while index and heap[(index - 1) // 2].due_time > due_time:
+        heap[index], index = heap[(index - 1) // 2], (index - 1) // 2
+    message = heap[index]
+    message.due_time, message.site_index = due_time, site_index
+    message.tag, message.count, message.failure_count = tag, count, failure_count
+
+
+@compile_checked_kernel
+def defer_message(states: Any, due_time: float, site_index: int, tag: int, count: int) -> None:
+    _defer_message(states[0], due_time, site_index, tag, count, int64(0))
+
+
+@compile_checked_subroutine
+def _remove_first_deferred(state: Any) -> None:
+    state.deferred_count -= 1
+    heap, count, index = state.deferred, state.deferred_count, 0
+    while 2 * index + 1 < count:
+        child = 2 * index + 1
+        child += child + 1 < count and heap[child + 1].due_time < heap[child].due_time
+        if heap[child].due_time >= heap[count].due_time:
+            break
+        heap[index], index = heap[child], child
+    heap[index] = heap[count]
+
+
+@compile_checked_subroutine
+def _has_options(row: Any) -> bool:
+    bits = 0
+    for index in range(_LAG_WORD + 1, FLEXIBLE_WORD_COUNT):
+        bits |= row[index]
+    return bits != 0
+
+
+@compile_checked_subroutine
+def _append_record(state: Any, row: Any, word_count: int) -> None:
+    for index in range(word_count):
+        state.output_words[state.output_word_count + index] = row[index] * (index != _LAG_WORD)
+    state.output_word_count += word_count
+
+
+@compile_checked_subroutine
+def _send_message(
+    state: Any, site: Any, rows: Any, row_words: Any, tags: Any, queued: Any, now: float
+) -> None:
+    """Open the requests and add their frame. Only one with an option has the larger records."""
+    message = state.messages[state.next_index & RING_MASK]
+    message.send_time, message.site_index = now, queued.site_index
+    message.tag, message.count, message.previous = queued.tag, queued.count, site.last_index
+    state.check_times[state.next_index & RING_MASK] = 0.0
+    site.last_index = state.next_index
+    site.message_count += 1
+    state.next_index += 1
+
+    is_flexible = False
+    for tag in range(queued.tag, queued.tag + queued.count):
+        tags[tag].send_time, tags[tag].failure_count = now, queued.failure_count
+        rows[tag].copy_count += 1
+        is_flexible |= _has_options(row_words[tag])
+    word_count = FLEXIBLE_WORD_COUNT if is_flexible else _PLAIN_WORD_COUNT
+    start, segment = state.output_word_count, state.segments[state.segment_count]
+    state.output_words[start] = 4 * word_count * queued.count
+    state.output_words[start + 1] = FLEXIBLE_REQUESTS_HEADER if is_flexible else REQUESTS_HEADER
+    state.output_word_count += HEADER_WORD_COUNT
+    for tag in range(queued.tag, queued.tag + queued.count):
+        _append_record(state, row_words[tag], word_count)
+    segment.descriptor, segment.outcome = site.descriptor, Outcome.UNTOUCHED
+    segment.offset, segment.size = 4 * start, 4 * (state.output_word_count - start)
+    state.segment_count += 1
+
+
+@compile_checked_subroutine
+def _reject_message(state: Any, site: Any, row_words: Any, queued: Any) -> None:
+    """Add the results of `Throttle.create_rejections`."""
+    for tag in range(queued.tag, queued.tag + queued.count):
+        for index in range(RESPONSE_WORD_COUNT):
+            is_echoed = index < TAG_WORD and index != SITE_KEY_WORD
+            word = row_words[tag, index] if is_echoed else site.rejection[index]
+            state.result_words[state.result_word_count + index] = word
+        state.result_words[state.result_word_count + TAG_WORD] = tag
+        state.result_word_count += RESPONSE_WORD_COUNT
+
+
+@compile_checked_subroutine
+def _start_message(
+    state: Any, site: Any, rows: Any, row_words: Any, tags: Any, queued: Any, now: float
+) -> float:
+    """Send, reject or pass on the message. Return the end of its pause if it waits, or else 0."""
+    urgent_count = lookup_count = 0
+    for tag in range(queued.tag, queued.tag + queued.count):
+        urgent_count += IS_URGENT[rows[tag].kind]
+        lookup_count += rows[tag].kind == Kind.LOOKUP.value
+    end_time = site.lookup_pause_end_time if lookup_count == queued.count else site.pause_end_time
+    is_paused = now < end_time and urgent_count < queued.count
+    if site.descriptor == NO_DESCRIPTOR or (is_paused and urgent_count):
+        state.others[state.other_count] = queued
+        state.other_count += 1
+    elif not is_paused:
+        _send_message(state, site, rows, row_words, tags, queued, now)
+    elif end_time - now > MAX_WAIT_SECONDS:
+        _reject_message(state, site, row_words, queued)
+    else:
+        return float(end_time)
+    return 0.0
 
 
 @compile_checked_kernel
 def start_messages(
-    states: Any,
-    sites: Any,
-    open_flags: Any,
-    queue: Any,
-    segments: Any,
-    lags_seconds: Any,
-    position: int,
-    now: float,
-) -> tuple[int, int]:
-    """Open the due messages from `position`, up to the first whose site has no direct socket.
+    states: Any, sites: Any, rows: Any, row_words: Any, tags: Any, queue: Any, now: float
+) -> tuple[int, int, int, int]:
+    """Start due messages, the deferred ones and those of `queue`, in the order of their times.
 
-    That one is included. Return the end, and the end of the direct ones.
+    Return the position in `queue`, and the numbers of segments, result words and other messages.
     """
-    state = states[0]
-    while position < len(queue) and queue[position].due_time <= now:
-        queued, index = queue[position], state.next_index
-        site, message = sites[queued.site_index], state.messages[index & _RING_MASK]
-        lags_seconds[position] = now - queued.due_time
-        state.next_index += 1
-        message.send_time, message.site_index = now, queued.site_index
-        message.tag, message.count, message.previous = queued.tag, 0, site.last_index
-        state.check_times[index & _RING_MASK] = 0.0
-        if site.descriptor == NO_DESCRIPTOR:
-            return position + 1, position
-        message.count, site.last_index = queued.count, index
-        site.message_count += 1
-        for tag in range(queued.tag, queued.tag + queued.count):
-            open_flags[tag] = True
-        segments[position].descriptor = site.descriptor
-        position += 1
-    return position, position
+    state, request_count = states[0], 0
+    state.segment_count = state.output_word_count = state.other_count = state.result_word_count = 0
+    for _ in range(MAX_START_COUNT):
+        due_time = queue[state.position].due_time if state.position < len(queue) else math.inf
+        is_deferred = state.deferred_count > 0 and state.deferred[0].due_time < due_time
+        if not is_deferred and due_time > now:
+            break
+        queued = state.deferred[0] if is_deferred else queue[state.position]
+        if queued.due_time > now or request_count >= MAX_START_REQUEST_COUNT:
+            break
+        site_index, tag, count = queued.site_index, queued.tag, queued.count
+        request_count += count
+        end_time = _start_message(state, sites[site_index], rows, row_words, tags, queued, now)
+        if is_deferred:
+            _remove_first_deferred(state)
+        else:
+            state.position += 1
+            for index in range(tag, tag + count):
+                rows[index].lag_seconds = now - due_time
+        if end_time:
+            _defer_message(state, end_time, site_index, tag, count, int64(0))
+    return state.position, state.segment_count, state.result_word_count, state.other_count
 
 
 @compile_checked_subroutine
-def _has_only_decisions(read: Any, open_flags: Any, is_direct: bool) -> bool:
-    """Return whether `read` is whole frames of decisions on open requests, or direct receipts."""
+def _is_direct_read(read: Any, tags: Any, site: Any, is_direct: bool) -> bool:
+    """Return whether `read` is whole frames of direct receipts, or of answers to open requests.
+
+    The answers must be decisions, or `overloaded` for a careless site.
+    """
     position = 0
     while position + HEADER_WORD_COUNT <= len(read):
         size, header = int64(read[position]), read[position + 1]
@@ -114,45 +214,119 @@ def _has_only_decisions(read: Any, open_flags: Any, is_direct: bool) -> bool:
             return False
         for index in range(start, position, RESPONSE_WORD_COUNT):
             tag, status = read[index + TAG_WORD], get_byte(read, 4 * index + STATUS_OFFSET)
-            if not (_IS_DECISION[status] and tag < len(open_flags) and open_flags[tag]):
+            is_overloaded = get_byte(read, 4 * index + REASON_OFFSET) == Reason.OVERLOADED.value
+            if not (_IS_DECISION[status] or (site.is_careless and is_overloaded)):
+                return False
+            if tag >= len(tags) or tags[tag].send_time == CLOSED:
                 return False
     return position == len(read)
 
 
-@compile_checked_kernel
-def take_decisions(
-    sites: Any, open_flags: Any, segments: Any, words: Any, count: int, output: Any, now: float
-) -> tuple[int, int]:
-    """Close the requests of each read that holds only their decisions, and copy those to `output`.
+@compile_checked_subroutine
+def _take_frame(state: Any, site_index: int, rows: Any, tags: Any, frame: Any, now: float) -> None:
+    """Close the requests that `frame` answers, and defer the repeats of the rejected ones."""
+    start, jitter = 0, 0.0
+    while start < len(frame):
+        tag, end = int64(frame[start + TAG_WORD]), start + RESPONSE_WORD_COUNT
+        is_repeated = not _IS_DECISION[get_byte(frame, 4 * start + STATUS_OFFSET)]
+        # The rejected requests of one message are repeated together.
+        count = 1
+        while (
+            is_repeated
+            and end < len(frame)
+            and frame[end + TAG_WORD] == tag + count
+            and not _IS_DECISION[get_byte(frame, 4 * end + STATUS_OFFSET)]
+            and count < MAX_START_REQUEST_COUNT
+        ):
+            count, end = count + 1, end + RESPONSE_WORD_COUNT
+        for index in range(tag, tag + count):
+            tags[index].send_time = CLOSED
+        if is_repeated:
+            failure_count, jitter = tags[tag].failure_count, jitter or random.uniform(0.5, 1.0)
+            seconds = careless.MIN_DELAY_SECONDS * careless.DELAY_FACTOR**failure_count
+            due_time = now + jitter * min(seconds, careless.MAX_DELAY_SECONDS)
+            is_repeated = (
+                due_time < rows[tag].time + DEFAULT_TIMEOUT_SECONDS
+                or rows[tag].kind == Kind.ACKNOWLEDGE_REVOCATION.value
+            )
+            if is_repeated:
+                _defer_message(state, due_time, site_index, tag, count, failure_count + 1)
+        for index in range(start, end):
+            if is_repeated:
+                state.failure_words[state.failure_word_count] = frame[index]
+                state.failure_word_count += 1
+            else:
+                state.result_words[state.result_word_count] = frame[index]
+                state.result_word_count += 1
+        start = end
 
-    A segment's owner is a site index. Move the other segments to the front, and return their
-    number and that of the words in `output`.
+
+@compile_checked_kernel
+def take_responses(
+    states: Any, sites: Any, rows: Any, tags: Any, segments: Any, words: Any, count: int, now: float
+) -> tuple[int, int, int]:
+    """Consume each read that needs no session, and move the other segments to the front.
+
+    A segment's owner is a site index. Return the numbers of other segments, result words and
+    failure words.
     """
-    other_count = word_count = 0
+    state, other_count = states[0], 0
+    state.result_word_count = state.failure_word_count = 0
     for segment_index in range(count):
         segment = segments[segment_index]
+        owner = int64(segment.owner)
         read = words[segment.offset // 4 : (segment.offset + segment.size) // 4]
         if (
             segment.outcome != Outcome.RECEIVED.value
-            or segment.owner == NO_OWNER
+            or owner == NO_OWNER
             or not 0 < segment.size == 4 * len(read)
-            or not _has_only_decisions(
-                read, open_flags, sites[segment.owner].descriptor == segment.descriptor
+            or not _is_direct_read(
+                read, tags, sites[owner], sites[owner].descriptor == segment.descriptor
             )
         ):
             segments[other_count] = segment
             other_count += 1
             continue
-        sites[segment.owner].receive_time, position = now, 0
+        sites[owner].receive_time, position = now, 0
         while position < len(read):
             start = position + HEADER_WORD_COUNT
             position = start + int64(read[position]) // 4
-            for index in range(start, position, RESPONSE_WORD_COUNT):
-                open_flags[read[index + TAG_WORD]] = False
-            for index in range(start, position):
-                output[word_count + index - start] = read[index]
-            word_count += position - start
-    return other_count, word_count
+            _take_frame(state, owner, rows, tags, read[start:position], now)
+    return other_count, state.result_word_count, state.failure_word_count
+
+
+@compile_checked_kernel
+def encode_requests(states: Any, row_words: Any, tag_list: Any) -> tuple[bool, int]:
+    """Put the records in `output_words`. Return whether they are flexible, and the word count."""
+    state, is_flexible = states[0], False
+    for tag in tag_list:
+        is_flexible |= _has_options(row_words[tag])
+    state.output_word_count = 0
+    word_count = FLEXIBLE_WORD_COUNT if is_flexible else _PLAIN_WORD_COUNT
+    for tag in tag_list:
+        _append_record(state, row_words[tag], word_count)
+    return is_flexible, state.output_word_count
+
+
+@compile_checked_subroutine
+def _is_open(message: Any, tags: Any) -> bool:
+    is_open = False
+    for tag in range(message.tag, message.tag + message.count):
+        is_open |= tags[tag].send_time == message.send_time
+    return is_open
+
+
+@compile_checked_kernel
+def list_site_messages(states: Any, sites: Any, tags: Any, site_index: int) -> int:
+    """Put the site's open messages in `listed_indexes`, newest first, and return their number."""
+    state, count, index = states[0], 0, sites[site_index].last_index
+    sites[site_index].last_index = -1
+    while index >= state.oldest_index:
+        message = state.messages[index & RING_MASK]
+        state.listed_indexes[count] = index
+        count += _is_open(message, tags)
+        index = message.previous
+    return count
 
 
 @compile_checked_subroutine
@@ -165,30 +339,28 @@ def _may_be_unacknowledged(state: Any, descriptor: int) -> Any:
 def check_messages(
     states: Any,
     sites: Any,
-    open_flags: Any,
+    tags: Any,
     first_check_seconds: float,
     silence_seconds: float,
     now: float,
-) -> tuple[int, int, float]:
+) -> tuple[int, float]:
     """List the open messages that are silent or overdue, or that TCP may not have acknowledged.
 
-    Only the former get an infinite check time. Return the length of `expired_indexes`,
-    `oldest_index` and the time of the next check.
+    Only the former get an infinite check time. Return the length of `listed_indexes` and the time
+    of the next check.
     """
     state, count, next_time = states[0], 0, math.inf
     while state.unchecked_index < state.next_index:
-        send_time = state.messages[state.unchecked_index & _RING_MASK].send_time
+        send_time = state.messages[state.unchecked_index & RING_MASK].send_time
         if send_time + first_check_seconds > now:
             next_time = send_time + first_check_seconds
             break
         state.unchecked_index += 1
     for index in range(state.oldest_index, state.unchecked_index):
-        slot = index & _RING_MASK
+        slot = index & RING_MASK
         if state.check_times[slot] <= now:
-            message, is_open = state.messages[slot], False
-            for tag in range(message.tag, message.tag + message.count):
-                is_open |= open_flags[tag]
-            site = sites[message.site_index]
+            message = state.messages[slot]
+            site, is_open = sites[message.site_index], _is_open(message, tags)
             start_time = max(site.receive_time, message.send_time)
             check_time = min(start_time + silence_seconds, message.send_time + _MAX_AGE_SECONDS)
             state.check_times[slot] = check_time if is_open and check_time > now else math.inf
@@ -199,9 +371,9 @@ def check_messages(
                     and _may_be_unacknowledged(state, site.descriptor)
                 )
             ):
-                state.expired_indexes[count] = index
+                state.listed_indexes[count] = index
                 count += 1
         next_time = min(next_time, state.check_times[slot])
         if index == state.oldest_index and state.check_times[slot] == math.inf and not count:
             state.oldest_index += 1
-    return count, state.oldest_index, next_time
+    return count, next_time

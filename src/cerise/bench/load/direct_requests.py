@@ -1,192 +1,205 @@
-"""The requests that a generator has written to a connection without its site's session.
+"""The requests that a generator sends, holds or rejects without their site's session.
 
 Thousands of sessions do not fit in the processor's cache, and most requests need none: they get
-one decision on a healthy connection. Any other request is handed over to its session.
+one decision on a healthy connection, or meet a pause that the session has already started. Any
+other request is handed over to its session (journal/generator-cost.md).
 """
 
 import math
-from collections.abc import Callable, Iterable, Iterator
-from itertools import pairwise
-from typing import Any
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from typing import Any, cast
 
 import numpy as np
+from numba import float64, int64, typeof
 
 from cerise.bench.load import direct_kernels as kernels
-from cerise.bench.load.generator import has_options
-from cerise.bench.load.record import Rows
+from cerise.bench.load import direct_layout as layout
+from cerise.bench.load.exchange_log import RESPONSE_SIZE, ExchangeLog
+from cerise.bench.load.record import Origin, Rows
 from cerise.client.async_client import DEFAULT_TIMEOUT_SECONDS
 from cerise.client.link import SentFrame
-from cerise.protocol.wire import FRAME_HEADER, PROTOCOL_VERSION, REQUEST_SIZES, SiteFrame
-from cerise.transport.batch.kernels import MAX_READ_COUNT, READ_STRIDE
+from cerise.client.throttle import Throttle
+from cerise.protocol.codes import Kind
+from cerise.protocol.overload import KIND_OFFSET
+from cerise.protocol.wire import MAX_RECORDS_PER_FRAME, SiteFrame
 from cerise.transport.batch.segments import NO_DESCRIPTOR, SEGMENT_DTYPE, create_sparse_array
 
-# The site's index, the requests' tags, the frame's kind, and the frame with its header.
-Message = tuple[int, range, int, bytes]
-# The lags as float32 seconds, the number of direct messages, and the last message if it is not one.
-StartedMessages = tuple[memoryview, int, Message | None]
 SegmentWriter = Callable[[Any, Any, int], None]
-_MIN_DISCARD_COUNT = 256
-
-
-def encode_messages(rows: Rows, starts: Rows, site_indexes: Iterable[int]) -> list[Message]:
-    """Return the messages whose bounds in `rows` are `starts`. The tags must be consecutive.
-
-    As in the client, only a message with an option has the larger records.
-    """
-    table, first_tag = rows.view(np.uint8).reshape(len(rows), -1), int(rows["tag"][0])
-    are_flexible = np.logical_or.reduceat(has_options(rows), starts[:-1]).tolist()
-    layouts = {}
-    for is_flexible in set(are_flexible):
-        kind = (SiteFrame.FLEXIBLE_REQUESTS if is_flexible else SiteFrame.REQUESTS).value
-        size = REQUEST_SIZES[kind]
-        layouts[is_flexible] = kind, size, table[:, :size].tobytes()
-    return [
-        (
-            site_index,
-            range(first_tag + start, first_tag + end),
-            kind,
-            FRAME_HEADER.pack((end - start) * size, kind, PROTOCOL_VERSION)
-            + data[start * size : end * size],
-        )
-        for site_index, (start, end), (kind, size, data) in zip(
-            site_indexes,
-            pairwise(starts.tolist()),
-            map(layouts.__getitem__, are_flexible),
-            strict=True,
-        )
-    ]
+_REQUESTS, _FLEXIBLE_REQUESTS = SiteFrame.REQUESTS.value, SiteFrame.FLEXIBLE_REQUESTS.value
+_GATEWAY, _RESULT = Origin.GATEWAY.value, Origin.RESULT.value
 
 
 class DirectRequests:
-    """A request is open from its direct message's start until the decision or the handover."""
+    """A request is open from its direct message's start until the answer or the handover."""
 
     def __init__(
-        self, site_count: int, read_unacknowledged_seconds: Callable[[int], float] = lambda _: 0.0
+        self,
+        log: ExchangeLog,
+        careless_flags: Sequence[bool],
+        read_unacknowledged_seconds: Callable[[int], float] = lambda _: 0.0,
     ) -> None:
-        """`read_unacknowledged_seconds` takes a site's index, and asks its direct connection."""
+        """`careless_flags` has one element for each site.
+
+        `read_unacknowledged_seconds` takes a site's index, and asks its direct connection.
+        """
+        self._log = log
         self._read_unacknowledged_seconds = read_unacknowledged_seconds
-        self._open_flags = np.zeros(0, np.bool_)
+        # The number of requests that have ended without a session.
+        self.result_count = 0
         # A session must know of a request by the time that its connection can count as silent.
         self.silence_seconds = math.inf
         # The same if TCP has not acknowledged the request.
         self.acknowledgement_seconds = math.inf
-        self._sites = np.zeros(site_count, kernels.SITE_DTYPE)
-        self._sites["descriptor"], self._sites["last_index"] = NO_DESCRIPTOR, -1
+        sites = self._sites = np.zeros(len(careless_flags), layout.SITE_DTYPE)
+        sites["descriptor"], sites["last_index"] = NO_DESCRIPTOR, -1
+        sites["is_careless"] = careless_flags
         # By site index. SITE_DTYPE describes them.
-        self.receive_times: Any = self._sites["receive_time"].data
-        self.descriptors: Any = self._sites["descriptor"].data
-        self.message_counts: Any = self._sites["message_count"].data
-        self._states = create_sparse_array(1, kernels.STATE_DTYPE)
-        self._sent = self._states["messages"][0]
-        self._check_times = self._states["check_times"][0]
-        self._decisions = create_sparse_array(MAX_READ_COUNT * READ_STRIDE // 4, np.uint32)
-        # The queued messages from `_first_index` on, which is at most the oldest open one.
-        self._messages: list[Message] = []
-        self._first_index = 0
+        self.receive_times: Any = sites["receive_time"].data
+        self.descriptors: Any = sites["descriptor"].data
+        self.message_counts: Any = sites["message_count"].data
+        self._pause_end_times: Any = sites["pause_end_time"].data
+        self._lookup_pause_end_times: Any = sites["lookup_pause_end_time"].data
+        self._rejections = sites["rejection"]
+        states = self._states = create_sparse_array(1, layout.STATE_DTYPE)
+        self._segments, self._output_words = states["segments"][0], states["output_words"][0]
+        self._output, self._results, self._failures = (
+            states[name][0].data for name in ("output_words", "result_words", "failure_words")
+        )
+        self._deferred_counts = states["deferred_count"].data
+        self._deferred_times = states["deferred"]["due_time"][0].data
+        self._sent, self._check_times = states["messages"][0], states["check_times"][0].data
+        self._tags = np.zeros(0, layout.TAG_DTYPE)
+        self._send_times: Any = self._tags["send_time"].data
         self._expiry_time = math.inf
-        self.queue_messages([], [])
+        self.queue_messages(np.zeros(0, np.int64), np.zeros(0, np.int64), np.zeros(0, np.int64))
         self._load_kernels()
 
     @property
-    def next_due_time(self) -> float:
-        """When the next queued message is due, or infinity if there is none."""
-        return self._due_times[self._position]
+    def is_queue_empty(self) -> bool:
+        return self._position == len(self._queue)
 
-    def queue_messages(self, messages: list[Message], due_times: list[float]) -> None:
-        """Follow the queued messages, which must all have started, with these."""
-        self._queue = np.array(
-            [
-                (due_time, site_index, tags.start, len(tags), len(frame))
-                for due_time, (site_index, tags, _, frame) in zip(due_times, messages, strict=True)
-            ],
-            kernels.QUEUED_DTYPE,
-        )
-        self._segments = np.zeros(len(messages), SEGMENT_DTYPE)
-        sizes = self._segments["size"] = self._queue["size"]
-        self._segments["offset"] = sizes.cumsum() - sizes
-        self._words = np.frombuffer(bytearray().join([each[3] for each in messages]), np.uint32)
-        self._lags_seconds = np.zeros(len(messages), np.float32)
-        self._due_times, self._position = [*due_times, math.inf], 0
-        self._messages += messages
-        if messages and (tag_count := messages[-1][1].stop) > len(self._open_flags):
-            self._open_flags = np.concatenate([self._open_flags, np.zeros(tag_count, np.bool_)])
-
-    def start_messages(self, write_segments: SegmentWriter, now: float) -> StartedMessages:
-        """Write the due messages, up to the first whose site has no direct connection."""
-        start = self._position
-        end, direct_end = kernels.start_messages(
-            self._states,
-            self._sites,
-            self._open_flags,
-            self._queue,
-            self._segments,
-            self._lags_seconds,
-            start,
-            now,
-        )
-        self._position = end
-        if direct_end > start:
-            write_segments(self._segments[start:], self._words, direct_end - start)
-        self._expiry_time = min(self._expiry_time, now + self._get_check_seconds())
-        other = self._messages[direct_end - len(self._queue)] if end > direct_end else None
-        return self._lags_seconds.data[start:end].cast("B"), direct_end - start, other
-
-    def take_decisions(
-        self, segments: Any, words: Any, count: int, now: float
-    ) -> tuple[int, bytes]:
-        """Consume the reads that need no session. Return the number of others, and the answers."""
-        other_count, word_count = kernels.take_decisions(
-            self._sites, self._open_flags, segments, words, count, self._decisions, now
-        )
-        return other_count, self._decisions[:word_count].tobytes()
-
-    def close_requests(self, tags: Rows) -> bool:
-        """Close all of `tags` and return True, or close none if one is not open."""
-        flags = self._open_flags
-        if not (len(tags) and tags.max() < len(flags) and flags[tags].all()):
-            return False
-        flags[tags] = False
-        return True
-
-    def has_open_request(self, tags: Rows) -> bool:
-        return bool(self._open_flags[tags[tags < len(self._open_flags)]].any())
+    def get_due_time(self) -> float:
+        """Return when the next queued or deferred message is due, or infinity if there is none."""
+        due_time: float = self._due_times[self._position]
+        return min(due_time, self._deferred_times[0]) if self._deferred_counts[0] else due_time
 
     def get_expiry_time(self) -> float:
         return self._expiry_time
 
-    def take_site_frames(self, site_index: int) -> list[SentFrame]:
-        """Remove and return the site's open requests."""
-        index, frames = int(self._sites["last_index"][site_index]), []
-        self._sites["last_index"][site_index] = -1
-        while index >= self._first_index:
-            if (frame := self._take_frame(index)) is not None:
-                frames.append(frame)
-            index = int(self._sent["previous"][index % kernels.RING_SIZE])
-        return frames[::-1]
+    def queue_messages(self, site_indexes: Rows, first_tags: Rows, counts: Rows) -> None:
+        """Follow the queued messages, which must all have started, with these logged ones."""
+        queue = self._queue = np.zeros(len(first_tags), layout.QUEUED_DTYPE)
+        queue["site_index"], queue["tag"], queue["count"] = site_indexes, first_tags, counts
+        queue["due_time"] = self._log.requests["time"][first_tags]
+        self._due_times: Any = np.append(queue["due_time"], math.inf).data
+        self._states["position"] = self._position = 0
+        self._grow_tags()
 
-    def take_expired_frames(self, now: float) -> Iterator[tuple[int, SentFrame]]:
-        """Remove and yield the open requests that may be silent or overdue, with their sites."""
-        count, oldest_index, self._expiry_time = self._check_messages(now)
-        for index in self._states["expired_indexes"][0, :count].tolist() if count else ():
-            slot = index % kernels.RING_SIZE
+    def add_message(self, site_index: int, tags: range, now: float) -> None:
+        """Make an unscheduled message with these logged requests due."""
+        self._grow_tags()
+        kernels.defer_message(self._states, now, site_index, tags.start, len(tags))
+
+    def copy_pause(self, site_index: int, throttle: Throttle) -> None:
+        """Apply the pause of the site's session to its direct messages."""
+        if throttle.lookup_pause_end_time > 0 and (
+            throttle.pause_end_time != self._pause_end_times[site_index]
+            or throttle.lookup_pause_end_time != self._lookup_pause_end_times[site_index]
+        ):
+            self._pause_end_times[site_index] = throttle.pause_end_time
+            self._lookup_pause_end_times[site_index] = throttle.lookup_pause_end_time
+            self._rejections[site_index] = np.frombuffer(throttle.rejection, np.uint32)
+
+    def start_messages(self, write_segments: SegmentWriter, now: float) -> list[tuple[int, range]]:
+        """Start some of the due messages. Return the site and tags of those that need a session."""
+        log = self._log
+        self._position, segment_count, word_count, other_count = kernels.start_messages(
+            self._states, self._sites, log.requests, log.request_words, self._tags, self._queue, now
+        )
+        if segment_count:
+            write_segments(self._segments, self._output_words, segment_count)
+            self._expiry_time = min(self._expiry_time, now + self._get_check_seconds())
+        if word_count:
+            self._log_results(word_count, now, _RESULT)
+        if not other_count:
+            return []
+        others = self._states["others"][0, :other_count].tolist()
+        return [(site_index, range(tag, tag + count)) for _, site_index, tag, count, _ in others]
+
+    def take_responses(self, segments: Any, words: Any, count: int, now: float) -> int:
+        """Consume and log the reads that need no session. Return the number of the others."""
+        other_count, result_word_count, failure_word_count = kernels.take_responses(
+            self._states, self._sites, self._log.requests, self._tags, segments, words, count, now
+        )
+        if failure_word_count:
+            self._log.append_responses(self._failures[:failure_word_count], now, _GATEWAY)
+        if result_word_count:
+            self._log_results(result_word_count, now, _GATEWAY | _RESULT)
+        return other_count
+
+    def create_frame(self, tags: Sequence[int], send_time: float) -> SentFrame:
+        """Return a frame of these logged requests. Acknowledgements have no timeout."""
+        is_flexible, word_count = kernels.encode_requests(
+            self._states, self._log.request_words, np.array(tags, np.int64)
+        )
+        records = self._output[:word_count].tobytes()
+        is_endless = records[KIND_OFFSET] == Kind.ACKNOWLEDGE_REVOCATION
+        deadline = math.inf if is_endless else send_time + DEFAULT_TIMEOUT_SECONDS
+        kind = _FLEXIBLE_REQUESTS if is_flexible else _REQUESTS
+        return SentFrame(kind, records, send_time, deadline)
+
+    def take_frames(self, tags: Iterable[int]) -> list[SentFrame]:
+        """Close and return those of these requests that are open."""
+        send_times = self._send_times
+        tags_by_time: dict[float, list[int]] = {}
+        for tag in tags:
+            if tag < len(send_times) and (send_time := send_times[tag]) != layout.CLOSED:
+                send_times[tag] = layout.CLOSED
+                tags_by_time.setdefault(send_time, []).append(tag)
+        return [
+            self.create_frame(group[start : start + MAX_RECORDS_PER_FRAME], send_time)
+            for send_time, group in tags_by_time.items()
+            for start in range(0, len(group), MAX_RECORDS_PER_FRAME)
+        ]
+
+    def take_site_frames(self, site_index: int) -> list[SentFrame]:
+        """Close and return the site's open requests."""
+        count = kernels.list_site_messages(self._states, self._sites, self._tags, site_index)
+        indexes = self._states["listed_indexes"][0, :count].tolist() if count else []
+        return [frame for index in indexes[::-1] for frame in self._take_message(index)]
+
+    def take_expired_frames(self, now: float) -> Iterator[tuple[int, list[SentFrame]]]:
+        """Close and yield the open requests that may be silent or overdue, with their sites."""
+        if now < self._expiry_time:
+            return
+        count, self._expiry_time = self._check_messages(now)
+        for index in self._states["listed_indexes"][0, :count].tolist() if count else ():
+            slot = index & layout.RING_MASK
             send_time, site_index, *_ = self._sent[slot].tolist()
             if (
                 self._check_times[slot] == math.inf
                 or self._read_unacknowledged_seconds(site_index) >= now - send_time
-            ) and (frame := self._take_frame(index)) is not None:
-                yield site_index, frame
-        if oldest_index >= self._first_index + _MIN_DISCARD_COUNT:
-            del self._messages[: oldest_index - self._first_index]
-            self._first_index = oldest_index
+            ) and (frames := self._take_message(index)):
+                yield site_index, frames
+
+    def _grow_tags(self) -> None:
+        if len(self._tags) < len(self._log.requests):
+            tags = create_sparse_array(len(self._log.requests), layout.TAG_DTYPE)
+            tags[: len(self._tags)] = self._tags
+            self._tags, self._send_times = tags, tags["send_time"].data
+
+    def _log_results(self, word_count: int, now: float, origin: int) -> None:
+        self.result_count += 4 * word_count // RESPONSE_SIZE
+        self._log.append_responses(self._results[:word_count], now, origin)
 
     def _get_check_seconds(self) -> float:
         return min(self.acknowledgement_seconds, self.silence_seconds)
 
-    def _check_messages(self, now: float) -> tuple[int, int, float]:
+    def _check_messages(self, now: float) -> tuple[int, float]:
         return kernels.check_messages(
             self._states,
             self._sites,
-            self._open_flags,
+            self._tags,
             self._get_check_seconds(),
             self.silence_seconds,
             float(now),
@@ -194,16 +207,15 @@ class DirectRequests:
 
     def _load_kernels(self) -> None:
         self.start_messages(lambda *_: None, 0.0)
-        self.take_decisions(self._segments, np.frombuffer(b"", np.uint32), 0, 0.0)
+        self.take_responses(np.zeros(0, SEGMENT_DTYPE), np.frombuffer(b"", np.uint32), 0, 0.0)
+        self.create_frame([0], 0.0)
+        signature = typeof(self._states), float64, int64, int64, int64
+        cast(Any, kernels.defer_message).compile(signature)
         self._check_messages(0.0)
+        if len(self._sites):
+            self.take_site_frames(0)
 
-    def _take_frame(self, index: int) -> SentFrame | None:
-        """Close and return the open requests of a message, if it has any."""
-        _, tags, kind, frame = self._messages[index - self._first_index]
-        flags = self._open_flags[tags.start : tags.stop]
-        if not flags.any():
-            return None
-        records = np.frombuffer(frame[FRAME_HEADER.size :], f"V{REQUEST_SIZES[kind]}")[flags]
-        flags[:] = False
-        send_time = float(self._sent["send_time"][index % kernels.RING_SIZE])
-        return SentFrame(kind, records.tobytes(), send_time, send_time + DEFAULT_TIMEOUT_SECONDS)
+    def _take_message(self, index: int) -> list[SentFrame]:
+        send_time, _, first_tag, count, _ = self._sent[index & layout.RING_MASK].tolist()
+        tags = range(first_tag, first_tag + count)
+        return self.take_frames(tag for tag in tags if self._send_times[tag] == send_time)

@@ -7,70 +7,57 @@ import numpy as np
 
 from cerise.bench.load.record import REQUEST_DTYPE, RESPONSE_DTYPE, Rows, get_row_bytes
 from cerise.protocol.wire import REQUEST_SIZES
+from cerise.transport.batch.segments import create_sparse_array
 
 RESPONSE_SIZE = 64
 # The origin of a pushed revocation, which answers no request.
 PUSHED = 0
+_MIN_CAPACITY = 1 << 16
 
 
 class ExchangeLog:
     """A request's tag is its index. `written[kind]` has the payloads that sessions sent."""
 
-    def __init__(self) -> None:
+    def __init__(self, request_count: int = 0) -> None:
+        """Logging up to twice `request_count` requests copies no array."""
         self.written = {kind: bytearray() for kind in REQUEST_SIZES}
         # For each call of `append_responses`.
         self.origins = bytearray()
         self._times = array("d")
-        self._sizes = array("q")
-        self._requests = bytearray()
-        # For each scheduled message: its first tag, its number of requests and its send lag.
-        self.message_tags, self.message_sizes = array("q"), array("q")
-        self.lags_seconds = array("f")
-        # For each message of `append_sends`, 1 if it was written without its session.
-        self._direct_flags = bytearray()
+        self._end_offsets = array("q")
         self._responses = bytearray()
+        self._request_count = 0
+        # The requests and free rows. A sender sets `lag_seconds`, and adds the copies that are not
+        # in `written` to `copy_count`.
+        self.requests: Rows = np.zeros(0, REQUEST_DTYPE)
+        self._grow_requests(request_count)
 
     def append_requests(self, rows: Rows) -> None:
         """Assign the tags of `rows`, and keep a copy."""
-        rows["tag"] = len(self._requests) // rows.itemsize + np.arange(len(rows))
-        self._requests += rows.view(np.uint8).data
+        start, end = self._request_count, self._request_count + len(rows)
+        if end > len(self.requests):
+            self._grow_requests(end)
+        rows["tag"], rows["lag_seconds"], rows["copy_count"] = np.arange(start, end), 0, 0
+        get_row_bytes(self.requests)[start:end] = get_row_bytes(rows)
+        self._request_count = end
 
-    def append_messages(self, rows: Rows, starts: Rows) -> None:
-        """Log `rows`, of which each of `starts` begins a message. Senders append the lags."""
-        self.append_requests(rows)
-        self.message_tags.frombytes(rows["tag"][starts[:-1]].astype(np.int64).tobytes())
-        self.message_sizes.frombytes(np.diff(starts).tobytes())
+    def get_requests(self) -> Rows:
+        return self.requests[: self._request_count]
 
-    def append_sends(self, lags: memoryview, direct_count: int) -> None:
-        """Log the next messages' float32 lags. The first `direct_count` were written directly."""
-        self.lags_seconds.frombytes(lags)
-        self._direct_flags += (b"\1" * direct_count).ljust(len(lags) // 4, b"\0")
-
-    def copy_requests(self, first_tag: int = 0, count: int = 2**32) -> Rows:
-        size = REQUEST_DTYPE.itemsize
-        data = self._requests[first_tag * size : (first_tag + count) * size]
-        return np.frombuffer(data, REQUEST_DTYPE)
-
-    def append_responses(self, records: bytes, now: float, origin: int) -> None:
+    def append_responses(self, records: bytes | memoryview, now: float, origin: int) -> None:
         self._responses += records
         self._times.append(now)
-        self._sizes.append(len(records))
+        self._end_offsets.append(len(self._responses))
         self.origins.append(origin)
 
     def save(self, directory: Path) -> None:
         """Write the files that `record.read_exchanges` reads."""
-        requests = np.frombuffer(self._requests, REQUEST_DTYPE)
+        requests = self.get_requests()
         for kind, data in self.written.items():
             tags = np.frombuffer(data, "<u4")[4 :: REQUEST_SIZES[kind] // 4]
             requests["copy_count"] += np.bincount(tags, minlength=len(requests)).astype(np.uint16)
-        sizes = np.array(self.message_sizes[: len(self.lags_seconds)], np.int64)
-        offsets = np.array(self.message_tags[: len(sizes)], np.int64) - (sizes.cumsum() - sizes)
-        sent_tags = offsets.repeat(sizes) + np.arange(sizes.sum())
-        requests["lag_seconds"][sent_tags] = np.repeat(self.lags_seconds, sizes)
-        are_direct = np.frombuffer(self._direct_flags.ljust(len(sizes), b"\0"), np.uint8)
-        requests["copy_count"][sent_tags] += are_direct.repeat(sizes)
         get_row_bytes(requests).tofile(directory / "requests")
-        counts = np.array(self._sizes, np.int64) // RESPONSE_SIZE
+        counts: Rows = np.diff(np.array(self._end_offsets, np.int64), prepend=0) // RESPONSE_SIZE
         table = np.zeros((counts.sum(), RESPONSE_DTYPE.itemsize), np.uint8)
         table[:, :RESPONSE_SIZE] = np.frombuffer(self._responses, np.uint8).reshape(
             -1, RESPONSE_SIZE
@@ -81,6 +68,12 @@ class ExchangeLog:
         responses["request"] = responses["tag"].clip(max=len(requests))
         responses["request"][responses["origin"] == PUSHED] = -1
         table.tofile(directory / "answers")
+
+    def _grow_requests(self, request_count: int) -> None:
+        requests = create_sparse_array(2 * request_count + _MIN_CAPACITY, REQUEST_DTYPE)
+        get_row_bytes(requests)[: self._request_count] = get_row_bytes(self.get_requests())
+        self.requests = requests
+        self.request_words = requests.view(np.uint32).reshape(len(requests), -1)
 
 
 def create_response(request: Rows, **fields: object) -> bytes:

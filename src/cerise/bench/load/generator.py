@@ -17,6 +17,7 @@ from cerise.bench.load.exchange_log import ExchangeLog
 from cerise.bench.load.flood import generate_flood
 from cerise.bench.load.record import (
     REQUEST_DTYPE,
+    TIMED_ACTIONS,
     Action,
     GeneratorStatus,
     Rows,
@@ -46,7 +47,7 @@ _KIND_BY_ACTION[Action.CANCEL] = Kind.CANCEL
 _KIND_BY_ACTION[[Action.LOOKUP, Action.TIMED_LOOKUP]] = Kind.LOOKUP
 _OPTION_BYTES = slice(38, 64)
 # Requests are prepared in chunks that take under 1 ms, so that no send is delayed by more.
-_CHUNK_MESSAGE_COUNT = 256
+_CHUNK_MESSAGE_COUNT = 1024
 _MAX_CHUNK_ROW_COUNT = 4096
 _STORM_COPY_COUNT = 5
 _LOOKUP_SAMPLE_SIZE = 10_000
@@ -64,6 +65,8 @@ class GeneratorPlan(msgspec.Struct, frozen=True):
     workload: Workload | None
     batch_size: int = 1
     retries_overload: bool = True
+    # The sites of the operators with a lower index ignore pauses and have no retry budget.
+    careless_operator_count: int = 0
 
 
 class RunStart(msgspec.Struct, frozen=True):
@@ -106,12 +109,6 @@ def view_options(rows: Rows) -> Rows:
     return rows.view(np.uint8).reshape(-1, rows.itemsize)[:, _OPTION_BYTES]
 
 
-def has_options(rows: Rows) -> Rows:
-    """Return which of `rows` need a flexible record. The bytes before the options are zero."""
-    words = rows.view(np.uint64).reshape(len(rows), -1)
-    return np.asarray((words[:, 4] | words[:, 5] | words[:, 6] | words[:, 7]) != 0)
-
-
 def find_message_starts(rows: Rows, batch_size: int) -> Rows:
     """Return the first row of each message, and `len(rows)`.
 
@@ -132,7 +129,6 @@ class Generator:
     def __init__(self, plan: GeneratorPlan) -> None:
         self.plan = plan
         self.alliance = load_alliance(Path(plan.cluster_directory))
-        self.log = ExchangeLog()
         self.start = RunStart()
         self.phase: Phase | None = None
         topology, workload = self.alliance.topology, plan.workload
@@ -154,6 +150,7 @@ class Generator:
         prepared = map(_assign_kinds, self._schedules)
         # A finite schedule is prepared before the run.
         self._schedules = list(prepared) if isinstance(self._schedules, list) else prepared
+        self.log = ExchangeLog(plan.batch_size * plan.partition.message_count)
         self.tokens = issue_site_tokens(Path(plan.cluster_directory), keys.tolist())
         self.status = GeneratorStatus(
             plan.partition.is_flood, len(keys), disconnected_count=len(keys)
@@ -173,13 +170,14 @@ class Generator:
         if command.start is not None:
             self.start = command.start
             self._start_chunks(self._iterate_load())
-        if command.phase in ("verify", "exit") and previous_phase != "verify":
-            # The lookups are not timed, so their lag does not count.
-            lags_ms = 1000 * np.percentile(self.log.lags_seconds or [0.0], (99, 100))
-            self.status.lag_p99_ms, self.status.lag_max_ms = lags_ms.round(2).tolist()
         if command.phase == "verify" != previous_phase:
             self._start_chunks(_split_schedule(self._create_lookups(), _LOOKUP_BATCH_SIZE))
         elif command.phase == "exit":
+            requests = self.log.get_requests()
+            lags_seconds = requests["lag_seconds"][np.isin(requests["action"], TIMED_ACTIONS)]
+            if len(lags_seconds):
+                lags_ms = 1000 * np.percentile(lags_seconds.astype(float), (99, 100))
+                self.status.lag_p99_ms, self.status.lag_max_ms = lags_ms.round(2).tolist()
             self.log.save(Path(self.plan.directory))
 
     def take_chunk(self) -> tuple[Rows, Rows] | None:
@@ -190,9 +188,7 @@ class Generator:
             self._chunks = None
             self.status.unresolved_count -= 1
         else:
-            if self.plan.partition.uses_library:
-                chunk = chunk[0], find_message_starts(chunk[0], 1)
-            self.log.append_messages(*chunk)
+            self.log.append_requests(chunk[0])
             self.status.unresolved_count += len(chunk[0])
         return chunk
 
@@ -225,7 +221,7 @@ class Generator:
                 yield _repeat_requests(rows) if self.phase == "storm" else (rows, starts)
 
     def _create_lookups(self) -> Rows:
-        rows = self.log.copy_requests()
+        rows = self.log.get_requests()
         indexes = np.flatnonzero(np.isin(rows["action"], (Action.RESERVE, Action.STORE)))
         rows = select_rows(rows, np.random.default_rng().permutation(indexes)[:_LOOKUP_SAMPLE_SIZE])
         keys, ranks = np.unique(compute_connection_keys(rows), return_inverse=True)

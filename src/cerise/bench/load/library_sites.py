@@ -75,7 +75,7 @@ class LibraryGenerator(Generator):
             for index, due_time in enumerate(chunk[0]["time"].tolist()):
                 while (delay_seconds := due_time - time.monotonic()) > 0:
                     await asyncio.sleep(max(delay_seconds, 0.001))
-                self.log.lags_seconds.append(-delay_seconds)
+                self.log.requests["lag_seconds"][chunk[0]["tag"][index]] = -delay_seconds
                 tasks.create_task(self._resolve_request(chunk[0][index : index + 1]))
 
     async def _resolve_request(self, request: Rows) -> None:

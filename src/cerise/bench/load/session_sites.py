@@ -1,12 +1,12 @@
 """A load generator process whose sites run the client's failover logic on a fast socket loop."""
 
 import gc
-import math
 import select
 import sys
 import time
 
-from cerise.bench.load.direct_requests import encode_messages
+import numpy as np
+
 from cerise.bench.load.generator import Command, GeneratorPlan
 from cerise.bench.load.record import compute_connection_keys
 from cerise.bench.load.site_driver import SiteDriver, SiteGroup
@@ -25,7 +25,9 @@ class SessionGenerator(SiteGroup):
     def __init__(self, plan: GeneratorPlan) -> None:
         super().__init__(plan)
         self._sites = [SiteDriver(self, index, key) for index, key in enumerate(self.tokens)]
-        self._index_by_key = {key: index for index, key in enumerate(self.tokens)}
+        keys = np.array(list(self.tokens), np.int64)
+        self._key_order = np.argsort(keys)
+        self._sorted_keys = keys[self._key_order]
         self._unstarted_sites = self._sites.copy()
         self._disconnected_sites = set(self._sites)
         self._storm_time: float | None = None
@@ -39,17 +41,14 @@ class SessionGenerator(SiteGroup):
             now, read_time = time.monotonic(), self.loop.poll_time
             poll_time = now + max(now - read_time, _POLL_INTERVAL_SECONDS)
             while (due_time := self._get_due_time()) <= now < poll_time:
-                lags, direct_count, other = direct.start_messages(self.loop.write_segments, now)
-                self.log.append_sends(lags, direct_count)
-                if other is not None:
-                    self._sites[other[0]].submit_message(other, now)
-                elif direct.next_due_time < math.inf:
-                    due_time = direct.next_due_time
+                for index, tags in direct.start_messages(self.loop.write_segments, now):
+                    self._sites[index].submit_requests(tags, now)
+                if (due_time := self._get_due_time()) > now:
                     break
                 now = time.monotonic()
             self.loop.run_iteration(min(due_time, now + 1, direct.get_expiry_time()))
-            for index, frame in direct.take_expired_frames(self.loop.poll_time):
-                self._sites[index].hand_over_frames([frame], self.loop.poll_time)
+            for index, frames in direct.take_expired_frames(self.loop.poll_time):
+                self._sites[index].hand_over_frames(frames, self.loop.poll_time)
 
     def handle_welcome(self, site: SiteDriver, now: float) -> None:
         if site in self._disconnected_sites:
@@ -65,12 +64,13 @@ class SessionGenerator(SiteGroup):
     def _get_due_time(self) -> float:
         """Return when the next message is due, after queuing another chunk if necessary."""
         direct = self.direct_requests
-        if direct.next_due_time == math.inf and (chunk := self.take_chunk()) is not None:
+        if direct.is_queue_empty and (chunk := self.take_chunk()) is not None:
             rows, starts = chunk
-            keys = compute_connection_keys(rows)[starts[:-1]].tolist()
-            messages = encode_messages(rows, starts, map(self._index_by_key.__getitem__, keys))
-            direct.queue_messages(messages, rows["time"][starts[:-1]].tolist())
-        return direct.next_due_time
+            positions = self._sorted_keys.searchsorted(compute_connection_keys(rows)[starts[:-1]])
+            direct.queue_messages(
+                self._key_order[positions], rows["tag"][starts[:-1]], np.diff(starts)
+            )
+        return direct.get_due_time()
 
     def _respond_to_parent(self) -> None:
         command, now = receive_from_parent(Command), time.monotonic()
@@ -83,6 +83,8 @@ class SessionGenerator(SiteGroup):
                 for link in list(site.session.pool.links):
                     site.handle_close(link, UnavailableError("the site reconnects"), now)
         self.execute_command(command)
+        self.status.unresolved_count -= self.direct_requests.result_count
+        self.direct_requests.result_count = 0
         # A site counts as connected once it also has its standby connection.
         unready = [
             site.session.pool

@@ -3,23 +3,21 @@
 import math
 import random
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
-from typing import Any, cast
+from typing import cast
 
-import numpy as np
-
-from cerise.bench.load.direct_requests import DirectRequests, Message, encode_messages
+from cerise.bench.load.careless import CarelessThrottle
+from cerise.bench.load.direct_requests import DirectRequests
 from cerise.bench.load.exchange_log import PUSHED, RESPONSE_SIZE, create_response
 from cerise.bench.load.generator import Generator, GeneratorPlan
-from cerise.bench.load.record import NO_GATEWAY, Origin, Rows
+from cerise.bench.load.record import NO_GATEWAY, Origin
 from cerise.bench.load.sockets import SocketLoop, TlsSocket
-from cerise.client.async_client import DEFAULT_TIMEOUT_SECONDS
 from cerise.client.link import Link, SentFrame
 from cerise.client.session import SiteSession
 from cerise.config.alliance import Role
 from cerise.errors import CeriseError, UnavailableError
-from cerise.protocol.codes import Status
+from cerise.protocol.codes import SITE_INDEX_BITS, Status
 from cerise.protocol.frames import SiteFrameParser
 from cerise.protocol.outcomes import DECISIONS, is_final
 from cerise.protocol.wire import (
@@ -35,7 +33,9 @@ from cerise.transport.batch.openssl import create_client_context
 from cerise.transport.batch.segments import NO_DESCRIPTOR, NO_OWNER
 
 _RESUBMIT_SECONDS = 0.2
-_RESPONSES, _RECEIPT = SiteFrame.ANSWERS.value, SiteFrame.RECEIPT.value
+_RESPONSES = SiteFrame.ANSWERS.value
+# On a healthy link, the session takes only the arrival time of these frames.
+_PASSIVE_KINDS = SiteFrame.RECEIPT.value, SiteFrame.REVOCATIONS.value
 _GATEWAY, _RESULT = Origin.GATEWAY.value, Origin.RESULT.value
 _HEADER_SIZE = FRAME_HEADER.size
 
@@ -45,31 +45,25 @@ class SiteGroup(Generator):
 
     def __init__(self, plan: GeneratorPlan) -> None:
         super().__init__(plan)
-        self.loop = SocketLoop(self._take_decisions)
         self.tls_context = create_client_context(self.alliance.ca_certificate_pem)
         self.random = random.Random()
         regions = range(len(self.alliance.topology.regions))
         self.gateways = [self.alliance.list_nodes(Role.GATEWAY, region) for region in regions]
         self.revoked_ids: set[bytes] = set()
         self.uncertain_tags: set[int] = set()
-        self.direct_requests = DirectRequests(len(self.tokens), self._read_unacknowledged_seconds)
+        self.careless_flags = [
+            key >> 8 + SITE_INDEX_BITS < plan.careless_operator_count for key in self.tokens
+        ]
+        self.direct_requests = DirectRequests(
+            self.log, self.careless_flags, self._read_unacknowledged_seconds
+        )
+        self.loop = SocketLoop(self.direct_requests.take_responses)
         # The connection of `SiteSession.get_direct_link`.
         self.direct_sockets: list[TlsSocket | None] = [None] * len(self.tokens)
         self.receive_times = self.direct_requests.receive_times
 
     def handle_welcome(self, site: "SiteDriver", now: float) -> None:
         raise NotImplementedError
-
-    def log_decisions(self, responses: bytes, now: float) -> None:
-        """Record answers that decide direct requests."""
-        self.status.unresolved_count -= len(responses) // RESPONSE_SIZE
-        self.log.append_responses(responses, now, _GATEWAY | _RESULT)
-
-    def _take_decisions(self, segments: Any, words: Any, count: int, now: float) -> int:
-        other_count, responses = self.direct_requests.take_decisions(segments, words, count, now)
-        if responses:
-            self.log_decisions(responses, now)
-        return other_count
 
     def _read_unacknowledged_seconds(self, site_index: int) -> float:
         socket = self.direct_sockets[site_index]
@@ -99,8 +93,9 @@ class _RecordedSocket(TlsSocket):
         for kind, payload in self._parser.parse_frames(data):
             if kind == _RESPONSES and not len(payload) % RESPONSE_SIZE:
                 self._handle_responses(payload, now)
-            elif kind == _RECEIPT and group.direct_sockets[self._site_index] is self:
+            elif kind in _PASSIVE_KINDS and group.direct_sockets[self._site_index] is self:
                 group.receive_times[self._site_index] = now
+                self._site.handle_frame(self._link, kind, payload)
             else:
                 self._site.receive_frame(self._link, kind, payload, now)
         self.set_owner(NO_OWNER if self._parser.partial_frame else self._site_index)
@@ -110,22 +105,12 @@ class _RecordedSocket(TlsSocket):
         self._site.handle_close(self._link, failure, time.monotonic())
 
     def _handle_responses(self, responses: bytes, now: float) -> None:
-        group, site, direct = self._group, self._site, self._group.direct_requests
-        tags = np.frombuffer(responses, "<u4")[RESPONSE_TAG_WORD :: RESPONSE_SIZE // 4].astype(
-            np.intp
-        )
-        are_decisions = not responses[RESPONSE_STATUS_OFFSET::RESPONSE_SIZE].translate(
-            None, DECISIONS
-        )
-        if are_decisions and direct.close_requests(tags):
-            group.receive_times[self._site_index] = now
-            group.log_decisions(responses, now)
-            return
-        if direct.has_open_request(tags):
-            site.hand_over_frames(direct.take_site_frames(site.index), now)
+        group, site = self._group, self._site
+        tags = memoryview(responses).cast("I")[RESPONSE_TAG_WORD :: RESPONSE_SIZE // 4]
+        frames = group.direct_requests.take_frames(tags)
         site.last_responses, site.last_log_index = responses, len(group.log.origins)
         group.log.append_responses(responses, now, _GATEWAY)
-        site.receive_frame(self._link, _RESPONSES, responses, now)
+        site.receive_responses(self._link, frames, responses, now)
         site.last_responses = b""
 
 
@@ -147,17 +132,23 @@ class SiteDriver:
             group.random,
             group.plan.retries_overload,
         )
+        if group.careless_flags[index]:
+            self.session.throttle = CarelessThrottle(group.random)
 
-    def submit_message(
-        self, message: Message, now: float, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
-    ) -> None:
-        _, _, kind, frame = message
-        submit = partial(self.session.submit_requests, frame[_HEADER_SIZE:])
-        is_persistent = timeout_seconds == math.inf
-        self._run_session(lambda now: submit(now, timeout_seconds, kind, is_persistent), now)
+    def submit_requests(self, tags: Sequence[int], now: float, is_persistent: bool = False) -> None:
+        frame = self._group.direct_requests.create_frame(tags, now)
+        timeout_seconds = math.inf if is_persistent else frame.deadline - now
+        submit = partial(self.session.submit_requests, frame.records)
+        self._run_session(lambda now: submit(now, timeout_seconds, frame.kind, is_persistent), now)
 
     def receive_frame(self, link: Link, kind: int, payload: bytes, now: float) -> None:
         self._run_session(partial(self.session.handle_data, link, encode_frame(kind, payload)), now)
+
+    def receive_responses(
+        self, link: Link, frames: list[SentFrame], responses: bytes, now: float
+    ) -> None:
+        """Pass on `responses`. `frames` are the direct requests that they answer."""
+        self._run_session(partial(self.session.handle_responses, link, frames, responses), now)
 
     def handle_close(self, link: Link, error: CeriseError, now: float) -> None:
         self._run_session(partial(self.session.handle_close, link, error), now)
@@ -179,6 +170,7 @@ class SiteDriver:
             self.session.throttle.record_frames(message_counts[self.index])
             message_counts[self.index] = 0
         step(now)
+        group.direct_requests.copy_pause(self.index, self.session.throttle)
         if (link := self.session.get_direct_link(now)) is (old_link := self._direct_link):
             return
         if old_link is not None:
@@ -225,7 +217,7 @@ class SiteDriver:
             group.log.append_responses(records, time.monotonic(), _RESULT)
 
     def abandon_request(self, tag: int, is_uncertain: bool) -> None:
-        request = self._group.log.copy_requests(tag, 1)
+        request = self._group.log.requests[tag : tag + 1]
         status = Status.UNKNOWN if is_uncertain else Status.REJECTED
         self.deliver_responses(create_response(request, status=status, reason=NO_GATEWAY))
 
@@ -242,17 +234,16 @@ class SiteDriver:
             if shift_ids := {response[:16] for response in responses} - group.revoked_ids:
                 group.revoked_ids |= shift_ids
                 stop_time = now + group.max_stop_seconds * group.random.random()
-                self.call_at(stop_time, lambda now: self._acknowledge_shifts(list(shift_ids), now))
+                group.loop.call_at(stop_time, partial(self._acknowledge_shifts, list(shift_ids)))
 
     def _acknowledge_shifts(self, shift_ids: list[bytes], now: float) -> None:
-        rows = self._group.log_acknowledgements(self._connection_key, shift_ids)
-        self._group.status.unresolved_count += len(rows)
-        for offset in range(0, len(rows), MAX_RECORDS_PER_FRAME):
-            self._submit_without_timeout(rows[offset : offset + MAX_RECORDS_PER_FRAME], now)
-
-    def _submit_without_timeout(self, rows: Rows, now: float) -> None:
-        (message,) = encode_messages(rows, np.array([0, len(rows)]), [self.index])
-        self.submit_message(message, now, math.inf)
+        group = self._group
+        first_tag = int(group.log_acknowledgements(self._connection_key, shift_ids)["tag"][0])
+        group.status.unresolved_count += len(shift_ids)
+        tags = range(first_tag, first_tag + len(shift_ids))
+        for offset in range(0, len(tags), MAX_RECORDS_PER_FRAME):
+            message_tags = tags[offset : offset + MAX_RECORDS_PER_FRAME]
+            group.direct_requests.add_message(self.index, message_tags, now)
 
     def _resubmit_unless_final(self, response: bytes) -> bool:
         """Return whether `response` is final."""
@@ -260,9 +251,8 @@ class SiteDriver:
         if is_final(status, reason, validation_error, tag in self._group.uncertain_tags):
             return True
         self._group.uncertain_tags.add(tag)
-        rows = self._group.log.copy_requests(tag, 1)
         due_time = time.monotonic() + _RESUBMIT_SECONDS
-        self.call_at(due_time, lambda now: self._submit_without_timeout(rows, now))
+        self.call_at(due_time, lambda now: self.submit_requests([tag], now, is_persistent=True))
         return False
 
 
