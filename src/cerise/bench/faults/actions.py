@@ -131,6 +131,8 @@ class FaultActions:
             for node in group[1:]:
                 self._delete_disk(node)
         self._session.run_call(control_room.repeat_and_confirm(region))
+        self._session.load.set_phase("recovered")
+        self._session.load.set_phase("load")
 
     @contextmanager
     def restart_second(self, group: list[Node], *, is_graceful: bool) -> Iterator[None]:

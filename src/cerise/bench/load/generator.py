@@ -38,9 +38,9 @@ from cerise.identity.keys import load_signing_key
 from cerise.identity.tokens import TokenRole, issue_token
 from cerise.protocol.codes import SITE_INDEX_BITS, Kind
 
-# In a storm, every site reconnects and then sends each request five times. `verify` looks up a
-# sample of the shifts, and `exit` writes the log.
-Phase = Literal["connect", "load", "storm", "slow-stop", "drain", "verify", "exit"]
+# In a storm, every site reconnects and then sends each request five times. `recovered` follows a
+# forced recovery. `verify` looks up a sample of the shifts, and `exit` writes the log.
+Phase = Literal["connect", "load", "storm", "slow-stop", "recovered", "drain", "verify", "exit"]
 
 _KIND_BY_ACTION = np.full(len(Action), Kind.RESERVE, np.uint8)
 _KIND_BY_ACTION[Action.CANCEL] = Kind.CANCEL
@@ -163,6 +163,14 @@ class Generator:
         if self.plan.workload is None or self.plan.workload.mix is not Mix.CONTENDED:
             return 0.0
         return 5.0 if self.phase == "slow-stop" else 0.5
+
+    def must_delay_stop(self, connection_key: int) -> bool:
+        """Almost half of the sites run their revoked shifts until `slow-stop` ends.
+
+        A line that is released early then shows in a reading, however late that reading is taken.
+        """
+        # A prime modulus decorrelates this from the site's region and operator.
+        return self.phase == "slow-stop" and connection_key % 11 < 5
 
     def execute_command(self, command: Command) -> None:
         """Enter the command's phase. Repeating a command has no effect."""

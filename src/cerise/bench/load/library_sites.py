@@ -132,6 +132,8 @@ class LibraryGenerator(Generator):
 
     async def _stop_shift(self, connection_key: int, shift: Shift) -> None:
         await asyncio.sleep(self.max_stop_seconds * random.random())
+        while self.must_delay_stop(connection_key):
+            await asyncio.sleep(_RESUBMIT_SECONDS)
         id_high, id_low = parse_shift_id(shift.id)
         if id_low >> 32 != self.start.marker:
             # Returning would acknowledge a shift that another client with this token may run.

@@ -238,6 +238,10 @@ class SiteDriver:
 
     def _acknowledge_shifts(self, shift_ids: list[bytes], now: float) -> None:
         group = self._group
+        if group.must_delay_stop(self._connection_key):
+            retry = partial(self._acknowledge_shifts, shift_ids)
+            group.loop.call_at(now + _RESUBMIT_SECONDS, retry)
+            return
         first_tag = int(group.log_acknowledgements(self._connection_key, shift_ids)["tag"][0])
         group.status.unresolved_count += len(shift_ids)
         tags = range(first_tag, first_tag + len(shift_ids))
