@@ -10,8 +10,8 @@ from unittest import mock
 from cerise.config.alliance import Alliance, load_alliance
 from cerise.config.layout import ClusterDirectory, NodeDirectory
 from cerise.raft.core.timing import RaftOptions
+from cerise.raft.driver.loop import RaftLoop
 from cerise.raft.interface import Application, Entry
-from cerise.raft.member.member import RaftMember
 from cerise.raft.storage.directory import MemberDirectory
 from cerise.raft.storage.segmented_log import SegmentedLog
 from cerise.reservations.node.replica import Replica
@@ -29,9 +29,10 @@ def replay_log(directory: NodeDirectory, application: Application, has_tail: boo
     """Restore the snapshot and, with `has_tail`, apply the entries after it."""
     member_directory = MemberDirectory(directory.raft_directory)
     log_store = SegmentedLog(member_directory, mock.Mock(), mock.Mock())
-    host = mock.Mock(get_monotonic_seconds=float, get_wall_time_ms=int, get_suspended_seconds=float)
-    member = RaftMember(0, 3, RaftOptions(), host, log_store, member_directory, random.Random(0))
-    member.start(application)
+    host = mock.Mock(read_clocks=lambda: (0.0, 0, 0.0))
+    loop = RaftLoop(0, 3, RaftOptions(), host, log_store, member_directory, random.Random(0))
+    loop.start(application)
+    member = loop.member
     assert member.applied_index > 0 and not member_directory.quarantine_directory.exists()
     if has_tail:
         records, _ = member.state.log.get_records(member.applied_index + 1, _MAX_TAIL_BYTES)

@@ -246,7 +246,7 @@ def obey_older_log(monkeypatch: pytest.MonkeyPatch) -> None:
 def skip_pre_vote(monkeypatch: pytest.MonkeyPatch) -> None:
     old = "is_pre_vote=True"
     new = "is_pre_vote=state.is_recovering"
-    mutate_function(monkeypatch, RaftCore.check_timeouts, old, new)
+    mutate_function(monkeypatch, RaftCore._handle_election_timeout, old, new)
 
 
 def establish_new_disks(monkeypatch: pytest.MonkeyPatch) -> None:

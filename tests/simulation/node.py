@@ -1,4 +1,4 @@
-"""A simulated process that hosts a real `RaftMember` and any application."""
+"""A simulated process that hosts a real `RaftLoop` and any application."""
 
 import contextlib
 import random
@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, Any
 from cerise.errors import StorageError
 from cerise.raft.core.log import HardState, LogWrite
 from cerise.raft.core.messages import BaseMessage, DiskState, Message
+from cerise.raft.driver.loop import RaftLoop
 from cerise.raft.member.member import RaftMember
 from cerise.raft.storage.force_recovery import create_forced_state
 from tests.simulation.checker import CheckedApplication
@@ -29,7 +30,7 @@ class ConnectionReset:
 
 
 class SimulatedNode:
-    """Implements `MemberHost`. Timers and background work end with the process that started them.
+    """Implements `Host`. Timers and background work end with the process that started them.
 
     Messages other than Raft's go to `application.handle_message(source_name, message)`. An optional
     `application.handle_disconnect(source_name)` learns of reset connections.
@@ -82,8 +83,8 @@ class SimulatedNode:
     def get_wall_time_ms(self) -> int:
         return self.simulation.get_true_time_ms() + self.clock_offset_ms
 
-    def get_suspended_seconds(self) -> float:
-        return self.suspended_seconds
+    def read_clocks(self) -> tuple[float, int, float]:
+        return self.simulation.now, self.get_wall_time_ms(), self.suspended_seconds
 
     def has_free_disk(self) -> bool:
         return not (self.is_disk_nearly_full or self.disk.is_full)
@@ -131,11 +132,12 @@ class SimulatedNode:
         group = self.group
         self.is_running = True
         random_source = random.Random(self.simulation.random.getrandbits(64))
-        self.raft = RaftMember(
+        self._raft_loop = RaftLoop(
             self.slot, len(group.nodes), group.options, self, self.disk, self.disk, random_source
         )
+        self.raft = self._raft_loop.member
         self.application = group.create_application(self)
-        self.raft.start(CheckedApplication(self, group.checker, self.application))
+        self._raft_loop.start(CheckedApplication(self, group.checker, self.application))
 
     def crash(self, is_power_loss: bool = False) -> None:
         """End the process. A power loss drops the unsynced write and resets no connection."""
@@ -232,12 +234,12 @@ class SimulatedNode:
 
     def _dispatch_message(self, source_name: str, message: Any) -> None:
         if isinstance(message, BaseMessage):
-            self.raft.handle_message(message)  # type: ignore[arg-type]
+            self._raft_loop.handle_message(message)  # type: ignore[arg-type]
             self._check_member()
         elif isinstance(message, ConnectionReset):
             for node in self.group.nodes:
                 if node.name == source_name:
-                    self.raft.handle_disconnect(node.slot)
+                    self._raft_loop.handle_disconnect(node.slot)
             if hasattr(self.application, "handle_disconnect"):
                 self.application.handle_disconnect(source_name)
         else:
@@ -247,11 +249,11 @@ class SimulatedNode:
 
     def _fire_timer(self, timer_sequence: int) -> None:
         if timer_sequence == self._timer_sequence:
-            self.raft.handle_timer()
+            self._raft_loop.handle_timer()
             self._check_member()
 
     def _run_step(self) -> None:
-        self.raft.run_step()
+        self._raft_loop.run_step()
         self._check_member()
 
     def _check_member(self) -> None:
@@ -274,6 +276,12 @@ class SimulatedNode:
             callback()
             self._check_member()
 
+    def _finish_background_job(
+        self, callback: Callable[..., None], get_result: Callable[[], Any]
+    ) -> None:
+        callback(get_result)
+        self._check_member()
+
     def _run_background_job(self) -> None:
         if self.is_disk_stalled:
             self.call_later(_STALL_POLL_SECONDS, self._run_background_job)
@@ -284,6 +292,6 @@ class SimulatedNode:
             future.set_result(function())
         except (OSError, StorageError) as error:
             future.set_exception(error)
-        self.call_later(_STEP_SECONDS, callback, future.result)
+        self.call_later(_STEP_SECONDS, self._finish_background_job, callback, future.result)
         if self._background_jobs:
             self.call_later(self._draw_sync_seconds(), self._run_background_job)

@@ -1,4 +1,4 @@
-"""What a member needs from its environment. The socket driver and the simulator both provide it."""
+"""What the loop needs from its environment. The socket driver and the simulator both provide it."""
 
 import errno
 from collections.abc import Callable
@@ -15,18 +15,17 @@ def is_disk_full_error(error: OSError) -> bool:
     return error.errno in (errno.ENOSPC, errno.EDQUOT)
 
 
-class MemberHost(Protocol):
+class Host(Protocol):
     """Network, clocks and scheduling. Only `read_input` calls back before it returns."""
 
-    def get_monotonic_seconds(self) -> float: ...
+    def read_clocks(self) -> tuple[float, int, float]:
+        """Return the monotonic seconds, the wall time in ms, and the seconds in suspension.
+
+        The monotonic clock omits the time for which the machine has been suspended.
+        """
 
     def get_cpu_seconds(self) -> float:
         """Return the processor time that this process has used."""
-
-    def get_wall_time_ms(self) -> int: ...
-
-    def get_suspended_seconds(self) -> float:
-        """Return how long the machine has been suspended, which the monotonic clock omits."""
 
     def has_free_disk(self) -> bool:
         """Return False while the disk is so nearly full that the application sheds new work."""
@@ -41,10 +40,10 @@ class MemberHost(Protocol):
         """Hand the application its waiting network input now."""
 
     def schedule_step(self) -> None:
-        """Call `RaftMember.run_step` as soon as possible."""
+        """Call `RaftLoop.run_step` as soon as possible."""
 
     def set_timer(self, deadline_seconds: float) -> None:
-        """Replace the timer that calls `RaftMember.handle_timer`."""
+        """Replace the timer that calls `RaftLoop.handle_timer`."""
 
     def run_in_background(
         self, function: Callable[[], ResultT], callback: Callable[[Callable[[], ResultT]], None]

@@ -28,4 +28,3 @@ class MemberStatus(msgspec.Struct, frozen=True):
     installed_snapshot_count: int
     write_count: int
     write_seconds: float
-    longest_step_seconds: float

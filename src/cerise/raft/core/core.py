@@ -36,8 +36,8 @@ _RESPONSE_TYPES = (VoteResponse, AppendResponse)
 class RaftCore:
     """Consumes messages and time, and fills `state.outbox` and `state.log`.
 
-    After any input, the caller calls `advance`, sends the outbox, and writes the hard state and the
-    unwritten entries. It reports finished writes through `state`, then calls `advance` again.
+    After any input, the caller calls `advance` and a leader's `send_appends`. It then sends the
+    outbox, and writes the hard state and the unwritten entries.
     """
 
     def __init__(self, state: MemberState) -> None:
@@ -128,7 +128,7 @@ class RaftCore:
             self.leader.handle_disconnect(slot)
         elif slot == self.leader_slot:
             self.leader_slot = None
-            self._election_deadline = self.state.now
+            self.election_deadline = self.state.now
 
     def handle_local_stall(self, duration_seconds: float) -> None:
         """Discount a time in which this process did not run, so its peers only seemed silent."""
@@ -138,28 +138,13 @@ class RaftCore:
             self.leader.extend_deadlines(duration_seconds)
         else:
             grace_seconds = min(duration_seconds, state.options.election_timeout_seconds)
-            self._election_deadline = max(self._election_deadline, state.now + grace_seconds)
+            self.election_deadline = max(self.election_deadline, state.now + grace_seconds)
 
-    def check_timeouts(self) -> None:
-        """Run check-quorum, or start a pre-vote after the election timeout."""
+    def advance(self) -> None:
+        """Vote, win, commit and acknowledge as far as the inputs and finished writes permit."""
         state = self.state
-        if self.leader is not None:
-            if self.leader.may_continue():
-                self.leader.check_members()
-            else:
-                self.step_down()
-        elif state.now >= self._election_deadline:
-            expire_attestation(state)
-            # Another attempt cannot succeed before the previous vote is on disk.
-            if self.may_campaign and state.is_hard_state_durable:
-                self._start_campaign(is_pre_vote=True, incarnation_id_by_slot={})
-            else:
-                self.leader_slot = None
-                self._restart_election_timer()
-
-    def advance(self) -> float:
-        """Produce the messages that the inputs so far permit. Return the next timer deadline."""
-        state = self.state
+        if self.leader is None and state.now >= self.election_deadline:
+            self._handle_election_timeout()
         if self._pending_vote is not None and state.is_hard_state_durable:
             state.outbox.append(self._pending_vote)
             self._pending_vote = None
@@ -170,10 +155,8 @@ class RaftCore:
             self._finish_campaign(self.campaign, election_result)
         if self.leader is not None:
             self.leader.advance_commit_index()
-            return self.leader.send_appends()
-        if self.follower is not None:
+        elif self.follower is not None:
             self.follower.send_response()
-        return self._election_deadline
 
     def is_failing_over(self, now: float) -> bool:
         """Whether this member hears no leader and could vote for one, or has just won."""
@@ -216,6 +199,16 @@ class RaftCore:
     def step_down(self) -> None:
         self._abandon_role()
         self._restart_election_timer()
+
+    def _handle_election_timeout(self) -> None:
+        state = self.state
+        expire_attestation(state)
+        # Another attempt cannot succeed before the previous vote is on disk.
+        if self.may_campaign and state.is_hard_state_durable:
+            self._start_campaign(is_pre_vote=True, incarnation_id_by_slot={})
+        else:
+            self.leader_slot = None
+            self._restart_election_timer()
 
     def _adopt_epoch(self, epoch: int) -> bool:
         state = self.state
@@ -287,7 +280,7 @@ class RaftCore:
                 else:
                     self.campaign = None
             elif not is_granted and self._attempt_count == 0 and campaign is None:
-                self._election_deadline = state.now
+                self.election_deadline = state.now
         response = election.create_vote_response(state, True, is_granted, request.incarnation_id)
         state.outbox.append((request.slot, response))
 
@@ -344,6 +337,6 @@ class RaftCore:
                 state.options.max_election_timeout_seconds,
             )
         jitter = _RETRY_JITTER if self._attempt_count else _FIRST_ATTEMPT_JITTER
-        self._election_deadline = state.now + timeout_seconds * (
+        self.election_deadline = state.now + timeout_seconds * (
             1 + jitter * state.random_source.random()
         )

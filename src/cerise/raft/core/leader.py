@@ -100,6 +100,8 @@ class Leader:
         self.read_sequence = 0
         self._resignation_deadline: float | None = None
         self._is_transfer_sent = False
+        # Whether `send_appends` has left a follower whose next entry is only on disk.
+        self.needs_stored_records = False
         self.append_entry(
             b"",
             election_result.admitted_incarnation_ids,
@@ -182,6 +184,7 @@ class Leader:
         log = state.log
         options = state.options
         deadline = state.now + options.heartbeat_seconds
+        self.needs_stored_records = False
         for progress in self._followers:
             if progress.is_delayed:
                 if state.now < (due_time := self._get_due_time(progress)):
@@ -196,6 +199,7 @@ class Leader:
             ):
                 max_bytes = self.get_max_message_bytes(progress)
                 self._send_append(progress, *log.get_records(progress.next_index, max_bytes))
+            self.needs_stored_records |= progress.next_index < log.first_cached_index
             if progress.next_index > log.last_index and not progress.is_probing:
                 progress.is_catching_up = False
             if (

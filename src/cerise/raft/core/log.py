@@ -69,7 +69,8 @@ class RaftLog:
         self.last_index = base.log_index
         self.durable_index = base.log_index
         self.unwritten_bytes = 0
-        self._submitted_index = base.log_index
+        # Later entries are in no write yet.
+        self.submitted_index = base.log_index
         self._terms = array("q", [base.term])
         self._times_ms = array("q", [base.time_ms])
         # Running total of the entries' sizes.
@@ -152,7 +153,7 @@ class RaftLog:
             return
         self.last_index = last_index
         self.durable_index = min(self.durable_index, last_index)
-        self._submitted_index = min(self._submitted_index, last_index)
+        self.submitted_index = min(self.submitted_index, last_index)
         for column in (self._terms, self._times_ms, self._end_offsets):
             del column[last_index - self.base.log_index + 1 :]
         self.first_cached_index = min(self.first_cached_index, last_index + 1)
@@ -171,28 +172,22 @@ class RaftLog:
             del column[: log_index - self.base.log_index]
         self.base = base
         self.durable_index = max(self.durable_index, log_index)
-        self._submitted_index = max(self._submitted_index, log_index)
+        self.submitted_index = max(self.submitted_index, log_index)
         self._drop_cached(max(0, log_index + 1 - self.first_cached_index))
         self._admissions = [a for a in self._admissions if a.log_index > log_index]
         self._index_admissions()
 
-    def evict(self, max_cached_bytes: int) -> None:
-        """Drop the oldest durable payloads from memory if the cache exceeds the limit."""
-        if self.cached_bytes <= max_cached_bytes:
-            return
+    def _evict(self, max_cached_bytes: int) -> None:
+        """Drop the oldest durable payloads from memory."""
         # Evicting a little more than necessary amortizes the list deletion.
         excess_bytes = self.cached_bytes - max_cached_bytes + max_cached_bytes // 64
         records, _ = take_records(self._cache, excess_bytes)
         self._drop_cached(min(len(records), self.durable_index + 1 - self.first_cached_index))
 
-    @property
-    def has_unwritten_records(self) -> bool:
-        return self._submitted_index < self.last_index
-
     def take_write(self, hard_state: HardState) -> LogWrite:
         """Return the next group commit. Call `finish_write` before taking another."""
-        previous_index = self._submitted_index
-        self._submitted_index = self.last_index
+        previous_index = self.submitted_index
+        self.submitted_index = self.last_index
         self.unwritten_bytes = 0
         return LogWrite(
             hard_state,
@@ -201,8 +196,10 @@ class RaftLog:
             self._cache[previous_index + 1 - self.first_cached_index :],
         )
 
-    def finish_write(self) -> None:
-        self.durable_index = self._submitted_index
+    def finish_write(self, max_cached_bytes: int) -> None:
+        self.durable_index = self.submitted_index
+        if self.cached_bytes > max_cached_bytes:
+            self._evict(max_cached_bytes)
 
     def replay_write(self, write: LogWrite, max_cached_bytes: int) -> None:
         """Rebuild the log at start-up from the next stored write."""
@@ -215,9 +212,8 @@ class RaftLog:
             self.reset(LogPosition(write.previous_index, write.previous_term))
         for record in write.records:
             self.append(record)
-        self.durable_index = self._submitted_index = self.last_index
-        self.unwritten_bytes = 0
-        self.evict(max_cached_bytes)
+        self.submitted_index, self.unwritten_bytes = self.last_index, 0
+        self.finish_write(max_cached_bytes)
 
     def attach_snapshot(self, position: LogPosition) -> None:
         """Make `position` the base. Later entries stay only if they continue the snapshot."""

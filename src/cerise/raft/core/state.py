@@ -21,6 +21,7 @@ class MemberState:
         options: RaftOptions,
         hard_state: HardState,
         log: RaftLog,
+        clock: LogClock,
         random_source: random.Random,
         now: float,
     ) -> None:
@@ -31,7 +32,7 @@ class MemberState:
         self.log = log
         self.random_source = random_source
         self.detector = FailureDetector(options)
-        self.clock = LogClock(member_count, now)
+        self.clock = clock
         self.contact_by_slot = {other: PeerContact() for other in self.peer_slots}
         # The last term in which this member's vote named no fenced slot.
         self.unfenced_vote_term = 0

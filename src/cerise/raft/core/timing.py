@@ -130,12 +130,11 @@ class FailureDetector:
         self._is_starved = False
         self._full_entry_count, self._full_entry_time = 0, -math.inf
 
-    def record_entry(self, now: float, byte_count: int) -> None:
-        """Record that an entry with `byte_count` bytes is applied."""
-        if byte_count >= self._options.full_entry_bytes:
-            is_recent = now - self._full_entry_time < _BACKLOG_INTERVAL_SECONDS
-            self._full_entry_count = self._full_entry_count * is_recent + 1
-            self._full_entry_time = now
+    def record_full_entry(self, now: float) -> None:
+        """Record that an entry of at least `full_entry_bytes` is applied."""
+        is_recent = now - self._full_entry_time < _BACKLOG_INTERVAL_SECONDS
+        self._full_entry_count = self._full_entry_count * is_recent + 1
+        self._full_entry_time = now
 
     def _has_backlog(self, now: float) -> bool:
         return (

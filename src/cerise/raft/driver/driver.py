@@ -17,10 +17,9 @@ from cerise.raft.core.log import HardState
 from cerise.raft.core.messages import DiskState, Message, decode_message, encode_message
 from cerise.raft.core.timing import RaftOptions
 from cerise.raft.driver.duplicates import DuplicateDetector
+from cerise.raft.driver.loop import RaftLoop
 from cerise.raft.driver.scheduler import LoopScheduler
-from cerise.raft.host import ResultT
 from cerise.raft.interface import Application
-from cerise.raft.member.member import RaftMember
 from cerise.raft.storage import ring_syncer
 from cerise.raft.storage.directory import MemberDirectory
 from cerise.raft.storage.segmented_log import SegmentedLog
@@ -61,7 +60,7 @@ def initialize_storage(path: Path) -> None:
 
 
 class RaftDriver:
-    """Implements `MemberHost`. Construct it in the running loop, which loads the storage.
+    """Implements `Host`. Construct it in the running loop, which loads the storage.
 
     `peers` has one item for each slot, including this member's. `router` belongs to the node's
     listener. Two members share one connection, so that TCP's acknowledgements travel with Raft's.
@@ -101,11 +100,12 @@ class RaftDriver:
         # A long snapshot must not delay the preparation of the next log segment.
         self._scheduler = LoopScheduler("raft-snapshots", self._outcome)
         self._log_scheduler = LoopScheduler("raft-segments", self._outcome)
+        self.run_in_background = self._scheduler.run_in_background
         self._run_guarded = self._scheduler.run_guarded
         self._directory = MemberDirectory(path)
         self._directory.acquire()
         self.files_directory = self._directory.files_directory
-        self._timer = Timer(lambda: self._run_guarded(self.member.handle_timer))
+        self._timer = Timer(lambda: self._run_guarded(self.raft_loop.handle_timer))
         # The application adds its connections, which the member reads when it can use their frames.
         self.input_group = ConnectionGroup()
         self.set_input_paused = self.input_group.set_paused
@@ -113,17 +113,18 @@ class RaftDriver:
         self.set_timer = self._timer.set_deadline
         self._log = SegmentedLog(self._directory, create_syncer(), self._log_scheduler)
         try:
-            self.member = RaftMember(
+            self.raft_loop = RaftLoop(
                 slot, len(peers), options, self, self._log, self._directory, random.SystemRandom()
             )
         except BaseException:
             self.close()
             raise
+        self.member = self.raft_loop.member
         self._register_handlers(router)
 
     def start(self, application: Application) -> None:
         """Restore the stored snapshot into `application`, and connect to the other members."""
-        self.member.start(application)
+        self.raft_loop.start(application)
         self._is_started = True
         router = Router()
         self._register_handlers(router)
@@ -168,14 +169,11 @@ class RaftDriver:
         self._log_scheduler.close()
         self._directory.release()
 
-    get_monotonic_seconds = staticmethod(time.monotonic)
     get_cpu_seconds = staticmethod(time.process_time)
 
-    def get_wall_time_ms(self) -> int:
-        return time.time_ns() // 1_000_000
-
-    def get_suspended_seconds(self) -> float:
-        return time.clock_gettime(time.CLOCK_BOOTTIME) - time.monotonic()
+    def read_clocks(self) -> tuple[float, int, float]:
+        now = time.monotonic()
+        return now, time.time_ns() // 1_000_000, time.clock_gettime(time.CLOCK_BOOTTIME) - now
 
     def send_message(self, slot: int, message: Message) -> None:
         connection = self._connections.get(slot)
@@ -183,12 +181,7 @@ class RaftDriver:
             connection.send(_FRAME_KIND, encode_message(message))
 
     def schedule_step(self) -> None:
-        self._loop.call_soon(self._run_guarded, self.member.run_step)
-
-    def run_in_background(
-        self, function: Callable[[], ResultT], callback: Callable[[Callable[[], ResultT]], None]
-    ) -> None:
-        self._scheduler.run_in_background(function, callback)
+        self._loop.call_soon(self._run_guarded, self.raft_loop.run_step)
 
     async def _serve(self, stop_event: asyncio.Event) -> None:
         member = self.member
@@ -270,11 +263,11 @@ class RaftDriver:
                 return
             raise ProtocolError(f"{connection.peer} is not connected as slot={message.slot}")
         if self._is_started:
-            self._run_guarded(self.member.handle_message, message)
+            self._run_guarded(self.raft_loop.handle_message, message)
 
     def _handle_close(self, connection: Connection) -> None:
         slot = self._slot_by_identity.get(connection.peer)
         if slot is not None and self._connections.get(slot) is connection:
             del self._connections[slot]
             if self._is_started:
-                self._run_guarded(self.member.handle_disconnect, slot)
+                self._run_guarded(self.raft_loop.handle_disconnect, slot)

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from cerise.raft.member.member import RaftMember
+from cerise.raft.driver.loop import RaftLoop
 
 # By field of MemberStatus.
 _GAUGE_DESCRIPTIONS = {
@@ -20,7 +20,6 @@ _GAUGE_DESCRIPTIONS = {
     "applied_index": "The last log index applied to the state machine.",
     "snapshot_index": "The log index of the stored snapshot.",
     "election_timeout_seconds": "The election timeout, including the allowance for recent stalls.",
-    "longest_step_seconds": "The longest step of the event loop in the last 30 to 60 s.",
 }
 _COUNTERS = {
     "election_count": ("elections", "Elections started by this member, without pre-votes."),
@@ -31,15 +30,20 @@ _COUNTERS = {
 
 
 class RaftCollector(Collector):
-    def __init__(self, member: RaftMember) -> None:
-        self._member = member
+    def __init__(self, loop: RaftLoop) -> None:
+        self._loop = loop
 
     def collect(self) -> Iterator[Metric]:
-        status = self._member.get_status()
+        status = self._loop.member.get_status()
         yield GaugeMetricFamily(
             "cerise_raft_has_leader",
             "1 if this member knows a leader.",
             status.leader_slot is not None,
+        )
+        yield GaugeMetricFamily(
+            "cerise_raft_longest_step_seconds",
+            "The longest step of the event loop in the last 30 to 60 s.",
+            self._loop.step_timer.longest_seconds,
         )
         for field, description in _GAUGE_DESCRIPTIONS.items():
             yield GaugeMetricFamily(f"cerise_raft_{field}", description, getattr(status, field))

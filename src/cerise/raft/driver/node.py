@@ -53,7 +53,7 @@ def create_driver(context: NodeContext, router: Router) -> RaftDriver:
         return {**status, "action": driver.duplicate_detector.get_action() or status["action"]}
 
     context.on_alliance_change(update_addresses)
-    context.registry.register(RaftCollector(driver.member))
+    context.registry.register(RaftCollector(driver.raft_loop))
     context.set_raft_status(get_raft_status)
     identities = [get_node_identity(context.alliance, node) for node in nodes]
     serve_administrator_calls(router, driver.member, identities)

@@ -17,7 +17,8 @@ from cerise.raft.core.messages import (
     SnapshotOffer,
 )
 from cerise.raft.core.state import MemberState
-from cerise.raft.host import MemberHost, ResultT
+from cerise.raft.host import ResultT
+from cerise.raft.member.ready import FileJob, StorageEffect
 from cerise.raft.storage.snapshots import SnapshotStore
 
 _MAX_REQUESTED_CHUNK_COUNT = 8
@@ -44,15 +45,13 @@ class Download:
     def __init__(
         self,
         state: MemberState,
-        host: MemberHost,
         store: SnapshotStore,
-        wake: Callable[[], None],
+        effects: list[StorageEffect],
         offer: SnapshotOffer,
     ) -> None:
         self._state = state
-        self._host = host
         self._store = store
-        self._wake = wake
+        self._effects = effects
         # Complete downloads survive a newer offer, which usually names most of them again.
         self.complete_files: set[FileInfo] = set()
         self._mismatched_file: FileInfo | None = None
@@ -92,15 +91,15 @@ class Download:
             self._progress_time = state.now
             for chunk in requested:
                 self._request_chunk(leader_slot, chunk)
-        free_capacity_kw = min(
+        free_count = min(
             self._window_chunk_count - len(requested),
             _MAX_UNWRITTEN_CHUNK_COUNT - len(self._chunks),
         )
-        while self._missing_files and free_capacity_kw > 0:
+        while self._missing_files and free_count > 0:
             chunk = _Chunk(self._missing_files[0], self._next_chunk_index, state.now)
             self._chunks.append(chunk)
             self._request_chunk(leader_slot, chunk)
-            self._next_chunk_index, free_capacity_kw = chunk.index + 1, free_capacity_kw - 1
+            self._next_chunk_index, free_count = chunk.index + 1, free_count - 1
             if self._next_chunk_index == chunk.file.chunk_count:
                 self._missing_files.popleft()
                 self._next_chunk_index = 0
@@ -168,7 +167,6 @@ class Download:
             except (OSError, StorageError) as error:
                 _logger.warning("cannot store a snapshot chunk", reason=str(error))
                 self._has_failed = True
-            self._wake()
 
         self._is_writing = True
-        self._host.run_in_background(job, finish_job)
+        self._effects.append(FileJob(job, finish_job))

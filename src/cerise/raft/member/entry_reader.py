@@ -1,4 +1,4 @@
-"""Reads entries that have left memory back from the log store, in the background."""
+"""Supplies the entries to apply and to send, from memory or else from the log files."""
 
 from collections.abc import Callable
 from functools import partial
@@ -6,23 +6,61 @@ from functools import partial
 from cerise.raft.core.core import RaftCore
 from cerise.raft.core.leader import Leader, Progress
 from cerise.raft.core.messages import Record
-from cerise.raft.host import LogStore, MemberHost
+from cerise.raft.interface import Entry
+from cerise.raft.member.ready import LogRead, StorageEffect
+
+# One step applies at most about this much, so that a long replay does not starve heartbeats.
+_MAX_APPLY_BYTES = 48 << 10
 
 
 class EntryReader:
     """Has at most one read outstanding for each slot. The own slot stands for applying."""
 
-    def __init__(
-        self, core: RaftCore, host: MemberHost, log_store: LogStore, wake: Callable[[], None]
-    ) -> None:
+    def __init__(self, core: RaftCore, effects: list[StorageEffect]) -> None:
         self._core = core
+        self._state = core.state
         self._log = core.state.log
-        self._host = host
-        self._log_store = log_store
-        self._wake = wake
-        self.busy_slots: set[int] = set()
+        self._effects = effects
+        self._busy_slots: set[int] = set()
+        # The first index and the records of the last read for applying.
+        self._read_result: tuple[int, list[Record]] | None = None
 
-    def read_entries(
+    def take_committed_entries(self, first_index: int) -> list[Entry]:
+        """Return the next entries to apply, or none while they are read from the files."""
+        state = self._state
+        read_result, self._read_result = self._read_result, None
+        if read_result is not None and read_result[0] == first_index:
+            records = read_result[1]
+        elif first_index >= self._log.first_cached_index:
+            records = self._log.get_records(first_index, _MAX_APPLY_BYTES)[0]
+        else:
+            if state.slot not in self._busy_slots:
+                self._start_read(state.slot, first_index, _MAX_APPLY_BYTES, self._keep_records)
+            return []
+        entries = []
+        for record in records[: state.commit_index + 1 - first_index]:
+            entries.append(Entry(first_index, record.term, record.time_ms, record.payload))
+            first_index += 1
+            if len(record.payload) >= state.options.full_entry_bytes:
+                state.detector.record_full_entry(state.now)
+        return entries
+
+    def serve_followers(self, leader: Leader) -> None:
+        """Start a read for each follower whose next entry is only on disk."""
+        for progress in leader.progress_by_slot.values():
+            if (
+                progress.next_index < self._log.first_cached_index
+                and progress.slot not in self._busy_slots
+                and leader.has_window(progress)
+            ):
+                self._start_read(
+                    progress.slot,
+                    progress.next_index,
+                    leader.get_max_message_bytes(progress),
+                    partial(self._send_records, leader, progress),
+                )
+
+    def _start_read(
         self,
         slot: int,
         first_index: int,
@@ -32,32 +70,18 @@ class EntryReader:
         """Call `consume(first_index, records)` later, unless they have left the log by then."""
 
         def finish_read(get_records: Callable[[], list[Record]]) -> None:
-            self.busy_slots.remove(slot)
-            self._wake()
+            self._busy_slots.remove(slot)
             if first_index > self._log.base.log_index:
                 records = get_records()
                 if self._log.get_term(first_index + len(records) - 1) == records[-1].term:
                     consume(first_index, records)
 
-        self.busy_slots.add(slot)
-        self._host.run_in_background(
-            self._log_store.prepare_read(first_index, max_bytes), finish_read
-        )
+        self._busy_slots.add(slot)
+        self._effects.append(LogRead(first_index, max_bytes, finish_read))
 
-    def serve_followers(self, leader: Leader) -> None:
-        """Start a read for each follower whose next entry is only on disk."""
-        for progress in leader.progress_by_slot.values():
-            if (
-                progress.next_index < self._log.first_cached_index
-                and progress.slot not in self.busy_slots
-                and leader.has_window(progress)
-            ):
-                self.read_entries(
-                    progress.slot,
-                    progress.next_index,
-                    leader.get_max_message_bytes(progress),
-                    partial(self._send_records, leader, progress),
-                )
+    def _keep_records(self, first_index: int, records: list[Record]) -> None:
+        # A later leader may replace the uncommitted ones before they are taken.
+        self._read_result = first_index, records[: self._state.commit_index + 1 - first_index]
 
     def _send_records(
         self, leader: Leader, progress: Progress, first_index: int, records: list[Record]

@@ -1,53 +1,38 @@
-"""One member of a group: joins the core to its application, its storage and its host."""
+"""One member of a group, as a state machine that performs no I/O and calls no application.
+
+As with etcd's `RawNode`, inputs only change its state. `take_ready` returns their effects, and
+`advance` tells when to call it again. `driver/loop.py` is the one caller of both.
+"""
 
 import math
 import random
-from collections.abc import Callable
-from functools import partial
+from collections.abc import Callable, Sequence
 
-from cerise.errors import StorageError
 from cerise.raft.core.clock import ClockState, LogClock
 from cerise.raft.core.core import RaftCore
-from cerise.raft.core.leader import Leader
 from cerise.raft.core.log import HardState, LogWrite
-from cerise.raft.core.messages import (
-    MAX_ENTRY_BYTES,
-    Append,
-    AppendResponse,
-    ChunkRequest,
-    ChunkResponse,
-    Message,
-    Record,
-    SnapshotOffer,
-)
-from cerise.raft.core.reads import ReadQueue
+from cerise.raft.core.messages import MAX_ENTRY_BYTES, Message
+from cerise.raft.core.reads import ReadQueue, ReadResult
 from cerise.raft.core.slowdown import SlowdownDetector
 from cerise.raft.core.state import MemberState
 from cerise.raft.core.timing import EntryPacer, RaftOptions
-from cerise.raft.driver.step_timer import StepTimer
-from cerise.raft.host import FileStore, LogStore, MemberHost
-from cerise.raft.interface import Application, Entry, Snapshot
+from cerise.raft.interface import Entry, Snapshot
 from cerise.raft.member.entry_reader import EntryReader
-from cerise.raft.member.snapshot_manager import SnapshotManager
+from cerise.raft.member.ready import Ready, StorageEffect
+from cerise.raft.member.snapshot_manager import SNAPSHOT_MESSAGE_TYPES, SnapshotManager
 from cerise.raft.status import MemberStatus
 from cerise.raft.storage.snapshots import SnapshotStore
-from cerise.raft.storage.startup import StoredState, discard_state, load_state
+from cerise.raft.storage.startup import StoredState
 
-# One step applies at most about this much, so that a long replay does not starve heartbeats.
-_MAX_APPLY_BYTES = 48 << 10
 # A member that is further behind, as after a restart, would delay its first decision as leader.
 _MAX_UNAPPLIED_ENTRY_COUNT = 100
-# Just over one, so that an idle follower's timer is postponed before it fires.
-_TIMER_HORIZON_HEARTBEATS = 1.25
-# Slewing corrects a shorter one.
-_MIN_SUSPENSION_SECONDS = 1.0
-_SNAPSHOT_MESSAGE_TYPES = (SnapshotOffer, ChunkRequest, ChunkResponse)
+_TICK_HEARTBEATS = 0.5
 
 
 class RaftMember:
-    """Inputs record what happened, and `run_step` acts on all of them.
+    """An exception from any method leaves the member unusable, and the process must stop.
 
-    An exception from any method leaves the member unusable, and the process must stop.
+    `request_step` is called when the application has asked for something between two steps.
     """
 
     def __init__(
@@ -55,57 +40,59 @@ class RaftMember:
         slot: int,
         member_count: int,
         options: RaftOptions,
-        host: MemberHost,
-        log_store: LogStore,
-        file_store: FileStore,
+        snapshot_store: SnapshotStore,
         random_source: random.Random,
+        request_step: Callable[[], None],
     ) -> None:
         self._slot = slot
         self._member_count = member_count
         self._options = options
-        self._host = host
-        self._log_store = log_store
-        self.snapshot_store = SnapshotStore(file_store)
         self._random_source = random_source
-        # The application sees these three change only together with its notification.
+        self._request_step = request_step
+        self.snapshot_store = snapshot_store
+        # These three change only in a Ready that says so. A leader counts as one once it has
+        # applied every entry of earlier terms.
         self.is_leader = False
         self.leader_slot: int | None = None
         self.term = 0
-        self._is_step_scheduled = True
         # How long each stage took by which this member became the leader. Empty on a follower.
         self.takeover_times_ms: dict[str, float] = {}
-        self._slowdown = SlowdownDetector()
-        # The processor time when the timer was set.
-        self._timer_cpu_seconds = 0.0
-        self._timer_deadline = math.inf
-        self._next_check_time = self._next_proposal_time = self._next_read_time = 0.0
-        self._is_input_paused = False
-        self._is_disk_stalled = False
-        self._is_proposal_requested = False
-        self._write_start_time: float | None = None
-        self._suspended_seconds = host.get_suspended_seconds()
+        # While True, the application's network input waits in the kernel for `is_input_due`.
+        self.is_input_paused = False
+        self.next_tick_time = self._heartbeat_time = 0.0
+        self._next_proposal_time = self._next_input_time = 0.0
+        self._is_proposal_requested = self._is_disk_stalled = self._is_applying = False
+        self._write: LogWrite | None = None
+        self._write_start_time = self._write_seconds = 0.0
         self._write_count = 0
-        self._write_seconds = 0.0
+        self._storage_effects: list[StorageEffect] = []
+        self._slowdown = SlowdownDetector()
         self._pacer = EntryPacer(options)
-        self._step_timer = StepTimer()
         self._reads = ReadQueue()
-        self._adopt_state(load_state(log_store, self.snapshot_store, options.max_cached_bytes))
 
-    def start(self, application: Application) -> None:
-        """Restore the stored snapshot into `application` and begin to take part in the group."""
-        self._application = application
-        metadata = self._snapshots.metadata
-        if metadata is not None:
-            try:
-                self._restore_snapshot(self.snapshot_store.read_snapshot(metadata))
-            except StorageError as error:
-                hard_state = self.state.hard_state
-                self._adopt_state(
-                    discard_state(self._log_store, self.snapshot_store, hard_state, error)
-                )
-        self._read_clocks()
-        self.core.step_down()
-        self._host.schedule_step()
+    def load_state(self, stored: StoredState, clock: LogClock, now: float) -> None:
+        """Start from `stored`. Call it before any other method."""
+        self.clock = clock
+        self.state = MemberState(
+            self._slot,
+            self._member_count,
+            self._options,
+            stored.hard_state,
+            stored.log,
+            clock,
+            self._random_source,
+            now,
+        )
+        if not stored.is_hard_state_durable:
+            self.state.durable_hard_state = HardState()
+        self.core = RaftCore(self.state)
+        self._reader = EntryReader(self.core, self._storage_effects)
+        self._snapshots = SnapshotManager(
+            self.core, self.snapshot_store, stored.metadata, self._storage_effects
+        )
+        self.applied_index = self._snapshots.snapshot_index
+
+    # What the application may call, also from within its callbacks.
 
     @property
     def is_recovering(self) -> bool:
@@ -113,36 +100,43 @@ class RaftMember:
 
     @property
     def epoch(self) -> int:
+        """The group epoch, which a forced recovery raises."""
         return self.state.hard_state.epoch
-
-    @property
-    def clock(self) -> LogClock:
-        return self.state.clock
 
     def get_clock_state(self) -> ClockState:
         state = self.state
-        return state.clock.get_state(state.now, state.wall_time_ms, state.log.last_time_ms)
-
-    def is_failing_over(self) -> bool:
-        return self.core.is_failing_over(self._host.get_monotonic_seconds())
+        return self.clock.get_state(state.now, state.wall_time_ms, state.log.last_time_ms)
 
     def request_proposal(self) -> None:
+        """Have `Application.take_proposal` called once, when the log can take another entry."""
         if not self._is_proposal_requested:
             self._is_proposal_requested = True
-            if not self._is_input_paused:
-                self._wake()
+            if not self.is_input_paused:
+                self._request_step()
 
     def request_read(self, callback: Callable[[bool], None]) -> None:
+        """ReadIndex: call back with True once local state is current, or False if not leader."""
         self._reads.add_read(self.core.leader, self.state.commit_index, callback)
-        self._wake()
+        self._request_step()
 
     def save_snapshot(self, snapshot: Snapshot) -> None:
+        """Store `snapshot` in the background, then compact the log.
+
+        `snapshot.log_index` may be behind the applied index. Files that the previous snapshot named
+        and this one does not are deleted, as are unnamed files at start-up.
+        """
         if snapshot.log_index > self.applied_index:
             raise ValueError(
                 f"snapshot log_index={snapshot.log_index} is past applied {self.applied_index}"
             )
         self._snapshots.request_save(snapshot)
-        self._wake()
+        self._request_step()
+
+    def begin_stop(self) -> None:
+        """Hand over leadership, if any, and never campaign again."""
+        self.state.is_stopping = True
+        self.next_tick_time = 0.0
+        self._request_step()
 
     def get_status(self) -> MemberStatus:
         state = self.state
@@ -157,8 +151,8 @@ class RaftMember:
             clock_error_seconds=state.get_clock_error_ms() / 1000,
             epoch=self.epoch,
             term=self.term,
-            last_index=self._log.last_index,
-            durable_index=self._log.durable_index,
+            last_index=state.log.last_index,
+            durable_index=state.log.durable_index,
             commit_index=state.commit_index,
             applied_index=self.applied_index,
             snapshot_index=self._snapshots.snapshot_index,
@@ -167,305 +161,182 @@ class RaftMember:
             installed_snapshot_count=self._snapshots.installed_count,
             write_count=self._write_count,
             write_seconds=self._write_seconds,
-            longest_step_seconds=self._step_timer.longest_seconds,
         )
 
-    def begin_stop(self) -> None:
-        """Hand over leadership, if any, and never campaign again."""
-        self.state.is_stopping = True
-        self._next_check_time = 0.0
-        self._wake()
+    # Inputs from the loop, which first sets `state.now` and `state.wall_time_ms`.
 
     def handle_message(self, message: Message) -> None:
         """Process a message whose `slot` the caller has authenticated."""
-        self._read_clocks()
-        if self.core.handle_message(message) and isinstance(message, _SNAPSHOT_MESSAGE_TYPES):
+        if self.core.handle_message(message) and isinstance(message, SNAPSHOT_MESSAGE_TYPES):
             self._snapshots.handle_message(message)
-        if type(message) is Append or type(message) is AppendResponse:
-            self._run_step_unless_idle()
+
+    def finish_write(self) -> None:
+        """Record that the last `Ready.write` is durable."""
+        state, write, self._write = self.state, self._write, None
+        if write is None:
+            raise RuntimeError("no log write is outstanding")
+        self._write_count += 1
+        self._write_seconds += state.now - self._write_start_time
+        state.durable_hard_state = write.hard_state
+        state.log.finish_write(self._options.max_cached_bytes)
+
+    def handle_stall(self, delay_seconds: float, busy_seconds: float, cpu_seconds: float) -> None:
+        """React to a timer that is `delay_seconds` late, of which the process ran `busy_seconds`.
+
+        `cpu_seconds` is the processor time of the process since its start.
+        """
+        self.core.handle_local_stall(delay_seconds)
+        if delay_seconds > busy_seconds and self._options.replaces_slow_leader:
+            # One long stall is no slow machine, and the election timeout handles it.
+            seconds = min(delay_seconds - busy_seconds, self._options.election_timeout_seconds)
+            self._slowdown.record_stall(self.state.now, seconds, cpu_seconds, self.is_leader)
+
+    def handle_tick(self, has_free_disk: bool) -> None:
+        """Run the checks that are too slow for every step. Call it from `next_tick_time` on."""
+        core, state, now = self.core, self.state, self.state.now
+        self.next_tick_time = now + _TICK_HEARTBEATS * self._options.heartbeat_seconds
+        self._is_disk_stalled = (
+            self._write is not None
+            and now - self._write_start_time > self._options.disk_stall_seconds
+        )
+        is_abstaining = now < self._snapshots.abstention_end_time
+        core.may_campaign = not (state.is_stopping or self._is_disk_stalled or is_abstaining)
+        state.is_eligible = (
+            core.may_campaign
+            and has_free_disk
+            and state.commit_index - self.applied_index <= _MAX_UNAPPLIED_ENTRY_COUNT
+        )
+        leader = core.leader
+        if leader is None:
+            state.is_slow = self._slowdown.is_slow_successor(now)
+            self._next_input_time = now
+            return
+        state.is_slow = self._slowdown.is_slow_leader(now)
+        # A successor would measure the absent member's silence from its own election.
+        awaits_fence = state.is_stopping and leader.is_fence_pending and not self._is_disk_stalled
+        if not awaits_fence and (not core.may_campaign or leader.has_better_successor()):
+            leader.resign()
+        if leader.may_continue():
+            leader.check_members()
+            self._snapshots.offer_snapshot()
         else:
-            self._wake()
+            core.step_down()
 
-    def handle_disconnect(self, slot: int) -> None:
-        self._read_clocks()
-        self.core.handle_disconnect(slot)
-        self._wake()
+    def is_input_due(self) -> bool:
+        """Whether to read paused input: a leader does before an entry, a follower at a tick."""
+        return self.is_input_paused and self.state.now >= self._next_input_time
 
-    def handle_timer(self) -> None:
-        self._read_clocks()
-        self._timer_deadline = math.inf
-        if not self._is_step_scheduled:
-            self.run_step()
+    def can_propose(self) -> bool:
+        """Whether the application has asked for an entry, and `propose` may now append it."""
+        state, leader = self.state, self.core.leader
+        if not self._is_proposal_requested or state.now < self._next_proposal_time:
+            return False
+        if leader is None or not self.is_leader or self.term != state.hard_state.term:
+            return False
+        if self._write is not None:
+            # A batch stays open until the previous entry is durable here or committed without it.
+            leader.advance_commit_index()
+            if (
+                state.commit_index < state.log.last_index
+                or state.log.unwritten_bytes >= self._options.max_inflight_bytes
+            ):
+                return False
+        self._is_proposal_requested = not leader.has_capacity()
+        return not self._is_proposal_requested
 
-    def run_step(self) -> None:
-        """Read, propose, send, write and apply whatever the inputs so far permit, each once."""
-        core, state = self.core, self.state
-        # The application's calls need no further step until the proposal has been taken.
-        self._is_step_scheduled = True
-        self._read_clocks()
-        start_seconds = state.now
-        self._check_timeouts()
-        self._publish_leadership()
-        if core.leader is not None and state.now >= self._next_proposal_time:
-            if self._is_input_paused:
-                self._host.read_input()
-            if self._is_proposal_requested and self.is_leader:
-                self._take_proposal(core.leader)
-        self._is_step_scheduled = False
-        if self._reads.pending:
-            self._serve_reads()
-        self._snapshots.advance()
-        deadline = core.advance()
-        # Sending first lets the followers' writes overlap this one, and all overlap the applying.
-        self._send_messages()
-        self._start_write()
-        self._apply_committed_entries()
-        if core.leader is None:
-            self._pace_follower()
-        else:
-            self._reader.serve_followers(core.leader)
-            deadline = min(deadline, self._pace_leader())
-        if core.leader_slot != self.leader_slot or state.hard_state.term != self.term:
-            self._wake()
-        self._update_timer(deadline)
-        self._step_timer.record_step(start_seconds, self._host.get_monotonic_seconds())
+    def propose(self, payload: bytes | None) -> None:
+        """Append `payload` unless it is None. `can_propose` must just have returned True."""
+        if payload is None or self.core.leader is None:
+            return
+        if len(payload) > MAX_ENTRY_BYTES:
+            raise ValueError(f"entry of {len(payload)} bytes exceeds {MAX_ENTRY_BYTES}")
+        self.core.leader.append_entry(payload)
+        self._next_proposal_time = self.state.now + self._pacer.record_entry(len(payload))
 
-    def _pace_leader(self) -> float:
-        """Pause the input while entries follow each other. Return when the next one is due."""
-        is_waiting = self.state.now < self._next_proposal_time
-        is_busy = self.is_leader and (
-            self._is_proposal_requested or (self._is_input_paused and is_waiting)
-        )
-        self._set_input_paused(is_busy)
-        return self._next_proposal_time if is_busy and is_waiting else math.inf
+    # Outputs to the loop.
 
-    def _pace_follower(self) -> None:
-        """While the leader is heard, no input is urgent, so it waits for a step."""
-        follower, now = self.core.follower, self.state.now
-        interval_seconds = self._options.heartbeat_seconds
-        self._set_input_paused(
-            follower is not None and now - follower.contact_time < interval_seconds
-        )
-        if self._is_input_paused and now >= self._next_read_time:
-            self._next_read_time = now + interval_seconds / 2
-            self._host.read_input()
-
-    def _set_input_paused(self, is_paused: bool) -> None:
-        if is_paused != self._is_input_paused:
-            self._is_input_paused = is_paused
-            self._host.set_input_paused(is_paused)
-
-    def _update_timer(self, deadline: float) -> None:
-        now = self.state.now
-        # A near timer reveals a stall of this process before it is taken for a silent leader.
-        horizon_seconds = _TIMER_HORIZON_HEARTBEATS * self._options.heartbeat_seconds
-        deadline = max(now, min(deadline, now + horizon_seconds))
-        # Postponing the timer costs less than letting it wake the process.
-        slack_seconds = horizon_seconds / 2 if self.core.leader is None else 0.0
-        if not deadline - slack_seconds <= self._timer_deadline <= deadline:
-            self._timer_deadline = deadline
-            self._timer_cpu_seconds = self._host.get_cpu_seconds()
-            self._host.set_timer(deadline)
-
-    def _adopt_state(self, stored: StoredState) -> None:
-        self._log = stored.log
-        self.state = MemberState(
-            self._slot,
-            self._member_count,
-            self._options,
-            stored.hard_state,
-            stored.log,
-            self._random_source,
-            self._host.get_monotonic_seconds(),
-        )
-        if not stored.is_hard_state_durable:
-            self.state.durable_hard_state = HardState()
-        self.applied_index = 0
-        self.core = RaftCore(self.state)
-        self._reader = EntryReader(self.core, self._host, self._log_store, self._wake)
-        self._snapshots = SnapshotManager(
-            self.core,
-            self._host,
-            self._log_store,
-            self.snapshot_store,
-            stored.metadata,
-            self._wake,
-            self._restore_snapshot,
-        )
-
-    def _wake(self) -> None:
-        if not self._is_step_scheduled:
-            self._is_step_scheduled = True
-            self._host.schedule_step()
-
-    def _run_step_unless_idle(self) -> None:
-        """Skip the step after an acknowledgement that neither commits nor unblocks anything."""
+    def has_ready(self) -> bool:
+        """Return False if a finished write or an acknowledgement has left nothing to do."""
         leader, state = self.core.leader, self.state
-        if not self._is_step_scheduled and (
+        return bool(
             leader is None
             or (self._is_proposal_requested and state.now >= self._next_proposal_time)
             or self._reads.pending
             or state.outbox
             or not leader.check_idle()
-            or self._log.has_unwritten_records
-            or not state.is_hard_state_durable
-        ):
-            self.run_step()
-
-    def _read_clocks(self) -> None:
-        state = self.state
-        state.now = self._host.get_monotonic_seconds()
-        state.wall_time_ms = self._host.get_wall_time_ms()
-        suspended_seconds = self._host.get_suspended_seconds()
-        if suspended_seconds - self._suspended_seconds > _MIN_SUSPENSION_SECONDS:
-            self._suspended_seconds = suspended_seconds
-            state.clock.handle_suspension(state.now)
-        delay_seconds = state.now - self._timer_deadline
-        if delay_seconds > self._options.heartbeat_seconds / 2:
-            self._timer_deadline = state.now
-            self.core.handle_local_stall(delay_seconds)
-            self._record_slowdown(delay_seconds)
-
-    def _record_slowdown(self, delay_seconds: float) -> None:
-        previous_cpu_seconds = self._timer_cpu_seconds
-        self._timer_cpu_seconds = self._host.get_cpu_seconds()
-        stall_seconds = delay_seconds - (self._timer_cpu_seconds - previous_cpu_seconds)
-        if stall_seconds > 0 and self._options.replaces_slow_leader:
-            # One long stall is no slow machine, and the election timeout handles it.
-            stall_seconds = min(stall_seconds, self._options.election_timeout_seconds)
-            self._slowdown.record_stall(
-                self.state.now, stall_seconds, self._timer_cpu_seconds, self.is_leader
-            )
-
-    def _check_timeouts(self) -> None:
-        if self.state.now >= self._next_check_time:
-            self._next_check_time = self.state.now + self._options.heartbeat_seconds / 2
-            self._check_eligibility()
-            self.core.check_timeouts()
-        elif self.core.leader is None:
-            self.core.check_timeouts()
-
-    def _check_eligibility(self) -> None:
-        core = self.core
-        self._is_disk_stalled = (
-            self._write_start_time is not None
-            and self.state.now - self._write_start_time > self._options.disk_stall_seconds
+            or state.log.submitted_index < state.log.last_index
+            or state.hard_state is not state.durable_hard_state
         )
-        is_abstaining = self.state.now < self._snapshots.abstention_end_time
-        core.may_campaign = not (self.state.is_stopping or self._is_disk_stalled or is_abstaining)
-        self.state.is_eligible = (
-            core.may_campaign
-            and self._host.has_free_disk()
-            and self.state.commit_index - self.applied_index <= _MAX_UNAPPLIED_ENTRY_COUNT
-        )
+
+    def take_ready(self) -> Ready:
+        """Return the effects of the inputs so far. Perform all of them, then call `advance`."""
+        core, state, log = self.core, self.state, self.state.log
+        if self._snapshots.has_work:
+            self._snapshots.advance()
+        core.advance()
         leader = core.leader
-        if leader is None:
-            self.state.is_slow = self._slowdown.is_slow_successor(self.state.now)
-            return
-        self.state.is_slow = self._slowdown.is_slow_leader(self.state.now)
-        # A successor would measure the absent member's silence from its own election.
-        if self.state.is_stopping and leader.is_fence_pending and not self._is_disk_stalled:
-            return
-        if not core.may_campaign or leader.has_better_successor():
-            leader.resign()
+        is_leader = leader is not None and self.applied_index >= leader.first_index
+        leadership = is_leader, core.leader_slot, state.hard_state.term
+        has_changed = leadership != (self.is_leader, self.leader_slot, self.term)
+        self.is_leader, self.leader_slot, self.term = leadership
 
-    def _send_messages(self) -> None:
-        outbox = self.state.outbox
-        for slot, message in outbox:
-            self._host.send_message(slot, message)
-        outbox.clear()
+        entries: Sequence[Entry] = ()
+        if self.applied_index < self._snapshots.snapshot_index:
+            # `storage_effects` has the snapshot that was installed.
+            self.applied_index = self._snapshots.snapshot_index
+        if self.applied_index < state.commit_index and not self._snapshots.is_installing:
+            entries = self._reader.take_committed_entries(self.applied_index + 1)
+            self.applied_index += len(entries)
+        self._is_applying = bool(entries)
 
-    def _start_write(self) -> None:
-        state = self.state
-        if self._write_start_time is None and (
-            self._log.has_unwritten_records or not state.is_hard_state_durable
+        read_results: Sequence[ReadResult] = ()
+        if self._reads.pending:
+            if leader is None or has_changed or not is_leader:
+                read_results = self._reads.fail_reads()
+            else:
+                read_results = self._reads.serve_reads(leader, self.applied_index)
+        if leader is not None:
+            self._heartbeat_time = leader.send_appends()
+            if leader.needs_stored_records:
+                self._reader.serve_followers(leader)
+
+        write = None
+        if self._write is None and (
+            log.submitted_index < log.last_index or state.hard_state is not state.durable_hard_state
         ):
+            write = self._write = log.take_write(state.hard_state)
             self._write_start_time = state.now
-            write = self._log.take_write(state.hard_state)
-            self._log_store.write_log(write, partial(self._finish_write, write, state.now))
+        messages, state.outbox = state.outbox, []
+        storage_effects: Sequence[StorageEffect] = ()
+        if self._storage_effects:
+            storage_effects = self._storage_effects.copy()
+            self._storage_effects.clear()
+        return Ready(messages, storage_effects, write, has_changed, entries, read_results)
 
-    def _finish_write(self, write: LogWrite, start_time: float) -> None:
-        self._write_start_time = None
-        self._write_count += 1
-        self._read_clocks()
-        self._write_seconds += self.state.now - start_time
-        self.state.durable_hard_state = write.hard_state
-        self._log.finish_write()
-        self._log.evict(self._options.max_cached_bytes)
-        self._run_step_unless_idle()
-
-    def _publish_leadership(self) -> None:
-        core = self.core
-        is_leader = core.leader is not None and self.applied_index >= core.leader.first_index
-        leadership = is_leader, core.leader_slot, self.state.hard_state.term
-        if leadership != (self.is_leader, self.leader_slot, self.term):
-            self.is_leader, self.leader_slot, self.term = leadership
-            old_read_count = len(self._reads.pending)
-            self._application.handle_leadership_change()
-            self._reads.fail_reads(old_read_count)
-            self.takeover_times_ms = core.measure_takeover_ms(self._host.get_monotonic_seconds())
-
-    def _take_proposal(self, leader: Leader) -> None:
-        log = self._log
-        if self._write_start_time is not None:
-            leader.advance_commit_index()
-        # A batch stays open until the previous entry is durable here or committed without it.
-        if self._write_start_time is not None and (
-            self.state.commit_index < log.last_index
-            or log.unwritten_bytes >= self._options.max_inflight_bytes
+    def advance(self) -> float:
+        """Set `is_input_paused`, and return when the next Ready is due without further input."""
+        core, state, now = self.core, self.state, self.state.now
+        if core.leader is None:
+            # While the leader is heard, no input is urgent.
+            follower, deadline = core.follower, core.election_deadline
+            self.is_input_paused = (
+                follower is not None
+                and now - follower.contact_time < self._options.heartbeat_seconds
+            )
+            self._next_input_time = math.inf
+        else:
+            # While entries follow each other, a frame that woke the process could only wait for
+            # the next one. A whole interval without a request ends the pause.
+            is_waiting, deadline = now < self._next_proposal_time, self._heartbeat_time
+            self.is_input_paused = self.is_leader and (
+                self._is_proposal_requested or (self.is_input_paused and is_waiting)
+            )
+            self._next_input_time = self._next_proposal_time
+            if self.is_input_paused and is_waiting:
+                deadline = min(deadline, self._next_proposal_time)
+        # The entries may have been a part of those committed, or have made a new leader current.
+        if self._is_applying and (
+            self.applied_index < state.commit_index or not (core.leader is None or self.is_leader)
         ):
-            return
-        if not leader.has_capacity():
-            return
-        self._is_proposal_requested = False
-        payload = self._application.take_proposal()
-        if payload is None:
-            return
-        if len(payload) > MAX_ENTRY_BYTES:
-            raise ValueError(f"entry of {len(payload)} bytes exceeds {MAX_ENTRY_BYTES}")
-        leader.append_entry(payload)
-        self._next_proposal_time = self.state.now + self._pacer.record_entry(len(payload))
-
-    def _serve_reads(self) -> None:
-        if self.core.leader is None or not self.is_leader:
-            self._reads.fail_reads(len(self._reads.pending))
-        else:
-            self._reads.serve_reads(self.core.leader, self.applied_index)
-
-    def _can_apply(self) -> bool:
-        return not (self._snapshots.is_installing or self._slot in self._reader.busy_slots)
-
-    def _apply_committed_entries(self) -> None:
-        first_index = self.applied_index + 1
-        if first_index > self.state.commit_index or not self._can_apply():
-            return
-        if first_index < self._log.first_cached_index:
-            self._reader.read_entries(
-                self._slot, first_index, _MAX_APPLY_BYTES, self._apply_records
-            )
-        else:
-            self._apply_records(
-                first_index, self._log.get_records(first_index, _MAX_APPLY_BYTES)[0]
-            )
-
-    def _apply_records(self, first_index: int, records: list[Record]) -> None:
-        if first_index != self.applied_index + 1 or self._snapshots.is_installing:
-            return
-        self._publish_leadership()
-        log_indexes = range(first_index, self.state.commit_index + 1)
-        entries = [
-            Entry(log_index, record.term, record.time_ms, record.payload)
-            for log_index, record in zip(log_indexes, records, strict=False)
-        ]
-        for entry in entries:
-            self.state.detector.record_entry(self.state.now, len(entry.payload))
-        self.applied_index += len(entries)
-        self._application.apply_entries(entries)
-        if not self.is_leader:
-            self._publish_leadership()
-        if self.applied_index < self.state.commit_index or self._reads.pending:
-            self._wake()
-
-    def _restore_snapshot(self, snapshot: Snapshot) -> None:
-        self.applied_index = snapshot.log_index
-        self._application.restore_snapshot(snapshot)
+            self._request_step()
+        return deadline

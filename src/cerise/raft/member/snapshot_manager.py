@@ -15,11 +15,13 @@ from cerise.raft.core.messages import (
     SnapshotMetadata,
     SnapshotOffer,
 )
-from cerise.raft.host import LogStore, MemberHost, ResultT, is_disk_full_error
+from cerise.raft.host import ResultT, is_disk_full_error
 from cerise.raft.interface import Snapshot
 from cerise.raft.member.download import Download
+from cerise.raft.member.ready import FileJob, LogCompaction, StorageEffect
 from cerise.raft.storage.snapshots import SnapshotStore, StoredSnapshot, prepare_snapshot
 
+SNAPSHOT_MESSAGE_TYPES = (SnapshotOffer, ChunkRequest, ChunkResponse)
 # A peer that has been silent for this many retry intervals holds back neither saves nor compaction.
 _ACTIVE_RETRY_COUNT = 8
 # A slow transfer must not let the leader's log grow without bound.
@@ -33,26 +35,21 @@ _logger = structlog.get_logger(__name__)
 
 
 class SnapshotManager:
-    """All file access runs in the background. `restore` receives each installed snapshot."""
+    """Adds all file access, and each installed snapshot, to `effects`."""
 
     def __init__(
         self,
         core: RaftCore,
-        host: MemberHost,
-        log_store: LogStore,
         store: SnapshotStore,
         metadata: SnapshotMetadata | None,
-        wake: Callable[[], None],
-        restore: Callable[[Snapshot], None],
+        effects: list[StorageEffect],
     ) -> None:
         self._core = core
         self._state = core.state
-        self._host = host
-        self._log_store = log_store
         self._store = store
-        self._wake = wake
-        self._restore = restore
-        self.metadata: SnapshotMetadata | None = None
+        self._effects = effects
+        # False only if `advance` would do nothing.
+        self.has_work = False
         self._stored: StoredSnapshot | None = None
         # The file names of snapshots that were replaced before they were saved, or failed.
         self._unsaved_name_lists: list[Iterable[str]] = []
@@ -78,7 +75,7 @@ class SnapshotManager:
         elif self._pending.log_index > snapshot.log_index:
             return
         self._unsaved_name_lists.append(snapshot.file_names)
-        self._pending = snapshot
+        self._pending, self.has_work = snapshot, True
 
     def handle_message(self, message: SnapshotOffer | ChunkRequest | ChunkResponse) -> None:
         if isinstance(message, ChunkRequest):
@@ -88,7 +85,8 @@ class SnapshotManager:
                 self._download.handle_chunk(message)
         elif not (self._is_saving or self.is_installing or self._holds_entries(message.position)):
             if self._download is None:
-                self._download = Download(self._state, self._host, self._store, self._wake, message)
+                self._download = Download(self._state, self._store, self._effects, message)
+                self.has_work = True
             self._download.accept_offer(message)
 
     def advance(self) -> None:
@@ -96,8 +94,11 @@ class SnapshotManager:
             self._advance_download(self._download)
         elif self._pending is not None and not (self._is_saving or self.is_installing):
             self._start_save(self._pending)
-        leader = self._core.leader
-        state = self._state
+        self.has_work = self._download is not None or self._pending is not None
+
+    def offer_snapshot(self) -> None:
+        """On the leader: offer the stored snapshot to each follower whose entries are compacted."""
+        leader, state = self._core.leader, self._state
         if leader is None or self._stored is None:
             return
         if state.now - self._offer_time >= state.options.transfer_retry_seconds:
@@ -135,16 +136,14 @@ class SnapshotManager:
         self._pending = None
         self._is_saving = True
         position = state.log.get_position(snapshot.log_index)
-        self._host.run_in_background(
-            partial(
-                self._store.save_snapshot, state.hard_state.epoch, position, snapshot, self.metadata
-            ),
-            self._finish_save,
+        previous = self._stored.metadata if self._stored else None
+        save = partial(
+            self._store.save_snapshot, state.hard_state.epoch, position, snapshot, previous
         )
+        self._effects.append(FileJob(save, self._finish_save))
 
     def _finish_save(self, get_stored: Callable[[], StoredSnapshot]) -> None:
         self._is_saving = False
-        self._wake()
         if (stored := _get_unless_disk_full(get_stored)) is not None:
             self._adopt_snapshot(stored)
             self._compact_log()
@@ -163,13 +162,13 @@ class SnapshotManager:
                 if self._is_recent(progress.contact_time) and not progress.needs_snapshot:
                     log_index = min(log_index, max(progress.match_index, min_index))
         log.compact(log_index)
-        self._log_store.compact_log(log.base.log_index)
+        self._effects.append(LogCompaction(log.base.log_index))
 
     def _adopt_snapshot(self, stored: StoredSnapshot) -> None:
         name_lists, previous = self._unsaved_name_lists, self._stored
         if previous is not None:
             name_lists.append(previous.file_by_name)
-        self._stored, self.metadata, self._corruption = stored, stored.metadata, None
+        self._stored, self._corruption = stored, None
         self.snapshot_index = stored.metadata.position.log_index
         pending_names = self._pending.file_names if self._pending else ()
         self._unsaved_name_lists = [pending_names]
@@ -178,7 +177,7 @@ class SnapshotManager:
             self._run_cleanup(partial(delete_files, name_lists, stored.file_by_name, pending_names))
 
     def _run_cleanup(self, function: Callable[[], None]) -> None:
-        self._host.run_in_background(function, lambda get_result: get_result())
+        self._effects.append(FileJob(function, lambda get_result: get_result()))
 
     def _serve_chunk(self, request: ChunkRequest) -> None:
         stored = self._stored
@@ -204,9 +203,8 @@ class SnapshotManager:
                 header = self._state.get_header()
                 response = ChunkResponse(*header, file.name, request.chunk_index, chunk)
                 self._state.outbox.append((request.slot, response))
-            self._wake()
 
-        self._host.run_in_background(read_chunk, send_chunk)
+        self._effects.append(FileJob(read_chunk, send_chunk))
 
     def _handle_corruption(self) -> None:
         """A repair needs commits. If those need the downloading member, another must lead."""
@@ -231,17 +229,14 @@ class SnapshotManager:
             self._download = None
             self.is_installing = True
             metadata = replace(download.metadata, epoch=download.offer.epoch)
-            self._host.run_in_background(
-                partial(self._store.install_download, metadata, download.complete_files),
-                partial(self._finish_install, metadata),
-            )
+            install = partial(self._store.install_download, metadata, download.complete_files)
+            self._effects.append(FileJob(install, partial(self._finish_install, metadata)))
             self._run_cleanup(self._store.delete_downloads)
 
     def _finish_install(
         self, metadata: SnapshotMetadata, get_result: Callable[[], tuple[StoredSnapshot, Snapshot]]
     ) -> None:
         self.is_installing = False
-        self._wake()
         if (result := _get_unless_disk_full(get_result)) is None:
             self._unsaved_name_lists.append(file.name for file in metadata.files)
             return
@@ -252,9 +247,9 @@ class SnapshotManager:
         self._state.advance_commit_index(snapshot.log_index)
         if self._core.follower is not None:
             self._core.follower.handle_snapshot()
-        self._restore(snapshot)
+        self._effects.append(snapshot)
         self._adopt_snapshot(stored)
-        self._log_store.compact_log(snapshot.log_index)
+        self._effects.append(LogCompaction(snapshot.log_index))
         _logger.info("snapshot installed", log_index=snapshot.log_index)
 
 

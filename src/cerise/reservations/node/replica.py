@@ -88,7 +88,7 @@ class Replica:
             self.leader.handle_stream_frame(frame, now)
             return
         inbox.drop_before(streams.get_epochs(peer), streams.get_positions(peer)[2])
-        if self.raft.is_failing_over() and now - inbox.own_notice_seconds >= TICK_SECONDS:
+        if self.raft.core.is_failing_over(now) and now - inbox.own_notice_seconds >= TICK_SECONDS:
             inbox.own_notice_seconds = now
             self.host.send_to_peer(peer, slot, FAILOVER_NOTICE)
 
