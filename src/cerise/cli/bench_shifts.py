@@ -20,6 +20,7 @@ from cerise.bench.shifts.options import ROLLING_FAULTS, Fault, RunOptions
 from cerise.bench.shifts.report import build_report, merge_shards
 from cerise.bench.shifts.run import ShiftRun
 from cerise.cli.common import format_option, format_table, print_result
+from cerise.config.topology import MAX_OPERATOR_COUNT
 from cerise.config.units import parse_duration_seconds, parse_time_seconds
 from cerise.errors import CeriseError, InputError
 from cerise.protocol.wire import MAX_RECORDS_PER_FRAME
@@ -121,6 +122,12 @@ _TEXT_KEYS = (
     "--retry-overload/--no-retry-overload",
     default=True,
     help="Repeat a request that is rejected as overloaded, as the client does.",
+)
+@click.option(
+    "--careless-operators",
+    type=click.IntRange(0, MAX_OPERATOR_COUNT),
+    default=0,
+    help="This many operators' sites ignore pauses and retry without a budget, as 0.2.0 does.",
 )
 @click.option(
     "--batch-size",
@@ -246,6 +253,7 @@ def _parse_options(
     upgrade_to: Path | None,
     flexible: bool,
     retry_overload: bool,
+    careless_operators: int,
     batch_size: int,
     rounds: bool,
     fault: str | None,
@@ -328,6 +336,7 @@ def _parse_options(
         gateway_count=gateways,
         pins_cores=pin,
         retries_overload=retry_overload,
+        careless_operator_count=careless_operators,
         shard_index=int(match[1]) - 1,
         shard_count=int(match[2]),
         start_unix_seconds=None if start_at is None else parse_time_seconds(start_at),

@@ -1,6 +1,7 @@
 """The options of a run, and the number of processes that its load needs."""
 
 import math
+import os
 from dataclasses import dataclass
 from enum import StrEnum
 from pathlib import Path
@@ -9,6 +10,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from cerise.bench.affinity import allocate_cores
 from cerise.bench.load.workload import Workload
 from cerise.config.topology import Operator, Topology
 from cerise.config.topology_file import MAX_GATEWAY_COUNT
@@ -67,6 +69,7 @@ class RunOptions:
     gateway_count: int | None = None
     pins_cores: bool = False
     retries_overload: bool = True
+    careless_operator_count: int = 0
     shard_index: int = 0
     shard_count: int = 1
     start_unix_seconds: float | None = None
@@ -103,13 +106,15 @@ def count_generators(demand: Demand, options: RunOptions) -> int:
     connection_count = int(demand.connection_counts.sum())
     rate = demand.peak_rates.sum()
     count = max(
-        # With the failover logic, a message costs a generator about three times a gateway's time.
-        count_processes(3 * rate / demand.batch_size, 1, connection_count),
-        count_processes(1.25 * rate, demand.batch_size, 0),
+        count_processes(1.25 * rate, demand.batch_size, connection_count),
         # A generator's queueing counts as latency, so it stays mostly idle while cores are free.
-        min(count_processes(7 * rate, demand.batch_size, 0), _MAX_IDLE_GENERATOR_COUNT),
+        min(count_processes(4 * rate, demand.batch_size, 0), _MAX_IDLE_GENERATOR_COUNT),
     )
-    return math.ceil(count / options.shard_count)
+    # Generators that share a core delay each other. One of their cores is the client library's.
+    cores = sorted(os.sched_getaffinity(0))
+    max_count = len(allocate_cores(cores, len(cores), options.runs_rounds).generators) - 1
+    min_count = count_processes(0, 1, math.ceil(connection_count / options.shard_count))
+    return max(min(math.ceil(count / options.shard_count), max_count), min_count)
 
 
 def size_topology(topology: Topology, demand: Demand, options: RunOptions) -> Topology:

@@ -96,6 +96,7 @@ def plan_generators(
             None if options.trace_path else workload,
             workload.batch_size,
             options.retries_overload,
+            options.careless_operator_count,
         )
         for partition in partitions[options.shard_index :: options.shard_count]
     ]
