@@ -112,6 +112,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [The benchmark's traffic, and what its report explains](real-traffic.md)
 - [Upgrading one machine at a time](rolling-upgrade.md)
 - [Checking release 0.3.0 as a user](release-0.3.0.md)
+- [The time of the clients, HTTP and the commands](interfaces.md)
 - [Security review](security-review.md)
 - [The load-shift benchmark and its checker](shift-benchmark.md)
 - [The time of `make test` on two cores](test-time.md)

@@ -293,7 +293,15 @@ It now keeps them. That fix has a unit test, and the run was not repeated. An `u
 It was replaced, and its site acknowledged that once, as its source region's forced recovery began. The region then pushed the revocation again
 until the end of the run, so it had lost the acknowledgement. The benchmark's sites acknowledge each shift only once (`revoked_ids` in
 `site_driver.py`), whereas the Python client acknowledges every repetition. By this reading the servers were right to keep the hold, and the
-benchmark's site is wrong. That is neither fixed nor confirmed by another run.
+benchmark's site is wrong. Its sites now acknowledge a repeated revocation again, but only after a forced recovery. Repeating every time, as the
+client does, was considered and rejected: it would hide a server that loses acknowledgements without one.
+
+**A planted bug that was found only in time.** CI once missed `released_early` in the test of wrong attestations. A line that is freed early
+shows only in a reading taken after the attestation and before the sites acknowledge, which they did within 5 s of the revocation. In that test
+the curtailment overlaps a replica that sleeps for 5 s and a corrupt page, so the window could close first. CI kept no record, and five local
+runs found the bug, with readings 1.3 to 2.4 s after the curtailment. With a sleep of 5 s before the attestations, 2 of 2 runs missed it. Now 5 in 11
+sites run their revoked shifts until the control room has taken its last reading, and 2 of 2 runs with that sleep found it.
+The other sites still race with the attestations. The test, its seed and its assertions are unchanged.
 
 ## Bugs found
 1. **A leader with a nearly full disk stopped its region.** Preallocated segments kept its log
