@@ -269,3 +269,69 @@ def test_cancellations_wait_for_the_participant_to_release_earlier_ones(grid, mo
     grid.simulation.run_for(0.08)
 
     assert sum(Status.CANCELLING in shift.statuses for shift in shifts) == 2
+
+
+def run_jobs_promptly(node):
+    """A simulated job may take 0.1 s, which is longer than a request may wait."""
+    node.application.host.run_job = lambda _queue, job, handle_result: node.call_later(
+        0.001, lambda: handle_result(job())
+    )
+
+
+def record_read_indexes(node):
+    """Return a list that gets the callback of each ReadIndex that `node` starts."""
+    callbacks, request_read = [], node.raft.request_read
+    node.raft.request_read = lambda callback: (callbacks.append(callback), request_read(callback))
+    return callbacks
+
+
+@pytest.mark.parametrize(("kind", "site_rate"), [(Kind.LOOKUP, 12_800), (Kind.CANCEL, 3200)])
+def test_flood_is_served_at_its_sites_rate_in_few_groups(grid, old_shift, kind, site_rate):
+    leader = grid.groups[NORTH].get_leader()
+    responses, read_indexes = record_responses(leader.application), record_read_indexes(leader)
+    run_jobs_promptly(leader)
+    flood = change_fields(old_shift.request.repeat(50), kind=kind, site_key=7, tag=1)
+    other = change_fields(old_shift.request, kind=kind, site_key=8, tag=2)
+
+    # One second at 25,000 requests a second.
+    for _ in range(500):
+        leader.application.handle_requests(0, flood.tobytes())
+        grid.simulation.run_for(0.002)
+    leader.application.handle_requests(0, other.tobytes())
+    grid.simulation.run_for(0.02)
+    other_reasons = [x["reason"] for x in responses if x["tag"] == 2]
+    grid.simulation.run_for(0.2)
+
+    served_count = sum(x["reason"] != Reason.OVERLOADED for x in responses)
+    assert len(responses) == 25_001
+    assert site_rate < served_count - 2048 < 1.15 * site_rate
+    assert len(read_indexes) < 200
+    assert len(other_reasons) == 1 and other_reasons != [Reason.OVERLOADED]
+
+
+def test_cancellation_of_a_sealed_shift_needs_no_read_index(grid, old_shift):
+    leader = grid.groups[NORTH].get_leader()
+    read_indexes = record_read_indexes(leader)
+    run_jobs_promptly(leader)
+
+    grid.submit(old_shift, Kind.CANCEL)
+    grid.simulation.run_until(lambda: Status.CANCELLING in old_shift.statuses)
+
+    assert not read_indexes
+
+
+def test_lookup_sees_a_cancellation_that_commits_during_its_read_index(grid, old_shift):
+    leader, read_indexes = grid.groups[NORTH].get_leader(), []
+    responses = record_responses(leader.application)
+    leader.raft.request_read = read_indexes.append
+    run_jobs_promptly(leader)
+
+    for tag, kind in enumerate((Kind.LOOKUP, Kind.CANCEL)):
+        request = change_fields(old_shift.request, kind=kind, tag=tag)
+        leader.application.handle_requests(0, request.tobytes())
+        grid.simulation.run_for(0.3)
+    (confirm_read,) = read_indexes
+    confirm_read(True)
+    grid.simulation.run_for(0.1)
+
+    assert [x["status"] for x in responses if x["tag"] == 0] == [Status.CANCELLED]

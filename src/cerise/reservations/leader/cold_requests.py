@@ -1,17 +1,21 @@
 """Serves the requests that name sealed shifts.
 
 A request whose rows the event loop can read at once enters the log together with them. The rows of
-any other are read in the background, after a ReadIndex. If it changes nothing, it is then answered
-without the log.
+any other are read in the background. If it changes nothing, it is then answered after a ReadIndex,
+without the log. Each group of such requests costs the event loop about the same whatever its size,
+so a flood is served in few groups, at a bounded rate. journal/cold-shifts.md has the measurements.
 """
 
-from collections import defaultdict, deque
+from collections import deque
 from functools import partial
+from itertools import groupby
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from cerise.protocol.codes import Kind
+from cerise.protocol.overload import KIND_OFFSET, URGENT_KINDS
 from cerise.protocol.records import REQUEST_DTYPE, Records, view_bytes, view_records
 from cerise.protocol.replica_wire import FrameKind
 from cerise.raft.member.member import RaftMember
@@ -29,47 +33,111 @@ _MAX_GROUP_COUNT = 2
 # A participant reads its own rows, and defers a bounded number of messages meanwhile. So only this
 # many cancellations from the queues may await a reachable region.
 _MAX_UNRELEASED_COUNT = 2048
-_RELEASING_KINDS = (Kind.CANCEL, Kind.ACKNOWLEDGE_REVOCATION)
+# A token bucket for each site and kind of queue. A cancellation also costs every region of its
+# route a read and a log entry.
+_SITE_BURST_COUNT = 2048
+_SITE_READS_PER_SECOND = 12_800
+_SITE_RELEASES_PER_SECOND = 3200
+# A site whose bucket is empty is served again once it has this many tokens.
+_MIN_TOKEN_COUNT = 32
+
+
+class _SiteQueue:
+    """One site's requests, as (expiry time, requests) for each arrival."""
+
+    def __init__(self) -> None:
+        self.parts: deque[tuple[float, bytes]] = deque()
+        self.request_count = 0
+
+    def take_requests(self, count: int) -> bytes:
+        self.request_count -= count
+        taken, size = [], count * _REQUEST_SIZE
+        while size > 0:
+            expiry_seconds, requests = self.parts.popleft()
+            if len(requests) > size:
+                self.parts.appendleft((expiry_seconds, requests[size:]))
+            taken.append(requests[:size])
+            size -= len(requests)
+        return b"".join(taken)
 
 
 class _SiteQueues:
-    """A bounded FIFO of (expiry time, request) for each site, served round-robin."""
+    """A bounded FIFO for each site. Sites are served round-robin, each at a bounded rate."""
 
-    def __init__(self) -> None:
+    def __init__(self, site_requests_per_second: float) -> None:
+        self._rate = site_requests_per_second
         # In the order of service. No queue is empty.
-        self._queues: dict[int, deque[tuple[float, bytes]]] = defaultdict(deque)
+        self._queues: dict[int, _SiteQueue] = {}
+        # By site, the time at which its token bucket is full again.
+        self._refill_seconds: dict[int, float] = {}
         self.request_count = 0
 
-    def add_request(self, site_key: int, expiry_seconds: float, request: bytes) -> bool:
-        if (
-            self.request_count >= _MAX_WAITING_COUNT
-            or len(self._queues.get(site_key, ())) >= _MAX_WAITING_COUNT_PER_SITE
-        ):
-            return False
-        self._queues[site_key].append((expiry_seconds, request))
-        self.request_count += 1
-        return True
+    def add_requests(self, site_key: int, expiry_seconds: float, requests: bytes) -> bytes:
+        """Return those of `requests` for which there is no free capacity."""
+        queue = self._queues.get(site_key) or _SiteQueue()
+        count = min(
+            len(requests) // _REQUEST_SIZE,
+            _MAX_WAITING_COUNT - self.request_count,
+            _MAX_WAITING_COUNT_PER_SITE - queue.request_count,
+        )
+        if count > 0:
+            self._queues[site_key] = queue
+            queue.parts.append((expiry_seconds, requests[: count * _REQUEST_SIZE]))
+            queue.request_count += count
+            self.request_count += count
+        return requests[count * _REQUEST_SIZE :]
 
-    def take_requests(self, max_count: int) -> list[bytes]:
-        requests: list[bytes] = []
-        while self._queues and len(requests) < max_count:
-            site_key = next(iter(self._queues))
-            queue = self._queues.pop(site_key)
-            requests.append(queue.popleft()[1])
-            if queue:
+    def take_requests(self, max_count: int, now: float) -> bytes:
+        """Take an equal share of `max_count` from each site, or one request from the first ones."""
+        parts, site_keys = [], list(self._queues)
+        for index, site_key in enumerate(site_keys):
+            if max_count <= 0:
+                break
+            queue = self._queues[site_key]
+            refill_seconds = max(self._refill_seconds.get(site_key, now), now)
+            token_count = _SITE_BURST_COUNT - round((refill_seconds - now) * self._rate)
+            if token_count < _MIN_TOKEN_COUNT:
+                continue
+            share_count = -(-max_count // (len(site_keys) - index))
+            count = min(queue.request_count, token_count, share_count)
+            self._refill_seconds[site_key] = refill_seconds + count / self._rate
+            parts.append(queue.take_requests(count))
+            self.request_count, max_count = self.request_count - count, max_count - count
+            del self._queues[site_key]
+            if queue.request_count > 0:
                 self._queues[site_key] = queue
-        self.request_count -= len(requests)
-        return requests
+        return b"".join(parts)
 
-    def take_expired(self, now: float) -> list[bytes]:
-        requests = []
+    def take_expired(self, now: float) -> bytes:
+        parts = []
         for site_key, queue in list(self._queues.items()):
-            while queue and queue[0][0] < now:
-                requests.append(queue.popleft()[1])
-            if not queue:
+            while queue.parts and queue.parts[0][0] < now:
+                count = len(queue.parts[0][1]) // _REQUEST_SIZE
+                parts.append(queue.take_requests(count))
+                self.request_count -= count
+            if queue.request_count == 0:
                 del self._queues[site_key]
-        self.request_count -= len(requests)
-        return requests
+        return b"".join(parts)
+
+
+class _Group(NamedTuple):
+    """Requests, their rows as of `read_timestamp`, and the index of each row's request."""
+
+    requests: Records
+    rows: Records
+    indexes: Records
+    read_timestamp: int
+
+    def select_requests(self, is_selected: NDArray[np.bool_]) -> "_Group":
+        if is_selected.all():
+            return self
+        is_kept = is_selected[self.indexes]
+        return _Group(
+            view_records(view_bytes(self.requests.compress(is_selected)), REQUEST_DTYPE),
+            self.rows.compress(is_kept),
+            (is_selected.cumsum() - 1)[self.indexes[is_kept]],
+            self.read_timestamp,
+        )
 
 
 class ColdRequests:
@@ -90,7 +158,16 @@ class ColdRequests:
         # Their rows are attached to the next entry.
         self._ready_requests = bytearray()
         self._max_wait_seconds = max_wait_seconds
-        self._reads, self._releases = _SiteQueues(), _SiteQueues()
+        self._lookups = _SiteQueues(_SITE_READS_PER_SECOND)
+        self._reservations = _SiteQueues(_SITE_READS_PER_SECOND)
+        self._releases = _SiteQueues(_SITE_RELEASES_PER_SECOND)
+        self._all_queues = (self._lookups, self._reservations, self._releases)
+        self._queues_by_kind = [
+            self._releases if kind in URGENT_KINDS else self._reservations for kind in range(256)
+        ]
+        self._queues_by_kind[Kind.LOOKUP] = self._lookups
+        # Lookups wait for a tick, so that many share a ReadIndex.
+        self._are_lookups_due = False
         self._group_count = self._unreleased_count = 0
         # (timeout, rows) of the submitted requests that may still await a participant.
         self._unreleased: list[tuple[float, Records]] = []
@@ -116,31 +193,28 @@ class ColdRequests:
 
     def _queue_requests(self, cold: Records) -> None:
         expiry_seconds = self._host.get_monotonic_seconds() + self._max_wait_seconds
-        # A flood must not cost a Python step for each request that finds its queues full.
-        is_release = np.isin(cold["kind"], _RELEASING_KINDS)
-        is_excess = np.zeros(len(cold), np.bool_)
-        for queues, is_member in ((self._releases, is_release), (self._reads, ~is_release)):
-            is_excess |= is_member & (queues.request_count >= _MAX_WAITING_COUNT)
-        rejected, cold = [cold.compress(is_excess).tobytes()], cold.compress(~is_excess)
-        data = cold.tobytes()
-        for index, (site_key, kind) in enumerate(cold[["site_key", "kind"]].tolist()):
-            request = data[index * _REQUEST_SIZE : (index + 1) * _REQUEST_SIZE]
-            queues = self._releases if kind in _RELEASING_KINDS else self._reads
-            if not queues.add_request(site_key, expiry_seconds, request):
-                rejected.append(request)
-        reject_requests(self._host, self._machine.region, b"".join(rejected))
-        self._start_group()
+        data, rejected, start = cold.tobytes(), [], 0
+        # A site's batch is one run, so a flood costs no Python step for each request.
+        keys = zip(cold["site_key"].tolist(), data[KIND_OFFSET::_REQUEST_SIZE], strict=True)
+        for (site_key, kind), run in groupby(keys):
+            end = start + len(list(run)) * _REQUEST_SIZE
+            queues = self._queues_by_kind[kind]
+            rejected.append(queues.add_requests(site_key, expiry_seconds, data[start:end]))
+            start = end
+        self._reject_requests(b"".join(rejected))
+        self._start_groups()
+
+    def _reject_requests(self, payload: bytes | memoryview) -> None:
+        if payload:
+            reject_requests(self._host, self._machine.region, payload)
 
     def handle_tick(self) -> None:
         """Reject the requests that have waited `max_wait_seconds`, and continue reading."""
-        if not (self._unreleased or self._reads.request_count or self._releases.request_count):
+        if not (self._unreleased or any(queues.request_count for queues in self._all_queues)):
             return
         now, machine = self._host.get_monotonic_seconds(), self._machine
-        reject_requests(
-            self._host,
-            self._machine.region,
-            b"".join(self._reads.take_expired(now) + self._releases.take_expired(now)),
-        )
+        self._reject_requests(b"".join(queues.take_expired(now) for queues in self._all_queues))
+        self._are_lookups_due = True
         unreleased, self._unreleased = self._unreleased, []
         routing = machine.routing.importers, machine.get_register("unreachable_mask")
         for timeout_seconds, rows in unreleased:
@@ -148,55 +222,65 @@ class ColdRequests:
             if now < timeout_seconds:
                 count = residency.retain_unreleased(machine.table, rows, *routing)
                 self._await_releases(timeout_seconds, rows[:count])
-        self._start_group()
+        self._start_groups()
 
     def _await_releases(self, timeout_seconds: float, rows: Records) -> None:
         if len(rows) > 0:
             self._unreleased.append((timeout_seconds, rows))
             self._unreleased_count += len(rows)
 
-    def _start_group(self) -> None:
-        if self._group_count == _MAX_GROUP_COUNT:
-            return
-        releases = self._releases.take_requests(
-            min(_MAX_UNRELEASED_COUNT - self._unreleased_count, _GROUP_SIZE)
-        )
-        if payload := b"".join(releases + self._reads.take_requests(_GROUP_SIZE)):
-            self._group_count += 1
-            self._unreleased_count += len(releases)
-            requests = view_records(payload, REQUEST_DTYPE)
-            self._raft.request_read(partial(self._read_group, requests, len(releases)))
+    def _start_groups(self) -> None:
+        while self._group_count < _MAX_GROUP_COUNT:
+            now = self._host.get_monotonic_seconds()
+            releases = self._releases.take_requests(
+                min(_MAX_UNRELEASED_COUNT - self._unreleased_count, _GROUP_SIZE), now
+            )
+            others = self._reservations.take_requests(_GROUP_SIZE, now)
+            if self._are_lookups_due:
+                free_count = _GROUP_SIZE - len(others) // _REQUEST_SIZE
+                others += self._lookups.take_requests(free_count, now)
+                self._are_lookups_due = len(others) == _GROUP_SIZE * _REQUEST_SIZE
+            if not (releases or others):
+                return
+            requests = view_records(releases + others, REQUEST_DTYPE)
+            self._read_group(requests, len(releases) // _REQUEST_SIZE)
 
-    def _read_group(self, requests: Records, release_count: int, is_current: bool) -> None:
-        if self._is_closed:
-            return
+    def _read_group(self, requests: Records, release_count: int) -> None:
         rows, indexes = (array.copy() for array in self._reader.find_request_rows(requests))
 
-        def finish_group(read_timestamp: int, is_read: NDArray[np.bool_]) -> None:
+        def finish_read(read_timestamp: int, is_read: NDArray[np.bool_]) -> None:
             self._group_count -= 1
             self._unreleased_count -= release_count
             if self._is_closed:
                 return
-            is_served = np.full(len(requests), is_current)
-            is_served[indexes[~is_read]] = False
-            if is_served.all():
-                self._serve_group(requests, rows, indexes, read_timestamp)
-            else:
-                reject_requests(
-                    self._host, self._machine.region, view_bytes(requests.compress(~is_served))
-                )
-                is_kept = is_served[indexes]
-                new_indexes = (is_served.cumsum() - 1)[indexes[is_kept]]
-                served = view_records(view_bytes(requests.compress(is_served)), REQUEST_DTYPE)
-                self._serve_group(served, rows.compress(is_kept), new_indexes, read_timestamp)
-            self._start_group()
+            group = _Group(requests, rows, indexes, read_timestamp)
+            if not is_read.all():
+                is_failed = np.zeros(len(requests), np.bool_)
+                is_failed[indexes[~is_read]] = True
+                self._reject_requests(view_bytes(requests.compress(is_failed)))
+                group = group.select_requests(~is_failed)
+            if reads := self._submit_writes(group):
+                self._raft.request_read(partial(self._serve_reads, reads))
+            self._start_groups()
 
-        self._reader.read_rows(rows, finish_group)
+        self._group_count += 1
+        self._unreleased_count += release_count
+        self._reader.read_rows(rows, finish_read)
 
-    def _serve_group(
-        self, requests: Records, rows: Records, indexes: Records, read_timestamp: int
-    ) -> None:
-        machine = self._machine
+    def _serve_reads(self, group: _Group, is_current: bool) -> None:
+        if self._is_closed:
+            return
+        if not is_current:
+            self._reject_requests(view_bytes(group.requests))
+        # A row may have changed during the ReadIndex.
+        elif reads := self._submit_writes(group):
+            responses = self._machine.serve_reads(reads.requests, reads.rows)
+            for gateway_index, part in split_by_gateway(responses):
+                self._host.send_to_gateway(gateway_index, FrameKind.ANSWERS, view_bytes(part))
+
+    def _submit_writes(self, group: _Group) -> _Group | None:
+        """Refresh the rows, and log the requests that may change them. Return any others."""
+        machine, (requests, rows, indexes, read_timestamp) = self._machine, group
         is_read = np.zeros(len(requests), np.bool_)
         if (
             machine.get_register("rebuilding_mask") == 0
@@ -205,14 +289,12 @@ class ColdRequests:
         ):
             floor_ms = machine.get_register("admission_floor_ms")
             residency.mark_reads(requests, rows, indexes, floor_ms, is_read)
-        if is_read.any():
-            responses = machine.serve_reads(requests.compress(is_read), rows)
-            for gateway_index, part in split_by_gateway(responses):
-                self._host.send_to_gateway(gateway_index, FrameKind.ANSWERS, view_bytes(part))
-        if not is_read.all():
+        read_count = np.count_nonzero(is_read)
+        if read_count < len(requests):
             rows = rows.compress(~is_read[indexes])
             self._reader.attach_rows(rows, read_timestamp)
             timeout_seconds = self._host.get_monotonic_seconds() + self._max_wait_seconds
-            self._await_releases(timeout_seconds, rows.copy())
+            self._await_releases(timeout_seconds, rows)
             self._ready_requests += view_bytes(requests.compress(~is_read))
             self._raft.request_proposal()
+        return group.select_requests(is_read) if read_count > 0 else None
