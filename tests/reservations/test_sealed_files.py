@@ -3,9 +3,11 @@
 import numpy as np
 import pytest
 
+from cerise.bench.shifts.eviction import evict_files
 from cerise.protocol.codes import NO_DIRECTION, SITE_INDEX_BITS, TIMESTAMP_COUNTER_BITS, Status
 from cerise.reservations.kernels.scanning import Selection
 from cerise.reservations.records import ROW_DTYPE, join_rows
+from cerise.reservations.store.directory import DirectoryStorage
 from cerise.reservations.store.file_set import Catalog
 from cerise.reservations.store.kernels import pages
 from cerise.reservations.store.kernels.groups import ROW_COLUMNS
@@ -83,7 +85,12 @@ def test_scan_reads_few_pages_beyond_its_rows(rows, file, conditions, max_page_s
     assert page_count <= max_page_share * file.info.page_count
 
 
-def test_lookup_finds_exactly_the_stored_keys(rows, file):
+@pytest.mark.parametrize("is_evicted", [False, True])
+def test_lookup_finds_exactly_the_stored_keys(rows, tmp_path, is_evicted):
+    content = encode_rows([rows], 0, "accepted")
+    file = FileWriter(DirectoryStorage(tmp_path)).write_file("accepted", content, 1)
+    if is_evicted:
+        evict_files(tmp_path.iterdir())
     expected = rows[::97].copy()
     keys = np.zeros(len(expected), ROW_DTYPE)
     for name in ("id_high", "id_low", "site_key"):

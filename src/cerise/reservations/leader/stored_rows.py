@@ -21,8 +21,10 @@ from cerise.reservations.records import KEY_DTYPE, ROW_DTYPE
 from cerise.reservations.state.batch import Directive
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.store.kernels.lookup import create_searcher, search_memory
+from cerise.reservations.store.kernels.page_cache import FAIL_ON_MISS
 
-ROWS_PER_JOB = 64
+# A job overlaps its disk reads, and handing one to a thread costs the event loop ten rows' time.
+ROWS_PER_JOB = 256
 # An entry takes no further delayed item once it has this many rows.
 _MAX_ENTRY_ROW_COUNT = 2048
 # 64 MiB, which hold the index of about 15 million rows. Only used slots take memory.
@@ -45,7 +47,7 @@ class RowReader:
     def __init__(self, machine: StateMachine, host: ReplicaHost) -> None:
         self._machine = machine
         self._host = host
-        self._searcher = create_reference(create_searcher(_CACHE_SLOT_COUNT, False))
+        self._searcher = create_reference(create_searcher(_CACHE_SLOT_COUNT, FAIL_ON_MISS))
         self._allocate_scratch(0)
         self._parts: list[bytes] = []
         self._spent_cost = 0.0

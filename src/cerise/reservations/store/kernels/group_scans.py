@@ -21,6 +21,7 @@ from cerise.reservations.store.kernels.groups import (
     read_indexed_rows,
 )
 from cerise.reservations.store.kernels.page_cache import (
+    WAIT_ON_MISS,
     close_open_files,
     create_page_cache,
 )
@@ -179,7 +180,7 @@ def _scan_group(
     max_count = count = (group.zone_page - group.first_page) // 4
     if selection.site_key != ANY and max_count > 0:
         digests = (selection.site_key << DIGEST_BITS, (selection.site_key + 1) << DIGEST_BITS)
-        cache = create_page_cache(1, True)
+        cache = create_page_cache(1, WAIT_ON_MISS)
         count = read_indexed_rows(cache, file, group, digests, output[:max_count])
         close_open_files(cache)
     if count < 0:

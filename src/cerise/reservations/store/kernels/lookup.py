@@ -18,15 +18,20 @@ from cerise.reservations.store.kernels.groups import (
     read_indexed_rows,
 )
 from cerise.reservations.store.kernels.page_cache import (
+    REQUEST_ON_MISS,
+    WAIT_ON_MISS,
     PageCache,
     close_open_files,
     create_page_cache,
+    wait_for_last_miss,
 )
 
 NO_FILE = -1
 # Even a site that fills a group has two IDs for each digest on average, each from every region.
 _MAX_CANDIDATE_COUNT = 512
 _THREAD_SLOT_COUNT = 64
+# Each page of a search names the next one.
+_PAGES_PER_SEARCH = 3
 # A token bucket for each site, so that a flood does not use up the event loop's budget: one row in
 # this time, and a burst of 1,000.
 _SITE_ROW_SECONDS = 0.001
@@ -46,9 +51,9 @@ class Searcher(NamedTuple):
 
 
 @compile_kernel
-def create_searcher(slot_count: int, may_block: bool) -> Searcher:
+def create_searcher(slot_count: int, miss_policy: Any) -> Searcher:
     return Searcher(
-        create_page_cache(slot_count, may_block),
+        create_page_cache(slot_count, miss_policy),
         np.empty(_MAX_CANDIDATE_COUNT, ROW_DTYPE),
         np.empty(0, GROUP_DTYPE),
         np.full(_SITE_BUCKET_COUNT, -np.inf),
@@ -89,7 +94,7 @@ def _search_file(searcher: Searcher, file: Record, rows: Records, row_index: int
 @compile_cold_subroutine
 def _search_row(searcher: Searcher, files: Records, rows: Records, row_index: int) -> int:
     """Replace the row by its newest copy. Return the index of an unreadable file, or NO_FILE."""
-    row = rows[row_index]
+    row, failed_index = rows[row_index], NO_FILE
     for file_index, file in enumerate(files):
         if (
             file.min_id_time_ms <= get_id_time_ms(row) <= file.max_id_time_ms
@@ -99,17 +104,27 @@ def _search_row(searcher: Searcher, files: Records, rows: Records, row_index: in
             )
             and not _search_file(searcher, file, rows, row_index)
         ):
-            return file_index
-    return NO_FILE
+            failed_index = file_index
+            if searcher.cache.state[0].miss_policy != REQUEST_ON_MISS:
+                break
+    return failed_index
 
 
 @compile_kernel
 def search_files(files: Records, rows: Records) -> NDArray[np.int64]:
-    """Fill `rows`, waiting for the disk. Return each one's unreadable file, or NO_FILE."""
-    searcher = create_searcher(np.int64(_THREAD_SLOT_COUNT), np.bool_(True))  # type: ignore[arg-type]
-    failed_indexes = np.empty(len(rows), np.int64)
-    for row_index in range(len(rows)):
-        failed_indexes[row_index] = _search_row(searcher, files, rows, row_index)
+    """Fill `rows`, waiting for the disk. Return each one's unreadable file, or NO_FILE.
+
+    Each pass but the last only requests the missing pages, so that the reads of all rows overlap.
+    """
+    searcher = create_searcher(np.int64(_THREAD_SLOT_COUNT), REQUEST_ON_MISS)  # type: ignore[arg-type]
+    failed_indexes = np.zeros(len(rows), np.int64)
+    for pass_index in range(_PAGES_PER_SEARCH + 1):
+        if pass_index == _PAGES_PER_SEARCH:
+            searcher.cache.state[0].miss_policy = WAIT_ON_MISS
+        wait_for_last_miss(searcher.cache)
+        for row_index in range(len(rows)):
+            if failed_indexes[row_index] != NO_FILE:
+                failed_indexes[row_index] = _search_row(searcher, files, rows, row_index)
     close_open_files(searcher.cache)
     return failed_indexes
 

@@ -18,23 +18,32 @@ from cerise.reservations.store.kernels.pages import (
     PAGE_WORD_COUNT,
     Words,
     close_file,
+    disable_readahead,
     is_page_intact,
     open_file,
+    request_pages,
 )
 
 # The unit of `cost` is the search of one cached page, about 0.4 µs.
 _READ_COST = 6
-_OPEN_COST = 8
+_OPEN_COST = 9
+# Linux may submit the disk read before it reports the miss.
+_MISS_COST = 50
 _MAX_OPEN_FILE_COUNT = 16
 # The rows of one batch share few pages.
 _INDEX_SLOTS_PER_ROW_SLOT = 64
+
+# What a read does if the page is not in memory: fail, fail and have the disk read it, or wait.
+FAIL_ON_MISS, REQUEST_ON_MISS, WAIT_ON_MISS = map(np.int64, range(3))
 
 _STATE_DTYPE = np.dtype(
     [
         # The first two are the `struct iovec` of a read.
         ("buffer_address", "<i8"),
         ("buffer_size", "<i8"),
-        ("read_flags", "<i8"),
+        ("miss_policy", "<i8"),
+        # The path's address, file ID and page index of the last miss. The index is 0 without one.
+        ("missed_page", "<i8", (3,)),
         ("cost", "<i8"),
         ("index_slot_count", "<i8"),
         ("open_file_count", "<i8"),
@@ -58,11 +67,11 @@ class PageCache(NamedTuple):
 
 
 @compile_kernel
-def create_page_cache(slot_count: int, may_block: bool) -> PageCache:
+def create_page_cache(slot_count: int, miss_policy: Any) -> PageCache:
     """`slot_count`, a power of two, is the number of index pages."""
     state = np.zeros(1, _STATE_DTYPE)
     state[0].buffer_size = PAGE_SIZE
-    state[0].read_flags = 0 if may_block else os.RWF_NOWAIT
+    state[0].miss_policy = miss_policy
     state[0].index_slot_count = slot_count
     slot_count += max(slot_count // _INDEX_SLOTS_PER_ROW_SLOT, 1)
     pages = np.empty((slot_count, PAGE_WORD_COUNT), np.int64)
@@ -88,6 +97,7 @@ def _get_descriptor(cache: PageCache, path_address: int, file_id: int) -> Any:
     if index < state.open_file_count:
         close_file(state.descriptors[index])
     state.descriptors[index], state.file_ids[index] = open_file(path_address), file_id
+    disable_readahead(state.descriptors[index])
     state.open_file_count = index + 1
     state.cost += _OPEN_COST
     return state.descriptors[index]
@@ -99,8 +109,14 @@ def _read_page(cache: PageCache, file: tuple[int, int], page_index: Any, slot: A
     descriptor = _get_descriptor(cache, path_address, file_id)
     state.cost += _READ_COST
     state.buffer_address = cache.pages[slot].ctypes.data
-    offset = page_index * PAGE_SIZE
-    size = _preadv2(descriptor, get_address(state), 1, offset, state.read_flags)
+    flags = 0 if state.miss_policy == WAIT_ON_MISS else os.RWF_NOWAIT
+    size = _preadv2(descriptor, get_address(state), 1, page_index * PAGE_SIZE, flags)
+    if size < 0:
+        state.cost += _MISS_COST
+        missed = state.missed_page
+        missed[0], missed[1], missed[2] = path_address, file_id, page_index
+        if state.miss_policy == REQUEST_ON_MISS:
+            request_pages(descriptor, page_index, 1)
     is_read: bool = size == PAGE_SIZE and is_page_intact(cache.pages[slot], file_id, page_index)
     cache.tags[slot, 0], cache.tags[slot, 1] = file_id, page_index if is_read else 0
     return is_read
@@ -118,3 +134,14 @@ def load_page(cache: PageCache, file: tuple[int, int], page_index: Any, is_index
     cache.state[0].cost += 1
     is_cached = cache.tags[slot, 0] == file[1] and cache.tags[slot, 1] == page_index
     return slot if is_cached or _read_page(cache, file, page_index, slot) else -1
+
+
+@compile_subroutine
+def wait_for_last_miss(cache: PageCache) -> None:
+    """Wait for the page that was requested last, and so for about all of them."""
+    state = cache.state[0]
+    missed, miss_policy = state.missed_page, state.miss_policy
+    if missed[2] != 0:
+        state.miss_policy = WAIT_ON_MISS
+        load_page(cache, (missed[0], missed[1]), missed[2], False)
+        state.miss_policy, missed[2] = miss_policy, 0

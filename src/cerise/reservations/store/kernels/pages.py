@@ -272,6 +272,12 @@ def open_file(path_address: int) -> Any:
 
 
 @compile_subroutine
+def disable_readahead(descriptor: int) -> None:
+    """Otherwise a miss that follows cached pages reads up to `read_ahead_kb` in the same call."""
+    _advise(descriptor, 0, 0, os.POSIX_FADV_RANDOM)
+
+
+@compile_subroutine
 def request_pages(descriptor: int, first_page_index: int, page_count: int) -> None:
     """Start reading pages into the page cache, so that several reads overlap."""
     _advise(
