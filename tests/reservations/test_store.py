@@ -4,6 +4,8 @@ import contextlib
 import errno
 import random
 import resource
+from collections import Counter
+from operator import itemgetter
 from pathlib import Path
 
 import numpy as np
@@ -14,13 +16,20 @@ from cerise.errors import CeriseError, StorageError
 from cerise.protocol.codes import INTERVAL_MS, Kind, Reason, Status
 from cerise.protocol.control import ReadEvents, ScanShifts, ShiftFilter
 from cerise.protocol.records import SHIFT_DTYPE
+from cerise.reservations.kernels.scanning import Selection
 from cerise.reservations.queries import events
 from cerise.reservations.queries.jobs import create_job
 from cerise.reservations.state.batch import create_configuration, decode_batch, encode_message
 from cerise.reservations.store.directory import DirectoryStorage
 from cerise.reservations.store.kernels.pages import PAGE_SIZE
-from tests.reservations.scripted import ScriptedGrid
-from tests.reservations.support import CENTRAL, NORTH, NORTH_TO_CENTRAL, change_fields, shrink_store
+from tests.reservations.scripted import START_INTERVAL, ScriptedGrid
+from tests.reservations.support import (
+    CENTRAL,
+    NORTH,
+    NORTH_TO_CENTRAL,
+    change_fields,
+    shrink_store,
+)
 
 
 @pytest.fixture
@@ -256,3 +265,31 @@ def test_entry_of_a_newer_format_is_refused_and_not_taken_for_damage():
         decode_batch(encode_message([99, "unknown", "fields"]))
 
     assert not isinstance(raised.value, StorageError)
+
+
+@shrink_store()
+def test_scan_of_a_distant_moment_skips_the_shifts_that_end_sooner():
+    grid = ScriptedGrid(limit_kw=100_000, admission_window_seconds=2)
+    north, requests = grid.regions[NORTH], []
+    for _ in range(8):
+        for lead_count in (2, 2, 100):
+            requests.append(grid.create_request(CENTRAL, 1, START_INTERVAL + lead_count))
+            north.submit(requests[-1])
+        grid.exchange_messages()
+        north.take_snapshot()
+        grid.time_ms += 5000
+    for request in requests[:3]:
+        north.submit(request, Kind.CANCEL)
+    grid.exchange_messages()
+    for _ in range(8):
+        north.take_snapshot()
+        grid.time_ms += 5000
+        north.commit()
+    catalog = north.machine.store.file_set.rows
+    moment = Selection(start_interval=START_INTERVAL + 100, end_interval=START_INTERVAL + 101)
+
+    groups = catalog.iterate_groups(moment, itemgetter("start_interval"))
+
+    assert sum(file.groups["record_count"][index] for _, file, index in groups) == 8 + 1
+    assert Counter(file.info.category for file in catalog.files) == {"accepted": 2, "overlay": 2}
+    assert len(scan_shifts(north)) == len(requests)

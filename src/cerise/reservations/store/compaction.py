@@ -7,9 +7,10 @@ from itertools import accumulate
 from cerise.protocol.codes import INTERVAL_MS, TIMESTAMP_COUNTER_BITS
 from cerise.reservations.kernels.scanning import Selection
 from cerise.reservations.store.file_set import Catalog, FileSet
+from cerise.reservations.store.kernels.groups import MAX_SHORT_LEAD_INTERVAL_COUNT
 from cerise.reservations.store.retention import StoreTimes
 from cerise.reservations.store.row_files import encode_rows
-from cerise.reservations.store.sealed_file import FileWriter, SealedFile
+from cerise.reservations.store.sealed_file import FileInfo, FileWriter, SealedFile
 from cerise.reservations.store.totals import TotalsView, encode_totals
 from cerise.reservations.store.view import StoreView
 
@@ -27,19 +28,25 @@ OPEN_REWRITE_MS = 600_000
 _PERIOD_COUNT = 8
 
 
+def _has_long_leads(info: FileInfo) -> bool:
+    """Return which of the two kinds of file that sealing writes for a category this is."""
+    lead_count = info.zone.end_interval - info.zone.max_id_time_ms // INTERVAL_MS
+    return info.category in ("accepted", "overlay") and lead_count > MAX_SHORT_LEAD_INTERVAL_COUNT
+
+
 def plan_merges(file_set: FileSet, times: StoreTimes) -> Iterator[Sequence[SealedFile]]:
     """Yield disjoint lists of files, each of one category."""
     retention_ms = times.log_time_ms - times.retention_floor_interval * INTERVAL_MS
     period_bits = TIMESTAMP_COUNTER_BITS + (retention_ms // _PERIOD_COUNT).bit_length()
-    tiers: dict[tuple[str, int, int], list[SealedFile]] = defaultdict(list)
+    tiers: dict[tuple[str, bool, int, int], list[SealedFile]] = defaultdict(list)
     for file in file_set.list_files(*MERGE_LIMITS):
         info = file.info
         file_count, record_count = MERGE_LIMITS[info.category]
         if 2 * info.record_count < record_count and file not in file_set.filters:
             period = 0 if info.category == "totals" else info.sealed_timestamp >> period_bits
             tier = max(info.record_count.bit_length() - 8, 0) // (file_count.bit_length() - 1)
-            tiers[info.category, period, tier].append(file)
-    for (category, _, _), files in tiers.items():
+            tiers[info.category, _has_long_leads(info), period, tier].append(file)
+    for (category, *_), files in tiers.items():
         file_count, record_count = MERGE_LIMITS[category]
         files.sort(key=lambda file: file.info.sealed_timestamp)
         for count, total in enumerate(accumulate(file.info.record_count for file in files), 1):

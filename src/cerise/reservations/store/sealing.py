@@ -2,7 +2,7 @@
 
 import bisect
 from collections.abc import Iterator, Sequence
-from itertools import chain
+from itertools import chain, product
 from typing import get_args
 
 import numpy as np
@@ -31,13 +31,13 @@ _USUAL_ID_AGE_MS = 500
 def split_rows(
     rows: Records, recent_floor_ms: int, carried_index: int
 ) -> Iterator[tuple[RowCategory, Words]]:
-    """Yield the indexes of each category's `rows`, which have distinct keys, in key order.
+    """Yield the indexes of each file's `rows`, which have distinct keys, in key order.
 
     Open rows from `carried_index` on are left out.
     """
-    categories, id_highs = classify_rows(rows, recent_floor_ms, carried_index)
-    for category_index, category in enumerate(get_args(RowCategory)):
-        if len(indexes := np.flatnonzero(categories == category_index)) > 0:
+    classes, id_highs = classify_rows(rows, recent_floor_ms, carried_index)
+    for class_index, (category, _) in enumerate(product(get_args(RowCategory), range(2))):
+        if len(indexes := np.flatnonzero(classes == class_index)) > 0:
             yield category, sort_by_key(rows, indexes, id_highs[indexes])
 
 

@@ -16,14 +16,19 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cerise.jit import compile_cold_subroutine, compile_kernel, compile_subroutine
-from cerise.protocol.codes import SITE_INDEX_BITS, TIMESTAMP_COUNTER_BITS, Status
+from cerise.protocol.codes import INTERVAL_MS, SITE_INDEX_BITS, TIMESTAMP_COUNTER_BITS, Status
 from cerise.protocol.records import Records
 from cerise.reservations.kernels.memory import Record, mix_word
 from cerise.reservations.kernels.scanning import (
     GATHER_DISTANCE,
     prefetch_row,
 )
-from cerise.reservations.kernels.shifts import get_id_time_ms, get_last_timestamp, is_open
+from cerise.reservations.kernels.shifts import (
+    get_end_interval,
+    get_id_time_ms,
+    get_last_timestamp,
+    is_open,
+)
 from cerise.reservations.records import ROW_DTYPE
 from cerise.reservations.store.kernels.page_cache import (
     PageCache,
@@ -53,6 +58,10 @@ DIGEST_BITS = 15
 # `open` files hold the open shifts for which the live table has no room.
 RowCategory = Literal["accepted", "refused", "overlay", "open"]
 _ACCEPTED, _REFUSED, _OVERLAY, _OPEN, _OMITTED = range(5)
+# `accepted` and `overlay` files hold either shifts that end within this many intervals of their ID,
+# or later ones. A scan of one moment then skips the former but for the last few hours, and finds
+# more of its rows in each page of the latter. journal/sealed-files.md has the measurements.
+MAX_SHORT_LEAD_INTERVAL_COUNT = 36
 
 GROUP_DTYPE = np.dtype(
     [
@@ -111,20 +120,25 @@ def compute_digest(seed: int, key: Record) -> Any:
 def classify_rows(
     rows: Records, recent_floor_ms: int, carried_index: int
 ) -> tuple[NDArray[np.uint8], NDArray[np.uint64]]:
-    """Return each row's index in RowCategory, or a higher one to omit it, and its `id_high`."""
-    categories, id_highs = np.empty(len(rows), np.uint8), np.empty(len(rows), np.uint64)
+    """Return each row's class and its `id_high`.
+
+    A class is twice the index in RowCategory, plus 1 for a long lead time. Higher ones are omitted.
+    """
+    classes, id_highs = np.empty(len(rows), np.uint8), np.empty(len(rows), np.uint64)
     for index, row in enumerate(rows):
         prefetch_row(rows, min(index + GATHER_DISTANCE, len(rows) - 1))
         id_highs[index] = row.id_high
         if row.status == 0 or row.status == Status.PENDING:
-            categories[index] = _OMITTED
+            classes[index] = 2 * _OMITTED
         elif is_open(row):
-            categories[index] = _OPEN if index < carried_index else _OMITTED
+            classes[index] = 2 * (_OPEN if index < carried_index else _OMITTED)
         elif row.status == Status.REFUSED:
-            categories[index] = _REFUSED
+            classes[index] = 2 * _REFUSED
         else:
-            categories[index] = _ACCEPTED if get_id_time_ms(row) >= recent_floor_ms else _OVERLAY
-    return categories, id_highs
+            category = _ACCEPTED if get_id_time_ms(row) >= recent_floor_ms else _OVERLAY
+            lead_count = get_end_interval(row) - get_id_time_ms(row) // INTERVAL_MS
+            classes[index] = 2 * category + (lead_count > MAX_SHORT_LEAD_INTERVAL_COUNT)
+    return classes, id_highs
 
 
 @compile_kernel
