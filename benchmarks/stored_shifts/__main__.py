@@ -8,7 +8,6 @@ two scenarios use up the shifts, so each needs its own run.
 
 import argparse
 import json
-import os
 import shutil
 import tempfile
 import time
@@ -23,6 +22,7 @@ import numpy as np
 from benchmarks.stored_shifts.generation import NORTH, OPERATOR_COUNT, SOUTH, generate_history
 from benchmarks.stored_shifts.load import StoredSites, run_ordinary_load, use_server_cores
 from cerise.bench.network import WideAreaNetwork
+from cerise.bench.shifts.eviction import evict_files
 from cerise.client import LimitChange
 from cerise.cluster.local import LocalCluster
 from cerise.cluster.provisioning import initialize_cluster
@@ -88,16 +88,14 @@ class Run:
     def list_files(self, name: str) -> list[Path]:
         return list((self.cluster.get_node_directory(name).raft_directory / "files").iterdir())
 
-    def evict_files(self) -> None:
+    def evict_stores(self) -> None:
         for name in self.list_names(NORTH) + self.list_names(SOUTH):
-            for path in self.list_files(name):
-                with suppress(FileNotFoundError), path.open("rb") as file:
-                    os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+            evict_files(self.list_files(name))
 
     @contextmanager
     def measure_phase(self, name: str) -> Iterator[dict[str, object]]:
         """Print the ordinary load's figures during the block, which starts with a cold cache."""
-        self.evict_files()
+        self.evict_stores()
         term = self.cluster.get_node_status(self.find_leader())["term"]
         with run_ordinary_load(self.cluster) as figures:
             start_seconds = time.monotonic()

@@ -1,9 +1,16 @@
-"""Gives a new cluster a past: the real state machines and files, in simulated time."""
+"""Gives a new cluster a past: the real state machines and files, in simulated time.
 
+Each core books one slice of the period. The slices' ledgers are added up, and their files merged.
+"""
+
+import multiprocessing
 import os
 import shutil
 import time
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 
@@ -13,10 +20,17 @@ from cerise.protocol.codes import INTERVAL_MS, SITE_INDEX_BITS, Kind
 from cerise.protocol.records import REQUEST_DTYPE, Records, join_records
 from cerise.raft.core.log import HardState
 from cerise.raft.core.messages import DiskState, LogPosition
+from cerise.raft.interface import Snapshot
 from cerise.raft.storage.directory import MemberDirectory
 from cerise.raft.storage.segments import append_hard_state
 from cerise.raft.storage.snapshots import SnapshotStore
+from cerise.reservations.node.allocator import retain_freed_memory
+from cerise.reservations.state.snapshots import restore_machine
+from cerise.reservations.store.compaction import merge_files, plan_merges
 from cerise.reservations.store.directory import DirectoryStorage
+from cerise.reservations.store.file_set import FileSet
+from cerise.reservations.store.sealed_file import FileWriter, SealedFile
+from cerise.reservations.store.shift_store import ShiftStore
 from tests.reservations.scripted import ScriptedGrid, ScriptedRegion
 
 NORTH, SOUTH, EAST = range(3)
@@ -26,6 +40,16 @@ SHIFTS_PER_SNAPSHOT = 75_000
 _CANCELLED_SHARE = 0.02
 _MAX_SAMPLE_COUNT = 3_200_000
 _LOG_INDEX = 1000
+# After its slice, a process sends the cancellations that are still due in this many steps.
+_LATER_STEP_COUNT = 8
+
+
+class _Slice(NamedTuple):
+    cluster_path: Path
+    # The log time of each step that books shifts, and that at which the history ends.
+    times_ms: range
+    end_ms: int
+    sample_count_per_step: int
 
 
 def _create_requests(generator: np.random.Generator, time_ms: int, span_ms: int) -> Records:
@@ -61,48 +85,123 @@ def _install_snapshot(cluster: LocalCluster, region: ScriptedRegion, directory: 
     shutil.rmtree(directory)
 
 
-def generate_history(cluster: LocalCluster, shift_count: int, span_seconds: float) -> Records:
-    """Book shifts from north to south until now. Return a sample of those that stand."""
-    generator, grid = np.random.default_rng(0), ScriptedGrid()
-    step_count = max(shift_count // SHIFTS_PER_SNAPSHOT, 1)
-    step_ms = int(1000 * span_seconds / step_count)
-    grid.alliance, grid.time_ms = cluster.alliance, int(1000 * time.time()) - step_count * step_ms
+def _create_grid(cluster: LocalCluster, time_ms: int) -> ScriptedGrid:
+    grid = ScriptedGrid()
+    grid.alliance, grid.time_ms = cluster.alliance, time_ms
     grid.regions = [ScriptedRegion(grid, index) for index in (NORTH, SOUTH, EAST)]
-    directories = [cluster.path / f"generated-{region.index}" for region in grid.regions]
-    for region, directory in zip(grid.regions, directories, strict=True):
-        directory.mkdir()
-        region.files = DirectoryStorage(directory)
+    for region in grid.regions:
+        region.files = DirectoryStorage(_get_directory(cluster, region.index))
         region.restore_snapshot(region.take_snapshot())
         region.machine.set_gateway_count(0)
+    return grid
 
+
+def _get_directory(cluster: LocalCluster, region_index: int) -> Path:
+    return cluster.path / f"generated-{region_index}"
+
+
+def _seal_region(region: ScriptedRegion) -> Snapshot:
+    """Take a snapshot, and delete the files that it no longer names."""
+    previous_names, snapshot = region.snapshot.file_names, region.take_snapshot()
+    for name in set(previous_names).difference(snapshot.file_names):
+        region.files.delete_file(name)
+    return snapshot
+
+
+def _generate_slice(plan: _Slice) -> tuple[list[Snapshot], Records]:
+    """Return each region's snapshot at `plan.end_ms`, and a sample of the shifts that stand."""
+    retain_freed_memory()
+    times_ms, generator = plan.times_ms, np.random.default_rng(plan.times_ms.start)
+    grid = _create_grid(LocalCluster(plan.cluster_path), times_ms.start - times_ms.step)
     north, south, _ = grid.regions
     cancelled_count = int(_CANCELLED_SHARE * SHIFTS_PER_SNAPSHOT)
     samples, cancellations = [], join_records([], REQUEST_DTYPE)
-    for _ in range(step_count):
-        grid.time_ms += step_ms
-        requests = _create_requests(generator, grid.time_ms, step_ms)
+    later_times_ms = np.linspace(times_ms[-1], plan.end_ms, _LATER_STEP_COUNT + 1, dtype=int)[1:]
+    for step_index, time_ms in enumerate([*times_ms, *later_times_ms.tolist()]):
+        step_ms, grid.time_ms = time_ms - grid.time_ms, time_ms
         # Each of these is cancelled at a random time before its start.
-        remaining_ms = cancellations["start_interval"].astype(int) * INTERVAL_MS - grid.time_ms
+        remaining_ms = cancellations["start_interval"].astype(int) * INTERVAL_MS - time_ms
         is_due = generator.random(len(cancellations)) * remaining_ms < step_ms
-        north.commit([requests, cancellations.compress(is_due)])
+        parts, cancellations = [cancellations.compress(is_due)], cancellations.compress(~is_due)
+        if step_index < len(times_ms):
+            parts.append(requests := _create_requests(generator, time_ms, step_ms))
+            count = cancelled_count + plan.sample_count_per_step
+            requests = requests.take(generator.permutation(len(requests))[:count])
+            requests["kind"][:cancelled_count] = Kind.CANCEL
+            cancellations = join_records([cancellations, requests[:cancelled_count]], REQUEST_DTYPE)
+            samples.append(requests[cancelled_count:])
+        north.commit(parts)
         for _ in range(3):
             north.send_to(south)
             south.send_to(north)
-        for region, directory in zip((north, south), directories, strict=False):
-            names = set(region.take_snapshot().file_names)
-            names.update(file.name for x in region._snapshotter._changes for file in x.added)
-            for path in directory.iterdir():
-                if path.name not in names:
-                    path.unlink()
-        requests = requests.take(generator.permutation(len(requests)))
-        requests["kind"][:cancelled_count] = Kind.CANCEL
-        parts = [cancellations.compress(~is_due), requests[:cancelled_count]]
-        cancellations = join_records(parts, REQUEST_DTYPE)
-        samples.append(requests[cancelled_count:][: _MAX_SAMPLE_COUNT // step_count].copy())
+        for region in (north, south):
+            _seal_region(region)
     grid.exchange_messages()
-    if north.machine.get_register("accepted_count") != step_count * SHIFTS_PER_SNAPSHOT:
+    if north.machine.get_register("accepted_count") != len(times_ms) * SHIFTS_PER_SNAPSHOT:
         raise RuntimeError("some generated shifts were not accepted")
-    for region, directory in zip(grid.regions, directories, strict=True):
-        _install_snapshot(cluster, region, directory)
+    return list(map(_seal_region, grid.regions)), join_records(samples, REQUEST_DTYPE)
+
+
+def _join_slices(region: ScriptedRegion, snapshots: list[Snapshot]) -> None:
+    """Give `region` the state of all `snapshots`, with the files that a replica would have."""
+    region.restore_snapshot(snapshots[-1])
+    machine = region.machine
+    ledger, file_set = machine.lines.ledger, machine.store.file_set
+    files = list(file_set.files)
+    for snapshot in snapshots[:-1]:
+        other = restore_machine(region.index, snapshot, region.files)
+        ledger.cells["booked_kw"] += other.lines.ledger.cells["booked_kw"]
+        ledger.operator_kw[:] += other.lines.ledger.operator_kw
+        machine.registers["accepted_count"] += other.get_register("accepted_count")
+        timestamp = max(machine.get_register("timestamp"), other.get_register("timestamp"))
+        machine.registers["timestamp"] = timestamp
+        files += other.store.file_set.files
+    times = machine.get_store_times()
+
+    def merge_group(file_set: FileSet, group: list[SealedFile]) -> list[SealedFile]:
+        with FileWriter(region.files) as writer:
+            merge_files(writer, group, file_set, region.index)
+        for file in group:
+            region.files.delete_file(file.name)
+        return writer.files
+
+    def create_file_set() -> FileSet:
+        return FileSet(files, times.timestamp, filters=file_set.filters)
+
+    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as executor:
+        while groups := list(plan_merges(create_file_set(), times)):
+            merges = []
+            # One plan has only one merge for each size of file.
+            while groups:
+                merges += [executor.submit(merge_group, create_file_set(), x) for x in groups]
+                files = [file for file in files if not any(file in group for group in groups)]
+                groups = list(plan_merges(create_file_set(), times))
+            files += [file for merge in merges for file in merge.result()]
+    machine.store = ShiftStore(machine.store.live_rows.copy(), create_file_set())
+    machine.refresh_arrays()
+
+
+def generate_history(cluster: LocalCluster, shift_count: int, span_seconds: float) -> Records:
+    """Book shifts from north to south until now. Return a sample of those that stand."""
+    step_count = max(shift_count // SHIFTS_PER_SNAPSHOT, 1)
+    step_ms, end_ms = int(1000 * span_seconds / step_count), int(1000 * time.time())
+    times_ms = range(end_ms - (step_count - 1) * step_ms, end_ms + 1, step_ms)
+    slice_length = -(-step_count // len(os.sched_getaffinity(0)))
+    create_slice = partial(
+        _Slice, cluster.path, end_ms=end_ms, sample_count_per_step=_MAX_SAMPLE_COUNT // step_count
+    )
+    starts = range(0, step_count, slice_length)
+    plans = [create_slice(times_ms[start : start + slice_length]) for start in starts]
+    for region_index in (NORTH, SOUTH, EAST):
+        _get_directory(cluster, region_index).mkdir()
+    with multiprocessing.get_context("spawn").Pool(len(plans)) as pool:
+        snapshot_lists, samples = zip(*pool.map(_generate_slice, plans), strict=True)
+
+    def install_region(region: ScriptedRegion) -> None:
+        _join_slices(region, [snapshots[region.index] for snapshots in snapshot_lists])
+        _install_snapshot(cluster, region, _get_directory(cluster, region.index))
+
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(install_region, _create_grid(cluster, end_ms).regions))
     sample = join_records(samples, REQUEST_DTYPE)
-    return sample.take(generator.permutation(len(sample)))
+    return sample.take(np.random.default_rng(0).permutation(len(sample)))
