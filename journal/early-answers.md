@@ -63,7 +63,7 @@ leader can confirm. The answer is then like one that the network delayed.
   shows as decided. The time in which an acceptance can be lost from the export grows by one commit.
 - Of a participant: a repeated prepare could get a no vote, so the resend revokes an inherited hold
   instead. The participant may have lost the hold too. While it rebuilds, it therefore books a revoked
-  shift even without an acceptance, which before it ignored. If its vote is lost, S is not in the export.
+  shift even without an acceptance, which before it ignored. If its vote is lost, the source [asks for it again](late-outcomes.md#a-lost-vote).
 
 **Replacements are answered on apply,** and so are not inherited. Their site acknowledges the old shift's
 revocation at once, and a later leader that lacks E would ignore that.

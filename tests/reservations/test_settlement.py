@@ -5,19 +5,20 @@ from msgspec.structs import replace
 
 from cerise.errors import InputError
 from cerise.protocol.codes import INTERVAL_MS, Kind, Status
-from cerise.protocol.control import ReadEvents, ScanShifts, ShiftFilter
+from cerise.protocol.control import ReadEvents, ScanShifts, SetLimit, ShiftFilter
 from cerise.protocol.records import SHIFT_DTYPE
 from cerise.protocol.shifts import get_interval_start
 from cerise.reservations.queries.jobs import create_job
 from cerise.reservations.state.batch import create_configuration
 from tests.reservations.exports import check_totals, read_totals
-from tests.reservations.recovery import force_recovery, resend_records
+from tests.reservations.recovery import force_recovery, recover_without_loss, resend_records
 from tests.reservations.scripted import START_INTERVAL, ScriptedGrid
 from tests.reservations.support import (
     CENTRAL_TO_SOUTH,
     NORTH,
     NORTH_TO_CENTRAL,
     SOUTH,
+    create_change,
     shrink_store,
 )
 
@@ -178,3 +179,62 @@ def test_earlier_ending_from_another_region_replaces_a_counted_one(is_sealed):
     assert read_totals(north.machine) == {ROUTE: (1, 10, 50)}
     for region in grid.regions:
         check_totals(region.machine)
+
+
+def book_running_shift(grid, is_commit_delivered):
+    """Return a shift of 60 MW for an hour, 10 minutes after its start."""
+    north, central, south = grid.regions
+    request = grid.create_request(SOUTH, 60_000, interval_count=12)
+    north.submit(request)
+    for participant in (central, south):
+        north.send_to(participant)
+        participant.send_to(north)
+    grid.exchange_messages(excluded=() if is_commit_delivered else (central,))
+    grid.time_ms = (START_INTERVAL + 4) * INTERVAL_MS
+    return request
+
+
+@pytest.mark.parametrize("day_count", [1, 8, 20])
+@pytest.mark.parametrize("is_commit_delivered", [False, True])
+@pytest.mark.parametrize("is_revoked", [False, True])
+def test_participant_counts_an_ending_that_arrives_after_retention(
+    day_count, is_commit_delivered, is_revoked
+):
+    grid = ScriptedGrid()
+    north, central, _ = grid.regions
+    request = book_running_shift(grid, is_commit_delivered)
+    if is_revoked:
+        north.commit(changes=[create_change(SetLimit, NORTH_TO_CENTRAL, limit_kw=0, curtail=True)])
+        north.run_bulk_work()
+        grid.time_ms += INTERVAL_MS
+    north.submit(request, Kind.CANCEL)
+    grid.exchange_messages(excluded=(central,))
+    for _ in range(day_count):
+        advance_days(grid, 1)
+
+    grid.exchange_messages()
+
+    names = ("shift_count", "energy_mwh", "cancelled_mwh", "held_mwh")
+    expected = (1, 10, 0, 5) if is_revoked else (1, 10, 50, 0)
+    for _ in range(2):
+        for region in grid.regions:
+            assert read_totals(region.machine, names, direction=CENTRAL_TO_SOUTH) == {
+                ROUTE: expected
+            }
+        advance_days(grid, 0)
+    assert grid.count_open_shifts() == 0
+
+
+def test_ending_that_a_rebuild_repeats_after_retention_is_counted_once():
+    grid = ScriptedGrid()
+    north, central, _ = grid.regions
+    north.submit(book_running_shift(grid, is_commit_delivered=True), Kind.CANCEL)
+    grid.exchange_messages()
+    configuration = create_configuration(grid.alliance, NORTH)
+    north.commit(configuration=replace(configuration, revision=2, retention_seconds=30 * 86_400))
+    for _ in range(2):
+        advance_days(grid, 10)
+
+    recover_without_loss(grid, north)
+
+    assert read_totals(central.machine, direction=CENTRAL_TO_SOUTH) == {ROUTE: (1, 10, 50)}

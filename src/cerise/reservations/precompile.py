@@ -22,7 +22,7 @@ from cerise.reservations.kernels.early_responses import (
     response_on_votes,
 )
 from cerise.reservations.kernels.hints import RUN_DTYPE, encode_runs
-from cerise.reservations.kernels.inheritance import inherit_holds
+from cerise.reservations.kernels.inheritance import inherit_holds, put_holds_in_doubt
 from cerise.reservations.kernels.messages import apply_messages, receive_messages
 from cerise.reservations.kernels.rebuilding import resend_totals, revoke_undecided_shifts
 from cerise.reservations.kernels.reference import create_reference
@@ -52,6 +52,7 @@ def load_kernels() -> None:
     apply_messages(machine.arrays, 0, view_records(b"", MESSAGE_DTYPE))
     apply_directives(machine.arrays, int(Kind.TIME_OUT), 0, view_records(b"", KEY_DTYPE))
     inherit_holds(machine.arrays)
+    put_holds_in_doubt(machine.arrays)
     block_shifts(machine.arrays, 0, view_records(b"", KEY_DTYPE))
     headers, messages = view_records(b"", CHUNK_HEADER_DTYPE), view_records(b"", MESSAGE_DTYPE)
     response_on_votes(machine.arrays, 0, 0, True, headers, messages, operations)

@@ -34,7 +34,8 @@ ROW_DTYPE = np.dtype(
         *STATUS_FIELDS,
         # Counts the row's changes. It orders the copies that have the same timestamps.
         ("revision", "<u2"),
-        # The yes votes that an inherited hold lacks (`kernels/inheritance.py`). Otherwise 0.
+        # The yes votes that an inherited hold lacks (`kernels/inheritance.py`). In a participant,
+        # 1 from that hold's ending until its source has counted them. Otherwise 0.
         ("missing_vote_mask", "<u2"),
         *TIMESTAMP_FIELDS,
         *TERMS_FIELDS,
@@ -113,13 +114,18 @@ TERMS_MESSAGE_DTYPE = np.dtype(
         # This and `release_offset_ms` are those of REVOKED_ROW_DTYPE, or 0.
         ("attested_mask", "<u2"),
         ("kind", "u1"),
-        ("padding", "u1"),
+        # INHERITED_OUTCOME_FLAG and REPEATED_OUTCOME_FLAG.
+        ("outcome_flags", "u1"),
         ("release_offset_ms", "<u4"),
         ("earliest_start_interval", "<u4"),
         ("latest_start_interval", "<u4"),
         ("destinations", "u1", (MAX_DESTINATION_COUNT,)),
     ]
 )
+# The shift has ended, and its source still counts votes that may add an acceptance.
+INHERITED_OUTCOME_FLAG = 1
+# The receiver may already have counted the shift's ending in its totals.
+REPEATED_OUTCOME_FLAG = 2
 # TOTAL: one settlement total (`store/kernels/totals.py`).
 TOTAL_MESSAGE_DTYPE = np.dtype(
     [

@@ -32,7 +32,8 @@ def _clear_inheritance(machine, is_selected):
     is_closed = (rows["status"] != Status.PENDING) & (rows["status"] != Status.CANCELLING)
     is_closed &= (rows["flags"] == 0) & (rows["paired_id_high"] == 0)
     machine.registers["open_count"] -= np.count_nonzero(is_selected & is_closed)
-    machine.registers["inherited_count"] -= np.count_nonzero(is_selected)
+    is_own = rows["source"] == machine.region
+    machine.registers["inherited_count"] -= np.count_nonzero(is_selected & is_own)
     rows["missing_vote_mask"][is_selected] = 0
 
 
@@ -69,9 +70,10 @@ def plant_repeated_prepare(monkeypatch):
 
 
 def plant_votes_ignored_after_cancellation(monkeypatch):
+    statuses = [Status.CANCELLING, Status.CANCELLED]
     _change_applied_rows(
         monkeypatch,
-        lambda machine, rows: _clear_inheritance(machine, rows["status"] == Status.CANCELLING),
+        lambda machine, rows: _clear_inheritance(machine, np.isin(rows["status"], statuses)),
     )
 
 

@@ -5,7 +5,7 @@ from unittest.mock import patch
 
 from cerise.errors import UnavailableError
 from cerise.protocol.codes import Kind, Status
-from cerise.protocol.control import ReadEvents, ScanShifts
+from cerise.protocol.control import ReadEvents, ScanShifts, ShiftFilter
 from cerise.protocol.records import SHIFT_DTYPE, view_records
 from cerise.reservations.leader import early_responses
 from cerise.reservations.node.control_service import handle_call
@@ -79,7 +79,8 @@ class _Faults:
             elif not page.has_more or page.next_cursor > cursor[:16] + b"\xff":
                 rows = view_records(page.rows, SHIFT_DTYPE)
                 timestamps = rows["decided_timestamp"][rows["id_low"] == shift.request["id_low"]]
-                assert timestamps.any() or self.spared_region is not None, "an export lacks a shift"
+                is_recovered = shift.source == self.spared_region
+                assert timestamps.any() or is_recovered, "an export lacks a shift"
                 self.counts["checked_exports"] += 1
 
         cursor = b"".join(shift.request[x].item().to_bytes(8) for x in ("id_high", "id_low"))
@@ -99,19 +100,19 @@ class _Faults:
 
 
 class _FeedReader:
-    """Follows the events of one region's own shifts."""
+    """Follows the events of one region's own shifts, or of all shifts on its `direction`."""
 
-    def __init__(self, grid, region):
-        self._grid, self._region = grid, region
+    def __init__(self, grid, region, direction):
+        self._grid, self._region, self._direction = grid, region, direction
         self._cursor = 0
         self.events = []
 
     def read_events(self):
         machine, has_more = self._grid.list_newest_machines()[self._region], True
         while has_more:
-            page = create_job(machine, ReadEvents(cursor=self._cursor))()
-            rows = view_records(page.rows, SHIFT_DTYPE)
-            self.events += rows[rows["source"] == self._region][["id_low", "status"]].tolist()
+            call = ReadEvents(filter=ShiftFilter(direction=self._direction), cursor=self._cursor)
+            page = create_job(machine, call)()
+            self.events += view_records(page.rows, SHIFT_DTYPE)[["id_low", "status"]].tolist()
             self._cursor, has_more = page.next_cursor, page.has_more
 
     def poll_events(self):
@@ -119,7 +120,7 @@ class _FeedReader:
         self._grid.simulation.call_later(0.2, self.poll_events)
 
     def check_events(self):
-        late_reader = _FeedReader(self._grid, self._region)
+        late_reader = _FeedReader(self._grid, self._region, self._direction)
         late_reader.read_events()
         self.read_events()
         assert self.events == late_reader.events, "the feed depends on when it is read"
@@ -160,8 +161,11 @@ def run_random_scenario(seed):
         generate_requests(grid, faults.end_seconds, is_flexible=seed % 4 >= 2)
         faults.cancel_undecided_shifts()
         # A forced recovery repeats events.
-        regions = () if seed % 5 == 4 else range(len(grid.groups))
-        readers = [_FeedReader(grid, region) for region in regions]
+        readers = [
+            _FeedReader(grid, machine.region, direction)
+            for machine in ([] if seed % 5 == 4 else grid.list_newest_machines())
+            for direction in (None, *machine.lines.initial_limits_kw)
+        ]
         for reader in readers:
             reader.poll_events()
         if seed % 5 == 4:

@@ -60,7 +60,7 @@ class SimulatedGrid:
         # With it, each new shift has its own site, which acknowledges late.
         self.attesting_room = ControlRoom(self, "attesting-room") if has_attestations else None
         self.handle_early_response = lambda _machine, _shift: None
-        self._has_recovered = False
+        self._recovered_regions = set()
         self._digests = {}
         self._settlement = SettlementChecker()
         if is_started:
@@ -153,7 +153,7 @@ class SimulatedGrid:
         """Lose every disk of the region but an old copy of one, and recover from that."""
         for id_low in self._settlement.record_exports(self.list_newest_machines(), region):
             self.history.shifts[id_low].is_acceptance_lost = True
-        self._has_recovered = True
+        self._recovered_regions.add(region)
         group = self.groups[region]
         for node in group.nodes:
             node.wipe_disk()
@@ -228,8 +228,12 @@ class SimulatedGrid:
                 _check_replica(node.application.machine, expected_ids, expected_kw)
         check_replacements(self.history.shifts.values(), self.list_newest_machines())
         self._settlement.check_exports(self.list_newest_machines())
-        if not self._has_recovered:
-            check_acceptances(self.history.shifts, self.list_newest_machines())
+        # A source's own forced recovery can lose a decision, which `SettlementChecker` covers.
+        shifts = self.history.shifts.items()
+        check_acceptances(
+            {id_low: x for id_low, x in shifts if x.source not in self._recovered_regions},
+            self.list_newest_machines(),
+        )
         if self.attesting_room is not None:
             check_attestations(self.history.shifts, self.list_newest_machines())
 

@@ -1,24 +1,32 @@
-"""The feed of a source has each event of an inherited hold once, and in order."""
+"""An inherited hold is settled, and each feed has each of its events once and in order."""
 
 import pytest
+from msgspec.structs import replace
 
 from cerise.protocol.codes import Kind, Status
-from cerise.protocol.control import ReadEvents
+from cerise.protocol.control import ReadEvents, ShiftFilter
 from cerise.protocol.records import SHIFT_DTYPE, view_records
+from cerise.reservations.kernels.inheritance import inherit_holds
 from cerise.reservations.queries.jobs import create_job
+from tests.reservations.exports import read_export
+from tests.reservations.recovery import recover_without_loss
+from tests.reservations.scripted import ScriptedGrid
 from tests.reservations.simulation.grid import SimulatedGrid
 from tests.reservations.simulation.scenario import run_random_scenario
 from tests.reservations.simulation.test_early_responses import accept_and_lose_votes, heal_and_check
-from tests.reservations.support import NORTH, NORTH_TO_CENTRAL, SOUTH
+from tests.reservations.support import CENTRAL, CENTRAL_TO_SOUTH, NORTH, NORTH_TO_CENTRAL, SOUTH
 
 
-def read_statuses(grid, cursor):
-    page = create_job(grid.get_machine(NORTH), ReadEvents(cursor=cursor))()
+def read_statuses(grid, cursor, region=NORTH):
+    """Read the feed of the source's own shifts, or that of the transit line."""
+    shift_filter = ShiftFilter(direction=CENTRAL_TO_SOUTH if region == CENTRAL else None)
+    page = create_job(grid.get_machine(region), ReadEvents(filter=shift_filter, cursor=cursor))()
     return view_records(page.rows, SHIFT_DTYPE)["status"].tolist(), page.next_cursor
 
 
 @pytest.mark.parametrize("ending", [Status.CANCELLED, Status.REVOKED])
-def test_ending_before_the_last_vote_is_reported_once(ending):
+@pytest.mark.parametrize("region", [NORTH, CENTRAL])
+def test_ending_before_the_last_vote_is_reported_once(ending, region):
     grid = SimulatedGrid(0)
     shift = accept_and_lose_votes(grid)
     if ending == Status.CANCELLED:
@@ -26,12 +34,12 @@ def test_ending_before_the_last_vote_is_reported_once(ending):
     else:
         grid.control_room.set_limit(NORTH_TO_CENTRAL, 0)
     grid.simulation.run_for(1)
-    early_statuses, cursor = read_statuses(grid, 0)
+    early_statuses, cursor = read_statuses(grid, 0, region)
 
     heal_and_check(grid)
 
-    assert early_statuses + read_statuses(grid, cursor)[0] == [Status.ACCEPTED, ending]
-    assert read_statuses(grid, 0)[0] == [Status.ACCEPTED, ending]
+    assert early_statuses + read_statuses(grid, cursor, region)[0] == [Status.ACCEPTED, ending]
+    assert read_statuses(grid, 0, region)[0] == [Status.ACCEPTED, ending]
 
 
 def test_ending_is_reported_when_a_forced_recovery_loses_the_last_vote():
@@ -52,6 +60,59 @@ def test_ending_is_reported_when_a_forced_recovery_loses_the_last_vote():
     actual = early_statuses + read_statuses(grid, cursor)[0]
     assert actual.count(Status.REVOKED) == 1
     assert sorted(actual) == sorted(read_statuses(grid, 0)[0])
+
+
+def test_transit_feed_reports_an_ending_that_a_no_vote_follows():
+    grid = ScriptedGrid()
+    north, central, south = grid.regions
+    request = grid.create_request(SOUTH, 1)
+    north.submit(request)
+    inherit_holds(north.machine.arrays)
+    north.submit(request, Kind.CANCEL)
+    grid.exchange_messages(excluded=(south,))
+    call = ReadEvents(filter=ShiftFilter(direction=CENTRAL_TO_SOUTH), cursor=0)
+    first_page = create_job(central.machine, call)()
+
+    # A region that marks itself as unreachable votes no.
+    south.commit(chunks=[north.create_chunk(south)], unreachable_mask=1 << SOUTH)
+    grid.exchange_messages()
+
+    second_page = create_job(central.machine, replace(call, cursor=first_page.next_cursor))()
+    rows = view_records(first_page.rows + second_page.rows, SHIFT_DTYPE)
+    assert (rows["status"].tolist(), grid.count_open_shifts()) == ([Status.CANCELLED], 0)
+
+
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_accepted_shift_is_settled_when_a_forced_recovery_loses_its_vote(is_cancelled):
+    grid = SimulatedGrid(0)
+    survivor = grid.groups[SOUTH].nodes[0]
+    old_disk = survivor.copy_disk()
+    shift = accept_and_lose_votes(grid)
+    if is_cancelled:
+        grid.submit(shift, Kind.CANCEL)
+    grid.simulation.run_for(0.1)
+    grid.force_recovery(SOUTH, survivor, old_disk)
+    grid.control_room.confirm_lines(SOUTH)
+
+    heal_and_check(grid)
+
+    assert shift.request["id_low"].item() in read_export(grid.get_machine(NORTH))
+
+
+def test_recovered_participant_repeats_the_power_that_it_granted():
+    grid = ScriptedGrid()
+    north, central, south = grid.regions
+    grid.book_shift(central, south, 150_000)
+    request = grid.create_request(SOUTH, 300_000, min_power_kw=1)
+    north.submit(request)
+    north.send_to(central)
+    inherit_holds(north.machine.arrays)
+
+    recover_without_loss(grid, central)
+
+    assert north.submit(request, Kind.LOOKUP)["power_kw"] == 250_000
+    for region in grid.regions:
+        assert read_export(region.machine)[request["id_low"].item()].status == Status.REVOKED
 
 
 def test_ending_of_a_restored_inherited_hold_is_settled_once():

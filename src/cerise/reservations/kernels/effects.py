@@ -4,7 +4,7 @@ from typing import Any
 
 import numpy as np
 
-from cerise.jit import compile_subroutine
+from cerise.jit import compile_cold_subroutine, compile_subroutine
 from cerise.protocol.codes import Kind, Reason, Status
 from cerise.reservations.kernels.capacity import CheckResult
 from cerise.reservations.kernels.layout import State
@@ -22,15 +22,18 @@ from cerise.reservations.kernels.shifts import (
     has_release_offset,
     is_flexible,
     is_holding,
+    is_inherited,
     view_as_revoked,
 )
 from cerise.reservations.kernels.source_times import attach_times
 from cerise.reservations.kernels.table import hash_key, initialize_shift
 from cerise.reservations.kernels.terms import copy_terms
 from cerise.reservations.records import (
+    INHERITED_OUTCOME_FLAG,
     MAX_PUBLIC_REVISION,
     MESSAGE_DTYPE,
     OUTCOME_MESSAGE_DTYPE,
+    REPEATED_OUTCOME_FLAG,
     REPLY_MESSAGE_DTYPE,
     TERMS_MESSAGE_DTYPE,
 )
@@ -101,15 +104,37 @@ def send_reply(
 @compile_subroutine
 def send_shift(state: State, peer: int, shift: Record, kind: int) -> None:
     """Send `kind` with the row's reason and, if that kind carries them, its terms and times."""
+    _send_flagged_shift(state, peer, shift, kind, 0)
+
+
+@compile_cold_subroutine
+def repeat_outcome(state: State, participant: int, shift: Record) -> None:
+    """Send a RESTORE or RELEASE with transitions that `participant` may already know."""
+    has_ending = shift.ended_timestamp != 0 and state.registers[0].entry_version >= 4
+    kind = Kind.RESTORE.value if is_holding(shift) else Kind.RELEASE.value
+    _send_flagged_shift(state, participant, shift, kind, REPEATED_OUTCOME_FLAG * has_ending)
+
+
+@compile_cold_subroutine
+def repeat_to_participants(state: State, shift: Record) -> None:
+    for hop in range(count_hops(shift.route)):
+        repeat_outcome(state, state.routing.importers[shift.route[hop]] + 0, shift)
+
+
+@compile_subroutine
+def _send_flagged_shift(state: State, peer: int, shift: Record, kind: int, flags: Any) -> None:
+    outcome_flags = flags | INHERITED_OUTCOME_FLAG * is_inherited(shift)
     attested_mask = get_attested_mask(shift)
     has_release_state = attested_mask != 0 or (has_release_offset(shift) and not is_holding(shift))
-    if has_release_state or (is_flexible(shift) and kind != Kind.COMMIT and kind != Kind.ABORT):
+    has_terms = is_flexible(shift) and kind != Kind.COMMIT and kind != Kind.ABORT
+    if has_release_state or has_terms or outcome_flags != 0:
         message = start_message(state, peer)
         clear_record(message)
         message.kind = Kind.TERMS.value
         message.site_key = shift.site_key
         terms = _view_as_terms(message)
         copy_terms(terms, shift)
+        terms.outcome_flags = outcome_flags
         if has_release_state:
             terms.attested_mask = attested_mask
             terms.release_offset_ms = view_as_revoked(shift).release_offset_ms

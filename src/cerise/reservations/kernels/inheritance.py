@@ -3,20 +3,20 @@
 An earlier leader may have answered `accepted` from votes that its log has since lost
 (`early_responses.py`). So only a no vote refuses such an inherited hold. Its votes are still
 counted after it has been cancelled or revoked, so that the export shows it if all of them are yes.
+Until then, the event feeds of the source and of the participants omit that ending.
 """
 
 from typing import Any
 
 from cerise.jit import compile_cold_subroutine, compile_loop_kernel, compile_subroutine
-from cerise.protocol.codes import TIMESTAMP_COUNTER_BITS, Kind, Reason, Status
-from cerise.reservations.kernels.effects import send_to_participants
+from cerise.protocol.codes import TIMESTAMP_COUNTER_BITS, Reason, Status
+from cerise.reservations.kernels.effects import repeat_to_participants
 from cerise.reservations.kernels.layout import State
 from cerise.reservations.kernels.ledger import set_booking, take_timestamp
 from cerise.reservations.kernels.memory import Record
 from cerise.reservations.kernels.merging import Outcome, merge_outcome
 from cerise.reservations.kernels.shifts import (
     apply_grant,
-    is_holding,
     is_inherited,
     is_open,
     is_replacement,
@@ -24,7 +24,7 @@ from cerise.reservations.kernels.shifts import (
     was_accepted,
 )
 from cerise.reservations.kernels.source_times import convert_to_offset, get_ending_offset
-from cerise.reservations.records import NO_RELEASE_OFFSET
+from cerise.reservations.records import INHERITED_OUTCOME_FLAG, NO_RELEASE_OFFSET
 
 
 @compile_loop_kernel
@@ -40,20 +40,31 @@ def inherit_holds(state: State) -> None:
             shift.acceptance_offset_ms = convert_to_offset(shift, timestamp)
 
 
+@compile_loop_kernel
+def put_holds_in_doubt(state: State) -> None:
+    """Stop awaiting votes after a forced recovery, whose lost entries may have decided a hold."""
+    for shift in state.table.rows[: state.table.header[0].row_count]:
+        if shift.status == Status.PENDING:
+            shift.awaited_mask = 0
+            if is_inherited(shift):
+                set_missing_votes(state, shift, 0)
+
+
 @compile_subroutine
 def set_missing_votes(state: State, shift: Record, missing_vote_mask: Any) -> None:
     registers = state.registers[0]
+    is_own = shift.source == registers.region
     registers.open_count -= is_open(shift)
-    registers.inherited_count -= is_inherited(shift)
+    registers.inherited_count -= is_own and is_inherited(shift)
     shift.missing_vote_mask = missing_vote_mask
     shift.revision += 1
     registers.open_count += is_open(shift)
-    registers.inherited_count += is_inherited(shift)
+    registers.inherited_count += is_own and is_inherited(shift)
 
 
 @compile_cold_subroutine
 def stop_counting_votes(state: State, shift: Record) -> None:
-    """End the inheritance of a hold that can no longer get all of its yes votes."""
+    """End the inheritance of a hold whose votes can no longer add an acceptance."""
     set_missing_votes(state, shift, 0)
     # After a forced recovery, a report may have added the acceptance. The totals then count the
     # ending by its timestamp, and would count a second one again.
@@ -63,11 +74,22 @@ def stop_counting_votes(state: State, shift: Record) -> None:
         shift.ended_timestamp = take_timestamp(state)
 
 
+@compile_subroutine
+def follow_inheritance(state: State, shift: Record, outcome_flags: Any) -> None:
+    """Record in a participant's row whether its source still counts votes."""
+    if outcome_flags & INHERITED_OUTCOME_FLAG and not was_accepted(shift):
+        set_missing_votes(state, shift, 1)
+    elif is_inherited(shift):
+        stop_counting_votes(state, shift)
+
+
 @compile_cold_subroutine
 def count_inherited_vote(state: State, shift: Record, hop: int, vote: Record) -> None:
     """Count `vote` for an inherited hold. If that is PENDING, the caller decides it."""
     if vote.reason != Reason.NONE:
         stop_counting_votes(state, shift)
+        if shift.status != Status.PENDING:
+            repeat_to_participants(state, shift)
         return
     set_missing_votes(state, shift, shift.missing_vote_mask & ~(1 << hop))
     if shift.status == Status.PENDING:
@@ -82,5 +104,4 @@ def count_inherited_vote(state: State, shift: Record, hop: int, vote: Record) ->
     if merge_outcome(state, shift, outcome):
         set_limiting_line(shift, direction, interval, shift.free_kw + 0)
         state.registers[0].accepted_count += 1
-        kind = Kind.RESTORE.value if is_holding(shift) else Kind.RELEASE.value
-        send_to_participants(state, shift, kind)
+        repeat_to_participants(state, shift)

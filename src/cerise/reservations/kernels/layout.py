@@ -58,7 +58,7 @@ REGISTERS_DTYPE = np.dtype(
         # Deletion ignores this much of log time, which passed in steps, until the second register.
         ("deletion_lag_ms", "<i8"),
         ("deletion_lag_end_ms", "<i8"),
-        # The rows that have a `missing_vote_mask`.
+        # The region's own shifts that have a `missing_vote_mask`.
         ("inherited_count", "<i8"),
     ]
 )

@@ -20,7 +20,8 @@ from cerise.reservations.kernels.effects import (
     view_as_outcome,
     view_as_reply,
 )
-from cerise.reservations.kernels.inheritance import count_inherited_vote
+from cerise.reservations.kernels.inheritance import count_inherited_vote, follow_inheritance
+from cerise.reservations.kernels.late_endings import count_late_ending, find_late_row
 from cerise.reservations.kernels.layout import State
 from cerise.reservations.kernels.ledger import find_owned_direction, set_booking, set_status
 from cerise.reservations.kernels.memory import Record, clear_record, copy_prefix
@@ -37,6 +38,7 @@ from cerise.reservations.kernels.rebuilding import (
     apply_report,
     checks_peers,
     import_total,
+    repeat_lost_vote,
 )
 from cerise.reservations.kernels.replacement import is_replaceable, load_base, pair_shifts
 from cerise.reservations.kernels.shifts import (
@@ -51,6 +53,7 @@ from cerise.reservations.kernels.shifts import (
 )
 from cerise.reservations.kernels.source_times import unpack_window
 from cerise.reservations.kernels.table import find_live_row, insert_row, load_row, prefetch_slot
+from cerise.reservations.records import REPEATED_OUTCOME_FLAG
 
 
 @compile_loop_kernel
@@ -75,7 +78,9 @@ def apply_messages(state: State, peer: int, messages: Records) -> None:
         if message.kind == Kind.TERMS:
             copy_prefix(terms, message)
             continue
-        if message.kind == Kind.PREPARE:
+        if message.kind == Kind.PREPARE and message.reason == Reason.REGION_RECOVERED:
+            repeat_lost_vote(state, peer, message)
+        elif message.kind == Kind.PREPARE:
             _apply_prepare(state, peer, message)
         elif message.kind == Kind.COMMIT or message.kind == Kind.ABORT:
             _apply_decision(state, peer, message)
@@ -178,12 +183,17 @@ def _apply_decision(state: State, source: int, decision: Record) -> None:
                 trim_power(shift, decision.power_kw + 0),
             )
             set_booking(state, shift, Status.ACCEPTED.value, flags, power_kw)
+    if row_index >= 0:
+        follow_inheritance(state, state.table.rows[row_index], 0)
 
 
 @compile_subroutine
 def _apply_source_record(state: State, source: int, message: Record) -> None:
     """Apply a RELEASE or RESTORE."""
     row_index, outcome = load_row(state, message, source), read_outcome(state, source, message)
+    outcome_flags = state.outboxes.received_terms[source].outcome_flags + 0
+    if row_index < 0:
+        row_index = find_late_row(state, message, source)
     # A shift that was revoked while undecided may be running, on a hold that this region has lost.
     is_lost_hold = (
         message.kind == Kind.RESTORE
@@ -194,8 +204,11 @@ def _apply_source_record(state: State, source: int, message: Record) -> None:
         if message.kind == Kind.RESTORE and not _admit_restored_shift(state, source, message):
             return
         row_index = insert_lost_shift(state, source, message, source)
+        if outcome.ending_offset_ms != 0 and not outcome_flags & REPEATED_OUTCOME_FLAG:
+            count_late_ending(state, state.table.rows[row_index], outcome)
     if row_index >= 0:
         merge_outcome(state, state.table.rows[row_index], outcome)
+        follow_inheritance(state, state.table.rows[row_index], outcome_flags)
     if message.kind == Kind.RELEASE:
         send_message(state, source, message, Kind.RELEASED.value, Reason.NONE.value)
 

@@ -10,17 +10,19 @@ from typing import Any
 from cerise.jit import compile_cold_subroutine, compile_loop_kernel, compile_subroutine
 from cerise.protocol.codes import Kind, Reason, Status
 from cerise.protocol.records import Records
+from cerise.reservations.kernels.capacity import CheckResult
 from cerise.reservations.kernels.effects import (
     announce_revocation,
     finish_message,
+    repeat_outcome,
+    repeat_to_participants,
     respond_to_waiter,
     send_message,
+    send_reply,
     send_shift,
-    send_to_participants,
     start_message,
     view_as_outcome,
 )
-from cerise.reservations.kernels.inheritance import stop_counting_votes
 from cerise.reservations.kernels.layout import State
 from cerise.reservations.kernels.ledger import set_status
 from cerise.reservations.kernels.memory import Record, clear_record, copy_prefix, get_address
@@ -30,7 +32,7 @@ from cerise.reservations.kernels.merging import (
     merge_outcome,
     read_outcome,
 )
-from cerise.reservations.kernels.outcomes import revoke_shift, start_cancellation
+from cerise.reservations.kernels.outcomes import await_participants, revoke_shift
 from cerise.reservations.kernels.releases import tracks_releases
 from cerise.reservations.kernels.replacement import load_base
 from cerise.reservations.kernels.shifts import (
@@ -67,11 +69,10 @@ def _send_outcome(state: State, participant: int, shift: Record) -> None:
         kind = Kind.ABORT.value
     elif shift.status == ATTESTATION_STATUS:
         kind = Kind.ATTESTATION.value
-    elif not is_holding(shift):
-        kind = Kind.RELEASE.value
-    elif was_accepted(shift) or (shift.status == Status.REVOKED and tracks_releases(state)):
-        kind = Kind.RESTORE.value
     else:
+        is_revoked = shift.status == Status.REVOKED and tracks_releases(state)
+        if is_revoked or was_accepted(shift) or not is_holding(shift):
+            repeat_outcome(state, participant, shift)
         return
     send_shift(state, participant, shift, kind)
 
@@ -83,14 +84,29 @@ def resend_as_source(state: State, participant: int, key: Record) -> None:
         return
     shift = state.table.rows[row_index]
     if is_inherited(shift):
-        # A repeated prepare could get a no vote for a shift that its site is running.
-        if shift.status == Status.PENDING and not is_in_doubt(shift):
-            revoke_shift(state, shift, Reason.REGION_RECOVERED.value)
         hop = find_hop(state.routing.importers, shift.route, participant)
         if shift.missing_vote_mask >> hop & 1:
-            # The vote is lost with the stream.
-            stop_counting_votes(state, shift)
+            # The vote is lost with the stream. `repeat_lost_vote` answers this prepare.
+            reason = Reason.REGION_RECOVERED.value
+            send_message(state, participant, shift, Kind.PREPARE.value, reason)
+        if shift.status == Status.PENDING:
+            # The participant may have lost its hold, or never have checked its line.
+            revoke_shift(state, shift, Reason.REGION_RECOVERED.value)
+            return
     _send_outcome(state, participant, shift)
+
+
+@compile_cold_subroutine
+def repeat_lost_vote(state: State, source: int, prepare: Record) -> None:
+    """Vote yes on an inherited hold that has ended, with the power that this region granted.
+
+    If the region has no record of it, the site may still have been told `accepted`. The vote books
+    nothing: it only has the shift settled until its ending.
+    """
+    row_index = load_row(state, prepare, source)
+    granted_kw = state.table.rows[row_index].power_kw if row_index >= 0 else prepare.power_kw
+    check_result = CheckResult(Reason.NONE.value, 0, 0, granted_kw + 0)
+    send_reply(state, source, prepare, Kind.VOTE.value, check_result)
 
 
 @compile_subroutine
@@ -144,12 +160,11 @@ def _merge_at_source(state: State, shift: Record, outcome: Outcome, had_waiter: 
     if not merge_outcome(state, shift, outcome):
         return False
     if shift.status == Status.CANCELLED or shift.status == Status.CANCELLING:
-        start_cancellation(state, shift)
-    else:
-        kind = Kind.RESTORE.value if is_holding(shift) else Kind.RELEASE.value
-        send_to_participants(state, shift, kind)
-        if had_waiter:
-            respond_to_waiter(state, shift)
+        set_status(state, shift, Status.CANCELLING.value, 0)
+        await_participants(shift)
+    elif had_waiter:
+        respond_to_waiter(state, shift)
+    repeat_to_participants(state, shift)
     if was_revoked or shift.status == Status.REVOKED:
         announce_revocation(state, shift)
     return True

@@ -26,7 +26,7 @@ from cerise.protocol.records import (
 )
 from cerise.reservations.kernels.clock import advance_log_time, compute_first_unfinished_interval
 from cerise.reservations.kernels.directives import apply_directives
-from cerise.reservations.kernels.inheritance import inherit_holds
+from cerise.reservations.kernels.inheritance import inherit_holds, put_holds_in_doubt
 from cerise.reservations.kernels.layout import (
     BACKOFF_DTYPE,
     OUTPUT_COUNTS_DTYPE,
@@ -294,9 +294,7 @@ class StateMachine:
             if peer != self.region:
                 self._restart_stream(peer)
                 self.registers["rebuilding_mask"] |= 1 << peer
-        # The lost entries may have decided these shifts. With no vote to await, they are in doubt.
-        rows = self.store.live_rows
-        rows["awaited_mask"][rows["status"] == Status.PENDING] = 0
+        put_holds_in_doubt(self.arrays)
 
     def _finish_rebuilding(self) -> None:
         close_loss(self.registers)

@@ -1,0 +1,54 @@
+# Outcomes that reach a participant late
+
+Three wrong results had one cause: a participant could not tell from a message what its source knew.
+Each has a test that failed before the change. None of the changes was timed. They add one comparison to
+each outcome message, and a TERMS message before each ending that a rebuild repeats.
+
+## A lost vote
+A new leader [inherits](early-answers.md) a hold whose site may have been told `accepted`. If the missing
+voter then had a forced recovery, the source revoked the shift and stopped counting, so the export lacked it.
+
+| Option | Outcome |
+| --- | --- |
+| Repeat the prepare (considered) | A rebuilding region votes no, which would refuse a running shift |
+| Count the lost vote as yes at the source (considered) | Ignores a reduced grant that the participant still has, so their exports would differ |
+| Wait for the participant's report (considered) | Its absence shows only at the end of the resend, which would then need a scan of the open shifts |
+| **Ask for the vote again, with a prepare whose reason is `region_recovered`** | Chosen. The participant books nothing, and votes yes for the power in its row, or for all if it has none. The existing count of inherited votes does the rest |
+
+The shift is still revoked. It is now settled from the change of leader until then, even if the lost vote was no and its
+site only read `unknown`. No region can tell those cases apart, and `unknown` means that the shift may be accepted. If the
+participant lost its row too, a grant that it had reduced is settled at the power before the reduction.
+
+The source's own forced recovery now ends the inheritance of its undecided holds. They may have been refused in
+the lost log, so they must not be asked for again.
+
+The simulator skipped its check of early answers in any run with a forced recovery. It now skips only the recovered source's shifts.
+
+## An ending before its acceptance
+An inherited hold can be cancelled or revoked before its last vote. A transit line's feed then showed the ending, the
+acceptance, and the ending again. The source's feed already omitted such an ending until the count was over.
+
+| Option | Outcome |
+| --- | --- |
+| Send the ending only after the count (considered) | An owner could not free its line while a third region is cut off |
+| Omit the acceptance and the second ending (considered) | The feed would contradict the export, and a row has no space for the first ending's timestamp |
+| **Tell the participant that votes are missing** | Chosen. A flag in the TERMS message sets the row's `missing_vote_mask`, so the source's rule applies. Any later message without the flag clears it, and a no vote now sends one |
+
+`line show` names the revoked shift's site at once, as before. The `early-answers` scenario now follows every line's feed too.
+
+## An ending after retention
+A participant that was cut off for longer than retention had forgotten the shift. It could not tell a new ending from one
+that a rebuild repeats, so its totals counted neither.
+
+| Option | Outcome |
+| --- | --- |
+| Delete nothing while a region is unreachable (considered) | One dead region would fill every other region's disks |
+| Import the source's totals after each outage (considered) | An imported total replaces the region's own only while nothing else adds to that interval |
+| Mark new endings (considered) | Outcome messages are full, so every cancellation would need a second message |
+| **Mark repeated endings** | Chosen. An unmarked ending of a forgotten shift is counted without its acceptance |
+
+Writing the test showed a second case. If the acceptance was delayed too, the row was forgotten as soon as it was accepted, and
+the ending overwrote it before the totals had it. A row with an event within retention is now used although it is forgotten.
+
+One case remains: the source has a forced recovery while the participant is still cut off, and so repeats an ending that it
+never delivered. The source's totals have it.

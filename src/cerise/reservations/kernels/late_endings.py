@@ -1,0 +1,45 @@
+"""Counts an ending that reaches a participant after it has forgotten the shift.
+
+That happens if the participant was cut off from the source for longer than retention.
+"""
+
+from typing import Any
+
+from cerise.jit import compile_cold_subroutine
+from cerise.protocol.codes import INTERVAL_MS, TIMESTAMP_COUNTER_BITS
+from cerise.reservations.kernels.layout import State
+from cerise.reservations.kernels.memory import Record
+from cerise.reservations.kernels.merging import Outcome
+from cerise.reservations.kernels.shifts import get_last_timestamp, was_accepted
+from cerise.reservations.kernels.table import find_live_row
+
+# Precedes every table and event cursor, so an acceptance with it is not counted or reported again.
+_COUNTED_TIMESTAMP = 1
+
+
+@compile_cold_subroutine
+def find_late_row(state: State, key: Record, source: int) -> Any:
+    """Return the index of a row that `load_row` has just reported as forgotten, or -1.
+
+    Only a row with an event within retention counts. Every replica still has such a row, and may
+    not have added that event to its totals yet.
+    """
+    registers, row_index = state.registers[0], find_live_row(state.table, key, source)
+    if row_index < 0 or registers.entry_version < 4:
+        return -1
+    shift = state.table.rows[row_index]
+    floor_timestamp = registers.retention_floor_interval * INTERVAL_MS << TIMESTAMP_COUNTER_BITS
+    return row_index if was_accepted(shift) and get_last_timestamp(shift) >= floor_timestamp else -1
+
+
+@compile_cold_subroutine
+def count_late_ending(state: State, shift: Record, outcome: Outcome) -> None:
+    """Have the totals count the new ending, but not the acceptance, of a reinserted `shift`."""
+    registers = state.registers[0]
+    # A region that is rebuilding gets the totals of forgotten shifts from the source.
+    is_rebuilding = registers.rebuilding_mask >> shift.source & 1 != 0
+    is_counted = shift.is_excluded_from_totals and outcome.acceptance_offset_ms != 0
+    if is_counted and registers.entry_version >= 4 and not is_rebuilding:
+        shift.is_excluded_from_totals = 0
+        shift.acceptance_offset_ms = outcome.acceptance_offset_ms
+        shift.decided_timestamp = _COUNTED_TIMESTAMP
