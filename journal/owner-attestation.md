@@ -52,3 +52,16 @@ A shift that a forced recovery left undecided was revoked without a message to i
 transit owner saw only an undecided hold and had nothing to attest. Every revocation is now sent.
 
 The cost on the request path is a few comparisons for each shift. It was not measured.
+
+## Concurrent attestations
+Under overload, 12 concurrent attestations of one line never finished. A simulation with 14 of them and searches of 0.4 s
+repeated that. There were three causes:
+
+| Cause | Change |
+| --- | --- |
+| A query could wait for as long as the gateway's timeout, 4 s. In a full queue each one did, so every result came too late | It waits for at most 2 s |
+| Each call searched twice, and the second search went to the end of the queue | One search. The shifts of the owner's own region are freed by the same commit, and those of another source cannot be freed that early |
+| The search read all of the operator's shifts on the line | It reads only the open ones |
+
+The three were not measured alone. One search for all waiting calls of a line was considered. It needs state on the leader, and
+gains nothing where the rows, not the calls, take the time.

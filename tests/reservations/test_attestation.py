@@ -275,3 +275,25 @@ def test_only_the_change_that_decides_an_exceeded_interval_is_pending(grid):
 
     actual_ids = central.machine.lines.list_pending_change_ids(CENTRAL_TO_SOUTH)
     assert actual_ids == {first.change_id, second.change_id}
+
+
+@pytest.mark.parametrize("max_carried_row_count", [0, 100])
+def test_search_reads_only_open_shifts(grid, monkeypatch, max_carried_row_count):
+    north, central, south = grid.regions
+    requests = [book_hour(grid) for _ in range(2)]
+    grid.book_shift(north, south, 1, start_interval=START + 100)
+    with shrink_store(max_carried_row_count=max_carried_row_count):
+        central.take_snapshot()
+        settled_files = central.machine.store.file_set.rows.files
+        limit = create_change(SetLimit, limit_kw=0, curtail=True, end_interval=START + 12)
+        central.commit(changes=[limit])
+        central.run_bulk_work()
+        grid.exchange_messages()
+        central.take_snapshot()
+    grid.decide(north, requests[0], Kind.ACKNOWLEDGE_REVOCATION)
+    for file in settled_files:
+        monkeypatch.setattr(file, "scan_groups", lambda *_: pytest.fail("read settled shifts"))
+    attestation = create_change(AttestStopped, operator_index=0, site_index=None)
+
+    assert settled_files
+    assert _create_search(central.machine, attestation, 0)().shift_count == 1

@@ -182,12 +182,10 @@ class ControlRoom:
                 await asyncio.sleep(_POLL_SECONDS)
             attestation.status, attestation.response_time = status, time.monotonic()
 
-        # A leader serves one call of a line at a time, so concurrent ones would time out. The
-        # operator whose feed is checked goes first, before its sites have acknowledged.
+        # The operator whose feed is checked goes first, before its sites have acknowledged.
         indexes = [*self._observations.events_by_operator, *range(len(self._topology.operators))]
         async with self._connect_owner(direction) as client:
-            for operator_index in dict.fromkeys(indexes):
-                await attest_operator(client, operator_index)
+            await asyncio.gather(*(attest_operator(client, x) for x in dict.fromkeys(indexes)))
 
     async def _wait_unless_ended(self, delay_seconds: float) -> bool:
         end_time = time.monotonic() + delay_seconds

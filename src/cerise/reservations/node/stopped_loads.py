@@ -4,6 +4,7 @@ The site's operator acknowledges, which releases every line. A line's owner atte
 only its own.
 """
 
+import dataclasses
 from collections.abc import Callable
 
 import msgspec
@@ -55,17 +56,14 @@ def attest_for_site(
     """Record `change`, and have the source of each covered shift free the direction."""
 
     def submit_attestation(found: _Unacknowledged) -> None:
-        def report_status(remaining: _Unacknowledged) -> None:
-            reply(_create_result(found, is_complete=remaining.shift_count == 0))
-
-        def search_remaining() -> None:
-            _search_shifts(machine, leader, change, 0, report_status, reply)
-
         rows, directives = found.rows[:_MAX_DIRECTIVE_KEY_COUNT], []
         for source in np.unique(rows["source"]).tolist():
             source_rows = rows.compress(rows["source"] == source)
             directives += create_directives(Kind.ATTEST, source, source_rows)
-        _commit_directives(leader, change, directives, search_remaining, reply)
+        # Another source commits only after this region has, so a repetition reports its shifts.
+        own_count = np.count_nonzero(rows["source"] == machine.region)
+        result = _create_result(found, is_complete=int(own_count) == found.shift_count)
+        _commit_directives(leader, change, directives, lambda: reply(result), reply)
 
     # Repetitions must not fill the outbox of an unreachable source, which has the first request.
     is_repetition = change.change_id in machine.lines.records
@@ -142,7 +140,10 @@ def _create_search(machine: StateMachine, change: _Declaration, source_mask: int
         if change.site_index is not None:
             site_key = change.operator_index << SITE_INDEX_BITS | change.site_index
             selection = selection._replace(site_key=site_key)
-    view = machine.store.create_view(selection)
+    view = machine.store.create_open_view(selection)
+    if machine.store.has_sealed_open_rows:
+        # The live table's settled rows supersede their sealed open copies.
+        view = dataclasses.replace(machine.store.create_view(selection), catalog=view.catalog)
 
     def find_unacknowledged() -> _Unacknowledged:
         shift_count, found_rows = 0, join_rows([])

@@ -13,8 +13,9 @@ Result = msgspec.Struct | CeriseError
 Reply = Callable[[Result], None]
 Job = Callable[[], msgspec.Struct]
 
-# A gateway has given a call up by then.
-_MAX_WAIT_SECONDS = 4.0
+# Half of a gateway's timeout. In a full queue, every query waits this long, and the rest must
+# suffice to run it. Otherwise no result would reach its caller.
+_MAX_WAIT_SECONDS = 2.0
 _MAX_WAITING_COUNT_PER_CALLER = 16
 
 
