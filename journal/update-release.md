@@ -60,3 +60,18 @@ another accountant, and a canary's AUC of 0.649 where the bound predicts 0.638. 
 now fixed: a ledger replaced under a running operator, all operators restored together, and a trainer
 that raises on one site, whose missing updates showed when it was sampled. One meter under two names
 still has two budgets.
+
+## Training that outlasts the wait
+The upload is delayed to a multiple of 30 s, so training that takes longer shows its duration in such steps. The largest
+sample of an operator's 16,384 sites, about 643, trains in 640 ms, so this takes a machine that is 47 times slower, or a custom trainer.
+It was left, and each option was only considered:
+
+| Option | Why not |
+| --- | --- |
+| Upload nothing after an overrun | The absence shows the same overrun, and a slow operator would never contribute |
+| Upload only noise | One more site could then remove every other site's gradient, which breaks the sensitivity bound |
+| Always compute 643 gradients | It removes the leak, but every operator would pay the largest one's time in every round, and a slow one would miss them all |
+
+## Removed sites
+`cerise policy budget` listed only stored meters, so removing a site lowered the reported epsilon. It now also lists the ledger's other
+sites as `removed`. The ledger has no time of removal, so their figure is the upper bound of a site that stayed.

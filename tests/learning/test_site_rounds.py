@@ -115,6 +115,18 @@ def test_version_3_ledger_stays_spent_until_the_operator_opts_in(tmp_path: Path)
     assert decrypt_ledger(encrypt_ledger(ledger, KEY), KEY, schedule) == ledger
 
 
+def test_budget_includes_what_removed_sites_have_spent() -> None:
+    first_rounds = {compute_site_id(name): first for name, first in (("a", 288), ("old", 1))}
+    schedule = replace(create_schedule(), first_round_by_site=first_rounds | {"unstarted": 576})
+
+    budgets = compute_budget([METER], schedule, 300)
+
+    assert [(each.state, each.unit_count, each.epsilon_spent) for each in budgets] == [
+        ("eligible", 1, compute_site_epsilon(schedule, 288, 300)),
+        ("removed", 1, compute_site_epsilon(schedule, 1, 300)),
+    ]
+
+
 def test_encrypted_ledger_of_version_1_is_read() -> None:
     plaintext = struct.pack("<qqI6sI", 9, 8, 1, bytes(6), 3).ljust(20 + 163_840, b"\0")
     data = b"\x01" + bytes(12) + AESGCM(KEY).encrypt(bytes(12), plaintext, b"\x01")

@@ -90,13 +90,18 @@ def _compute_site_budgets(
     settings, rounds = schedule.settings, schedule.site_rounds
     lifetime_count = settings.backlog_round_count if schedule.common_start_round is None else None
     first_rounds_by_state = defaultdict(list)
-    for meter in meters:
-        first = schedule.first_round_by_site.get(compute_site_id(meter.name), round_number + 1)
+    site_ids = [compute_site_id(meter.name) for meter in meters]
+    for site_id in site_ids:
+        first = schedule.first_round_by_site.get(site_id, round_number + 1)
         is_retired = lifetime_count is not None and round_number + 1 >= first + lifetime_count
         state = "waiting" if first > round_number else "retired" if is_retired else "eligible"
         first_rounds_by_state[state].append(first)
+    # The ledger does not record when a site's readings were removed, so it is still charged.
+    for site_id in schedule.first_round_by_site.keys() - site_ids:
+        if (first := schedule.first_round_by_site[site_id]) <= round_number:
+            first_rounds_by_state["removed"].append(first)
     budgets = []
-    for state in ("retired", "eligible", "waiting"):
+    for state in ("retired", "eligible", "waiting", "removed"):
         if first_rounds := first_rounds_by_state[state]:
             # After an opt-in, a later site can have more common rounds than an earlier one.
             counts_by_first_round = {

@@ -57,6 +57,6 @@ class MonitoredTrainer:
         self._epsilon.set(max((budget.epsilon_spent for budget in budgets), default=0))
         self._limit.set(self._budget if producer.has_lifetime_limit else math.inf)
         self._units.labels("unconfirmed").set(producer.unconfirmed_count)
-        for state in ("waiting", "eligible", "retired"):
+        for state in ("waiting", "eligible", "retired", "removed"):
             count = sum(budget.unit_count for budget in budgets if budget.state == state)
             self._units.labels(state).set(count)
