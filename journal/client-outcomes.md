@@ -54,3 +54,13 @@ which now follows the same rule.
 **Windows.** Rounding the start down and keeping the duration would leave the end of a load from
 14:02 to 14:17 unreserved. Absolute windows are therefore widened. Relative times are aligned first,
 so that `+10m` for `15m` is always three intervals.
+
+## An `unknown` that its replacement overtakes
+The client returned it as `revoked`, without power, route or times, because the replacement's acceptance does not name them. Copying
+the request's values was considered, but those of a flexible request are not its grant. It now stays `unknown`, which a lookup
+resolves, unless the pushed revocation has arrived with all fields.
+
+## A replacement of an unrecorded shift
+If one copy of such a request is uncertain, it stays `unknown` until its ID expires after 60 s. That is the true state: a delayed copy of
+the old shift may still be accepted, and then a delayed copy of the replacement. Cancelling the replacement ends it at once. Storing the
+rejection was considered. It would make `rejected` final for that ID, and give invalid requests a row each.

@@ -28,6 +28,11 @@ _ENDED_STATUSES = frozenset(("cancelling", "cancelled", "revoked"))
 _logger = logging.getLogger("cerise.client")
 
 
+def _lacks_grant(ending: Shift) -> bool:
+    """The acceptance of a replacement does not name the replaced shift's grant."""
+    return ending.reason == "replaced" and ending.power_kw is None
+
+
 class EndingTracker:
     """Makes a shift's ending win over an older answer that reaches its caller later.
 
@@ -54,17 +59,20 @@ class EndingTracker:
                 self.record_ending(shift)
             elif self._endings and shift.status in ("accepted", "unknown"):
                 _, ending = self._endings.get((shift.source, shift.id), (0, shift))
-                if ending.power_kw is None and shift.status == "accepted":
-                    # The acceptance of a replacement does not name the replaced shift's grant.
-                    ending = replace(shift, status=ending.status, reason=ending.reason)
-                shifts[index] = ending
+                if not _lacks_grant(ending):
+                    shifts[index] = ending
+                elif shift.status == "accepted":
+                    shifts[index] = replace(shift, status=ending.status, reason=ending.reason)
         oldest_number = next(iter(self._call_numbers), float("inf"))
         while self._endings and next(iter(self._endings.values()))[0] < oldest_number:
             self._endings.popitem(last=False)
 
     def record_ending(self, shift: Shift) -> None:
         if self._call_numbers:
-            self._endings.setdefault((shift.source, shift.id), (next(self._numbers), shift))
+            key = shift.source, shift.id
+            number, ending = self._endings.setdefault(key, (next(self._numbers), shift))
+            if _lacks_grant(ending):
+                self._endings[key] = number, shift
 
 
 class RevocationHandler:
