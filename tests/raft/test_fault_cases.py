@@ -5,6 +5,7 @@ import dataclasses
 import pytest
 
 from cerise.raft.core.messages import Append, VoteRequest
+from cerise.raft.driver.administrator_calls import describe_member
 from cerise.raft.storage.snapshots import METADATA_NAME
 from tests.raft import planted_bugs
 from tests.raft.scenario import Scenario
@@ -136,6 +137,22 @@ def test_leader_with_unusable_disk_hands_over_without_stopping_commits(fault: st
     assert old_leader.raft.get_status().is_disk_stalled
     old_leader.is_disk_stalled = old_leader.disk.is_full = False
     scenario.check_progress()
+
+
+def test_status_names_an_action_when_a_member_restarts_beside_a_hung_disk() -> None:
+    scenario = Scenario()
+    leader, hung, restarted = scenario.list_nodes_leader_first()
+    hung.is_disk_stalled = True
+    scenario.commit_payload(b"without the hung disk")
+    restarted.restart()
+    scenario.run_for(1)
+
+    assert restarted.raft.get_status().is_recovering
+    assert "repair its disk" in describe_member(hung.raft)["action"]
+    assert "cerise_raft_is_disk_stalled" in describe_member(restarted.raft)["action"]
+    hung.is_disk_stalled = False
+    scenario.check_progress()
+    assert [describe_member(x.raft)["action"] for x in (leader, hung, restarted)] == [None] * 3
 
 
 def test_full_disk_during_snapshot_installation_only_delays_it() -> None:

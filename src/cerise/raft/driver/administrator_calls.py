@@ -19,6 +19,14 @@ _RESUME_ACTION = (
     "the group cannot elect a leader without its absent members; start them or, if they stay down "
     "and no running member's disk was rolled back to a copy, run `cerise node resume NODE`"
 )
+_STALLED_DISK_ACTION = (
+    "a log write of this member is overdue; repair its disk or free space on it, and restart no "
+    "other member until then"
+)
+_REJOIN_ACTION = (
+    "this member has caught up, and counts once a majority of the group has written that without "
+    "it; if this lasts, repair the disk of the member that sets `cerise_raft_is_disk_stalled`"
+)
 _ACTION_BY_CLOCK_STATE = {
     "provisional": "this machine's clock differs from the group's time; correct it or, if it is "
     "right, run `cerise node confirm-time NODE TIME`",
@@ -48,6 +56,10 @@ def describe_member(member: RaftMember) -> dict[str, object]:
     action = _RESUME_ACTION if status.needs_resumption else None
     if status.leader_slot is not None:
         action = _ACTION_BY_CLOCK_STATE.get(status.clock_state)
+        if status.is_recovering and status.commit_index < status.durable_index == status.last_index:
+            action = _REJOIN_ACTION
+    if status.is_disk_stalled:
+        action = _STALLED_DISK_ACTION
     return {
         "has_leader": status.leader_slot is not None,
         "clock": status.clock_state,
