@@ -91,7 +91,8 @@ def test_wiped_replica_recovers_although_each_other_has_a_damaged_file():
 @pytest.mark.parametrize("first_page", ["first_page", "index_page"])
 def test_another_damaged_page_on_each_replica_is_repaired(first_page):
     grid = SimulatedGrid(2, snapshot_interval_seconds=1000)
-    start = START_INTERVAL + 3
+    # All lead times are long, so that the shifts share one file.
+    start = START_INTERVAL + 40
     for index in range(1500):
         grid.request_shift(NORTH, SOUTH, 1, start_interval=start + index // 10)
         if index % 100 == 0:
