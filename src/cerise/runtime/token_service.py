@@ -1,7 +1,8 @@
-"""The operator node's service that renews the tokens of its sites."""
+"""The operator node's HTTPS server, and its route that renews the tokens of sites."""
 
 import asyncio
 import contextlib
+from collections.abc import Sequence
 
 import msgspec
 from prometheus_client import Counter
@@ -10,7 +11,7 @@ from cerise.concurrency import run_until_first
 from cerise.errors import AuthorizationError, StorageError
 from cerise.identity import renewal
 from cerise.identity.inventory import record_tokens
-from cerise.identity.tokens import Principal, TokenVerifier
+from cerise.identity.tokens import Principal, TokenRole, TokenVerifier
 from cerise.runtime.context import NodeContext
 from cerise.transport.http.messages import Request, Response, Route
 from cerise.transport.http.server import HttpApplication
@@ -73,14 +74,22 @@ class TokenService:
         return Response(content, headers=(("cache-control", "no-store"),))
 
 
-async def run_token_issuer(context: NodeContext) -> None:
-    """Run an operator node of an alliance without training, until `context.stop_event` is set."""
+async def serve_sites(context: NodeContext, routes: Sequence[Route[Principal]] = ()) -> None:
+    """Run the operator's HTTPS server, with token renewal and `routes`, until cancelled."""
     verifier = TokenVerifier(context.alliance)
     context.on_alliance_change(verifier.update_alliance)
+
+    def authenticate_token(token: bytes) -> Principal:
+        principal = verifier.verify(token.decode("latin-1"))
+        if principal.role is TokenRole.SITE and principal.operator_index != context.node.index:
+            raise AuthorizationError(
+                f"this server serves the sites of operator {context.node.index}, not those of "
+                f"operator {principal.operator_index}"
+            )
+        return principal
+
     service = TokenService(context, verifier)
-    application = HttpApplication(
-        [service.route], lambda token: verifier.verify(token.decode("latin-1"))
-    )
+    application = HttpApplication([service.route, *routes], authenticate_token)
     server = TlsServer(
         context.listen_host,
         context.node.http_port,
@@ -88,5 +97,15 @@ async def run_token_issuer(context: NodeContext) -> None:
         application.create_connection,
     )
     with contextlib.closing(server):
+        await service.run()
+
+
+async def run_token_issuer(context: NodeContext) -> None:
+    """Run an operator node of an alliance without training, until `context.stop_event` is set."""
+
+    async def wait_for_stop() -> None:
         context.set_readiness(lambda: True)
-        await run_until_first(context.stop_event.wait(), service.run())
+        await context.stop_event.wait()
+
+    # Tasks start in order, so the server listens before the node is ready.
+    await run_until_first(serve_sites(context), wait_for_stop())

@@ -1,4 +1,4 @@
-"""The operator's HTTPS server for its own sites."""
+"""The routes on which an operator serves models to its sites, and takes their readings."""
 
 import asyncio
 import contextlib
@@ -16,7 +16,7 @@ from prometheus_client import Counter, Gauge
 from cerise.concurrency import run_until_first
 from cerise.config.alliance import read_manifest
 from cerise.errors import AuthorizationError
-from cerise.identity.tokens import Principal, TokenRole, TokenVerifier
+from cerise.identity.tokens import Principal, TokenRole
 from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
 from cerise.rounds.certificates import ModelStatement
 from cerise.rounds.distribution import protocol
@@ -25,7 +25,7 @@ from cerise.rounds.roster import create_signer
 from cerise.rounds.schedule import create_schedule
 from cerise.rounds.signing import Certificate, decode_statement
 from cerise.runtime.context import NodeContext
-from cerise.runtime.token_service import TokenService
+from cerise.runtime.token_service import serve_sites
 from cerise.transport.http.messages import (
     Headers,
     HttpError,
@@ -34,8 +34,6 @@ from cerise.transport.http.messages import (
     Route,
     StreamingResponse,
 )
-from cerise.transport.http.server import HttpApplication
-from cerise.transport.tls_server import TlsServer
 
 # A site that has not polled for this long is counted as silent, and later forgotten.
 SILENCE_SECONDS = 2 * protocol.MAX_WAIT_SECONDS
@@ -65,8 +63,6 @@ class ModelServer:
         self._context = context
         self._signer = create_signer(context)
         self._schedule = create_schedule(context.alliance)
-        self._verifier = TokenVerifier(context.alliance)
-        context.on_alliance_change(self._verifier.update_alliance)
         self._models: deque[_Model] = deque(maxlen=protocol.MAX_MODEL_AGE_ROUNDS + 1)
         self._published = asyncio.Event()
         self._start_round = self._get_clock_round()
@@ -89,9 +85,7 @@ class ModelServer:
     async def run(self) -> None:
         """Listen on the node's `http_port` until cancelled."""
         receiver = ReadingReceiver(HistoryStore(self._context.data_directory / DIRECTORY_NAME))
-        token_service = TokenService(self._context, self._verifier)
         routes = [
-            token_service.route,
             Route("GET", READINGS_PATH, receiver.handle_digests),
             Route("POST", READINGS_PATH, receiver.handle_upload, MAX_UPLOAD_BYTES),
             Route("GET", protocol.ANNOUNCEMENT_PATH, self._handle_announcement),
@@ -99,16 +93,7 @@ class ModelServer:
             Route("GET", protocol.MODEL_PATH, self._handle_model),
             Route("GET", protocol.SITES_PATH, self._handle_sites),
         ]
-        application = HttpApplication(routes, self._authenticate)
-        context = self._context
-        server = TlsServer(
-            context.listen_host,
-            context.node.http_port,
-            context.tls.public_server,
-            application.create_connection,
-        )
-        with contextlib.closing(server):
-            await run_until_first(receiver.run(), token_service.run())
+        await run_until_first(serve_sites(self._context, routes), receiver.run())
 
     async def publish_model(self, certificate: Certificate, inference_data: bytes) -> None:
         """Offer a model whose certificate the caller has verified. An older one is ignored.
@@ -160,16 +145,6 @@ class ModelServer:
             else:
                 counts["current" if report.version == latest_version else "behind"] += 1
         return counts
-
-    def _authenticate(self, token: bytes) -> Principal:
-        principal = self._verifier.verify(token.decode("latin-1"))
-        operator_index = self._context.node.index
-        if principal.role is TokenRole.SITE and principal.operator_index != operator_index:
-            raise AuthorizationError(
-                f"this server serves the sites of operator {operator_index}, not those of "
-                f"operator {principal.operator_index}"
-            )
-        return principal
 
     def _handle_sites(self, request: Request[Principal]) -> Response:
         if request.principal.role is TokenRole.SITE:
