@@ -1,5 +1,6 @@
 """The entry point of each role, imported only by the process that runs it."""
 
+import functools
 import gc
 import os
 from typing import TYPE_CHECKING
@@ -21,6 +22,7 @@ _ENTRY_POINT_BY_ROLE = {
     Role.OPERATOR: "cerise.rounds.operator:run_operator",
 }
 _TOKEN_ISSUER_ENTRY_POINT = "cerise.runtime.token_service:run_token_issuer"
+_CORE_LIMIT_ENTRY_POINT = "cerise.runtime.core_limit:run_on_spare_cores"
 _KERNEL_LOADER_BY_ROLE = {
     Role.REPLICA: "cerise.reservations.precompile:load_kernels",
     Role.GATEWAY: "cerise.gateway.precompile:load_kernels",
@@ -60,10 +62,12 @@ def preload_role(role: Role) -> None:
 
 def load_role(context: "NodeContext") -> "RoleFunction":
     """Configure this process for the node's role, then import the role."""
-    if context.node.role in TRAINING_ROLES:
-        os.nice(_TRAINING_NICENESS)
-        if not context.alliance.topology.training.enabled:
-            # Such an alliance has no aggregators.
-            run_issuer: RoleFunction = import_entry_point(_TOKEN_ISSUER_ENTRY_POINT)
-            return run_issuer
-    return _import_role(context.node.role)
+    if context.node.role not in TRAINING_ROLES:
+        return _import_role(context.node.role)
+    os.nice(_TRAINING_NICENESS)
+    if not context.alliance.topology.training.enabled:
+        # Such an alliance has no aggregators.
+        run_issuer: RoleFunction = import_entry_point(_TOKEN_ISSUER_ENTRY_POINT)
+        return run_issuer
+    run_on_spare_cores = import_entry_point(_CORE_LIMIT_ENTRY_POINT)
+    return functools.partial(run_on_spare_cores, _import_role(context.node.role))

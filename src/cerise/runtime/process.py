@@ -7,7 +7,7 @@ import os
 import resource
 import signal
 import sys
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable, Coroutine
 
 import uvloop
 
@@ -20,7 +20,7 @@ from cerise.runtime.lock import claim_data_directory, lock_node_directory
 from cerise.runtime.logs import configure_logging
 from cerise.runtime.monitor import NodeMonitor
 
-RoleFunction = Callable[[NodeContext], Awaitable[None]]
+RoleFunction = Callable[[NodeContext], Coroutine[None, None, None]]
 
 # A role that has not returned this long after the stop request ends the process with code 1.
 STOP_TIMEOUT_SECONDS = 10
