@@ -16,7 +16,6 @@ from cerise.reservations.store.kernels.totals import TOTAL_DTYPE, TOTAL_KEY_WORD
 from cerise.reservations.store.kernels.zones import create_empty_zones, merge_zones
 from cerise.reservations.store.sealed_file import Group
 
-_BLOCK_ROW_COUNT = 32_768
 _GROUP_TOTAL_COUNT = 16_384
 _RANGE_TOTAL_COUNT = 2**17
 
@@ -46,11 +45,7 @@ def add_totals(added: Sequence[Records], subtracted: Sequence[Records] = ()) -> 
 
 def compute_totals(rows: Records, accepted: tuple[int, int], ended: tuple[int, int]) -> Records:
     """Add up distinct shifts' acceptances and endings in (after_timestamp, last_timestamp)."""
-    blocks = np.split(rows, range(_BLOCK_ROW_COUNT, len(rows), _BLOCK_ROW_COUNT))
-    # The copy frees the room that the kernel has allocated for the worst case.
-    steps = add_totals(
-        [join_records([kernels.compute_steps(x, accepted, ended)], TOTAL_DTYPE) for x in blocks]
-    )
+    steps = kernels.compute_steps(rows, accepted, ended)
     keys = steps.view(np.int64).reshape(-1, steps.itemsize // 8)[:, :TOTAL_KEY_WORD_COUNT]
     return kernels.accumulate_steps(steps.take(np.lexsort(keys.T)))
 

@@ -8,7 +8,7 @@ Revoked shifts also have a total for each reason. There the revocation adds the 
 on, and the release of the last line subtracts it again.
 """
 
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -16,7 +16,15 @@ from cerise.config.routes import MAX_ROUTE_LENGTH
 from cerise.jit import compile_kernel, compile_subroutine
 from cerise.protocol.codes import INTERVAL_MS, SITE_INDEX_BITS, Reason, Status
 from cerise.protocol.records import Records
-from cerise.reservations.kernels.memory import Record, load_word, mix_word
+from cerise.reservations.kernels.memory import (
+    Record,
+    get_address,
+    get_record_at,
+    load_word,
+    mix_word,
+    prefetch,
+    prefetch_record,
+)
 from cerise.reservations.kernels.scanning import ANY, MAX_INTEGER, Selection
 from cerise.reservations.kernels.shifts import (
     get_end_interval,
@@ -60,8 +68,21 @@ TOTAL_DTYPE = np.dtype(
 TOTAL_COLUMNS = create_columns(
     TOTAL_DTYPE[[name for name in TOTAL_DTYPE.names or () if name != "reason"]], {}
 )
-# For each total of a row: the start, the end, and two intervals for each of its two events.
-_MAX_STEPS_PER_TOTAL = 6
+# For each of a row's two totals: the start, the end, and two intervals for each of its two events.
+_MAX_STEPS_PER_ROW = 12
+_BLOCK_ROW_COUNT = 32
+# Half of the slots hold the steps of a block.
+_MIN_SLOT_COUNT = 1024
+_EMPTY_INTERVAL = -1
+
+
+class _Block(NamedTuple):
+    """The steps of a few rows, before they are added to the hash table."""
+
+    steps: Records
+    # One element each: the number of steps, and the key of the next ones.
+    counts: Any
+    keys: Records
 
 
 @compile_subroutine
@@ -73,15 +94,20 @@ def _has_same_key(first: Record, second: Record) -> Any:
 
 
 @compile_subroutine
+def _hash_total(key: Record) -> Any:
+    digest = np.uint64(0)
+    for word_index in range(TOTAL_KEY_WORD_COUNT):
+        digest = mix_word(digest, load_word(key, word_index))
+    return np.int64(digest)
+
+
+@compile_subroutine
 def _find_total(totals: Records, slots: Any, key: Record) -> Any:
     """Return the index of the total with this key, appending a copy of `key` if there is none.
 
     `slots` is a hash table of indexes plus 1, followed by the number of totals.
     """
-    digest = np.uint64(0)
-    for word_index in range(TOTAL_KEY_WORD_COUNT):
-        digest = mix_word(digest, load_word(key, word_index))
-    slot_index = np.int64(digest) & (len(slots) - 2)
+    slot_index = _hash_total(key) & (len(slots) - 2)
     while slots[slot_index] != 0:
         if _has_same_key(totals[slots[slot_index] - 1], key):
             return slots[slot_index] - 1
@@ -101,9 +127,16 @@ def _count_slots(total_count: int) -> int:
 
 
 @compile_subroutine
-def _find_step(steps: Records, slots: Any, key: Record, interval: Any) -> Record:
-    key.interval = interval
-    return steps[_find_total(steps, slots, key)]
+def _find_step(block: _Block, first_index: int, interval: Any) -> Record:
+    """Return the step of `interval` from `first_index` on, which is appended if there is none."""
+    steps, count = block.steps, block.counts[0]
+    for index in range(first_index, count):
+        if steps[index].interval == interval:
+            return steps[index]
+    steps[count] = block.keys[0]
+    steps[count].interval = interval
+    block.counts[0] += 1
+    return steps[count]
 
 
 @compile_subroutine
@@ -117,7 +150,7 @@ def _add_values(target: Record, total: Record, sign: int) -> None:
 
 @compile_subroutine
 def _add_event(
-    steps: Records, slots: Any, key: Record, row: Record, time_ms: Any, change: tuple[Any, Any, Any]
+    block: _Block, first_index: int, row: Record, time_ms: Any, change: tuple[Any, Any, Any]
 ) -> None:
     """From `time_ms` on, add `change`: (power in kW, cancelled power in kW, shift count)."""
     power_kw, cancelled_kw, shift_count = change
@@ -129,7 +162,7 @@ def _add_event(
         (get_end_interval(row), -INTERVAL_MS, -1),
     ):
         if duration_ms != 0 or count != 0:
-            step = _find_step(steps, slots, key, step_interval)
+            step = _find_step(block, first_index, step_interval)
             step.energy_kw_ms += power_kw * duration_ms
             step.cancelled_kw_ms += cancelled_kw * duration_ms
             step.event_count += count
@@ -142,6 +175,67 @@ def _is_in_range(timestamp: Any, timestamp_range: tuple[int, int]) -> Any:
     return timestamp != 0 and timestamp_range[0] < np.int64(timestamp) <= timestamp_range[1]
 
 
+@compile_subroutine
+def _add_row(block: _Block, row: Record, accepted: tuple[int, int], ended: tuple[int, int]) -> None:
+    key, first_index = block.keys[0], block.counts[0]
+    key.operator_index = row.site_key >> SITE_INDEX_BITS
+    key.source, key.destination, key.reason = row.source, row.destination, Reason.NONE.value
+    for hop in range(MAX_ROUTE_LENGTH):
+        key.route[hop] = row.route[hop]
+    power_kw, end_ms = np.int64(row.power_kw), get_end_interval(row) * INTERVAL_MS
+    start_ms = np.int64(row.start_interval) * INTERVAL_MS
+    time_ms = min(max(start_ms, get_acceptance_ms(row)), end_ms)
+    if _is_in_range(row.decided_timestamp, accepted):
+        _add_event(block, first_index, row, time_ms, (power_kw, 0, 1))
+    if row.ended_timestamp == 0:
+        return
+    time_ms = min(max(time_ms, get_ending_ms(row)), end_ms)
+    if _is_in_range(row.ended_timestamp, ended):
+        cancelled_kw = 0 if row.status == Status.REVOKED else power_kw
+        _add_event(block, first_index, row, time_ms, (-power_kw, cancelled_kw, 0))
+    if has_release_offset(row):
+        key.reason, first_index = row.reason, block.counts[0]
+        if _is_in_range(row.ended_timestamp, ended):
+            _add_event(block, first_index, row, time_ms, (power_kw, power_kw, 0))
+        if _is_in_range(get_released_timestamp(row), ended):
+            time_ms = min(max(time_ms, get_release_ms(row)), end_ms)
+            _add_event(block, first_index, row, time_ms, (-power_kw, 0, 0))
+
+
+@compile_subroutine
+def _insert_steps(slots: Records, steps: Records) -> int:
+    """Add `steps` to the hash table `slots`, and return the number of new keys."""
+    mask, new_count = len(slots) - 1, 0
+    for step in steps:
+        prefetch(slots[_hash_total(step) & mask])
+    for step in steps:
+        index = _hash_total(step) & mask
+        while slots[index].interval != _EMPTY_INTERVAL and not _has_same_key(slots[index], step):
+            index = (index + 1) & mask
+        if slots[index].interval == _EMPTY_INTERVAL:
+            slots[index] = step
+            new_count += 1
+        else:
+            _add_values(slots[index], step, 1)
+    return new_count
+
+
+@compile_subroutine
+def _clear_slots(slots: Records) -> None:
+    for slot in slots:
+        slot.interval = _EMPTY_INTERVAL
+
+
+@compile_subroutine
+def _compact_slots(slots: Records) -> int:
+    """Move the used slots to the front, and return their count."""
+    count = 0
+    for index in range(len(slots)):
+        slots[count] = slots[index]
+        count += slots[index].interval != _EMPTY_INTERVAL
+    return count
+
+
 @compile_kernel
 def compute_steps(rows: Records, accepted: tuple[int, int], ended: tuple[int, int]) -> Records:
     """Return by how much each total differs from that of the interval before.
@@ -149,39 +243,23 @@ def compute_steps(rows: Records, accepted: tuple[int, int], ended: tuple[int, in
     Count the acceptances whose timestamps are above the first and up to the second value of
     `accepted`, and the endings and releases within `ended`. `start_count` is no difference.
     """
-    total_count = len(rows)
-    for row in rows:
-        total_count += has_release_offset(row)
-    steps = np.empty(_MAX_STEPS_PER_TOTAL * total_count, TOTAL_DTYPE)
-    slots = np.zeros(_count_slots(len(steps)), np.int32)
-    keys = np.zeros(1, TOTAL_DTYPE)
-    for row in rows:
-        if not was_accepted(row) or row.is_excluded_from_totals:
-            continue
-        key = keys[0]
-        key.operator_index = row.site_key >> SITE_INDEX_BITS
-        key.source, key.destination, key.reason = row.source, row.destination, Reason.NONE.value
-        for hop in range(MAX_ROUTE_LENGTH):
-            key.route[hop] = row.route[hop]
-        power_kw, end_ms = np.int64(row.power_kw), get_end_interval(row) * INTERVAL_MS
-        start_ms = np.int64(row.start_interval) * INTERVAL_MS
-        time_ms = min(max(start_ms, get_acceptance_ms(row)), end_ms)
-        if _is_in_range(row.decided_timestamp, accepted):
-            _add_event(steps, slots, key, row, time_ms, (power_kw, 0, 1))
-        if row.ended_timestamp == 0:
-            continue
-        time_ms = min(max(time_ms, get_ending_ms(row)), end_ms)
-        if _is_in_range(row.ended_timestamp, ended):
-            cancelled_kw = 0 if row.status == Status.REVOKED else power_kw
-            _add_event(steps, slots, key, row, time_ms, (-power_kw, cancelled_kw, 0))
-        if has_release_offset(row):
-            key.reason = row.reason
-            if _is_in_range(row.ended_timestamp, ended):
-                _add_event(steps, slots, key, row, time_ms, (power_kw, power_kw, 0))
-            if _is_in_range(get_released_timestamp(row), ended):
-                time_ms = min(max(time_ms, get_release_ms(row)), end_ms)
-                _add_event(steps, slots, key, row, time_ms, (-power_kw, 0, 0))
-    return steps[: slots[-1]]
+    steps = np.empty(_MAX_STEPS_PER_ROW * _BLOCK_ROW_COUNT, TOTAL_DTYPE)
+    block = _Block(steps, np.zeros(1, np.int64), np.zeros(1, TOTAL_DTYPE))
+    slots, used_count = np.empty(_MIN_SLOT_COUNT, TOTAL_DTYPE), 0
+    _clear_slots(slots)
+    for start in range(0, len(rows), _BLOCK_ROW_COUNT):
+        if 2 * used_count > len(slots):
+            used_slots = slots[: _compact_slots(slots)]
+            slots = np.empty(4 * len(slots), TOTAL_DTYPE)
+            _clear_slots(slots)
+            _insert_steps(slots, used_slots)
+        block.counts[0] = 0
+        for row in rows[start : start + _BLOCK_ROW_COUNT]:
+            prefetch_record(get_record_at(rows, get_address(row), _BLOCK_ROW_COUNT))
+            if was_accepted(row) and not row.is_excluded_from_totals:
+                _add_row(block, row, accepted, ended)
+        used_count += _insert_steps(slots, steps[: block.counts[0]])
+    return slots[: _compact_slots(slots)]
 
 
 @compile_kernel
