@@ -20,7 +20,13 @@ from cerise.reservations.kernels.effects import (
     view_as_reply,
 )
 from cerise.reservations.kernels.layout import State
-from cerise.reservations.kernels.memory import Record, copy_prefix
+from cerise.reservations.kernels.memory import Record, copy_prefix, prefetch_record
+from cerise.reservations.kernels.prefetching import (
+    BLOCK_SIZE,
+    get_prefetch_ranges,
+    prefetch_rows,
+    prefetch_slots,
+)
 from cerise.reservations.kernels.shifts import apply_grant, find_hop, is_replacement
 from cerise.reservations.kernels.table import find_live_row, view_as_key
 
@@ -70,7 +76,9 @@ def response_on_votes(
         start += len(chunk)
         if not _has_expected_hash(state, header, chunk):
             response_count, may_response = -1, False
-        for message in chunk:
+        for index, message in enumerate(chunk):
+            if index % BLOCK_SIZE == 0:
+                _prefetch_votes(state, chunk, index)
             if message.kind == Kind.VOTE and message.reason == Reason.NONE:
                 if may_response:
                     vote = view_as_reply(message)
@@ -81,6 +89,18 @@ def response_on_votes(
         if request.kind == Kind.CANCEL:
             _block_shift(state, entry_number, request)
     return response_count
+
+
+@compile_subroutine
+def _prefetch_votes(state: State, messages: Records, message_index: int) -> None:
+    slot_indexes, row_indexes = get_prefetch_ranges(message_index, len(messages))
+    for index in slot_indexes:
+        if messages[index].kind == Kind.VOTE:
+            prefetch_slots(state.table, messages[index])
+            prefetch_record(get_tally(state, messages[index]))
+    for index in row_indexes:
+        if messages[index].kind == Kind.VOTE:
+            prefetch_rows(state.table, messages[index])
 
 
 @compile_subroutine

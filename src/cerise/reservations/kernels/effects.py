@@ -6,6 +6,7 @@ import numpy as np
 
 from cerise.jit import compile_cold_subroutine, compile_subroutine
 from cerise.protocol.codes import Kind, Reason, Status
+from cerise.protocol.records import Records
 from cerise.reservations.kernels.capacity import CheckResult
 from cerise.reservations.kernels.layout import State
 from cerise.reservations.kernels.memory import (
@@ -15,6 +16,7 @@ from cerise.reservations.kernels.memory import (
     create_record_cast,
     load_word,
     mix_word,
+    prefetch_record,
 )
 from cerise.reservations.kernels.shifts import (
     count_hops,
@@ -39,6 +41,7 @@ from cerise.reservations.records import (
 )
 
 _WORD_COUNT = MESSAGE_DTYPE.itemsize // 8
+_PREFETCH_DISTANCE = 16
 
 view_as_outcome = create_record_cast(OUTCOME_MESSAGE_DTYPE)
 view_as_reply = create_record_cast(REPLY_MESSAGE_DTYPE)
@@ -60,6 +63,9 @@ def start_message(state: State, peer: int) -> Record:
     first_sequence = max(stream.acknowledged_sequence, state.outboxes.spilled_sequences[peer])
     if stream.next_sequence - first_sequence == capacity:
         raise OverflowError("an outbox is full")
+    # The message is hashed as soon as it is written, which would wait for its cache line.
+    later_index = (stream.next_sequence + _PREFETCH_DISTANCE) & (capacity - 1)
+    prefetch_record(state.outboxes.messages[peer, later_index])
     return state.outboxes.messages[peer, stream.next_sequence & (capacity - 1)]
 
 
@@ -211,6 +217,14 @@ def get_tally(state: State, key: Record) -> Record:
     """Return the slot of `key`, which may hold another shift's tally."""
     tallies = state.outputs.tallies
     return tallies[np.int64(hash_key(0, key)) & (len(tallies) - 1)]
+
+
+@compile_subroutine
+def prefetch_tally(state: State, messages: Records, message_index: int) -> None:
+    """Call before each of `messages` in turn. It prefetches the tally of a later vote."""
+    message = messages[min(message_index + _PREFETCH_DISTANCE, len(messages) - 1)]
+    if message.kind == Kind.VOTE:
+        prefetch_record(get_tally(state, message))
 
 
 @compile_subroutine

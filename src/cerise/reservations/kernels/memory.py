@@ -14,6 +14,7 @@ intrinsic: Any = untyped_intrinsic
 
 # One element of a structured array, which Numba passes by reference.
 Record = Any
+_CACHE_LINE_SIZE = 64
 
 
 def _type_copy_prefix(_typing_context: Any, target: Any, source: Any) -> Any:
@@ -42,9 +43,9 @@ def _type_get_record_at(_typing_context: Any, like: Any, address: Any, index: An
     return like.dtype(like, types.int64, types.int64), generate
 
 
-def _type_prefetch(_typing_context: Any, record: Any) -> Any:
+def _type_prefetch_address(_typing_context: Any, address: Any) -> Any:
     def generate(context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
-        pointer = builder.bitcast(arguments[0], cgutils.voidptr_t)
+        pointer = builder.inttoptr(arguments[0], cgutils.voidptr_t)
         # For writing, into every cache level, as data.
         hints = [cgutils.int32_t(value) for value in (1, 3, 1)]
         signature = ir.FunctionType(ir.VoidType(), [pointer.type, *[cgutils.int32_t] * 3])
@@ -52,7 +53,14 @@ def _type_prefetch(_typing_context: Any, record: Any) -> Any:
         builder.call(function, [pointer, *hints])
         return context.get_dummy_value()
 
-    return types.none(record), generate
+    return types.none(types.int64), generate
+
+
+def _type_get_size(_typing_context: Any, record: Any) -> Any:
+    def generate(_context: Any, _builder: Any, _signature: Any, _arguments: Any) -> Any:
+        return ir.Constant(ir.IntType(64), record.size)
+
+    return types.int64(record), generate
 
 
 def _type_clear_record(_typing_context: Any, record: Any) -> Any:
@@ -108,14 +116,28 @@ load_uint32 = intrinsic(_type_load_uint32)
 call_address = intrinsic(_type_call_address)
 # clear_record(record): set every byte to 0.
 clear_record = intrinsic(_type_clear_record)
-# prefetch(record): start loading a record into the cache.
-prefetch = intrinsic(_type_prefetch)
+# prefetch_address(address): start loading one cache line.
+prefetch_address = intrinsic(_type_prefetch_address)
+_get_size = intrinsic(_type_get_size)
 # copy_prefix(target, source): copy the leading fields that two record types have in common.
 copy_prefix = intrinsic(_type_copy_prefix)
 # load_word(record, word_index): read 8 bytes of a record.
 load_word = intrinsic(_type_load_word)
 # get_record_at(like, address, index): index the array at `address`, whose dtype is `like.dtype`.
 get_record_at = intrinsic(_type_get_record_at)
+
+
+@compile_subroutine
+def prefetch(record: Record) -> None:
+    """Start loading the first cache line of `record`."""
+    prefetch_address(get_address(record))
+
+
+@compile_subroutine
+def prefetch_record(record: Record) -> None:
+    for offset in range(0, _get_size(record) - 1, _CACHE_LINE_SIZE):
+        prefetch_address(get_address(record) + offset)
+    prefetch_address(get_address(record) + _get_size(record) - 1)
 
 
 @compile_subroutine

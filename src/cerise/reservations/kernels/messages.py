@@ -14,6 +14,7 @@ from cerise.reservations.kernels.capacity import (
 )
 from cerise.reservations.kernels.effects import (
     hash_message,
+    prefetch_tally,
     respond_to_waiter,
     send_message,
     send_reply,
@@ -33,6 +34,7 @@ from cerise.reservations.kernels.merging import (
     trim_power,
 )
 from cerise.reservations.kernels.outcomes import accept_shift, curtail_shift, refuse_for_line
+from cerise.reservations.kernels.prefetching import prefetch_lookups
 from cerise.reservations.kernels.rebuilding import (
     apply_replaced,
     apply_report,
@@ -52,7 +54,7 @@ from cerise.reservations.kernels.shifts import (
     set_limiting_line,
 )
 from cerise.reservations.kernels.source_times import unpack_window
-from cerise.reservations.kernels.table import find_live_row, insert_row, load_row, prefetch_slot
+from cerise.reservations.kernels.table import find_live_row, insert_row, load_row
 from cerise.reservations.records import REPEATED_OUTCOME_FLAG
 
 
@@ -74,7 +76,8 @@ def receive_messages(state: State, peer: int, messages: Records, expected_hash: 
 def apply_messages(state: State, peer: int, messages: Records) -> None:
     terms = state.outboxes.received_terms[peer]
     for message_index, message in enumerate(messages):
-        prefetch_slot(state.table, messages, message_index)
+        prefetch_lookups(state.table, messages, message_index)
+        prefetch_tally(state, messages, message_index)
         if message.kind == Kind.TERMS:
             copy_prefix(terms, message)
             continue

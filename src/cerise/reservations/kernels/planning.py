@@ -9,8 +9,9 @@ from cerise.protocol.records import Records
 from cerise.reservations.kernels.hints import appears_to_fit
 from cerise.reservations.kernels.layout import RING_LENGTH, Hints, Table
 from cerise.reservations.kernels.memory import Record
+from cerise.reservations.kernels.prefetching import prefetch_lookups
 from cerise.reservations.kernels.shifts import count_hops, get_end_interval
-from cerise.reservations.kernels.table import find_live_row, prefetch_slot
+from cerise.reservations.kernels.table import find_live_row
 from cerise.reservations.kernels.terms import get_destination, has_options
 
 # Rough CPU times for each interval: to search one route, and to check, hold and book a shift.
@@ -61,7 +62,7 @@ def find_awaited_regions(
     """Set a bit in `masks` for each region whose vote a key's shift awaits. Count the bits."""
     count = 0
     for key_index in range(len(keys)):
-        prefetch_slot(table, keys, key_index)
+        prefetch_lookups(table, keys, key_index)
         row_index = find_live_row(table, keys[key_index], region)
         if row_index >= 0 and table.rows[row_index].status == Status.PENDING:
             shift = table.rows[row_index]

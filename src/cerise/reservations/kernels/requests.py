@@ -29,6 +29,7 @@ from cerise.reservations.kernels.outcomes import (
     refuse_shift,
     start_cancellation,
 )
+from cerise.reservations.kernels.prefetching import prefetch_lookups
 from cerise.reservations.kernels.replacement import (
     find_base_validation_error,
     is_replaceable,
@@ -44,7 +45,7 @@ from cerise.reservations.kernels.shifts import (
     is_replacement,
     is_unacknowledged,
 )
-from cerise.reservations.kernels.table import insert_row, load_row, prefetch_slot
+from cerise.reservations.kernels.table import insert_row, load_row
 from cerise.reservations.kernels.terms import (
     find_choice_validation_error,
     has_options,
@@ -57,7 +58,7 @@ from cerise.reservations.kernels.terms import (
 def apply_requests(state: State, requests: Records) -> None:
     region = state.registers[0].region
     for request_index, request in enumerate(requests):
-        prefetch_slot(state.table, requests, request_index)
+        prefetch_lookups(state.table, requests, request_index)
         validation_error = _find_format_validation_error(state, request)
         if validation_error != InvalidField.NONE:
             _reject_invalid(state, request, validation_error)

@@ -15,6 +15,7 @@ from cerise.protocol.codes import Kind, Status
 from cerise.protocol.records import Records
 from cerise.reservations.kernels.layout import Key, Table
 from cerise.reservations.kernels.memory import Record, get_record_at
+from cerise.reservations.kernels.prefetching import prefetch_lookups, prefetch_stored_lookups
 from cerise.reservations.kernels.shifts import (
     count_hops,
     get_id_time_ms,
@@ -28,6 +29,7 @@ from cerise.reservations.kernels.table import (
     find_frozen_row,
     find_live_row,
     may_be_in_file,
+    may_be_stored,
 )
 
 
@@ -47,7 +49,11 @@ def _is_warm(table: Table, key: Record, source: int, warm_timestamp: int) -> Any
 def _add_if_cold(
     table: Table, warm_timestamp: int, key: Record, source: int, rows: Records, count: Any
 ) -> Any:
-    if may_be_in_file(table, key, 0) and not _is_warm(table, key, source, warm_timestamp):
+    if (
+        may_be_stored(table, key)
+        and not _is_warm(table, key, source, warm_timestamp)
+        and may_be_in_file(table, key, 0)
+    ):
         clear_row(rows[count], key, source)
         return count + 1
     return count
@@ -77,6 +83,7 @@ def find_cold_messages(
     """Like `find_cold_requests`, for the messages of `peer` to `region`."""
     count = 0
     for index, message in enumerate(messages):
+        prefetch_stored_lookups(table, messages, index)
         if message.kind == Kind.VOTE or Kind.RESEND_FINISHED <= message.kind <= Kind.TOTAL:
             continue
         source = peer if message.kind < Kind.VOTE else region
@@ -102,6 +109,7 @@ def find_cold_requests(
     """Like `find_cold_keys`, also for replaced shifts. Record the request of each row."""
     count = 0
     for request_index, request in enumerate(requests):
+        prefetch_stored_lookups(table, requests, request_index)
         request_indexes[count] = request_indexes[count + 1] = request_index
         count = _add_if_cold(table, warm_timestamp, request, region, rows, count)
         if request.replaced_id_high != 0:
@@ -134,7 +142,8 @@ def mark_reads(
 @compile_loop_kernel
 def load_stored_rows(table: Table, rows: Records, read_timestamp: int) -> None:
     """Copy those of `rows` that cannot have changed since `read_timestamp` into the live table."""
-    for row in rows:
+    for index, row in enumerate(rows):
+        prefetch_lookups(table, rows, index)
         source = np.int64(row.source)
         if (
             find_live_row(table, row, source) < 0

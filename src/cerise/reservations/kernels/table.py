@@ -25,6 +25,8 @@ from cerise.reservations.kernels.memory import (
     load_uint32,
     mix_word,
     prefetch,
+    prefetch_address,
+    prefetch_record,
 )
 from cerise.reservations.kernels.shifts import (
     get_id_time_ms,
@@ -36,7 +38,11 @@ from cerise.reservations.kernels.shifts import (
 view_as_booking = create_record_cast(np.dtype(BOOKING_FIELDS))
 view_as_key = create_record_cast(np.dtype(KEY_FIELDS))
 _PREFETCH_DISTANCE = 8
-_CACHE_LINE_SIZE = 64
+# Half of these are used at a million new rows a second.
+_SLOTS_PER_MS = 2048
+# The IDs of one millisecond start in this many slots, which is twice the largest batch.
+_HOME_SLOT_COUNT = 8192
+_BUCKET_SLOT_COUNT = 8
 
 
 class StoreCall(IntEnum):
@@ -81,11 +87,31 @@ def hash_key(seed: Any, key: Record) -> Any:
 
 
 @compile_subroutine
-def prefetch_slot(table: Table, keys: Records, key_index: int) -> None:
-    """Start loading the hash slot of a later key. The cache miss would dominate its operation."""
-    if key_index + _PREFETCH_DISTANCE < len(keys):
-        digest = hash_key(table.header[0].hash_seed, keys[key_index + _PREFETCH_DISTANCE])
-        prefetch(table.slots[np.int64(digest) & (len(table.slots) - 1)])
+def may_be_stored(table: Table, key: Record) -> Any:
+    """Return False if the key's ID is later than every ID of the frozen tables and the files."""
+    id_time_ms = get_id_time_ms(key)
+    return id_time_ms <= table.header[0].max_unfiltered_id_time_ms or (
+        len(table.segments) > 0 and id_time_ms <= table.segments[0].max_id_time_ms
+    )
+
+
+@compile_subroutine
+def count_later_segments(table: Table, key: Record) -> int:
+    """Return how many of the leading segments have an ID as late as the key's."""
+    count, id_time_ms = 0, get_id_time_ms(key)
+    while count < len(table.segments) and id_time_ms <= table.segments[count].max_id_time_ms:
+        count += 1
+    return count
+
+
+@compile_subroutine
+def compute_home_index(key: Record, digest: Any) -> Any:
+    """Return the key's first slot, modulo the slot count. IDs of similar times get close slots.
+
+    The keys of an entry then share a few pages. With slots that are spread over the whole table,
+    each lookup would miss the TLB, which prefetching does not hide (journal/leader-cost.md).
+    """
+    return get_id_time_ms(key) * _SLOTS_PER_MS + (np.int64(digest) & (_HOME_SLOT_COUNT - 1))
 
 
 @compile_subroutine
@@ -98,20 +124,26 @@ def _probe(
     key: Record,
     source: int,
 ) -> Record:
-    """Return the slot that holds `key`, or the empty slot for it with its fingerprint set."""
+    """Return the slot that holds `key`, or the empty slot for it.
+
+    A client chooses the times of its IDs, and so can fill a range of buckets. The bucket after a
+    full one is therefore a secret, odd number of buckets away.
+    """
     digest = hash_key(seed, key)
     fingerprint = np.uint32(digest >> np.uint64(32))
-    slot_index = np.int64(digest) & (slot_count - 1)
+    first_index = compute_home_index(key, digest)
     while True:
-        slot = get_record_at(table.slots, slots_address, slot_index)
-        if slot.row_number == 0:
-            slot.fingerprint = fingerprint
-            return slot
-        if slot.fingerprint == fingerprint:
-            row = get_record_at(table.rows, rows_address, np.int64(slot.row_number) - 1)
-            if compare_key(row, key, source) == 0:
+        for offset in range(_BUCKET_SLOT_COUNT):
+            slot = get_record_at(
+                table.slots, slots_address, (first_index ^ offset) & (slot_count - 1)
+            )
+            if slot.row_number == 0:
                 return slot
-        slot_index = (slot_index + 1) & (slot_count - 1)
+            if slot.fingerprint == fingerprint:
+                row = get_record_at(table.rows, rows_address, np.int64(slot.row_number) - 1)
+                if compare_key(row, key, source) == 0:
+                    return slot
+        first_index += (np.int64(fingerprint) | 1) * _BUCKET_SLOT_COUNT
 
 
 @compile_subroutine
@@ -140,15 +172,29 @@ def allocate_row(table: Table, key: Record, source: Any) -> Any:
         header.min_id_time_ms = min(header.min_id_time_ms, get_id_time_ms(key))
         header.max_id_time_ms = max(header.max_id_time_ms, get_id_time_ms(key))
         slot.row_number = header.row_count
+        slot.fingerprint = hash_key(header.hash_seed, key) >> np.uint64(32)
+        later_index = header.row_count + _PREFETCH_DISTANCE
+        prefetch_record(get_record_at(table.rows, np.int64(table.rows.ctypes.data), later_index))
     return np.int64(slot.row_number) - 1
+
+
+@compile_subroutine
+def _hash_for_filter(slot_count: Any, seed: Any, key: Record) -> tuple[Any, Any]:
+    """Return the index of the key's first slot, and the key's fingerprint."""
+    digest = mix_word(hash_key(seed, key), 0)
+    fingerprint = np.uint32(digest >> np.uint64(32)) | np.uint32(1)
+    return (np.int64(digest) & 0xFFFFFFFF) * slot_count >> 32, fingerprint
+
+
+@compile_subroutine
+def prefetch_filter(address: Any, slot_count: Any, seed: Any, key: Record) -> None:
+    prefetch_address(address + 4 * _hash_for_filter(slot_count, seed, key)[0])
 
 
 @compile_subroutine
 def _probe_filter(address: Any, slot_count: Any, seed: Any, key: Record) -> tuple[Any, Any]:
     """Return the index of the key's slot, which may be empty, and the key's fingerprint."""
-    digest = mix_word(hash_key(seed, key), 0)
-    fingerprint = np.uint32(digest >> np.uint64(32)) | np.uint32(1)
-    slot_index = (np.int64(digest) & 0xFFFFFFFF) * slot_count >> 32
+    slot_index, fingerprint = _hash_for_filter(slot_count, seed, key)
     while True:
         found = load_uint32(address + 4 * slot_index)
         if found == 0 or found == fingerprint:
@@ -166,7 +212,9 @@ def is_in_filter(address: Any, slot_count: Any, seed: Any, key: Record) -> Any:
 def add_to_filter(fingerprints: Any, seed: int, rows: Records, row_indexes: Any) -> None:
     address = np.int64(fingerprints.ctypes.data)
     for position, row_index in enumerate(row_indexes):
-        prefetch(rows[row_indexes[min(position + 2 * _PREFETCH_DISTANCE, len(row_indexes) - 1)]])
+        prefetch(rows[row_indexes[min(position + 4 * _PREFETCH_DISTANCE, len(row_indexes) - 1)]])
+        later_row = rows[row_indexes[min(position + 2 * _PREFETCH_DISTANCE, len(row_indexes) - 1)]]
+        prefetch_filter(address, len(fingerprints), seed, later_row)
         slot_index, fingerprint = _probe_filter(address, len(fingerprints), seed, rows[row_index])
         fingerprints[slot_index] = fingerprint
 
@@ -180,9 +228,9 @@ def may_be_in_file(table: Table, key: Record, min_timestamp: int) -> bool:
         and min_timestamp <= header.max_unfiltered_timestamp
     ):
         return True
-    for segment in table.segments:
-        if id_time_ms > segment.max_id_time_ms:
-            break
+    # The file in which a shift was first sealed is among the earliest that can have it.
+    for segment_index in range(count_later_segments(table, key) - 1, -1, -1):
+        segment = table.segments[segment_index]
         is_candidate = (
             id_time_ms >= segment.min_id_time_ms and segment.sealed_timestamp >= min_timestamp
         )
@@ -260,13 +308,9 @@ def load_row(state: State, key: Record, source: Any) -> Any:
     """
     table, registers = state.table, state.registers[0]
     row_index = find_live_row(table, key, source)
-    if row_index < 0:
-        id_time_ms = get_id_time_ms(key)
-        if id_time_ms <= table.header[0].max_unfiltered_id_time_ms or (
-            len(table.segments) > 0 and id_time_ms <= table.segments[0].max_id_time_ms
-        ):
-            fields = Key(np.uint64(key.id_high), np.uint64(key.id_low), np.uint32(key.site_key))
-            row_index = _load_stored_row(table, fields, np.int64(source))
+    if row_index < 0 and may_be_stored(table, key):
+        fields = Key(np.uint64(key.id_high), np.uint64(key.id_low), np.uint32(key.site_key))
+        row_index = _load_stored_row(table, fields, np.int64(source))
     if row_index < 0 or table.rows[row_index].status == 0:
         return -1
     shift = table.rows[row_index]
@@ -289,8 +333,6 @@ def initialize_shift(shift: Record, operation: Record, source: int) -> None:
 def insert_row(table: Table, operation: Record, source: int) -> Record:
     """Return a new row, initialized from a request or message."""
     row = table.rows[allocate_row(table, operation, source)]
-    for offset in range(0, table.rows.itemsize, _CACHE_LINE_SIZE):
-        prefetch(get_record_at(table.rows, get_address(row) + offset, _PREFETCH_DISTANCE))
     initialize_shift(row, operation, source)
     return row
 

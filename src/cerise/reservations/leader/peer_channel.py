@@ -38,7 +38,8 @@ _COMMIT_KIND = bytes([Kind.COMMIT])
 
 def is_awaited(messages: memoryview) -> bool:
     """Return False if all are of Kind.COMMIT, which delays no answer and frees no capacity."""
-    return bool(messages[_KIND_OFFSET::_MESSAGE_SIZE].tobytes().strip(_COMMIT_KIND))
+    # Bytes are sliced several times as fast as a memoryview.
+    return bool(messages.tobytes()[_KIND_OFFSET::_MESSAGE_SIZE].strip(_COMMIT_KIND))
 
 
 class PeerChannel:
