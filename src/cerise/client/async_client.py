@@ -125,7 +125,11 @@ class AsyncClient:
 
     async def request_shift(self, request: ShiftRequest) -> Shift:
         """Return the decision on `request`, or raise InputError if it is invalid."""
-        return _raise_for_caller_error((await self.request_shifts([request]))[0])
+        if request.replaces is not None:
+            return _raise_for_caller_error((await self.request_shifts([request]))[0])
+        codec = self._tracker.codec
+        encoded = codec.get_region_index(request.source), codec.encode_request(request)
+        return _raise_for_caller_error((await self._resolve_requests((encoded,)))[0])
 
     async def request_shifts(self, requests: Sequence[ShiftRequest]) -> list[Shift]:
         """Return each request's own decision, in order.
@@ -329,18 +333,42 @@ class AsyncClient:
             self._revocations.start_task(region_index, channel.maintain_connection)
 
     async def _resolve_requests(self, requests: Sequence[tuple[int, RequestFields]]) -> list[Shift]:
-        """Resolve (source region index, request) pairs in batches."""
+        """Resolve (source region index, request) pairs."""
         if self._principal.role is not TokenRole.SITE:
             raise AuthorizationError(
                 f"a token with role={self._principal.role} has no shifts; use the site's token"
             )
+        shifts: list[Shift] = []
+        call_number = self._revocations.endings.start_call()
+        try:
+            if len(requests) == 1:
+                # With thousands of calls in progress, the objects that batching needs would make
+                # garbage collection their largest cost (journal/interfaces.md).
+                region_index, fields = requests[0]
+                shifts += await self._open_channel(region_index, fields).resolve_requests(
+                    (fields,), self.timeout_seconds, is_persistent=False
+                )
+            else:
+                shifts += await self._resolve_in_batches(requests)
+        finally:
+            self._revocations.endings.finish_call(call_number, shifts)
+        return shifts
+
+    def _open_channel(self, region_index: int, fields: RequestFields) -> RegionChannel:
+        """Return the channel for a request. A reservation also subscribes to its revocations."""
+        if fields[5] == Kind.RESERVE:
+            self._subscribe_region(region_index)
+        return self._get_channel(region_index)
+
+    async def _resolve_in_batches(
+        self, requests: Sequence[tuple[int, RequestFields]]
+    ) -> Iterable[Shift]:
         indexes_by_region: dict[int, list[int]] = {}
         for index, (region_index, _) in enumerate(requests):
             indexes_by_region.setdefault(region_index, []).append(index)
         shifts: dict[int, Shift] = {}
 
-        async def resolve_batches(region_index: int, batches: Iterable[list[int]]) -> None:
-            channel = self._get_channel(region_index)
+        async def resolve_batches(channel: RegionChannel, batches: Iterable[list[int]]) -> None:
             for batch in batches:
                 fields = [requests[index][1] for index in batch]
                 # A large call limits its own rate, so a pause must not reject all its batches.
@@ -351,20 +379,13 @@ class AsyncClient:
 
         workers = []
         for region_index, indexes in indexes_by_region.items():
-            if requests[indexes[0]][1][5] == Kind.RESERVE:
-                self._subscribe_region(region_index)
+            channel = self._open_channel(region_index, requests[indexes[0]][1])
             starts = range(0, len(indexes), _BATCH_SIZE)
             batches = iter([indexes[start : start + _BATCH_SIZE] for start in starts])
             worker_count = min(len(starts), _CONCURRENT_BATCH_COUNT)
-            workers += [resolve_batches(region_index, batches) for _ in range(worker_count)]
-        ordered_shifts: list[Shift] = []
-        call_number = self._revocations.endings.start_call()
-        try:
-            await (workers[0] if len(workers) == 1 else asyncio.gather(*workers))
-            ordered_shifts += map(shifts.__getitem__, range(len(requests)))
-        finally:
-            self._revocations.endings.finish_call(call_number, ordered_shifts)
-        return ordered_shifts
+            workers += [resolve_batches(channel, batches) for _ in range(worker_count)]
+        await (workers[0] if len(workers) == 1 else asyncio.gather(*workers))
+        return map(shifts.__getitem__, range(len(requests)))
 
     async def _acknowledge_shifts(self, keys: Sequence[ShiftKey]) -> list[Shift]:
         get_region_index = self._tracker.codec.get_region_index
