@@ -36,7 +36,7 @@ _RESPONSE_TYPES = (VoteResponse, AppendResponse)
 class RaftCore:
     """Consumes messages and time, and fills `state.outbox` and `state.log`.
 
-    After any input, the caller calls `advance` and a leader's `send_appends`. It then sends the
+    After any input, the caller calls `advance` or a leader's `send_appends`. It then sends the
     outbox, and writes the hard state and the unwritten entries.
     """
 
@@ -58,6 +58,8 @@ class RaftCore:
         self._leader_incarnation_id = 0
         # Incarnation ID and last contact time of a leader that timed out and may only have stalled.
         self._silent_leader: tuple[int, float] | None = None
+        # The timeout that was last drawn, and until when a follower reuses it.
+        self._timeout_seconds = self._next_draw_time = 0.0
         self._restart_election_timer()
 
     def handle_message(self, message: Message) -> bool:
@@ -141,9 +143,9 @@ class RaftCore:
             self.election_deadline = max(self.election_deadline, state.now + grace_seconds)
 
     def advance(self) -> None:
-        """Vote, win, commit and acknowledge as far as the inputs and finished writes permit."""
+        """Unless leading: vote, win and acknowledge as far as inputs and finished writes permit."""
         state = self.state
-        if self.leader is None and state.now >= self.election_deadline:
+        if state.now >= self.election_deadline:
             self._handle_election_timeout()
         if self._pending_vote is not None and state.is_hard_state_durable:
             state.outbox.append(self._pending_vote)
@@ -153,9 +155,7 @@ class RaftCore:
             election_result := self.campaign.get_election_result()
         ):
             self._finish_campaign(self.campaign, election_result)
-        if self.leader is not None:
-            self.leader.advance_commit_index()
-        elif self.follower is not None:
+        if self.follower is not None:
             self.follower.send_response()
 
     def is_failing_over(self, now: float) -> bool:
@@ -247,10 +247,13 @@ class RaftCore:
         elif state.now - follower.contact_time > state.options.election_timeout_seconds / 2:
             state.detector.record_stall(state.now, state.now - follower.contact_time)
         follower.contact_time = self.leader_contact_time = state.now
-        self.leader_slot = message.slot
-        self.campaign = None
-        self._attempt_count = self._leaderless_term_count = 0
-        self._restart_election_timer()
+        if self.leader_slot is None or self._attempt_count or state.now >= self._next_draw_time:
+            self.leader_slot, self.campaign = message.slot, None
+            self._attempt_count = self._leaderless_term_count = 0
+            self._next_draw_time = state.now + state.options.heartbeat_seconds
+            self._restart_election_timer()
+        else:
+            self.election_deadline = state.now + self._timeout_seconds
         return follower
 
     def _has_live_leader(self) -> bool:
@@ -337,6 +340,5 @@ class RaftCore:
                 state.options.max_election_timeout_seconds,
             )
         jitter = _RETRY_JITTER if self._attempt_count else _FIRST_ATTEMPT_JITTER
-        self.election_deadline = state.now + timeout_seconds * (
-            1 + jitter * state.random_source.random()
-        )
+        self._timeout_seconds = timeout_seconds * (1 + jitter * state.random_source.random())
+        self.election_deadline = state.now + self._timeout_seconds

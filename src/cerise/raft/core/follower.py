@@ -21,8 +21,7 @@ class Follower:
         self._read_sequence = 0
         self._conflict: tuple[int, int] | None = None
         self._is_response_due = False
-        self._response_time = float("-inf")
-        self._response_interval_seconds = _HEARTBEATS_PER_RESPONSE * state.options.heartbeat_seconds
+        self._next_response_time = float("-inf")
         self._reported_index = -1
 
     def handle_append(self, message: Append) -> None:
@@ -30,17 +29,14 @@ class Follower:
         log = state.log
         if message.generation < self._generation:
             return
-        if (
-            message.generation > self._generation
-            or message.read_sequence > self._read_sequence
-            or state.now - self._response_time > self._response_interval_seconds
-        ):
+        if message.read_sequence > self._read_sequence:
+            self._read_sequence, self._is_response_due = message.read_sequence, True
+        elif message.generation > self._generation or state.now > self._next_response_time:
             self._is_response_due = True
         self._generation = message.generation
         self.is_fence_pending = message.is_fence_pending
         state.replicated_index = message.replicated_index
         state.clock.follow_clock(state.now, message.clock_time_ms, message.clock_step_count)
-        self._read_sequence = max(self._read_sequence, message.read_sequence)
 
         log_index = message.previous_index
         # Committed entries equal the leader's, also when compaction has removed their terms.
@@ -80,7 +76,9 @@ class Follower:
         if not state.is_hard_state_durable:
             return
         self._is_response_due = False
-        self._response_time = state.now
+        self._next_response_time = (
+            state.now + _HEARTBEATS_PER_RESPONSE * state.options.heartbeat_seconds
+        )
         self._reported_index = match_index
         response = AppendResponse(
             *state.get_header(),

@@ -100,6 +100,8 @@ class Leader:
         self.read_sequence = 0
         self._resignation_deadline: float | None = None
         self._is_transfer_sent = False
+        # `send_appends` has nothing to do before this time. Any input that changes that resets it.
+        self.next_send_time = 0.0
         # Whether `send_appends` has left a follower whose next entry is only on disk.
         self.needs_stored_records = False
         self.append_entry(
@@ -119,6 +121,7 @@ class Leader:
         record = Record(state.hard_state.term, time_ms, payload, incarnation_ids, is_unanimous)
         self._select_delayed_followers(bool(payload))
         state.log.append(record)
+        self.next_send_time = 0.0
         for progress in self._followers:
             if progress.is_catching_up and not progress.is_probing:
                 progress.credit_bytes += _CATCH_UP_RATE_FACTOR * get_record_size(record)
@@ -127,6 +130,13 @@ class Leader:
         state = self._state
         log = state.log
         progress = self.progress_by_slot[message.slot]
+        # An ordinary acknowledgement unblocks nothing, since every entry has been sent.
+        if (
+            progress.is_catching_up
+            or message.conflict
+            or not (progress.is_delayed or progress.next_index > log.last_index)
+        ):
+            self.next_send_time = 0.0
         if message.incarnation_id != progress.incarnation_id:
             if progress.incarnation_id:
                 progress.rewind(log.last_index + 1)
@@ -139,7 +149,8 @@ class Leader:
         progress.is_eligible, progress.is_stopping = message.is_eligible, message.is_stopping
         progress.is_slow = message.is_slow
         state.clock.record_wall_time(state.now, message.slot, message.wall_time_ms)
-        progress.read_sequence = max(progress.read_sequence, message.read_sequence)
+        if message.read_sequence > progress.read_sequence:
+            progress.read_sequence = message.read_sequence
         if progress.match_index < message.match_index <= log.last_index:
             if message.match_index > self._followers[0].match_index:
                 self._followers.remove(progress)
@@ -148,6 +159,7 @@ class Leader:
             progress.next_index = max(progress.next_index, message.match_index + 1)
             while progress.inflight and progress.inflight[0][0] <= message.match_index:
                 progress.inflight_bytes -= progress.inflight.popleft()[1]
+        self.advance_commit_index()
         if message.generation != progress.generation:
             return
         if message.conflict is None:
@@ -163,6 +175,7 @@ class Leader:
         self.progress_by_slot[slot].rewind(self._state.log.last_index + 1)
 
     def advance_commit_index(self) -> None:
+        """Call it after each acknowledgement, and after each write of this member."""
         state = self._state
         match_indexes = [state.log.durable_index]
         for progress in self._followers:
@@ -170,16 +183,25 @@ class Leader:
         majority_index = compute_majority_value(match_indexes)
         state.replicated_index = min(match_indexes)
         # Entries of earlier terms commit only together with one of this term.
-        if majority_index >= self.first_index:
+        if state.commit_index < majority_index >= self.first_index:
             state.advance_commit_index(majority_index)
+            if not state.options.entry_interval_seconds:
+                self.next_send_time = 0.0
+        if self._resignation_deadline is not None:
+            self.next_send_time = 0.0
 
     def get_confirmed_read_sequence(self) -> int:
         """Return the latest `read_sequence` after which a majority still followed this leader."""
         sequences = [p.read_sequence if p.is_voter else 0 for p in self._followers]
         return compute_majority_value([*sequences, self.read_sequence])
 
-    def send_appends(self) -> float:
-        """Send new entries and due heartbeats. Return the time at which to call again."""
+    def request_confirmation(self) -> None:
+        """Send the next `read_sequence` to every follower at once."""
+        self.read_sequence += 1
+        self.next_send_time = 0.0
+
+    def send_appends(self) -> None:
+        """Send new entries and due heartbeats. Call it from `next_send_time` on."""
         state = self._state
         log = state.log
         options = state.options
@@ -214,19 +236,7 @@ class Leader:
             deadline = min(deadline, progress.send_time + options.heartbeat_seconds)
         if self._resignation_deadline is not None and not self._is_transfer_sent:
             self._continue_transfer()
-        return deadline
-
-    def check_idle(self) -> bool:
-        """Advance the commit index. Return True if it stayed, and there is nothing to send."""
-        state = self._state
-        last_index = state.log.last_index
-        commit_index = state.commit_index
-        self.advance_commit_index()
-        for progress in self._followers:
-            may_send = not (progress.is_probing or progress.is_delayed)
-            if progress.send_time < 0 or (may_send and progress.next_index <= last_index):
-                return False
-        return state.commit_index == commit_index and self._resignation_deadline is None
+        self.next_send_time = deadline
 
     def has_capacity(self) -> bool:
         """Whether every entry so far is on its way to a majority, so that another can follow."""
@@ -257,6 +267,7 @@ class Leader:
         self, progress: Progress, first_index: int, records: Sequence[Record]
     ) -> None:
         """Send entries that were read back from storage, unless they are no longer next."""
+        self.next_send_time = 0.0
         if first_index == progress.next_index > self._state.log.base.log_index and self.has_window(
             progress
         ):
@@ -297,6 +308,7 @@ class Leader:
 
     def resign(self) -> None:
         """Stop taking proposals, and hand over to a follower or else step down after a timeout."""
+        self.next_send_time = 0.0
         if self._resignation_deadline is None:
             self._resignation_deadline = self._state.now + self._get_quorum_timeout_seconds()
 

@@ -104,6 +104,9 @@ class RaftLog:
         end_offset = self._end_offsets[log_index - self.base.log_index]
         return self.base.log_index + bisect_left(self._end_offsets, end_offset - max_bytes)
 
+    def count_bytes_after(self, log_index: int) -> int:
+        return self._end_offsets[-1] - self._end_offsets[log_index - self.base.log_index]
+
     def get_position(self, log_index: int) -> LogPosition:
         """Summarize the log up to `log_index`, which must be between `base` and `last_index`."""
         incarnation_ids = dict(self.base.incarnation_ids)
@@ -120,11 +123,14 @@ class RaftLog:
 
     def get_records(self, first_index: int, max_bytes: int) -> tuple[list[Record], int]:
         """Return records from `first_index` (at least `first_cached_index`) on, and their size."""
-        cache = self._cache
+        if first_index == self.last_index:
+            return self._cache[-1:], self._end_offsets[-1] - self._end_offsets[-2]
         offset = first_index - self.first_cached_index
-        if offset == len(cache) - 1:
-            return [cache[offset]], get_record_size(cache[offset])
-        return take_records((cache[i] for i in range(offset, len(cache))), max_bytes)
+        offsets, previous = self._end_offsets, first_index - 1 - self.base.log_index
+        last = min(
+            bisect_left(offsets, offsets[previous] + max_bytes, previous + 1), len(offsets) - 1
+        )
+        return self._cache[offset : offset + last - previous], offsets[last] - offsets[previous]
 
     def is_admitted(self, slot: int, incarnation_id: int) -> bool:
         """Whether `incarnation_id` is the latest that the log lists for `slot`."""

@@ -37,5 +37,5 @@ class ReadQueue:
             results.append((callback, True))
         # One confirmation round is in flight at a time, and serves all reads that precede it.
         if self.pending and self.pending[-1][0] > leader.read_sequence == confirmed_sequence:
-            leader.read_sequence += 1
+            leader.request_confirmation()
         return results

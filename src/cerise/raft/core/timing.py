@@ -1,6 +1,7 @@
 """Timers and size limits of a group, and the failure detector that adapts its election timeout."""
 
 import math
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from cerise.config.failover import derive_failover_timers
@@ -41,6 +42,8 @@ class RaftOptions:
     # of requests, so without it a leader is saturated at any rate (journal/replica-loop.md).
     # Unless it is 0, a new commit index waits for the next entry or heartbeat to carry it.
     entry_interval_seconds: float = 0.002
+    # Returns the size by which an entry's work is judged, for its interval and `full_entry_bytes`.
+    measure_entry: Callable[[bytes], int] = len
     # An entry of this size shows that the application has more requests than one entry holds.
     full_entry_bytes: float = 256 << 10
     # A member whose log write takes longer gives up leadership and does not campaign.

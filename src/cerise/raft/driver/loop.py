@@ -48,8 +48,8 @@ class RaftLoop:
         self._is_step_scheduled = True
         self._is_input_paused = False
         self._timer_deadline = math.inf
-        # The processor time when the timer was set.
-        self._timer_cpu_seconds = 0.0
+        # The processor time at the last tick. Reading it at every step invites a preemption.
+        self._cpu_seconds = 0.0
         self.step_timer = StepTimer()
         snapshot_store = SnapshotStore(file_store)
         self.member = RaftMember(
@@ -106,6 +106,7 @@ class RaftLoop:
         # Until the Ready is taken, the application's requests need no further step.
         self._is_step_scheduled = True
         if member.state.now >= member.next_tick_time:
+            self._cpu_seconds = host.get_cpu_seconds()
             member.handle_tick(host.has_free_disk())
         if member.is_input_due():
             host.read_input()
@@ -169,12 +170,12 @@ class RaftLoop:
     def _update_timer(self, deadline: float) -> None:
         now = self.member.state.now
         # A near timer reveals a stall of this process before it is taken for a silent leader.
-        deadline = max(now, min(deadline, now + self._horizon_seconds))
+        if not now <= deadline <= now + self._horizon_seconds:
+            deadline = now if deadline < now else now + self._horizon_seconds
         # Postponing the timer costs less than letting it wake the process.
         slack_seconds = self._horizon_seconds / 2 if self.member.core.leader is None else 0.0
         if not deadline - slack_seconds <= self._timer_deadline <= deadline:
             self._timer_deadline = deadline
-            self._timer_cpu_seconds = self._host.get_cpu_seconds()
             self._host.set_timer(deadline)
 
     def _read_clocks(self) -> None:
@@ -187,6 +188,6 @@ class RaftLoop:
         delay_seconds = state.now - self._timer_deadline
         if delay_seconds > self._stall_seconds:
             cpu_seconds = self._host.get_cpu_seconds()
-            busy_seconds = cpu_seconds - self._timer_cpu_seconds
-            self._timer_deadline, self._timer_cpu_seconds = state.now, cpu_seconds
+            busy_seconds = cpu_seconds - self._cpu_seconds
+            self._timer_deadline, self._cpu_seconds = state.now, cpu_seconds
             self.member.handle_stall(delay_seconds, busy_seconds, cpu_seconds)

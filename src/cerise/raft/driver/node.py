@@ -1,6 +1,6 @@
 """Creates the Raft driver of a replica or an aggregator from its node configuration."""
 
-from dataclasses import replace
+from collections.abc import Callable
 
 from cerise.config.alliance import Alliance, Role
 from cerise.identity.tls import get_node_identity
@@ -12,7 +12,9 @@ from cerise.runtime.context import NodeContext
 from cerise.transport import Router
 
 
-def create_driver(context: NodeContext, router: Router) -> RaftDriver:
+def create_driver(
+    context: NodeContext, router: Router, measure_entry: Callable[[bytes], int] = len
+) -> RaftDriver:
     """Load this node's log and register Raft's frame handlers on its listener's `router`."""
     settings = context.alliance.topology.raft
     if context.node.role is Role.AGGREGATOR:
@@ -20,8 +22,8 @@ def create_driver(context: NodeContext, router: Router) -> RaftDriver:
         options = WIDE_AREA_OPTIONS
     else:
         nodes = context.alliance.list_nodes(Role.REPLICA, context.node.region_index)
-        options = replace(
-            RaftOptions(),
+        options = RaftOptions(
+            measure_entry=measure_entry,
             heartbeat_seconds=settings.heartbeat_ms / 1000,
             election_timeout_seconds=settings.election_timeout_ms / 1000,
         )

@@ -18,4 +18,5 @@ class StepTimer:
         if start_seconds >= self._window_end_seconds:
             self._window_end_seconds = start_seconds + _WINDOW_SECONDS
             self._previous_seconds, self._current_seconds = self._current_seconds, 0.0
-        self._current_seconds = max(self._current_seconds, end_seconds - start_seconds)
+        if end_seconds - start_seconds > self._current_seconds:
+            self._current_seconds = end_seconds - start_seconds

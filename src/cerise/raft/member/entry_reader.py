@@ -10,7 +10,7 @@ from cerise.raft.interface import Entry
 from cerise.raft.member.ready import LogRead, StorageEffect
 
 # One step applies at most about this much, so that a long replay does not starve heartbeats.
-_MAX_APPLY_BYTES = 48 << 10
+MAX_APPLY_BYTES = 48 << 10
 
 
 class EntryReader:
@@ -32,16 +32,19 @@ class EntryReader:
         if read_result is not None and read_result[0] == first_index:
             records = read_result[1]
         elif first_index >= self._log.first_cached_index:
-            records = self._log.get_records(first_index, _MAX_APPLY_BYTES)[0]
+            records = self._log.get_records(first_index, MAX_APPLY_BYTES)[0]
         else:
             if state.slot not in self._busy_slots:
-                self._start_read(state.slot, first_index, _MAX_APPLY_BYTES, self._keep_records)
+                self._start_read(state.slot, first_index, MAX_APPLY_BYTES, self._keep_records)
             return []
         entries = []
         for record in records[: state.commit_index + 1 - first_index]:
             entries.append(Entry(first_index, record.term, record.time_ms, record.payload))
             first_index += 1
-            if len(record.payload) >= state.options.full_entry_bytes:
+            if (
+                record.payload
+                and state.options.measure_entry(record.payload) >= state.options.full_entry_bytes
+            ):
                 state.detector.record_full_entry(state.now)
         return entries
 

@@ -17,7 +17,7 @@ from cerise.raft.core.slowdown import SlowdownDetector
 from cerise.raft.core.state import MemberState
 from cerise.raft.core.timing import EntryPacer, RaftOptions
 from cerise.raft.interface import Entry, Snapshot
-from cerise.raft.member.entry_reader import EntryReader
+from cerise.raft.member.entry_reader import MAX_APPLY_BYTES, EntryReader
 from cerise.raft.member.ready import Ready, StorageEffect
 from cerise.raft.member.snapshot_manager import SNAPSHOT_MESSAGE_TYPES, SnapshotManager
 from cerise.raft.status import MemberStatus
@@ -26,7 +26,8 @@ from cerise.raft.storage.startup import StoredState
 
 # A member that is further behind, as after a restart, would delay its first decision as leader.
 _MAX_UNAPPLIED_ENTRY_COUNT = 100
-_TICK_HEARTBEATS = 0.5
+# Just under one, so that every heartbeat finds a tick due, but only every fourth entry.
+_TICK_HEARTBEATS = 0.8
 
 
 class RaftMember:
@@ -59,7 +60,7 @@ class RaftMember:
         self.takeover_times_ms: dict[str, float] = {}
         # While True, the application's network input waits in the kernel for `is_input_due`.
         self.is_input_paused = False
-        self.next_tick_time = self._heartbeat_time = 0.0
+        self.next_tick_time = self._next_apply_time = 0.0
         self._next_proposal_time = self._next_input_time = 0.0
         self._is_proposal_requested = self._is_disk_stalled = self._is_applying = False
         self._write: LogWrite | None = None
@@ -179,6 +180,8 @@ class RaftMember:
         self._write_seconds += state.now - self._write_start_time
         state.durable_hard_state = write.hard_state
         state.log.finish_write(self._options.max_cached_bytes)
+        if self.core.leader is not None:
+            self.core.leader.advance_commit_index()
 
     def handle_stall(self, delay_seconds: float, busy_seconds: float, cpu_seconds: float) -> None:
         """React to a timer that is `delay_seconds` late, of which the process ran `busy_seconds`.
@@ -233,14 +236,12 @@ class RaftMember:
             return False
         if leader is None or not self.is_leader or self.term != state.hard_state.term:
             return False
-        if self._write is not None:
-            # A batch stays open until the previous entry is durable here or committed without it.
-            leader.advance_commit_index()
-            if (
-                state.commit_index < state.log.last_index
-                or state.log.unwritten_bytes >= self._options.max_inflight_bytes
-            ):
-                return False
+        # A batch stays open until the previous entry is durable here or committed without it.
+        if self._write is not None and (
+            state.commit_index < state.log.last_index
+            or state.log.unwritten_bytes >= self._options.max_inflight_bytes
+        ):
+            return False
         self._is_proposal_requested = not leader.has_capacity()
         return not self._is_proposal_requested
 
@@ -251,7 +252,8 @@ class RaftMember:
         if len(payload) > MAX_ENTRY_BYTES:
             raise ValueError(f"entry of {len(payload)} bytes exceeds {MAX_ENTRY_BYTES}")
         self.core.leader.append_entry(payload)
-        self._next_proposal_time = self.state.now + self._pacer.record_entry(len(payload))
+        interval_seconds = self._pacer.record_entry(self._options.measure_entry(payload))
+        self._next_proposal_time = self.state.now + interval_seconds
 
     # Outputs to the loop.
 
@@ -260,10 +262,11 @@ class RaftMember:
         leader, state = self.core.leader, self.state
         return bool(
             leader is None
+            or self.applied_index < state.commit_index
             or (self._is_proposal_requested and state.now >= self._next_proposal_time)
             or self._reads.pending
             or state.outbox
-            or not leader.check_idle()
+            or state.now >= leader.next_send_time
             or state.log.submitted_index < state.log.last_index
             or state.hard_state is not state.durable_hard_state
         )
@@ -273,18 +276,24 @@ class RaftMember:
         core, state, log = self.core, self.state, self.state.log
         if self._snapshots.has_work:
             self._snapshots.advance()
-        core.advance()
+        if self.applied_index < self._snapshots.snapshot_index:
+            # It has been installed, and is among the storage effects.
+            self.applied_index = self._snapshots.snapshot_index
+        if core.leader is None:
+            core.advance()
         leader = core.leader
         is_leader = leader is not None and self.applied_index >= leader.first_index
-        leadership = is_leader, core.leader_slot, state.hard_state.term
-        has_changed = leadership != (self.is_leader, self.leader_slot, self.term)
-        self.is_leader, self.leader_slot, self.term = leadership
+        has_changed = (
+            is_leader != self.is_leader
+            or core.leader_slot != self.leader_slot
+            or state.hard_state.term != self.term
+        )
+        if has_changed:
+            self.is_leader, self.leader_slot = is_leader, core.leader_slot
+            self.term = state.hard_state.term
 
         entries: Sequence[Entry] = ()
-        if self.applied_index < self._snapshots.snapshot_index:
-            # `storage_effects` has the snapshot that was installed.
-            self.applied_index = self._snapshots.snapshot_index
-        if self.applied_index < state.commit_index and not self._snapshots.is_installing:
+        if self.applied_index < state.commit_index and self._may_apply():
             entries = self._reader.take_committed_entries(self.applied_index + 1)
             self.applied_index += len(entries)
         self._is_applying = bool(entries)
@@ -295,8 +304,8 @@ class RaftMember:
                 read_results = self._reads.fail_reads()
             else:
                 read_results = self._reads.serve_reads(leader, self.applied_index)
-        if leader is not None:
-            self._heartbeat_time = leader.send_appends()
+        if leader is not None and state.now >= leader.next_send_time:
+            leader.send_appends()
             if leader.needs_stored_records:
                 self._reader.serve_followers(leader)
 
@@ -327,7 +336,7 @@ class RaftMember:
         else:
             # While entries follow each other, a frame that woke the process could only wait for
             # the next one. A whole interval without a request ends the pause.
-            is_waiting, deadline = now < self._next_proposal_time, self._heartbeat_time
+            is_waiting, deadline = now < self._next_proposal_time, core.leader.next_send_time
             self.is_input_paused = self.is_leader and (
                 self._is_proposal_requested or (self.is_input_paused and is_waiting)
             )
@@ -340,3 +349,22 @@ class RaftMember:
         ):
             self._request_step()
         return deadline
+
+    def _may_apply(self) -> bool:
+        """Nobody waits for a follower's state, so it applies several entries together.
+
+        The interpreter's code is then in the processor's caches for all but the first. It waits
+        for the end of its write, so that applying does not delay the acknowledgement.
+        """
+        state, options = self.state, self._options
+        if self._snapshots.is_installing:
+            return False
+        if self.is_input_paused and self.core.follower and options.entry_interval_seconds:
+            is_writing = state.log.durable_index < state.log.last_index
+            due_time = self._next_apply_time + is_writing * options.heartbeat_seconds
+            if state.now < due_time and (
+                state.log.count_bytes_after(self.applied_index) < MAX_APPLY_BYTES
+            ):
+                return False
+            self._next_apply_time = state.now + _TICK_HEARTBEATS * options.heartbeat_seconds
+        return True

@@ -1,11 +1,17 @@
 """A replica's /status fields and Prometheus metrics."""
 
+from bisect import bisect_left
 from collections.abc import Iterator
+from itertools import accumulate
 from typing import get_args
 
 import msgspec
-from prometheus_client import CollectorRegistry, Histogram
-from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.core import (
+    CounterMetricFamily,
+    GaugeMetricFamily,
+    HistogramMetricFamily,
+    Metric,
+)
 from prometheus_client.registry import Collector
 
 from cerise.reservations.host import Stage
@@ -13,17 +19,32 @@ from cerise.reservations.node.control_service import get_status
 from cerise.reservations.node.replica import Replica
 
 _STAGE_BOUNDS_MS = (0.25, 0.5, 1, 1.5, 2, 3, 4, 6, 8, 12, 16, 24, 32, 34, 36, 40, 48, 64, 100, 200)
+_STAGE_BOUNDS_SECONDS = [bound_ms / 1000 for bound_ms in _STAGE_BOUNDS_MS]
 
 
-def create_stage_histograms(registry: CollectorRegistry) -> dict[Stage, Histogram]:
-    histogram = Histogram(
-        "cerise_stage_seconds",
-        "On the leader, for each batch: time to close, to commit, and until a peer acknowledges",
-        ["stage"],
-        registry=registry,
-        buckets=[bound_ms / 1000 for bound_ms in _STAGE_BOUNDS_MS],
-    )
-    return {stage: histogram.labels(stage) for stage in get_args(Stage)}
+class StageHistograms(Collector):
+    """Each entry records two stages. The library's Histogram runs ten times the bytecode."""
+
+    def __init__(self) -> None:
+        bucket_count = len(_STAGE_BOUNDS_SECONDS) + 1
+        self._counts_by_stage = {stage: [0] * bucket_count for stage in get_args(Stage)}
+        self._seconds_by_stage = dict.fromkeys(get_args(Stage), 0.0)
+
+    def record_latency(self, stage: Stage, seconds: float) -> None:
+        self._counts_by_stage[stage][bisect_left(_STAGE_BOUNDS_SECONDS, seconds)] += 1
+        self._seconds_by_stage[stage] += seconds
+
+    def collect(self) -> Iterator[Metric]:
+        family = HistogramMetricFamily(
+            "cerise_stage_seconds",
+            "On the leader, each batch's time to close, to commit, and until a peer acknowledges",
+            labels=["stage"],
+        )
+        bounds = [*map(str, _STAGE_BOUNDS_SECONDS), "+Inf"]
+        for stage, counts in self._counts_by_stage.items():
+            buckets = list(zip(bounds, accumulate(counts), strict=True))
+            family.add_metric([stage], buckets, self._seconds_by_stage[stage])
+        yield family
 
 
 def describe_replica(replica: Replica) -> dict[str, object]:

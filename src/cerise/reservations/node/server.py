@@ -18,13 +18,13 @@ from cerise.protocol.control import ControlCall
 from cerise.protocol.replica_wire import CONTROL_CALL_METHOD, FrameKind
 from cerise.raft.core.clock import UNUSABLE_CLOCK_STATES
 from cerise.raft.driver.node import create_driver
-from cerise.reservations.host import THREAD_COUNTS, JobQueue, Payload, Result, Stage
+from cerise.reservations.host import THREAD_COUNTS, JobQueue, Payload, Result
 from cerise.reservations.leader.leader import TICK_SECONDS
 from cerise.reservations.node.allocator import retain_freed_memory
 from cerise.reservations.node.control_service import handle_call
 from cerise.reservations.node.metrics import (
     ReplicaCollector,
-    create_stage_histograms,
+    StageHistograms,
     describe_replica,
 )
 from cerise.reservations.node.replica import Replica
@@ -75,7 +75,9 @@ class ReplicaServer:
         self._gateways: dict[int, Connection] = {}
         self._peer_links: dict[tuple[int, int], RedundantLink] = {}
         self._member_links: dict[int, Link] = {}
-        self._stage_histograms = create_stage_histograms(context.registry)
+        histograms = StageHistograms()
+        context.registry.register(histograms)
+        self.record_latency = histograms.record_latency
         self._call_count = 0
         self._tick_timer: asyncio.TimerHandle | None = None
         self._failure: Exception | None = None
@@ -119,9 +121,6 @@ class ReplicaServer:
         return self._context.has_free_disk
 
     get_monotonic_seconds = staticmethod(time.monotonic)
-
-    def record_latency(self, stage: Stage, seconds: float) -> None:
-        self._stage_histograms[stage].observe(seconds)
 
     def get_read_budget(self) -> int:
         return _READ_BUDGET
