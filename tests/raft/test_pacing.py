@@ -43,6 +43,40 @@ def test_only_a_majority_writes_at_each_entry_interval(member_count: int) -> Non
     scenario.check_progress()
 
 
+@member_counts
+def test_reads_under_load_are_confirmed_without_further_messages(member_count: int) -> None:
+    def count_messages(has_reads: bool) -> int:
+        scenario = create_fast_scenario(member_count)
+        leader, sent_count = scenario.get_leader(), scenario.network.sent_count
+        for _ in range(100):
+            count_writes_under_load(scenario, INTERVAL_SECONDS)
+            if has_reads:
+                leader.raft.request_read(results.append)
+        return scenario.network.sent_count - sent_count
+
+    results: list[bool] = []
+
+    assert count_messages(has_reads=True) < 1.1 * count_messages(has_reads=False)
+    assert len(results) >= 96
+    assert all(results)
+
+
+@member_counts
+@pytest.mark.parametrize("paused_index", [1, 2])
+def test_read_after_the_last_entry_does_not_wait_for_a_paused_follower(
+    member_count: int, paused_index: int
+) -> None:
+    scenario = create_fast_scenario(member_count)
+    count_writes_under_load(scenario, 0.02)
+    nodes, results = scenario.list_nodes_leader_first(), []
+    nodes[paused_index].pause()
+
+    nodes[0].raft.request_read(results.append)
+
+    scenario.run_until(lambda: results, timeout_seconds=3 * INTERVAL_SECONDS + MAX_COMMIT_SECONDS)
+    assert results == [True]
+
+
 @pytest.mark.parametrize(
     ("kilobyte_counts", "expected_factor"),
     [([8] * 99, 1), ([8] * 99 + [1000], 1), ([32] * 99, 2), ([128] * 99, 4), ([768] * 99, 1)],

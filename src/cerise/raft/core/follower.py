@@ -30,8 +30,10 @@ class Follower:
         if message.generation < self._generation:
             return
         if message.read_sequence > self._read_sequence:
-            self._read_sequence, self._is_response_due = message.read_sequence, True
-        elif message.generation > self._generation or state.now > self._next_response_time:
+            self._read_sequence = message.read_sequence
+            # With entries, their acknowledgement confirms the read.
+            self._is_response_due |= not message.records
+        if message.generation > self._generation or state.now > self._next_response_time:
             self._is_response_due = True
         self._generation = message.generation
         self.is_fence_pending = message.is_fence_pending

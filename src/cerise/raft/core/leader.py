@@ -1,5 +1,6 @@
 """The sending side of replication, for one term: pipelining, commitment, reads and transfer."""
 
+import math
 from collections import deque
 from collections.abc import Mapping, Sequence
 
@@ -98,6 +99,8 @@ class Leader:
         }
         self.start_time = self._quorum_time = state.now
         self.read_sequence = 0
+        # Until a majority has confirmed `read_sequence`: when to send it to every follower.
+        self._read_deadline = math.inf
         self._resignation_deadline: float | None = None
         self._is_transfer_sent = False
         # `send_appends` has nothing to do before this time. Any input that changes that resets it.
@@ -196,9 +199,14 @@ class Leader:
         return compute_majority_value([*sequences, self.read_sequence])
 
     def request_confirmation(self) -> None:
-        """Send the next `read_sequence` to every follower at once."""
+        """Have the next `read_sequence` confirmed: at once, or while entries flow by the next one.
+
+        Messages of its own would cost each member about as much as an entry.
+        """
+        now, wait_seconds = self._state.now, 2 * self._state.options.entry_interval_seconds
         self.read_sequence += 1
-        self.next_send_time = 0.0
+        self._read_deadline = now + wait_seconds if now < self._entry_time + wait_seconds else now
+        self.next_send_time = min(self.next_send_time, self._read_deadline)
 
     def send_appends(self) -> None:
         """Send new entries and due heartbeats. Call it from `next_send_time` on."""
@@ -207,6 +215,11 @@ class Leader:
         options = state.options
         deadline = state.now + options.heartbeat_seconds
         self.needs_stored_records = False
+        if self._read_deadline < math.inf:
+            if self.get_confirmed_read_sequence() == self.read_sequence:
+                self._read_deadline = math.inf
+            elif state.now < self._read_deadline:
+                deadline = min(deadline, self._read_deadline)
         for progress in self._followers:
             if progress.is_delayed:
                 if state.now < (due_time := self._get_due_time(progress)):
@@ -226,7 +239,7 @@ class Leader:
                 progress.is_catching_up = False
             if (
                 state.now >= progress.send_time + options.heartbeat_seconds
-                or progress.sent_read_sequence < self.read_sequence
+                or self._is_read_due(progress)
                 or (
                     progress.sent_commit_index < state.commit_index
                     and not (options.entry_interval_seconds or progress.is_probing)
@@ -338,7 +351,7 @@ class Leader:
     def _select_delayed_followers(self, may_delay: bool) -> None:
         """Before an append: have the followers beyond a majority write several entries at once."""
         state, options = self._state, self._state.options
-        self._append_time = state.now
+        self._entry_time = state.now
         may_delay &= state.commit_index == state.log.durable_index == state.log.last_index
         min_send_time = state.now + options.entry_interval_seconds - options.heartbeat_seconds
         for rank, progress in enumerate(self._followers):
@@ -347,15 +360,19 @@ class Leader:
                 may_delay and rank >= state.member_count // 2 and progress.send_time > min_send_time
             )
 
+    def _is_read_due(self, progress: Progress) -> bool:
+        is_unsent = progress.sent_read_sequence < self.read_sequence
+        return is_unsent and self._state.now >= self._read_deadline
+
     def _get_due_time(self, progress: Progress) -> float:
         """Return when a delayed follower gets its entries: soon, unless they commit without it."""
         state = self._state
-        if progress.sent_read_sequence < self.read_sequence or self._resignation_deadline:
+        if self._is_read_due(progress) or self._resignation_deadline:
             return state.now
         heartbeat_time = progress.send_time + state.options.heartbeat_seconds
         if state.commit_index == state.log.last_index:
             return heartbeat_time
-        return min(heartbeat_time, self._append_time + state.options.entry_interval_seconds)
+        return min(heartbeat_time, self._entry_time + state.options.entry_interval_seconds)
 
     def _is_throttled(self, progress: Progress) -> bool:
         """Whether the follower is catching up while a majority commits without it."""

@@ -118,7 +118,8 @@ class RaftMember:
     def request_read(self, callback: Callable[[bool], None]) -> None:
         """ReadIndex: call back with True once local state is current, or False if not leader."""
         self._reads.add_read(self.core.leader, self.state.commit_index, callback)
-        self._request_step()
+        if not (self.is_leader and self.is_input_paused):
+            self._request_step()
 
     def save_snapshot(self, snapshot: Snapshot) -> None:
         """Store `snapshot` in the background, then compact the log.
@@ -264,7 +265,9 @@ class RaftMember:
             leader is None
             or self.applied_index < state.commit_index
             or (self._is_proposal_requested and state.now >= self._next_proposal_time)
-            or self._reads.pending
+            or (
+                self._reads.pending and leader.get_confirmed_read_sequence() == leader.read_sequence
+            )
             or state.outbox
             or state.now >= leader.next_send_time
             or state.log.submitted_index < state.log.last_index
