@@ -67,6 +67,26 @@ def test_leader_stays_if_every_machine_is_slow(seed: int) -> None:
     assert len(scenario.group.checker.leaders) == 1
 
 
+@pytest.mark.parametrize("seed", range(5))
+def test_stalled_leader_sends_heartbeats_before_it_reads_its_input(seed: int) -> None:
+    scenario = Scenario(seed, options=RaftOptions())
+    leader, *followers = scenario.list_nodes_leader_first()
+    for payload in (b"starts an entry interval", b"pauses the input"):
+        leader.application.propose(payload)
+        scenario.run_for(0.0001)
+    destination_names, names_at_read = set(), []
+    leader.application.handle_message = lambda *_: names_at_read.append(set(destination_names))
+    leader.receive_message("gateway", b"request")
+    leader.pause()
+    scenario.run_for(STOP_SECONDS)
+    leader.send_message = lambda slot, _message: destination_names.add(scenario.nodes[slot].name)
+
+    leader.resume()
+    scenario.run_until(lambda: names_at_read)
+
+    assert names_at_read == [{follower.name for follower in followers}]
+
+
 def test_slowness_that_follows_the_leadership_does_not_rotate_it() -> None:
     scenario = create_loaded_scenario(0)
 

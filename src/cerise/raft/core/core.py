@@ -138,6 +138,7 @@ class RaftCore:
         state.detector.record_stall(state.now, duration_seconds)
         if self.leader is not None:
             self.leader.extend_deadlines(duration_seconds)
+            self.leader.send_appends()
         else:
             grace_seconds = min(duration_seconds, state.options.election_timeout_seconds)
             self.election_deadline = max(self.election_deadline, state.now + grace_seconds)

@@ -191,3 +191,6 @@ class RaftLoop:
             busy_seconds = cpu_seconds - self._cpu_seconds
             self._timer_deadline, self._cpu_seconds = state.now, cpu_seconds
             self.member.handle_stall(delay_seconds, busy_seconds, cpu_seconds)
+            # The input has piled up meanwhile, so the next step would prolong the silence.
+            for slot, message in self.member.take_messages():
+                self._host.send_message(slot, message)

@@ -187,7 +187,8 @@ class RaftMember:
     def handle_stall(self, delay_seconds: float, busy_seconds: float, cpu_seconds: float) -> None:
         """React to a timer that is `delay_seconds` late, of which the process ran `busy_seconds`.
 
-        `cpu_seconds` is the processor time of the process since its start.
+        `cpu_seconds` is the processor time of the process since its start. Follow it with
+        `take_messages`, which has a leader's overdue heartbeats.
         """
         self.core.handle_local_stall(delay_seconds)
         if delay_seconds > busy_seconds and self._options.replaces_slow_leader:
@@ -273,6 +274,10 @@ class RaftMember:
             or state.log.submitted_index < state.log.last_index
             or state.hard_state is not state.durable_hard_state
         )
+
+    def take_messages(self) -> list[tuple[int, Message]]:
+        messages, self.state.outbox = self.state.outbox, []
+        return messages
 
     def take_ready(self) -> Ready:
         """Return the effects of the inputs so far. Perform all of them, then call `advance`."""
