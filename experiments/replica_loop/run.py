@@ -2,6 +2,7 @@
 
 Usage: python experiments/replica_loop/run.py SETTING[=VALUE],... SCENARIO [-- OPTIONS]
 The settings are in `sitecustomize.py`. Any other word, such as `shipped`, changes nothing.
+Run it in a checkout of 74eac43.
 """
 
 import json

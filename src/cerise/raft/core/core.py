@@ -87,6 +87,7 @@ class RaftCore:
             return False
         contact = state.contact_by_slot[message.slot]
         contact.contact_time, contact.incarnation_id = state.now, message.incarnation_id
+        # The leader that timed out is alive, so the timeout was too short for its stalls.
         if self._silent_leader is not None and self._silent_leader[0] == message.incarnation_id:
             state.detector.record_false_positive(state.now, state.now - self._silent_leader[1])
             self._silent_leader = None
@@ -140,6 +141,7 @@ class RaftCore:
             self.leader.extend_deadlines(duration_seconds)
             self.leader.send_appends()
         else:
+            # The leader's messages may be waiting in the socket.
             grace_seconds = min(duration_seconds, state.options.election_timeout_seconds)
             self.election_deadline = max(self.election_deadline, state.now + grace_seconds)
 
@@ -215,6 +217,7 @@ class RaftCore:
         state = self.state
         if epoch < state.hard_state.epoch:
             return False
+        # This log may hold entries that the recovery gave up, so only an administrator discards it.
         if state.log.last_index > 0:
             raise StorageError(
                 f"this log is from epoch={state.hard_state.epoch}, but a forced recovery moved the "
@@ -246,8 +249,10 @@ class RaftCore:
             self._leader_incarnation_id = message.incarnation_id
             state.attested_incarnation_ids = ()
         elif state.now - follower.contact_time > state.options.election_timeout_seconds / 2:
+            # Half of a timeout without a failure warns of a longer stall.
             state.detector.record_stall(state.now, state.now - follower.contact_time)
         follower.contact_time = self.leader_contact_time = state.now
+        # Drawing a timeout costs more than appending an entry, so one serves for a heartbeat.
         if self.leader_slot is None or self._attempt_count or state.now >= self._next_draw_time:
             self.leader_slot, self.campaign = message.slot, None
             self._attempt_count = self._leaderless_term_count = 0
@@ -270,6 +275,7 @@ class RaftCore:
 
     def _handle_pre_vote_request(self, request: VoteRequest) -> None:
         state = self.state
+        # A member that alone cannot hear the leader must not depose it.
         is_granted = not self._has_live_leader()
         if is_granted:
             adopt_attestation(state, request)
@@ -284,6 +290,7 @@ class RaftCore:
                 else:
                     self.campaign = None
             elif not is_granted and self._attempt_count == 0 and campaign is None:
+                # The leader is silent and this log is newer, so waiting only delays its win.
                 self.election_deadline = state.now
         response = election.create_vote_response(state, True, is_granted, request.incarnation_id)
         state.outbox.append((request.slot, response))
@@ -297,6 +304,7 @@ class RaftCore:
         self.campaign = None
         self._restart_election_timer()
         response = election.create_vote_response(state, False, True, request.incarnation_id)
+        # It is sent once the vote is on disk.
         self._pending_vote = request.slot, response
 
     def _refuse_vote(self, slot: int, incarnation_id: int) -> None:
@@ -322,6 +330,7 @@ class RaftCore:
         state = self.state
         votes = campaign.granted_by_slot
         if campaign.is_pre_vote:
+            # A recovering voter grants only a request that names its incarnation ID.
             self._start_campaign(False, {slot: vote.incarnation_id for slot, vote in votes.items()})
             return
         if state.is_recovering:
@@ -335,11 +344,13 @@ class RaftCore:
     def _restart_election_timer(self) -> None:
         state = self.state
         timeout_seconds = state.detector.get_timeout_seconds(state.now)
+        # If writing a vote takes longer than the timeout, only a longer one lets an election end.
         if self._leaderless_term_count > 1:
             timeout_seconds = min(
                 timeout_seconds * 1.5 ** min(self._leaderless_term_count - 1, 16),
                 state.options.max_election_timeout_seconds,
             )
+        # Ranks order the first attempt, so it needs little jitter, which would delay a failover.
         jitter = _RETRY_JITTER if self._attempt_count else _FIRST_ATTEMPT_JITTER
         self._timeout_seconds = timeout_seconds * (1 + jitter * state.random_source.random())
         self.election_deadline = state.now + self._timeout_seconds

@@ -11,8 +11,9 @@ from cerise.raft.core.state import MemberState
 def create_vote_response(
     state: MemberState, is_pre_vote: bool, is_granted: bool, candidate_incarnation_id: int
 ) -> VoteResponse:
-    # An operator may resume the group with the fenced member.
+    # An administrator may resume the group with the fenced member.
     fenced_slot = None if state.attested_incarnation_ids else find_fenced_slot(state)
+    # The winner may end the fence by an entry that never reaches this member.
     if fenced_slot is None and not is_pre_vote:
         state.unfenced_vote_term = state.hard_state.term
     return VoteResponse(
@@ -51,6 +52,7 @@ def may_grant_vote(state: MemberState, request: VoteRequest) -> bool:
         if state.hard_state.vote != (request.slot, request.incarnation_id):
             return False
     elif state.recovery_term == request.term:
+        # An earlier incarnation may have voted in this term, and its disk may have lost that vote.
         return False
     # A request that names the current incarnation ID was sent after this member's last restart.
     if state.is_recovering and request.voter_incarnation_id != state.incarnation_id:
@@ -95,6 +97,7 @@ class Campaign:
 
     def handle_response(self, response: VoteResponse) -> None:
         state = self._state
+        # A vote for an earlier incarnation compared a log that this disk may no longer hold.
         if (
             response.is_granted
             and response.is_pre_vote == self.is_pre_vote

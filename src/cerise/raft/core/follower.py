@@ -27,6 +27,7 @@ class Follower:
     def handle_append(self, message: Append) -> None:
         state = self._state
         log = state.log
+        # The leader has rewound since it sent this message.
         if message.generation < self._generation:
             return
         if message.read_sequence > self._read_sequence:
@@ -75,6 +76,7 @@ class Follower:
             self._is_response_due = True
         if not (self._is_response_due or match_index > self._reported_index):
             return
+        # After a restart with an older term, this member could accept a deposed leader.
         if not state.is_hard_state_durable:
             return
         self._is_response_due = False
@@ -104,6 +106,7 @@ class Follower:
         if not state.log.is_admitted(state.slot, state.incarnation_id):
             return False
         admission = state.log.admission_by_slot[state.slot]
+        # A Rejoin that the others have committed follows all that this member may have forgotten.
         return admission.log_index <= match_index and (
             admission.is_unanimous or admission.log_index <= state.commit_index
         )

@@ -140,6 +140,7 @@ class Leader:
             or not (progress.is_delayed or progress.next_index > log.last_index)
         ):
             self.next_send_time = 0.0
+        # A new process may have an older disk, so its predecessor's acknowledgements end here.
         if message.incarnation_id != progress.incarnation_id:
             if progress.incarnation_id:
                 progress.rewind(log.last_index + 1)
@@ -155,6 +156,7 @@ class Leader:
         if message.read_sequence > progress.read_sequence:
             progress.read_sequence = message.read_sequence
         if progress.match_index < message.match_index <= log.last_index:
+            # The first follower to acknowledge an entry gets the next one at once.
             if message.match_index > self._followers[0].match_index:
                 self._followers.remove(progress)
                 self._followers.insert(0, progress)
@@ -163,6 +165,7 @@ class Leader:
             while progress.inflight and progress.inflight[0][0] <= message.match_index:
                 progress.inflight_bytes -= progress.inflight.popleft()[1]
         self.advance_commit_index()
+        # A rejection from before the last rewind would rewind again.
         if message.generation != progress.generation:
             return
         if message.conflict is None:
@@ -240,6 +243,7 @@ class Leader:
             if (
                 state.now >= progress.send_time + options.heartbeat_seconds
                 or self._is_read_due(progress)
+                # Where entries follow each other closely, the next one carries the commit index.
                 or (
                     progress.sent_commit_index < state.commit_index
                     and not (options.entry_interval_seconds or progress.is_probing)
@@ -352,6 +356,7 @@ class Leader:
         """Before an append: have the followers beyond a majority write several entries at once."""
         state, options = self._state, self._state.options
         self._entry_time = state.now
+        # While commits are slower than entries, every follower may be the one that completes them.
         may_delay &= state.commit_index == state.log.durable_index == state.log.last_index
         min_send_time = state.now + options.entry_interval_seconds - options.heartbeat_seconds
         for rank, progress in enumerate(self._followers):
@@ -390,10 +395,13 @@ class Leader:
         # A successor would measure the absent member's silence from its own election.
         if state.commit_index < state.log.last_index or self._due_fence is not None:
             return
-        fit = self._list_eligible_successors()
+        # A leader that resigns must go, so without an eligible follower any current one will do.
+        eligible = self._list_eligible_successors()
         successors = [
             progress
-            for progress in [each for each in fit if not each.is_slow] or fit or self._followers
+            for progress in [each for each in eligible if not each.is_slow]
+            or eligible
+            or self._followers
             if progress.is_voter
             and not progress.is_probing
             and progress.match_index == state.log.last_index

@@ -34,14 +34,19 @@ def tally_votes(
         for vote in votes
         if not vote.is_recovering and log.is_admitted(vote.slot, vote.incarnation_id)
     ]
+    # Plain Raft, among the members that cannot have forgotten an entry or a vote.
     if candidate_slot in recovered_slots and 2 * len(recovered_slots) > member_count:
         return ElectionResult()
+    # The other rules count recovering voters. No majority exists to commit their Rejoin, so the
+    # winner's first entry admits them. A voter beside a fence holds every committed entry.
     incarnation_ids = tuple(sorted((vote.slot, vote.incarnation_id) for vote in votes))
     if fenced_slots := {vote.fenced_slot for vote in votes} - {None}:
         # The voter relies on the fence until its own log ends it, so no election may.
         incarnation_ids = tuple(item for item in incarnation_ids if item[0] not in fenced_slots)
         has_won = len(incarnation_ids) == member_count - 1 and candidate_slot not in fenced_slots
         return ElectionResult(incarnation_ids) if has_won else None
+    # An established disk may be an old copy, but at most a minority is. So the candidate has every
+    # committed entry if all members vote for it, or a majority that is attested not to be old.
     established_incarnation_ids = [
         vote.incarnation_id for vote in votes if vote.disk_state is DiskState.ESTABLISHED
     ]
@@ -52,6 +57,7 @@ def tally_votes(
             if incarnation_id in attested_incarnation_ids
         ]
     elif any(vote.disk_state is DiskState.FORCED for vote in votes):
+        # A forced recovery has given up the entries that only the lost disks held.
         return ElectionResult(incarnation_ids)
     elif log.last_index == 0:
         # Every member has granted its vote to an empty log, so every log is empty.

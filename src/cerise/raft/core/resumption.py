@@ -1,7 +1,7 @@
-"""Lets an operator resume a group whose running members have restarted while others are down.
+"""Lets an administrator resume a group whose running members have restarted while others are down.
 
-The members cannot tell whether their disks are old copies. The operator vouches that they are not,
-and that the absent members are stopped. Their votes then count as in plain Raft.
+The members cannot tell whether their disks are old copies. The administrator attests that they
+are not, and that the absent members are stopped. Their votes then count as in plain Raft.
 """
 
 from cerise.errors import UnavailableError
@@ -35,25 +35,20 @@ def attest_members(state: MemberState) -> None:
             "new, wiped, damaged or restored; start more members, or see "
             "`cerise node force-recover`"
         )
-    state.attested_incarnation_ids, state.attested_term = (
-        tuple(incarnation_ids),
-        state.hard_state.term,
-    )
-    state.attestation_time = state.now
+    state.attested_incarnation_ids = tuple(incarnation_ids)
+    state.attested_term, state.attestation_time = state.hard_state.term, state.now
 
 
 def adopt_attestation(state: MemberState, request: VoteRequest) -> None:
     """Adopt the attestation in a pre-vote request, with its original start time."""
-    # After a later leader, the members that the operator saw stopped may be running.
+    # After a later leader, the members that the administrator saw stopped may be running.
     if (
         state.incarnation_id in request.attested_incarnation_ids
         and request.attested_incarnation_ids != state.attested_incarnation_ids
         and state.log.last_term <= request.attested_term
     ):
-        state.attested_incarnation_ids, state.attested_term = (
-            request.attested_incarnation_ids,
-            request.attested_term,
-        )
+        state.attested_incarnation_ids = request.attested_incarnation_ids
+        state.attested_term = request.attested_term
         state.attestation_time = state.now - request.attestation_age_ms / 1000
         expire_attestation(state)
 

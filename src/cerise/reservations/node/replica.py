@@ -1,9 +1,9 @@
 """One replica of a region's reservation log, without I/O.
 
-A request's path: `handle_requests` adds it to the leader's open batch, Raft takes the batch with
-`take_proposal` and commits it, and `apply_entries` decides it, answers and sends the prepares. The
-votes come back through `handle_stream_frame` and take the same path. Requests and messages that
-name sealed shifts first wait on the leader, until it has read their rows.
+A request's path: `handle_requests` adds it to the leader's open batch, `RaftLoop` takes the batch
+with `take_proposal` and commits it, and `apply_entries` decides it and sends the prepares. The
+votes come back through `handle_stream_frame`, and `take_proposal` responds. Requests and messages
+that name sealed shifts first wait on the leader, until it has read their rows.
 """
 
 from collections import defaultdict
