@@ -68,8 +68,8 @@ def _keep_selected(rows: Records, selection: Selection) -> int:
 
 @compile_subroutine
 def _is_narrow(selection: Selection) -> Any:
-    """Return whether `selection` names an operator and intervals that fit one column."""
-    return selection.operator_index != ANY and selection.end_interval < 2**31
+    """Return whether `selection` ends at an interval that fits one column."""
+    return selection.end_interval < 2**31
 
 
 @compile_subroutine
@@ -86,7 +86,7 @@ def _decode_candidates(page: Words, selection: Selection, output: Records) -> An
         if (
             start < selection.end_interval
             and start + read_value(page, counts, index) > selection.start_interval
-            and read_value(page, operators, index) == selection.operator_index
+            and selection.operator_index in (ANY, read_value(page, operators, index))
         ):
             first_index = first_index if count > 0 else index
             count = index + 1 - first_index
@@ -102,13 +102,14 @@ def _match_zones(page: Words, selection: Selection, is_match: NDArray[np.bool_])
         for index in range(decode_page(page, ZONE_COLUMNS, zones)):
             is_match[index] = may_match(zones[index], selection)
         return
+    is_any_operator = selection.operator_index == ANY
     half_index, bit_index = divmod(selection.operator_index & 63, 32)
     operator_masks = seek_column(page, ZONE_COLUMNS, _ZONE_OPERATOR_COLUMN + half_index)
     starts = seek_column(page, ZONE_COLUMNS, _ZONE_START_COLUMN)
     ends = seek_column(page, ZONE_COLUMNS, _ZONE_END_COLUMN)
     for index in range(len(zones)):
         is_match[index] = (
-            read_value(page, operator_masks, index) >> bit_index & 1 == 1
+            (is_any_operator or read_value(page, operator_masks, index) >> bit_index & 1 == 1)
             and read_value(page, starts, index) < selection.end_interval
             and read_value(page, ends, index) > selection.start_interval
         )
