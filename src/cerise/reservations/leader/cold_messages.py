@@ -33,6 +33,8 @@ _RETRY_SECONDS = 0.1
 _KEY = slice(8, 16)
 _NO_KEY = bytes(16)
 _TERMS, _RESEND_FINISHED = Kind.TERMS.value, Kind.RESEND_FINISHED.value
+# A site awaits these. Other messages are read at the next tick, so that many share a job.
+_URGENT_KINDS = (Kind.PREPARE.value, Kind.VOTE.value)
 
 
 class _Unit(NamedTuple):
@@ -75,6 +77,7 @@ class ColdMessages:
         self._failed: list[_Unit] = []
         self._read_results: deque[tuple[list[_Unit], Records, int]] = deque()
         self._job_count = 0
+        self._is_read_due = False
         self._retry_seconds = 0.0
         for sequence, data in streams.deferred_units[peer].items():
             self._add_unit(sequence, data)
@@ -134,11 +137,13 @@ class ColdMessages:
         return sequences
 
     def handle_tick(self, now: float) -> None:
-        """Read again the rows whose files awaited a repair."""
+        """Read the waiting rows, and again those whose files awaited a repair."""
         if self._failed and now >= self._retry_seconds:
             self._retry_seconds = now + _RETRY_SECONDS
             self._unread += self._failed
             self._failed = []
+        if self._unread:
+            self._is_read_due = True
             self._start_reads()
 
     def _add_unit(self, sequence: int, data: bytes) -> None:
@@ -147,6 +152,7 @@ class ColdMessages:
         if get_last_kind(data) == Kind.RESEND_FINISHED:
             self._barriers.append(unit)
             return
+        self._is_read_due |= get_last_kind(data) in _URGENT_KINDS
         for key in unit.keys:
             self._queues.setdefault(key, deque()).append(unit)
         self._read_if_first(unit)
@@ -168,6 +174,9 @@ class ColdMessages:
     def _start_reads(self) -> None:
         while self._unread and self._job_count < _MAX_JOB_COUNT:
             count = min(len(self._unread), ROWS_PER_JOB)
+            if not (self._is_read_due or count == ROWS_PER_JOB):
+                return
+            self._is_read_due &= count < len(self._unread)
             self._start_read([self._unread.popleft() for _ in range(count)])
 
     def _start_read(self, units: list[_Unit]) -> None:

@@ -166,8 +166,9 @@ class ColdRequests:
             self._releases if kind in URGENT_KINDS else self._reservations for kind in range(256)
         ]
         self._queues_by_kind[Kind.LOOKUP] = self._lookups
-        # Lookups wait for a tick, so that many share a ReadIndex.
-        self._are_lookups_due = False
+        # Only a reservation starts a group at once. The others wait for a tick, so that many share
+        # a job and a ReadIndex.
+        self._are_all_due = False
         self._group_count = self._unreleased_count = 0
         # (timeout, rows) of the submitted requests that may still await a participant.
         self._unreleased: list[tuple[float, Records]] = []
@@ -214,7 +215,7 @@ class ColdRequests:
             return
         now, machine = self._host.get_monotonic_seconds(), self._machine
         self._reject_requests(b"".join(queues.take_expired(now) for queues in self._all_queues))
-        self._are_lookups_due = True
+        self._are_all_due = True
         unreleased, self._unreleased = self._unreleased, []
         routing = machine.routing.importers, machine.get_register("unreachable_mask")
         for timeout_seconds, rows in unreleased:
@@ -232,14 +233,14 @@ class ColdRequests:
     def _start_groups(self) -> None:
         while self._group_count < _MAX_GROUP_COUNT:
             now = self._host.get_monotonic_seconds()
-            releases = self._releases.take_requests(
-                min(_MAX_UNRELEASED_COUNT - self._unreleased_count, _GROUP_SIZE), now
-            )
-            others = self._reservations.take_requests(_GROUP_SIZE, now)
-            if self._are_lookups_due:
+            releases, others = b"", self._reservations.take_requests(_GROUP_SIZE, now)
+            if self._are_all_due:
+                releases = self._releases.take_requests(
+                    min(_MAX_UNRELEASED_COUNT - self._unreleased_count, _GROUP_SIZE), now
+                )
                 free_count = _GROUP_SIZE - len(others) // _REQUEST_SIZE
                 others += self._lookups.take_requests(free_count, now)
-                self._are_lookups_due = len(others) == _GROUP_SIZE * _REQUEST_SIZE
+                self._are_all_due = _GROUP_SIZE * _REQUEST_SIZE in (len(releases), len(others))
             if not (releases or others):
                 return
             requests = view_records(releases + others, REQUEST_DTYPE)

@@ -20,8 +20,8 @@ from cerise.reservations.kernels.reference import create_reference
 from cerise.reservations.records import KEY_DTYPE, ROW_DTYPE
 from cerise.reservations.state.batch import Directive
 from cerise.reservations.state.state_machine import StateMachine
-from cerise.reservations.store.kernels.lookup import create_searcher, search_memory
-from cerise.reservations.store.kernels.page_cache import FAIL_ON_MISS
+from cerise.reservations.store.kernels.lookup import add_index_pages, create_searcher, search_memory
+from cerise.reservations.store.kernels.page_cache import FAIL_ON_MISS, NO_SHARED_PAGES, IndexPages
 
 # A job overlaps its disk reads, and handing one to a thread costs the event loop ten rows' time.
 ROWS_PER_JOB = 256
@@ -47,7 +47,9 @@ class RowReader:
     def __init__(self, machine: StateMachine, host: ReplicaHost) -> None:
         self._machine = machine
         self._host = host
-        self._searcher = create_reference(create_searcher(_CACHE_SLOT_COUNT, FAIL_ON_MISS))
+        searcher = create_searcher(_CACHE_SLOT_COUNT, FAIL_ON_MISS, NO_SHARED_PAGES)
+        self._searcher = create_reference(searcher)
+        self._index_pages = searcher.cache.pages[:_CACHE_SLOT_COUNT], searcher.cache.tags
         self._allocate_scratch(0)
         self._parts: list[bytes] = []
         self._spent_cost = 0.0
@@ -116,16 +118,18 @@ class RowReader:
         starts = range(0, len(rows), ROWS_PER_JOB)
         remaining_count = len(starts)
 
-        def finish_job(start: int, is_part_read: NDArray[np.bool_]) -> None:
+        def finish_job(start: int, result: tuple[NDArray[np.bool_], IndexPages]) -> None:
             nonlocal remaining_count
-            is_read[start : start + ROWS_PER_JOB] = is_part_read
+            is_read[start : start + ROWS_PER_JOB], index_pages = result
+            add_index_pages(self._searcher, index_pages)
             remaining_count -= 1
             if remaining_count == 0:
                 callback(timestamp, is_read)
 
         catalog = self._machine.store.file_set.rows
         for start in starts:
-            job = partial(catalog.fill_readable_rows, rows[start : start + ROWS_PER_JOB])
+            part = rows[start : start + ROWS_PER_JOB]
+            job = partial(catalog.fill_readable_rows, part, self._index_pages)
             self._host.run_job("rows", job, partial(finish_job, start))
         if not starts:
             callback(timestamp, is_read)

@@ -15,6 +15,7 @@ from cerise.reservations.kernels.layout import SEGMENT_DTYPE
 from cerise.reservations.kernels.scanning import Selection
 from cerise.reservations.store.kernels.groups import FILE_DTYPE, RowCategory
 from cerise.reservations.store.kernels.lookup import NO_FILE, search_files
+from cerise.reservations.store.kernels.page_cache import NO_SHARED_PAGES, IndexPages
 from cerise.reservations.store.kernels.zones import (
     Zone,
     create_empty_zones,
@@ -72,21 +73,25 @@ class Catalog:
             for priority, group_index in zip(priorities, indexes.tolist(), strict=True):
                 heapq.heappush(heap, (priority, file_index, group_index))
 
-    def fill_readable_rows(self, rows: Records) -> NDArray[np.bool_]:
+    def fill_readable_rows(
+        self, rows: Records, shared_pages: IndexPages
+    ) -> tuple[NDArray[np.bool_], IndexPages]:
         """Replace each of `rows`, which has a key and no status, by its newest copy, if any.
 
-        Return which of them could be read. The files that the others need are repaired.
+        Return which of them could be read, and the index pages of `search_files`. The files that
+        the others need are repaired.
         """
-        failed_indexes = search_files(self.records, rows)
+        failed_indexes, index_pages = search_files(self.records, rows, shared_pages)
         for index in set(failed_indexes.tolist()) - {NO_FILE}:
             with contextlib.suppress(UnreadableFileError):
                 self.files[index].report_corruption()
         is_read: NDArray[np.bool_] = failed_indexes == NO_FILE
-        return is_read
+        return is_read, index_pages
 
     def fill_rows(self, rows: Records) -> None:
         """Like `fill_readable_rows`, but raise UnreadableFileError unless all can be read."""
-        if (index := search_files(self.records, rows).max(initial=NO_FILE)) != NO_FILE:
+        failed_indexes, _ = search_files(self.records, rows, NO_SHARED_PAGES)
+        if (index := failed_indexes.max(initial=NO_FILE)) != NO_FILE:
             self.files[index].report_corruption()
 
 

@@ -10,7 +10,7 @@ from cerise.reservations.kernels.reference import create_reference
 from cerise.reservations.kernels.scanning import Selection
 from cerise.reservations.records import KEY_DTYPE, MESSAGE_DTYPE, ROW_DTYPE
 from cerise.reservations.store.kernels import group_scans, groups, lookup, pages, totals, zones
-from cerise.reservations.store.kernels.page_cache import FAIL_ON_MISS
+from cerise.reservations.store.kernels.page_cache import FAIL_ON_MISS, NO_SHARED_PAGES
 from cerise.reservations.store.shift_store import create_table
 
 
@@ -41,8 +41,8 @@ def load_store_kernels() -> None:
     group_scans.scan_groups(
         (no_path.ctypes.data, 0), group, np.ones(1, np.bool_), Selection(), rows
     )
-    lookup.search_files(files, rows)
-    searcher = create_reference(lookup.create_searcher(1, FAIL_ON_MISS))
+    searcher = create_reference(lookup.create_searcher(1, FAIL_ON_MISS, NO_SHARED_PAGES))
+    lookup.add_index_pages(searcher, lookup.search_files(files, rows, NO_SHARED_PAGES)[1])
     lookup.search_memory(searcher, reference, files, rows, (0, 0.0), np.empty(0, np.bool_))
     for records in (no_zones, group, files):
         zones.find_matching_zones(records, Selection())

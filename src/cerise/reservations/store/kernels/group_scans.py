@@ -181,7 +181,8 @@ def _scan_group(
     max_count = count = (group.zone_page - group.first_page) // 4
     if selection.site_key != ANY and max_count > 0:
         digests = (selection.site_key << DIGEST_BITS, (selection.site_key + 1) << DIGEST_BITS)
-        cache = create_page_cache(1, WAIT_ON_MISS)
+        no_pages = np.empty((0, 0), np.int64)
+        cache = create_page_cache(1, WAIT_ON_MISS, (no_pages, no_pages))
         count = read_indexed_rows(cache, file, group, digests, output[:max_count])
         close_open_files(cache)
     if count < 0:

@@ -20,7 +20,9 @@ from cerise.reservations.store.kernels.groups import (
 from cerise.reservations.store.kernels.page_cache import (
     REQUEST_ON_MISS,
     WAIT_ON_MISS,
+    IndexPages,
     PageCache,
+    adopt_index_pages,
     close_open_files,
     create_page_cache,
     wait_for_last_miss,
@@ -29,7 +31,7 @@ from cerise.reservations.store.kernels.page_cache import (
 NO_FILE = -1
 # Even a site that fills a group has two IDs for each digest on average, each from every region.
 _MAX_CANDIDATE_COUNT = 512
-_THREAD_SLOT_COUNT = 64
+_THREAD_SLOT_COUNT = 256
 # Each page of a search names the next one.
 _PAGES_PER_SEARCH = 3
 # A token bucket for each site, so that a flood does not use up the event loop's budget: one row in
@@ -51,9 +53,9 @@ class Searcher(NamedTuple):
 
 
 @compile_kernel
-def create_searcher(slot_count: int, miss_policy: Any) -> Searcher:
+def create_searcher(slot_count: int, miss_policy: Any, shared_pages: IndexPages) -> Searcher:
     return Searcher(
-        create_page_cache(slot_count, miss_policy),
+        create_page_cache(slot_count, miss_policy, shared_pages),
         np.empty(_MAX_CANDIDATE_COUNT, ROW_DTYPE),
         np.empty(0, GROUP_DTYPE),
         np.full(_SITE_BUCKET_COUNT, -np.inf),
@@ -111,12 +113,15 @@ def _search_row(searcher: Searcher, files: Records, rows: Records, row_index: in
 
 
 @compile_kernel
-def search_files(files: Records, rows: Records) -> NDArray[np.int64]:
+def search_files(
+    files: Records, rows: Records, shared_pages: IndexPages
+) -> tuple[NDArray[np.int64], IndexPages]:
     """Fill `rows`, waiting for the disk. Return each one's unreadable file, or NO_FILE.
 
+    Also return the index pages that were used. Those in `shared_pages` need no read.
     Each pass but the last only requests the missing pages, so that the reads of all rows overlap.
     """
-    searcher = create_searcher(np.int64(_THREAD_SLOT_COUNT), REQUEST_ON_MISS)  # type: ignore[arg-type]
+    searcher = create_searcher(np.int64(_THREAD_SLOT_COUNT), REQUEST_ON_MISS, shared_pages)  # type: ignore[arg-type]
     failed_indexes = np.zeros(len(rows), np.int64)
     for pass_index in range(_PAGES_PER_SEARCH + 1):
         if pass_index == _PAGES_PER_SEARCH:
@@ -126,7 +131,13 @@ def search_files(files: Records, rows: Records) -> NDArray[np.int64]:
             if failed_indexes[row_index] != NO_FILE:
                 failed_indexes[row_index] = _search_row(searcher, files, rows, row_index)
     close_open_files(searcher.cache)
-    return failed_indexes
+    cache = searcher.cache
+    return failed_indexes, (cache.pages[:_THREAD_SLOT_COUNT], cache.tags[:_THREAD_SLOT_COUNT])
+
+
+@compile_loop_kernel
+def add_index_pages(searcher: Searcher, index_pages: IndexPages) -> None:
+    adopt_index_pages(searcher.cache, index_pages[0], index_pages[1])
 
 
 @compile_loop_kernel
