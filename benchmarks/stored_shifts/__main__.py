@@ -1,6 +1,6 @@
 """Measure one operator's requests beside the other operators' stored shifts.
 
-Usage: python -m benchmarks.stored_shifts --shifts 20000000 idle lookups queries wipe
+Usage: python -m benchmarks.stored_shifts --shifts 20000000 --days 2 idle lookups at wipe
 
 Three regions, 30 ms apart. TMPDIR must be on a disk, with 80 bytes free for each shift. The last
 two scenarios use up the shifts, so each needs its own run.
@@ -15,9 +15,11 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, contextmanager, suppress
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 import numpy as np
+import pyarrow.parquet
 
 from benchmarks.stored_shifts.generation import NORTH, OPERATOR_COUNT, SOUTH, generate_history
 from benchmarks.stored_shifts.load import StoredSites, run_ordinary_load, use_server_cores
@@ -33,6 +35,7 @@ from cerise.identity.principal import TokenRole
 from cerise.protocol.codes import Kind
 from cerise.protocol.records import Records
 from cerise.reservations.node.allocator import retain_freed_memory
+from cerise.runtime.steal import read_steal_seconds
 from tests.gateway.support import create_client
 from tests.support.clusters import run_cerise_json, wait_until
 
@@ -98,9 +101,11 @@ class Run:
         self.evict_stores()
         term = self.cluster.get_node_status(self.find_leader())["term"]
         with run_ordinary_load(self.cluster) as figures:
-            start_seconds = time.monotonic()
+            start_seconds, start_steal_seconds = time.monotonic(), read_steal_seconds() or 0
             yield figures
-            figures["seconds"] = round(time.monotonic() - start_seconds, 2)
+            figures["seconds"] = round(seconds := time.monotonic() - start_seconds, 2)
+            steal_seconds = (read_steal_seconds() or 0) - start_steal_seconds
+            figures["steal_cores"] = round(steal_seconds / seconds, 2)
         leader = self.find_leader()
         status = Path(f"/proc/{self.cluster.get_pid(leader)}/status").read_text()
         figures["leader_peak_mb"] = int(status.partition("VmHWM:")[2].split()[0]) // 1000
@@ -162,17 +167,14 @@ def run_exports(run: Run, **options_by_name: str) -> None:
         with run.measure_phase(name) as figures:
             command = ("shift", "export", "--cluster", run.cluster.path, "--output", path)
             figures["row_count"] = run_cerise_json(*command, *options.split())["row_count"]
+        table, start_seconds = pyarrow.parquet.read_table(path), time.monotonic()
+        pyarrow.parquet.write_table(table, path)
+        print(f"{name}: writing its rows alone takes {time.monotonic() - start_seconds:.2f} s")
         path.unlink()
 
 
 def run_queries(run: Run) -> None:
-    run_exports(
-        run,
-        summary="--summary",
-        export_at="--at +30h",
-        export_at_line="--at +30h --line north-south",
-        export_operator="--operator op3 --start +12h",
-    )
+    run_exports(run, export_operator="--operator op3 --start +12h")
     with create_client(run.cluster) as site, run.measure_phase("site_events") as figures:
         batches = [site.read_events(source="north")]
         while batches[-1].has_more:
@@ -185,8 +187,11 @@ def run_wipe(run: Run) -> None:
     run.cluster.kill_node(name)
     shutil.rmtree(run.cluster.get_node_directory(name).raft_directory)
     (run.cluster.get_node_directory(name).raft_directory / "files").mkdir(parents=True)
-    with run.measure_phase("wipe"):
+    with run.measure_phase("wipe") as figures:
+        start_seconds = time.monotonic()
         run.start_node(name)
+        wait_until(lambda: run.list_files(name))
+        figures["start_seconds"] = round(time.monotonic() - start_seconds, 2)
         get_status = run.cluster.get_node_status
         wait_until(lambda: get_status(name).get("is_recovering") is False, TIMEOUT_SECONDS)
 
@@ -236,6 +241,10 @@ SCENARIOS: dict[str, Callable[[Run], None]] = {
     "idle": run_idle,
     "lookups": run_lookups,
     "polling": run_polling,
+    "summary": partial(run_exports, summary="--summary"),
+    "at": partial(
+        run_exports, export_at="--at +15m", export_at_line="--at +15m --line north-south"
+    ),
     "queries": run_queries,
     "wipe": run_wipe,
     "revocations": run_revocations,

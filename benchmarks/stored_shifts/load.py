@@ -28,16 +28,17 @@ from tests.support.clusters import issue_test_token
 ORDINARY_RATE = 2000
 _ORDINARY_SITE_COUNT = 20
 _DEADLINE_SECONDS = 0.2
-# The ordinary load has the first core, the other clients the second, and the servers the rest.
+# The ordinary load has the first core, the other clients the next eighth, and servers the rest.
 _CORES = sorted(os.sched_getaffinity(0))
+_FIRST_SERVER_INDEX = 1 + max(len(_CORES) // 8, 1)
 
 
 @contextmanager
 def use_server_cores() -> Iterator[None]:
     """Have the processes that the block starts run on the servers' cores."""
-    os.sched_setaffinity(0, _CORES[2:] or _CORES)
+    os.sched_setaffinity(0, _CORES[_FIRST_SERVER_INDEX:] or _CORES)
     yield
-    os.sched_setaffinity(0, _CORES[1:2] or _CORES)
+    os.sched_setaffinity(0, _CORES[1:_FIRST_SERVER_INDEX] or _CORES)
 
 
 async def _send_ordinary_load(cluster: LocalCluster, pipe: Connection) -> None:

@@ -16,6 +16,7 @@ from tests.reservations.simulation.scenario import run_random_scenario
 # Those that end in 9 have a forced recovery.
 SEEDS = (1, 2, 9, 29)
 _CHUNK_MESSAGE_COUNT = 3
+_CASES = {"barrier", "queued", "split_terms", "dropped"}
 
 
 def force_deferrals(monkeypatch):
@@ -69,8 +70,12 @@ def test_promises_hold_with_many_deferred_messages(monkeypatch):
     counts = force_deferrals(monkeypatch)
 
     run_scenarios()
+    # Which runs have a deferred message at a forced recovery changes with any timing.
+    for seed in range(39, 400, 10):
+        if set(+counts) != _CASES:
+            run_random_scenario(seed, is_flexible=True)
 
-    assert set(+counts) == {"barrier", "queued", "split_terms", "dropped"}
+    assert set(+counts) == _CASES
 
 
 def test_deferral_that_ignores_the_order_within_a_shift_is_caught(monkeypatch):
