@@ -206,6 +206,19 @@ def test_deferred_messages_start_in_the_order_of_their_times():
     )
 
 
+def test_careless_site_repeats_the_rejections_of_its_session_in_one_write():
+    sites, decision = Sites(is_careless=True), encode_response(1, Status.ACCEPTED)[8:]
+    rejections = [encode_response(tag, Status.REJECTED, Reason.OVERLOADED)[8:] for tag in (0, 2)]
+    sites.send_message(0, 1.0, [Kind.RESERVE] * 3)
+    sites.direct.take_site_frames(0)
+
+    assert sites.direct.repeat_rejected(0, decision.join(rejections), 1.0) == decision
+    sites.start_messages(1.01)
+
+    assert len(sites.frames) == 2
+    assert sorted(list_tags(sites.direct.take_site_frames(0))) == [[0], [2]]
+
+
 def test_careless_site_repeats_a_rejected_request_until_its_timeout(tmp_path):
     sites = Sites(is_careless=True)
     rejection = encode_response(0, Status.REJECTED, Reason.OVERLOADED)

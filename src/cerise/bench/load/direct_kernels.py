@@ -12,7 +12,6 @@ from typing import Any
 import numpy as np
 from numba import int64, types
 
-from cerise.bench.load import careless
 from cerise.bench.load.direct_layout import (
     CLOSED,
     FLEXIBLE_WORD_COUNT,
@@ -45,6 +44,8 @@ from cerise.transport.batch.segments import NO_DESCRIPTOR, NO_OWNER, Outcome
 
 # Below every session's `attempt_seconds`, after which a request is overdue despite receipts.
 _MAX_AGE_SECONDS = 0.5
+# The backoff of a careless site, as in the clients of 0.1.0 and 0.2.0.
+_MIN_BACKOFF_SECONDS, _BACKOFF_FACTOR, _MAX_BACKOFF_SECONDS = 0.01, 4.0, 0.5
 _PLAIN_WORD_COUNT = REQUEST_RECORD.size // 4
 # A row has its lag in this word, which is reserved on the wire. The options follow it.
 _LAG_WORD = _PLAIN_WORD_COUNT
@@ -55,21 +56,19 @@ _control_device = declare_function("ioctl", types.intc(types.intc, types.intp, t
 
 
 @compile_checked_subroutine
-def _defer_message(
-    state: Any, due_time: float, site_index: int, tag: int, count: int, failure_count: int
-) -> None:
+def _defer_message(state: Any, due_time: float, site_index: int, tag: int, count: int) -> None:
     heap, index = state.deferred, state.deferred_count
     state.deferred_count += 1
     while index and heap[(index - 1) // 2].due_time > due_time:
         heap[index], index = heap[(index - 1) // 2], (index - 1) // 2
     message = heap[index]
     message.due_time, message.site_index = due_time, site_index
-    message.tag, message.count, message.failure_count = tag, count, failure_count
+    message.tag, message.count = tag, count
 
 
 @compile_checked_kernel
 def defer_message(states: Any, due_time: float, site_index: int, tag: int, count: int) -> None:
-    _defer_message(states[0], due_time, site_index, tag, count, int64(0))
+    _defer_message(states[0], due_time, site_index, tag, count)
 
 
 @compile_checked_subroutine
@@ -115,19 +114,23 @@ def _send_message(
 
     is_flexible = False
     for tag in range(queued.tag, queued.tag + queued.count):
-        tags[tag].send_time, tags[tag].failure_count = now, queued.failure_count
+        tags[tag].send_time = now
         rows[tag].copy_count += 1
         is_flexible |= _has_options(row_words[tag])
     word_count = FLEXIBLE_WORD_COUNT if is_flexible else _PLAIN_WORD_COUNT
-    start, segment = state.output_word_count, state.segments[state.segment_count]
+    start = state.output_word_count
     state.output_words[start] = 4 * word_count * queued.count
     state.output_words[start + 1] = FLEXIBLE_REQUESTS_HEADER if is_flexible else REQUESTS_HEADER
     state.output_word_count += HEADER_WORD_COUNT
     for tag in range(queued.tag, queued.tag + queued.count):
         _append_record(state, row_words[tag], word_count)
-    segment.descriptor, segment.outcome = site.descriptor, Outcome.UNTOUCHED
-    segment.offset, segment.size = 4 * start, 4 * (state.output_word_count - start)
-    state.segment_count += 1
+    # Consecutive frames of one site share a write.
+    count = state.segment_count
+    if not count or state.segments[count - 1].descriptor != site.descriptor:
+        segment, state.segment_count = state.segments[count], count + 1
+        segment.descriptor, segment.outcome = site.descriptor, Outcome.UNTOUCHED
+        segment.offset, segment.size = 4 * start, 0
+    state.segments[state.segment_count - 1].size += 4 * (state.output_word_count - start)
 
 
 @compile_checked_subroutine
@@ -193,8 +196,13 @@ def start_messages(
             for index in range(tag, tag + count):
                 rows[index].lag_seconds = now - due_time
         if end_time:
-            _defer_message(state, end_time, site_index, tag, count, int64(0))
+            _defer_message(state, end_time, site_index, tag, count)
     return state.position, state.segment_count, state.result_word_count, state.other_count
+
+
+@compile_checked_subroutine
+def _is_overloaded(words: Any, start: int) -> Any:
+    return get_byte(words, 4 * start + REASON_OFFSET) == Reason.OVERLOADED.value
 
 
 @compile_checked_subroutine
@@ -214,8 +222,7 @@ def _is_direct_read(read: Any, tags: Any, site: Any, is_direct: bool) -> bool:
             return False
         for index in range(start, position, RESPONSE_WORD_COUNT):
             tag, status = read[index + TAG_WORD], get_byte(read, 4 * index + STATUS_OFFSET)
-            is_overloaded = get_byte(read, 4 * index + REASON_OFFSET) == Reason.OVERLOADED.value
-            if not (_IS_DECISION[status] or (site.is_careless and is_overloaded)):
+            if not (_IS_DECISION[status] or (site.is_careless and _is_overloaded(read, index))):
                 return False
             if tag >= len(tags) or tags[tag].send_time == CLOSED:
                 return False
@@ -224,41 +231,52 @@ def _is_direct_read(read: Any, tags: Any, site: Any, is_direct: bool) -> bool:
 
 @compile_checked_subroutine
 def _take_frame(state: Any, site_index: int, rows: Any, tags: Any, frame: Any, now: float) -> None:
-    """Close the requests that `frame` answers, and defer the repeats of the rejected ones."""
-    start, jitter = 0, 0.0
-    while start < len(frame):
-        tag, end = int64(frame[start + TAG_WORD]), start + RESPONSE_WORD_COUNT
-        is_repeated = not _IS_DECISION[get_byte(frame, 4 * start + STATUS_OFFSET)]
-        # The rejected requests of one message are repeated together.
-        count = 1
-        while (
-            is_repeated
-            and end < len(frame)
-            and frame[end + TAG_WORD] == tag + count
-            and not _IS_DECISION[get_byte(frame, 4 * end + STATUS_OFFSET)]
-            and count < MAX_START_REQUEST_COUNT
-        ):
-            count, end = count + 1, end + RESPONSE_WORD_COUNT
-        for index in range(tag, tag + count):
-            tags[index].send_time = CLOSED
-        if is_repeated:
-            failure_count, jitter = tags[tag].failure_count, jitter or random.uniform(0.5, 1.0)
-            seconds = careless.MIN_DELAY_SECONDS * careless.DELAY_FACTOR**failure_count
-            due_time = now + jitter * min(seconds, careless.MAX_DELAY_SECONDS)
-            is_repeated = (
-                due_time < rows[tag].time + DEFAULT_TIMEOUT_SECONDS
-                or rows[tag].kind == Kind.ACKNOWLEDGE_REVOCATION.value
-            )
-            if is_repeated:
-                _defer_message(state, due_time, site_index, tag, count, failure_count + 1)
-        for index in range(start, end):
-            if is_repeated:
-                state.failure_words[state.failure_word_count] = frame[index]
-                state.failure_word_count += 1
-            else:
-                state.result_words[state.result_word_count] = frame[index]
-                state.result_word_count += 1
-        start = end
+    """Close the requests that `frame` answers, and defer the repeats of the `overloaded` ones.
+
+    Those are repeated together, after the shortest of their backoffs.
+    """
+    failure_count = math.inf
+    for start in range(0, len(frame), RESPONSE_WORD_COUNT):
+        if _is_overloaded(frame, start):
+            failure_count = min(failure_count, tags[frame[start + TAG_WORD]].failure_count)
+    due_time = math.inf
+    if failure_count < math.inf:
+        seconds = min(_MIN_BACKOFF_SECONDS * _BACKOFF_FACTOR**failure_count, _MAX_BACKOFF_SECONDS)
+        due_time = now + seconds * random.uniform(0.5, 1.0)
+    first_tag = count = 0
+    for start in range(0, len(frame), RESPONSE_WORD_COUNT):
+        tag = int64(frame[start + TAG_WORD])
+        tags[tag].send_time = CLOSED
+        is_repeated = _is_overloaded(frame, start) and (
+            due_time < rows[tag].time + DEFAULT_TIMEOUT_SECONDS
+            or rows[tag].kind == Kind.ACKNOWLEDGE_REVOCATION.value
+        )
+        if not is_repeated:
+            for index in range(RESPONSE_WORD_COUNT):
+                state.result_words[state.result_word_count + index] = frame[start + index]
+            state.result_word_count += RESPONSE_WORD_COUNT
+            continue
+        for index in range(RESPONSE_WORD_COUNT):
+            state.failure_words[state.failure_word_count + index] = frame[start + index]
+        state.failure_word_count += RESPONSE_WORD_COUNT
+        tags[tag].failure_count += 1
+        if count and (tag != first_tag + count or count == MAX_START_REQUEST_COUNT):
+            _defer_message(state, due_time, site_index, first_tag, count)
+            count = 0
+        first_tag, count = first_tag if count else tag, count + 1
+    if count:
+        _defer_message(state, due_time, site_index, first_tag, count)
+
+
+@compile_checked_kernel
+def repeat_rejected(
+    states: Any, site_index: int, rows: Any, tags: Any, responses: Any, now: float
+) -> int:
+    """Take the results of a careless site's session. Return the number of final result words."""
+    state = states[0]
+    state.result_word_count = state.failure_word_count = 0
+    _take_frame(state, site_index, rows, tags, responses, now)
+    return int64(state.result_word_count)
 
 
 @compile_checked_kernel

@@ -30,7 +30,7 @@ SITE_DTYPE = np.dtype(
         ("message_count", "<i8"),
         # The index of its last direct message, or -1.
         ("last_index", "<i8"),
-        # Whether it repeats a rejected request as `careless.CarelessThrottle` does.
+        # Whether it repeats a rejected request with no pause and no budget.
         ("is_careless", "<i8"),
         # Copies of the attributes of its session's Throttle.
         ("pause_end_time", "<f8"),
@@ -38,10 +38,10 @@ SITE_DTYPE = np.dtype(
         ("rejection", "<u4", (RESPONSE_WORD_COUNT,)),
     ]
 )
-_MESSAGE_FIELDS = [(name, "<i8") for name in ("site_index", "tag", "count", "failure_count")]
+_MESSAGE_FIELDS = [(name, "<i8") for name in ("site_index", "tag", "count")]
 # A message has the requests with `count` tags from `tag` on.
 QUEUED_DTYPE = np.dtype([("due_time", "<f8"), *_MESSAGE_FIELDS])
-_SENT_DTYPE = np.dtype([("send_time", "<f8"), *_MESSAGE_FIELDS[:3], ("previous", "<i8")])
+_SENT_DTYPE = np.dtype([("send_time", "<f8"), *_MESSAGE_FIELDS, ("previous", "<i8")])
 # A request is open while its `send_time` is not CLOSED.
 CLOSED = 0.0
 TAG_DTYPE = np.dtype([("send_time", "<f8"), ("failure_count", "<i8")])

@@ -124,7 +124,7 @@ class DirectRequests:
         if not other_count:
             return []
         others = self._states["others"][0, :other_count].tolist()
-        return [(site_index, range(tag, tag + count)) for _, site_index, tag, count, _ in others]
+        return [(site_index, range(tag, tag + count)) for _, site_index, tag, count in others]
 
     def take_responses(self, segments: Any, words: Any, count: int, now: float) -> int:
         """Consume and log the reads that need no session. Return the number of the others."""
@@ -136,6 +136,14 @@ class DirectRequests:
         if result_word_count:
             self._log_results(result_word_count, now, _GATEWAY | _RESULT)
         return other_count
+
+    def repeat_rejected(self, site_index: int, responses: bytes, now: float) -> bytes:
+        """Repeat the `overloaded` results of a careless site's session, and return the others."""
+        words = np.frombuffer(responses, np.uint32)
+        word_count = kernels.repeat_rejected(
+            self._states, site_index, self._log.requests, self._tags, words, now
+        )
+        return self._results[:word_count].tobytes()
 
     def create_frame(self, tags: Sequence[int], send_time: float) -> SentFrame:
         """Return a frame of these logged requests. Acknowledgements have no timeout."""
@@ -212,6 +220,7 @@ class DirectRequests:
         signature = typeof(self._states), float64, int64, int64, int64
         cast(Any, kernels.defer_message).compile(signature)
         self._check_messages(0.0)
+        self.repeat_rejected(0, b"", 0.0)
         if len(self._sites):
             self.take_site_frames(0)
 

@@ -7,7 +7,6 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from typing import cast
 
-from cerise.bench.load.careless import CarelessThrottle
 from cerise.bench.load.direct_requests import DirectRequests
 from cerise.bench.load.exchange_log import PUSHED, RESPONSE_SIZE, create_response
 from cerise.bench.load.generator import Generator, GeneratorPlan
@@ -130,10 +129,8 @@ class SiteDriver:
             group.tokens[connection_key],
             group.alliance.topology.reservations.deadline_ms / 1000,
             group.random,
-            group.plan.retries_overload,
+            group.plan.retries_overload and not group.careless_flags[index],
         )
-        if group.careless_flags[index]:
-            self.session.throttle = CarelessThrottle(group.random)
 
     def submit_requests(self, tags: Sequence[int], now: float, is_persistent: bool = False) -> None:
         frame = self._group.direct_requests.create_frame(tags, now)
@@ -210,6 +207,8 @@ class SiteDriver:
             records = b"".join(
                 each for each in _split_responses(records) if self._resubmit_unless_final(each)
             )
+        if undecided and group.careless_flags[self.index]:
+            records = group.direct_requests.repeat_rejected(self.index, records, time.monotonic())
         group.status.unresolved_count -= len(records) // RESPONSE_SIZE
         if records and records == self.last_responses:
             group.log.origins[self.last_log_index] |= _RESULT
