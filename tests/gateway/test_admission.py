@@ -4,14 +4,16 @@ import select
 import socket
 from contextlib import ExitStack
 
+import numpy as np
 import pytest
 
-from cerise.gateway.admission import REGION_HEADROOM, SUSPENSION_SECONDS, AdmissionWindow
-from cerise.gateway.kernels.admission import MAX_PAUSE_SECONDS
+from cerise.gateway.admission import REGION_HEADROOM, AdmissionWindow
+from cerise.gateway.kernels.admission import MAX_PAUSE_SECONDS, SUSPENSION_SECONDS
 from cerise.gateway.senders import Sender
 from cerise.protocol.codes import Kind, Reason
 from cerise.protocol.overload import PAUSE_FIELD, PAUSE_OFFSET
-from cerise.protocol.wire import REQUEST_RECORD
+from cerise.protocol.wire import REQUEST_RECORD, SiteFrame, encode_frame
+from cerise.transport.batch.segments import SEGMENT_DTYPE, Outcome
 from cerise.transport.socket_delay import SocketDelayProbe
 from tests.gateway.test_dispatcher import SITE_KEY, Harness
 
@@ -86,6 +88,51 @@ def test_connection_that_ignores_its_pause_is_not_read(delay_seconds, is_suspend
     harness.submit_requests(range(1))
 
     assert suspensions == [SUSPENSION_SECONDS] * is_suspended
+
+
+def test_frames_of_one_read_suspend_once_and_a_cancellation_never():
+    harness, suspensions = create_full_harness(Kind.CANCEL), []
+    harness.sender.suspend_reading = suspensions.append
+    for index in range(200):
+        read_pause_seconds(harness, SITE_KEY + 1 + index)
+    harness.submit_requests(range(1))
+    harness.now += 0.2
+
+    harness.submit_requests(range(1), Kind.CANCEL)
+    assert suspensions == []
+    for _ in range(3):
+        harness.submit_requests(range(1))
+    assert suspensions == [SUSPENSION_SECONDS]
+
+
+@pytest.mark.parametrize(("careless_count", "is_admitted"), [(10, False), (90, True)])
+def test_socket_delay_rejects_only_while_most_connections_obey_their_pauses(
+    careless_count, is_admitted
+):
+    harness = Harness()
+    dispatcher, window = harness.dispatcher, harness.dispatcher.window
+    senders = [Sender(SITE_KEY + index, lambda _responses: None) for index in range(100)]
+    record = REQUEST_RECORD.pack(7, 1, 1, 100, 5, 1, Kind.RESERVE, 2)
+    frame = encode_frame(SiteFrame.REQUESTS, record)
+
+    def read_connections(connections, now):
+        segments = np.zeros(len(connections), SEGMENT_DTYPE)
+        for segment, sender in zip(segments, connections, strict=True):
+            sender.descriptor = 900_000
+            segment["owner"] = dispatcher.senders.register_sender(sender)
+        segments["size"], segments["outcome"] = len(frame), Outcome.RECEIVED
+        dispatcher.submit_segments(segments, np.frombuffer(frame, np.uint32), len(segments), now)
+
+    # Without any throughput so far, a lasting socket delay admits one request.
+    for offset_seconds in (-0.2, 0.0):
+        window.record_socket_delay(0.04, harness.now + offset_seconds)
+    read_connections(senders[::-1], harness.now)
+    for _ in range(2):
+        read_connections(senders[:careless_count], harness.now + 0.1)
+    in_flight_count = dispatcher.in_flight_count
+    read_connections(senders[:1], harness.now + 0.1)
+
+    assert dispatcher.in_flight_count - in_flight_count == is_admitted
 
 
 def run_window(window, start_time, duration_seconds, latency_seconds, delay_seconds=0.0):

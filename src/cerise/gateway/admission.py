@@ -48,10 +48,6 @@ _TARGET_DELAY_SECONDS = 0.015
 _MIN_DELAY_SECONDS = 0.002
 _DELAY_EXPONENT = 0.3
 
-# How long a connection that ignores its pause is not read. It is far less than a client's silence
-# timeout, after which it would repeat its requests on another gateway.
-SUSPENSION_SECONDS = 0.015
-
 # The requests that a site may execute beyond `kernels.admission.SITE_REQUESTS_PER_SECOND`.
 MAX_SITE_BURST = 1_000_000
 
@@ -180,13 +176,21 @@ class AdmissionWindow:
     def _set_limits(self, latency_seconds: float, headroom: float, max_limit: float) -> None:
         region_limit = min(self._peak_rate * latency_seconds + headroom, MAX_LIMIT)
         margin = self._peak_rate * _PRIORITY_SECONDS + REGION_HEADROOM / self._gateway_count
-        limit = self.limit = min(region_limit, max_limit)
+        self.limit = min(region_limit, max_limit)
         # After an outage every site looks up its shifts, which must leave room for new requests.
-        lookup_limit = min(region_limit - min(headroom, region_limit) / 2, limit)
-        # By priority, the limits for the heaviest operator and for a light one. A rejected urgent
-        # request returns, so rejecting it does not relieve a saturated gateway.
-        self.limits = (
-            (lookup_limit, limit),
-            (limit, min(4 * max_limit, limit + margin)),
-            (limit, region_limit + 2 * margin),
+        lookup_limit = region_limit - min(headroom, region_limit) / 2
+        # By priority, the limits for the heaviest operator and for a light one: first without the
+        # socket delay. A rejected urgent request returns, so it does not relieve the gateway.
+        urgent_limit = region_limit + 2 * margin
+        self.limits = self.region_limits = (
+            *(lookup_limit, region_limit),
+            *(region_limit, region_limit + margin),
+            *(region_limit, urgent_limit),
         )
+        if max_limit < math.inf:
+            limit = self.limit
+            self.limits = (
+                *(min(lookup_limit, limit), limit),
+                *(limit, min(4 * max_limit, limit + margin)),
+                *(limit, urgent_limit),
+            )

@@ -18,7 +18,7 @@ from numba import boolean, float64, int64, typeof
 from cerise.config.failover import derive_failover_timers
 from cerise.gateway import admission
 from cerise.gateway.kernels import requests, responses
-from cerise.gateway.kernels.admission import SITE_REQUESTS_PER_SECOND
+from cerise.gateway.kernels.admission import SITE_REQUESTS_PER_SECOND, SUSPENSION_SECONDS
 from cerise.gateway.kernels.layout import STATE_DTYPE
 from cerise.gateway.metrics import ResponseStatistics
 from cerise.gateway.senders import Sender, SenderTable
@@ -34,8 +34,8 @@ _DEADLINE_MARGIN_SECONDS = 0.015
 # A request waits no longer for a leader, because the rest of the deadline is too short to decide.
 _EARLY_DEADLINE_SHARE = 0.75
 FORWARDED_SIZE = REQUEST_DTYPE.itemsize
-# `limits` and the field after it, `socket_delay_seconds`.
-_WINDOW_FIELDS = struct.Struct("<7d")
+# `limits` and the fields after it, `region_limits` and `socket_delay_seconds`.
+_WINDOW_FIELDS = struct.Struct("<13d")
 _WORD = np.dtype(np.uint32)
 
 
@@ -157,8 +157,14 @@ class Dispatcher:
                     self._send(self._leader_frame[: count * FORWARDED_SIZE])
 
     def _copy_window(self) -> None:
-        (lookup, reservation, urgent), delay = self.window.limits, self.window.socket_delay_seconds
-        _WINDOW_FIELDS.pack_into(self._window_bytes, 0, *lookup, *reservation, *urgent, delay)
+        window = self.window
+        _WINDOW_FIELDS.pack_into(
+            self._window_bytes,
+            0,
+            *window.limits,
+            *window.region_limits,
+            window.socket_delay_seconds,
+        )
 
     def _finish_submission(
         self, admitted_count: int, output_count: int, has_shed: bool, now: float
@@ -187,7 +193,7 @@ class Dispatcher:
             elif frame and sender.send_receipt is not None:
                 sender.send_receipt()
             elif not frame and sender.suspend_reading is not None:
-                sender.suspend_reading(admission.SUSPENSION_SECONDS)
+                sender.suspend_reading(SUSPENSION_SECONDS)
 
 
 def _create_states(region_index: int, deadline_seconds: float) -> Any:

@@ -56,7 +56,7 @@ class SenderTable:
             else:
                 index = sender.index = len(self._senders)
                 self._senders.append(sender)
-            fields["site_key"][index] = sender.site_key
+            fields["site_key"][index], fields["violation_time"][index] = sender.site_key, -math.inf
             start_times, end_times, priorities = self._pause_fields
             start_times[index], end_times[index], priorities[index] = sender.last_pause
         fields["descriptor"][index] = sender.descriptor

@@ -40,6 +40,14 @@ _PAUSE_DECAY_SECONDS = 0.5
 MAX_PAUSE_SECONDS = 0.5
 # For this long after a pause starts, requests may have been sent before the client knew of it.
 _PAUSE_GRACE_SECONDS = 0.05
+# How long a connection that ignores its pause is not read. It is far less than a client's silence
+# timeout, after which it would repeat its requests on another gateway.
+SUSPENSION_SECONDS = 0.015
+# How long such a connection counts as careless.
+CARELESS_SECONDS = 60.0
+# A rejection relieves the gateway only through its pause, and a careless client also repeats the
+# request. From this share of the reads on, only what the region cannot take is rejected.
+_MAX_CARELESS_SHARE = 0.3
 
 # The priority of a frame: of lookups alone, of urgent requests alone, or of any other.
 LOOKUP_PRIORITY, RESERVATION_PRIORITY, URGENT_PRIORITY = map(np.int64, range(3))
@@ -61,16 +69,30 @@ def decay_usages(state: State, now: float) -> None:
     decay = math.exp(math.log(0.5) * (now - state.usage_decay_time) / _USAGE_HALF_LIFE_SECONDS)
     state.usage_decay_time = now
     state.max_usage *= decay
+    state.read_count *= decay
+    state.careless_read_count *= decay
     for index in range(MAX_OPERATOR_COUNT):
         state.operators[index].usage *= decay
         state.operators[index].urgent_usage *= decay
 
 
 @compile_checked_subroutine
+def count_read(state: State, sender: Record, now: float) -> None:
+    state.read_count += 1
+    state.careless_read_count += now < sender.violation_time + CARELESS_SECONDS
+
+
+@compile_checked_subroutine
+def are_pauses_ignored(state: State) -> Any:
+    return state.careless_read_count > _MAX_CARELESS_SHARE * state.read_count
+
+
+@compile_checked_subroutine
 def admit_frame(state: State, sender: Record, count: int, urgent_count: int, priority: Any) -> bool:
     """Add `count` requests, `urgent_count` of them urgent, to the usage if the window has room."""
     operator, total_count = _get_operator(state, sender), state.open_count + count
-    low_limit, high_limit = state.limits[priority, 0], state.limits[priority, 1]
+    limits = (state.region_limits if are_pauses_ignored(state) else state.limits)[priority]
+    low_limit, high_limit = limits[0], limits[1]
     if total_count > MAX_OPEN_COUNT:
         return False
     if state.open_count and total_count > low_limit:
@@ -93,7 +115,8 @@ def pause_sender(state: State, sender_index: int, count: int, priority: Any, now
     A rejection costs almost as much as a decision, so one rejection must prevent many requests.
     A sender that ignores its pause is read less often, so that its frames share reads and writes.
     """
-    sender, priority = state.senders[sender_index], min(priority, RESERVATION_PRIORITY)
+    sender, is_urgent = state.senders[sender_index], priority == URGENT_PRIORITY
+    priority = min(priority, RESERVATION_PRIORITY)
     if now >= sender.pause_end_time or priority > sender.pause_priority:
         sender.pause_priority = priority
         operator = _get_operator(state, sender)
@@ -105,9 +128,13 @@ def pause_sender(state: State, sender_index: int, count: int, priority: Any, now
         sender.pause_start_time, sender.pause_end_time = now, now + seconds
     elif (
         now - sender.pause_start_time > _PAUSE_GRACE_SECONDS + state.socket_delay_seconds
-        and sender.can_suspend
+        and now - sender.violation_time >= SUSPENSION_SECONDS
+        and not is_urgent
     ):
-        add_segment(state, sender_index, int64(NO_DESCRIPTOR), int64(0))
+        sender.violation_time = now
+        # A longer socket delay already spaces the reads.
+        if sender.can_suspend and state.socket_delay_seconds < 2 * SUSPENSION_SECONDS:
+            add_segment(state, sender_index, int64(NO_DESCRIPTOR), int64(0))
     return sender.pause_end_time - now
 
 

@@ -87,6 +87,8 @@ SENDER_DTYPE = np.dtype(
         ("quiet_start_time", "<f8"),
         ("pause_start_time", "<f8"),
         ("pause_end_time", "<f8"),
+        # When it was last rejected for ignoring its pause, and its reads were suspended.
+        ("violation_time", "<f8"),
         ("site_key", "<u4"),
         # The connection's socket, or NO_DESCRIPTOR.
         ("descriptor", "<i4"),
@@ -125,6 +127,7 @@ STATE_DTYPE = np.dtype(
         ("budget_seconds", "<f8"),
         # Copies of the attributes of AdmissionWindow.
         ("limits", "<f8", (3, 2)),
+        ("region_limits", "<f8", (3, 2)),
         ("socket_delay_seconds", "<f8"),
         ("congested_seconds", "<f8"),
         ("has_leader", "<i8"),
@@ -147,6 +150,9 @@ STATE_DTYPE = np.dtype(
         ("slow_sender_count", "<i8"),
         ("usage_decay_time", "<f8"),
         ("max_usage", "<f8"),
+        # Decaying counts of reads, and of those from connections that ignore their pauses.
+        ("read_count", "<f8"),
+        ("careless_read_count", "<f8"),
         # No site's budget is empty after this.
         ("blocked_end_time", "<f8"),
         # Statistics. The last latency bucket has no upper bound.

@@ -12,6 +12,8 @@ from cerise.gateway.kernels.admission import (
     RESERVATION_PRIORITY,
     URGENT_PRIORITY,
     admit_frame,
+    are_pauses_ignored,
+    count_read,
     decay_usages,
     is_budget_empty,
     pause_sender,
@@ -98,7 +100,11 @@ def _submit_frame(
     priority = URGENT_PRIORITY if urgent_count == count else priority
     is_blocked = is_budget_empty(state, int64(sender.site_key), now)
     admits_all = (
-        (now >= sender.pause_end_time or priority > sender.pause_priority)
+        (
+            now >= sender.pause_end_time
+            or priority > sender.pause_priority
+            or are_pauses_ignored(state)
+        )
         and not (is_blocked and has_charged)
         and admit_frame(state, sender, count, urgent_count, priority)
     )
@@ -175,12 +181,12 @@ def submit_segments(
             segments[other_count] = segment
             other_count += 1
             continue
-        position = 0
+        position, owner = 0, int64(segment.owner)
+        count_read(state, state.senders[owner], now)
         while position < len(read):
             record_word_count = _get_record_word_count(read[position + 1])
             start = position + HEADER_WORD_COUNT
             position = start + int64(read[position]) // 4
-            owner = int64(segment.owner)
             _submit_frame(state, owner, read[start:position], record_word_count, now)
     group_responses(state)
     return other_count, state.open_count - open_count, state.segment_count, state.has_shed != 0
