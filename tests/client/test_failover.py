@@ -122,6 +122,33 @@ def test_overloaded_gateways_get_no_further_handshake_or_copy():
     assert count_frames(network, SiteFrame.REQUESTS) == 1
 
 
+def test_stall_of_every_gateway_causes_no_handshake_and_one_round_of_copies(monkeypatch):
+    network = Network("abc")
+    sites = network.connect_sites(20)
+    monkeypatch.setattr("tests.client.simulation.RECEIPT_SECONDS", 1.0)
+    for gateway in network.gateways:
+        gateway.decision_seconds = 0.7
+
+    for _ in range(10):
+        for site in sites:
+            site.submit_requests()
+        network.advance_time(0.06)
+
+    assert count_frames(network, SiteFrame.HELLO) == 2 * len(sites)
+    assert max(site.session.repeat_count for site in sites) <= 3
+
+
+def test_site_with_two_silent_gateways_connects_to_the_third():
+    network = Network("abc")
+    (site,) = network.connect_sites(1)
+    for gateway in site.get_gateways():
+        gateway.is_silent = True
+
+    site.submit_requests()
+
+    assert_accepted_within(site, 2.3)
+
+
 def test_repeats_are_limited_while_every_receipt_is_late(monkeypatch):
     network = Network("ab")
     (site,) = network.connect_sites(1)

@@ -73,6 +73,36 @@ def test_short_pause_delays_requests_and_rejects_none():
     assert list(site.statuses.values()) == [Status.ACCEPTED] * 2
 
 
+def test_site_moves_from_one_overloaded_gateway_without_a_pause():
+    network = Network("ab")
+    (site,) = network.connect_sites(1)
+    gateway = site.get_gateways()[0]
+    gateway.outcome, gateway.decision_seconds, gateway.pause_ms = OVERLOADED, 0.001, 500
+
+    for _ in range(600):
+        site.submit_requests()
+        network.advance_time(0.05)
+
+    assert list(site.statuses.values()) == [Status.ACCEPTED] * 600
+    assert max(site.latencies.values()) < 0.06
+    assert gateway.frame_counts[SiteFrame.REQUESTS] < 30
+
+
+def test_site_pauses_once_both_gateways_are_overloaded():
+    network = Network("ab")
+    (site,) = network.connect_sites(1)
+    for gateway in network.gateways:
+        gateway.outcome, gateway.decision_seconds, gateway.pause_ms = OVERLOADED, 0.001, 500
+
+    for _ in range(600):
+        site.submit_requests()
+        network.advance_time(0.05)
+    network.advance_time(0.2)
+
+    assert list(site.statuses.values()) == [Status.REJECTED] * 600
+    assert sum(each.frame_counts[SiteFrame.REQUESTS] for each in network.gateways) < 50
+
+
 def test_longest_pause_ends_within_a_second():
     network, gateway, site = create_overloaded_site(pause_ms=65_535)
     site.submit_requests()

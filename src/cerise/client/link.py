@@ -91,12 +91,14 @@ class Link:
         "has_silence_timer",
         "hold_down_end_time",
         "is_leaving",
+        "overload_time",
         "parser",
         "pending",
         "ping_reply_count",
         "ping_time",
         "receipt_timeout_seconds",
         "receive_time",
+        "replace_time",
         "round_trip_seconds",
         "state",
         "transport",
@@ -116,6 +118,10 @@ class Link:
         self.has_silence_timer = False
         # After a silence, other responsive links are preferred until this time. Otherwise 0.
         self.hold_down_end_time = 0.0
+        # When it last rejected a request with a pause.
+        self.overload_time = -math.inf
+        # Until this time, its silence may be a stall of the whole region.
+        self.replace_time = -math.inf
         # The driver's calls in progress, which keep a surplus connection open.
         self.call_count = 0
         # The connect deadline, and afterwards when the pool next considers a PING.

@@ -27,6 +27,9 @@ _RETURN_SECONDS = 40.0
 _IDLE_SECONDS = 5.0
 _PING_TIMEOUT_SECONDS = 1.0
 _MAX_SILENCE_SECONDS = 10.0
+# Two silent connections usually mean an overloaded or electing region, which the handshakes of all
+# its sites would slow down further. The third is opened after one to two times this.
+_STALL_SECONDS = 1.0
 _ROUND_TRIP_SAMPLE_COUNT = 3
 _DRAIN_POLL_SECONDS = 0.05
 # Linux delays an acknowledgement by 40 ms and a timer tick.
@@ -131,7 +134,7 @@ class GatewayPool:
         """Record a frame that a gateway sends only while it has a leader."""
         if link.state in (LinkState.UNVERIFIED, LinkState.SILENT):
             if link.state is LinkState.SILENT:
-                link.hold_down_end_time = now + _REPLACE_SECONDS * self._random.uniform(0.1, 1.0)
+                self._start_hold_down(link, now)
             link.state = LinkState.RESPONSIVE
             self._failure_count = 0
             self._report_change(link, now)
@@ -141,7 +144,19 @@ class GatewayPool:
         if link.state < LinkState.SILENT:
             link.state = LinkState.SILENT
             link.check_time = min(link.check_time, now + _PING_TIMEOUT_SECONDS)
+            link.replace_time = now + _STALL_SECONDS * self._random.uniform(1.0, 2.0)
             self._maintain_links(now)
+
+    def avoid_overloaded_link(self, link: Link, now: float) -> bool:
+        """Prefer another link, if one is healthy and was not overloaded recently. Return if so."""
+        link.overload_time, other = now, self.select_link(excluded=link)
+        if other is None or not other.is_healthy or now < other.overload_time + _REPLACE_SECONDS:
+            return False
+        if link is self.primary:
+            other.hold_down_end_time = 0.0
+            self._start_hold_down(link, now)
+            self._maintain_links(now)
+        return True
 
     def fail_link(self, link: Link, error: CeriseError, now: float) -> None:
         """Close `link`, and try the other gateways before its own."""
@@ -162,6 +177,9 @@ class GatewayPool:
         ):
             self.close()
         self._report_change(link, now)
+
+    def _start_hold_down(self, link: Link, now: float) -> None:
+        link.hold_down_end_time = now + _REPLACE_SECONDS * self._random.uniform(0.1, 1.0)
 
     def _rank_link(self, link: Link) -> tuple[int, bool, float, float]:
         if link.state is LinkState.SILENT:
@@ -270,7 +288,9 @@ class GatewayPool:
             return self._attempt_time + _STANDBY_DELAY_SECONDS
         healthy_count = sum(link.is_healthy for link in staying)
         if not healthy_count:
-            return self._attempt_time + _PING_TIMEOUT_SECONDS
+            times = [link.replace_time for link in staying if link.state is LinkState.SILENT]
+            stall_end_time = min(times) if len(times) > 1 else -math.inf
+            return max(self._attempt_time + _PING_TIMEOUT_SECONDS, stall_end_time)
         max_delay_seconds = _REPLACE_SECONDS if healthy_count == 1 else _RETURN_SECONDS
         if self._rebalance_time > now + max_delay_seconds:
             self._rebalance_time = now + max_delay_seconds * self._random.uniform(0.1, 1.0)

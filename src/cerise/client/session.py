@@ -256,7 +256,7 @@ class SiteSession:
                 self.discard_requests(tags)
             self._driver.deliver_responses(responses)
         elif (
-            self._handle_overload(responses, frames, now)
+            self._handle_overload(link, responses, frames, now)
             and self._retries.keys().isdisjoint(tags)
             and all(frames)
         ):
@@ -267,9 +267,9 @@ class SiteSession:
             self.pool.mark_responsive(link, now)
 
     def _handle_overload(
-        self, responses: bytes, frames: list[SentFrame | None], now: float
+        self, link: Link, responses: bytes, frames: list[SentFrame | None], now: float
     ) -> bool:
-        """Start the pause that `answers` demand. Return whether all are rejections to deliver."""
+        """Pause or change gateways after `overloaded`. Return whether all are to be delivered."""
         reasons = responses[RESPONSE_REASON_OFFSET::_RESPONSE_SIZE]
         if (index := reasons.rfind(_OVERLOADED)) < 0:
             return False
@@ -277,7 +277,11 @@ class SiteSession:
             rejection = responses[index * _RESPONSE_SIZE : (index + 1) * _RESPONSE_SIZE]
             is_rejected = map(_OVERLOADED.__eq__, reasons)
             kinds = bytes(itertools.compress(responses[KIND_OFFSET::_RESPONSE_SIZE], is_rejected))
-            self.throttle.start_pause(rejection, kinds, now)
+            is_general = self.throttle.is_general_pause(rejection, kinds)
+            if is_general and self.pool.avoid_overloaded_link(link, now):
+                self.throttle.rejection = rejection
+            else:
+                self.throttle.start_pause(rejection, kinds, now)
             if self.throttle.can_wait(len(self._retries) + len(kinds)):
                 for frame in filter(None, frames):
                     frame.is_persistent = True
@@ -480,7 +484,8 @@ class SiteSession:
             return
         # A kernel acknowledges for an overloaded gateway too, so this silence needs no budget.
         is_charged = not self._is_machine_silent(silent_link, now)
-        if is_charged and (budget < 1 or now < self.throttle.pause_end_time):
+        is_stalled = link.state is LinkState.SILENT and bool(link.pending)
+        if is_charged and (budget < 1 or is_stalled or now < self.throttle.pause_end_time):
             return
         retries = [
             retry
