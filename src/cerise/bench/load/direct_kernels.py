@@ -276,7 +276,7 @@ def repeat_rejected(
     state = states[0]
     state.result_word_count = state.failure_word_count = 0
     _take_frame(state, site_index, rows, tags, responses, now)
-    return int64(state.result_word_count)
+    return int(state.result_word_count)
 
 
 @compile_checked_kernel

@@ -143,7 +143,7 @@ class DirectRequests:
         word_count = kernels.repeat_rejected(
             self._states, site_index, self._log.requests, self._tags, words, now
         )
-        return self._results[:word_count].tobytes()
+        return bytes(self._results[:word_count])
 
     def create_frame(self, tags: Sequence[int], send_time: float) -> SentFrame:
         """Return a frame of these logged requests. Acknowledgements have no timeout."""
