@@ -13,6 +13,17 @@ RESPONSE_SIZE = 64
 # The origin of a pushed revocation, which answers no request.
 PUSHED = 0
 _MIN_CAPACITY = 1 << 16
+# One growing buffer would be copied, which took 0.2 s at 30 MB (journal/stalls.md).
+_BLOCK_BYTES = 1 << 16
+
+
+class _ResponseBlock:
+    """Consecutive responses, with the time and size of each call that logged some."""
+
+    def __init__(self) -> None:
+        self.records = bytearray()
+        self.times = array("d")
+        self.byte_counts = array("q")
 
 
 class ExchangeLog:
@@ -23,9 +34,7 @@ class ExchangeLog:
         self.written = {kind: bytearray() for kind in REQUEST_SIZES}
         # For each call of `append_responses`.
         self.origins = bytearray()
-        self._times = array("d")
-        self._end_offsets = array("q")
-        self._responses = bytearray()
+        self._blocks = [_ResponseBlock()]
         self._request_count = 0
         # The requests and free rows. A sender sets `lag_seconds`, and adds the copies that are not
         # in `written` to `copy_count`.
@@ -45,10 +54,14 @@ class ExchangeLog:
         return self.requests[: self._request_count]
 
     def append_responses(self, records: bytes | memoryview, now: float, origin: int) -> None:
-        self._responses += records
-        self._times.append(now)
-        self._end_offsets.append(len(self._responses))
+        block = self._blocks[-1]
+        start = len(block.records)
+        block.records += records
+        block.times.append(now)
+        block.byte_counts.append(len(block.records) - start)
         self.origins.append(origin)
+        if len(block.records) >= _BLOCK_BYTES:
+            self._blocks.append(_ResponseBlock())
 
     def save(self, directory: Path) -> None:
         """Write the files that `record.read_exchanges` reads."""
@@ -57,13 +70,14 @@ class ExchangeLog:
             tags = np.frombuffer(data, "<u4")[4 :: REQUEST_SIZES[kind] // 4]
             requests["copy_count"] += np.bincount(tags, minlength=len(requests)).astype(np.uint16)
         get_row_bytes(requests).tofile(directory / "requests")
-        counts: Rows = np.diff(np.array(self._end_offsets, np.int64), prepend=0) // RESPONSE_SIZE
+        counts = np.concatenate([block.byte_counts for block in self._blocks]) // RESPONSE_SIZE
         table = np.zeros((counts.sum(), RESPONSE_DTYPE.itemsize), np.uint8)
-        table[:, :RESPONSE_SIZE] = np.frombuffer(self._responses, np.uint8).reshape(
-            -1, RESPONSE_SIZE
+        records = [np.frombuffer(block.records, np.uint8) for block in self._blocks]
+        np.concatenate(
+            [each.reshape(-1, RESPONSE_SIZE) for each in records], out=table[:, :RESPONSE_SIZE]
         )
         responses = table.reshape(-1).view(RESPONSE_DTYPE)
-        responses["time"] = np.repeat(self._times, counts)
+        responses["time"] = np.concatenate([block.times for block in self._blocks]).repeat(counts)
         responses["origin"] = np.frombuffer(self.origins, np.uint8).repeat(counts)
         responses["request"] = responses["tag"].clip(max=len(requests))
         responses["request"][responses["origin"] == PUSHED] = -1
