@@ -65,8 +65,11 @@ class MemberDirectory:
         return (self.files_directory / name).stat().st_size
 
     def read_file(self, name: str, offset: int, size: int) -> bytes:
-        with (self.files_directory / name).open("rb", buffering=0) as file:
-            return os.pread(file.fileno(), size, offset)
+        descriptor = os.open(self.files_directory / name, os.O_RDONLY)
+        try:
+            return os.pread(descriptor, size, offset)
+        finally:
+            os.close(descriptor)
 
     def write_file(self, name: str, offset: int, data: bytes | memoryview) -> None:
         flags = os.O_WRONLY | os.O_DSYNC | (os.O_CREAT | os.O_TRUNC if offset == 0 else 0)

@@ -6,7 +6,7 @@ import struct
 import zlib
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
-from itertools import count, takewhile
+from itertools import count
 from typing import NamedTuple
 
 import msgspec
@@ -35,6 +35,8 @@ _MAGIC = b"CERISNAP"
 _VERSION = 2
 # Magic, version and the CRC-32 of both; then the CRC-32 of the MessagePack metadata that follows.
 _HEADER = struct.Struct("<8sIII")
+# A thread takes the GIL back from the event loop after each system call (journal/stalls.md).
+_CHUNKS_PER_READ = 8
 
 
 class UnsupportedVersionError(StorageError):
@@ -169,7 +171,7 @@ class SnapshotStore:
         try:
             if is_suspect:
                 self.verify_file(file)
-            return self._read_chunk(file.name, chunk_index)
+            return self._read_chunks(file.name, chunk_index, 1)
         except StorageError:
             if self.request_repair is not None and not file.name.startswith(RESERVED_PREFIX):
                 self.request_repair(file.name)
@@ -257,13 +259,17 @@ class SnapshotStore:
             self.files.delete_file(name)
             raise
 
-    def _read_chunk(self, name: str, chunk_index: int) -> bytes:
+    def _read_chunks(self, name: str, first_index: int, chunk_count: int) -> bytes:
         try:
-            return self.files.read_file(name, chunk_index * CHUNK_BYTES, CHUNK_BYTES)
+            return self.files.read_file(name, first_index * CHUNK_BYTES, chunk_count * CHUNK_BYTES)
         except OSError as error:
             if is_resource_error(error):
                 raise
             raise StorageError(f"cannot read snapshot file {name}: {error}") from error
 
-    def _iterate_chunks(self, name: str) -> Iterator[bytes]:
-        return takewhile(len, (self._read_chunk(name, chunk_index) for chunk_index in count()))
+    def _iterate_chunks(self, name: str) -> Iterator[memoryview]:
+        for first_index in count(step=_CHUNKS_PER_READ):
+            data = self._read_chunks(name, first_index, _CHUNKS_PER_READ)
+            yield from _split_chunks(data) if data else ()
+            if len(data) < _CHUNKS_PER_READ * CHUNK_BYTES:
+                return

@@ -11,7 +11,7 @@ from cerise.reservations.store.kernels.groups import MAX_SHORT_LEAD_INTERVAL_COU
 from cerise.reservations.store.retention import StoreTimes
 from cerise.reservations.store.row_files import encode_rows
 from cerise.reservations.store.sealed_file import FileInfo, FileWriter, SealedFile
-from cerise.reservations.store.totals import TotalsView, encode_totals
+from cerise.reservations.store.totals import encode_totals, merge_totals
 from cerise.reservations.store.view import StoreView
 
 # By category: files of similar size are merged in groups of this many, up to this record count. A
@@ -71,7 +71,7 @@ def merge_files(
     timestamp = max(file.info.sealed_timestamp for file in files)
     checked_timestamp = max(file.info.checked_timestamp for file in files)
     if category == "totals":
-        content = encode_totals(TotalsView(Selection(), Catalog(files)).read_totals())
+        content = encode_totals(merge_totals(files))
     elif category == "open":
         selection = Selection(
             include_settled=False,

@@ -18,7 +18,7 @@ from numpy.typing import NDArray
 
 from cerise.errors import CeriseError, StorageError, UnavailableError
 from cerise.files import is_resource_error
-from cerise.protocol.records import Records, view_bytes
+from cerise.protocol.records import Records
 from cerise.raft.host import is_disk_full_error
 from cerise.reservations.host import FileStorage, Payload, Result
 from cerise.reservations.kernels.scanning import Selection
@@ -32,6 +32,9 @@ FORMAT_VERSION = 3
 _MAGIC = b"CRSSHIFT"
 # Magic, version and the CRC-32 of both, which tells a newer version from a corrupt one.
 HEADER = struct.Struct("<8sII")
+# Small groups are written together, since a thread takes the GIL back from the event loop after
+# each system call or kernel (journal/stalls.md).
+_MIN_WRITE_PAGE_COUNT = 128
 
 # (id_high, id_low, site_key, source)
 Key = tuple[int, int, int, int]
@@ -210,6 +213,10 @@ class SealedFile:
         self._read_pages(int(group["first_page"]), int(group["zone_page"]), columns, records)
         return records
 
+    def read_unindexed_records(self, columns: Words, output: Records) -> None:
+        """Fill `output` with all records of a file whose groups have no zone maps or index."""
+        self._read_pages(1, self.info.footer_page, columns, output)
+
     def verify_pages(self, start_page: int, end_page: int) -> None:
         self._read_pages(start_page, end_page, groups.GROUP_COLUMNS, self._groups[:0])
 
@@ -274,27 +281,35 @@ class FileWriter:
         file_id = self._storage.generate_file_id()
         entries: list[tuple[object, ...]] = []
         page_count = footer_page = 1
+        unwritten_sections: list[Words] = []
 
-        def finish_pages(section: Words) -> Payload:
+        def add_section(section: Words) -> int:
             nonlocal page_count
-            pages.write_checksums(section, file_id, page_count)
+            unwritten_sections.append(section)
             page_count += len(section)
-            return view_bytes(section.reshape(-1))
+            return page_count
+
+        def finish_pages() -> Payload:
+            data = bytearray().join([section.data for section in unwritten_sections])
+            unwritten_sections.clear()
+            block = np.frombuffer(data, np.int64).reshape(-1, pages.PAGE_WORD_COUNT)
+            pages.write_checksums(block, file_id, page_count - len(block))
+            return memoryview(data)
 
         def iterate_parts() -> Iterator[Payload]:
             nonlocal footer_page
             yield encode_header(FORMAT_VERSION).ljust(pages.PAGE_SIZE, b"\0")
             for group in chain([first_group], content):
-                bounds = [page_count]
-                for section in group.sections:
-                    yield finish_pages(section)
-                    bounds.append(page_count)
+                if sum(map(len, unwritten_sections)) >= _MIN_WRITE_PAGE_COUNT:
+                    yield finish_pages()
+                bounds = [page_count, *map(add_section, group.sections)]
                 bounds += [page_count] * (4 - len(bounds))
                 keys = (group.first_key, group.last_key, group.digest_seed)
                 entries.append((*group.zone, *keys, group.record_count, *bounds))
             footer_page = page_count
             words = np.array(entries, groups.GROUP_DTYPE).view(np.int64)
-            yield finish_pages(pages.encode_pages(words, groups.GROUP_COLUMNS))
+            add_section(pages.encode_pages(words, groups.GROUP_COLUMNS))
+            yield finish_pages()
 
         self._names.append(name := format_file_name(category, file_id))
         self._storage.write_file(name, iterate_parts())

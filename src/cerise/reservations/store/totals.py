@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
+from itertools import accumulate
 from operator import itemgetter
 from typing import Any, NamedTuple
 
@@ -14,7 +15,7 @@ from cerise.reservations.store.kernels import totals as kernels
 from cerise.reservations.store.kernels.pages import Words, encode_pages
 from cerise.reservations.store.kernels.totals import TOTAL_DTYPE, TOTAL_KEY_WORD_COUNT
 from cerise.reservations.store.kernels.zones import create_empty_zones, merge_zones
-from cerise.reservations.store.sealed_file import Group
+from cerise.reservations.store.sealed_file import Group, SealedFile
 
 _GROUP_TOTAL_COUNT = 16_384
 _RANGE_TOTAL_COUNT = 2**17
@@ -80,6 +81,15 @@ def encode_totals(totals: Records) -> Iterator[Group]:
         kernels.extend_zone(zones, part)
         pages = encode_pages(part.view(np.int64), kernels.TOTAL_COLUMNS)
         yield Group(merge_zones(zones), len(part), (pages,))
+
+
+def merge_totals(files: Sequence[SealedFile]) -> Records:
+    """Return one total for each key of `files`. Each is read in one call, and not by groups."""
+    counts = [file.info.record_count for file in files]
+    totals = np.empty(sum(counts), TOTAL_DTYPE)
+    for file, end, count in zip(files, accumulate(counts), counts, strict=True):
+        file.read_unindexed_records(kernels.TOTAL_COLUMNS, totals[end - count : end])
+    return kernels.combine_totals(totals)
 
 
 def resolve_imports(totals: Records) -> Records:

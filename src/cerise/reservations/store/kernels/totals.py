@@ -13,7 +13,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from cerise.config.routes import MAX_ROUTE_LENGTH
-from cerise.jit import compile_kernel, compile_subroutine
+from cerise.jit import compile_kernel, compile_loop_kernel, compile_subroutine
 from cerise.protocol.codes import INTERVAL_MS, SITE_INDEX_BITS, Reason, Status
 from cerise.protocol.records import Records
 from cerise.reservations.kernels.memory import (
@@ -323,7 +323,7 @@ def select_totals(totals: Records, selection: Selection) -> Records:
     return output[:count]
 
 
-@compile_kernel
+@compile_loop_kernel
 def extend_zone(zones: Records, totals: Records) -> None:
     """Extend `zones[0]` over `totals`, and over every ID and status."""
     zone = zones[0]
