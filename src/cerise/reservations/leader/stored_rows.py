@@ -20,8 +20,14 @@ from cerise.reservations.kernels.reference import create_reference
 from cerise.reservations.records import KEY_DTYPE, ROW_DTYPE
 from cerise.reservations.state.batch import Directive
 from cerise.reservations.state.state_machine import StateMachine
-from cerise.reservations.store.kernels.lookup import add_index_pages, create_searcher, search_memory
+from cerise.reservations.store.kernels.lookup import (
+    Searcher,
+    add_index_pages,
+    create_searcher,
+    search_memory,
+)
 from cerise.reservations.store.kernels.page_cache import FAIL_ON_MISS, NO_SHARED_PAGES, IndexPages
+from cerise.transport.batch.segments import create_sparse_array
 
 # A job overlaps its disk reads, and handing one to a thread costs the event loop ten rows' time.
 ROWS_PER_JOB = 256
@@ -38,6 +44,14 @@ _NO_INDEXES = np.empty(0, np.int64)
 ReadCallback = Callable[[int, NDArray[np.bool_]], None]
 
 
+def _create_loop_searcher() -> Searcher:
+    """Avoid huge pages, whose faults stalled a new leader for 20 to 35 ms (journal/stalls.md)."""
+    searcher = create_searcher(_CACHE_SLOT_COUNT, FAIL_ON_MISS, NO_SHARED_PAGES)
+    pages = searcher.cache.pages
+    pages = create_sparse_array(pages.size, pages.dtype).reshape(pages.shape)
+    return searcher._replace(cache=searcher.cache._replace(pages=pages))
+
+
 class RowReader:
     """Collects the rows for the leader's next entry.
 
@@ -47,7 +61,7 @@ class RowReader:
     def __init__(self, machine: StateMachine, host: ReplicaHost) -> None:
         self._machine = machine
         self._host = host
-        searcher = create_searcher(_CACHE_SLOT_COUNT, FAIL_ON_MISS, NO_SHARED_PAGES)
+        searcher = _create_loop_searcher()
         self._searcher = create_reference(searcher)
         self._index_pages = searcher.cache.pages[:_CACHE_SLOT_COUNT], searcher.cache.tags
         self._allocate_scratch(0)
