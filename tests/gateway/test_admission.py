@@ -10,7 +10,7 @@ import pytest
 from cerise.gateway.admission import REGION_HEADROOM, AdmissionWindow
 from cerise.gateway.kernels.admission import MAX_PAUSE_SECONDS, SUSPENSION_SECONDS
 from cerise.gateway.senders import Sender
-from cerise.protocol.codes import Kind, Reason
+from cerise.protocol.codes import Kind, Reason, Status
 from cerise.protocol.overload import PAUSE_FIELD, PAUSE_OFFSET
 from cerise.protocol.wire import REQUEST_RECORD, SiteFrame, encode_frame
 from cerise.transport.batch.segments import SEGMENT_DTYPE, Outcome
@@ -62,6 +62,18 @@ def test_full_window_without_a_leader_pauses_nobody():
     assert read_pause_seconds(harness, SITE_KEY) == 0
     harness.submit_requests(range(1))
     assert [response.reason for response in harness.responses] == [Reason.NO_LEADER]
+
+
+@pytest.mark.parametrize("is_shedding", [False, True])
+def test_rejection_by_the_leader_gets_a_pause_while_the_gateway_sheds_load(is_shedding):
+    harness, responses = Harness(), []
+    harness.submit_requests(range(1), sender=Sender(SITE_KEY, responses.append))
+    for _ in range(1 + is_shedding):
+        harness.submit_requests(range(4096))
+
+    harness.send_responses(harness.sent[0], Status.REJECTED, Reason.OVERLOADED)
+
+    assert (PAUSE_FIELD.unpack_from(responses[0], PAUSE_OFFSET)[0] > 0) == is_shedding
 
 
 def test_pause_grows_with_the_operators_rejected_connections_and_decays():

@@ -49,6 +49,9 @@ CARELESS_SECONDS = 60.0
 # request. From this share of the reads on, only what the region cannot take is rejected.
 _MAX_CARELESS_SHARE = 0.3
 
+# How long after its own rejection a gateway takes the leader's rejections for load too.
+SHEDDING_SECONDS = 0.5
+
 # The priority of a frame: of lookups alone, of urgent requests alone, or of any other.
 LOOKUP_PRIORITY, RESERVATION_PRIORITY, URGENT_PRIORITY = map(np.int64, range(3))
 

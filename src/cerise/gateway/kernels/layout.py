@@ -150,6 +150,8 @@ STATE_DTYPE = np.dtype(
         ("slow_sender_count", "<i8"),
         ("usage_decay_time", "<f8"),
         ("max_usage", "<f8"),
+        # Until this time, the gateway counts as shedding load.
+        ("shedding_end_time", "<f8"),
         # Decaying counts of reads, and of those from connections that ignore their pauses.
         ("read_count", "<f8"),
         ("careless_read_count", "<f8"),

@@ -10,6 +10,7 @@ from cerise.gateway.kernels.admission import (
     IS_URGENT,
     LOOKUP_PRIORITY,
     RESERVATION_PRIORITY,
+    SHEDDING_SECONDS,
     URGENT_PRIORITY,
     admit_frame,
     are_pauses_ignored,
@@ -117,6 +118,8 @@ def _submit_frame(
     reason, pause_seconds = int64(Reason.NO_LEADER.value), 0.0
     if state.has_leader and not admits_all:
         reason = int64(Reason.OVERLOADED.value)
+        if state.has_shed:
+            state.shedding_end_time = now + SHEDDING_SECONDS
         pause_seconds = pause_sender(state, sender_index, count, priority, now)
 
     for index in range(count):

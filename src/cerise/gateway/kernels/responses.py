@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 from numba import boolean, int64
 
-from cerise.gateway.kernels.admission import IS_CHARGED, charge_site
+from cerise.gateway.kernels.admission import IS_CHARGED, URGENT_PRIORITY, charge_site, pause_sender
 from cerise.gateway.kernels.checked import compile_checked_kernel, compile_checked_subroutine
 from cerise.gateway.kernels.layout import (
     FLAGS_OFFSET,
@@ -27,6 +27,7 @@ from cerise.gateway.kernels.outputs import (
     add_frame,
     add_local_response,
     add_response,
+    add_to_field,
     get_byte,
     group_responses,
     start_call,
@@ -34,6 +35,7 @@ from cerise.gateway.kernels.outputs import (
 from cerise.protocol.codes import Flag, Reason, Status
 from cerise.protocol.health import LATENCY_BOUNDS_SECONDS
 from cerise.protocol.outcomes import DECISIONS, is_final
+from cerise.protocol.overload import PAUSE_OFFSET
 
 # An undecided shift has room for one waiting request, so two copies displace each other. The
 # displaced one waits this long before it asks again, and twice as long the next two times.
@@ -112,9 +114,15 @@ def _handle_response(state: State, response: Words, now: float) -> None:
             or _HOLDS_FOR_ALL_COPIES[reason, get_byte(response, int64(VALIDATION_ERROR_OFFSET))]
         )
     ):
-        _finish_request(
-            state, slot, add_response(state, int64(request.sender_index), response), now
-        )
+        sender_index = int64(request.sender_index)
+        response_index = add_response(state, sender_index, response)
+        if reason == Reason.OVERLOADED.value and now < state.shedding_end_time:
+            # The leader names no pause, and without one a client repeats until its timeout.
+            # The request was admitted, so like an urgent one it has not ignored any pause.
+            seconds = pause_sender(state, sender_index, int64(1), URGENT_PRIORITY, now)
+            copy = state.responses[response_index]
+            add_to_field(copy, int64(PAUSE_OFFSET), math.ceil(1000 * seconds))
+        _finish_request(state, slot, response_index, now)
         return
     if status == Status.CANCELLING.value:
         request.has_cancelling_response = True
