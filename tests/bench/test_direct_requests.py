@@ -192,6 +192,21 @@ def test_paused_frame_with_urgent_and_other_requests_goes_to_the_session():
     assert sites.frames == []
 
 
+def test_overdue_frames_of_one_site_share_a_write():
+    together, apart = Sites(), Sites()
+    rows = np.zeros(4, REQUEST_DTYPE)
+    rows["time"], rows["max_delay"][2] = 1.0, 1
+    together.log.append_requests(rows)
+    together.direct.queue_messages(np.array([0, 1, 0, 1]), np.arange(4), np.ones(4, np.int64))
+    for tag in range(4):
+        apart.send_message(tag % 2, 1.0, (0,), max_delay=tag == 2)
+
+    together.start_messages(2.0)
+
+    frames = [frame for _, frame in apart.frames]
+    assert together.frames == [(2.0, frames[0] + frames[2]), (2.0, frames[1] + frames[3])]
+
+
 def test_deferred_messages_start_in_the_order_of_their_times():
     sites, times = Sites(), random.Random(0).sample(range(1, 100), 50)
     sites.log.append_requests(np.zeros(len(times), REQUEST_DTYPE))

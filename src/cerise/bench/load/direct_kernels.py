@@ -103,7 +103,7 @@ def _append_record(state: Any, row: Any, word_count: int) -> None:
 def _send_message(
     state: Any, site: Any, rows: Any, row_words: Any, tags: Any, queued: Any, now: float
 ) -> None:
-    """Open the requests and add their frame. Only one with an option has the larger records."""
+    """Open the requests, and reserve room for their frame in the site's segment."""
     message = state.messages[state.next_index & RING_MASK]
     message.send_time, message.site_index = now, queued.site_index
     message.tag, message.count, message.previous = queued.tag, queued.count, site.last_index
@@ -117,20 +117,39 @@ def _send_message(
         tags[tag].send_time = now
         rows[tag].copy_count += 1
         is_flexible |= _has_options(row_words[tag])
+    message.is_flexible = is_flexible
+    if site.segment_index < 0:
+        site.segment_index, segment = state.segment_count, state.segments[state.segment_count]
+        segment.descriptor, segment.outcome, segment.size = site.descriptor, Outcome.UNTOUCHED, 0
+        segment.owner = queued.site_index
+        state.segment_count += 1
     word_count = FLEXIBLE_WORD_COUNT if is_flexible else _PLAIN_WORD_COUNT
-    start = state.output_word_count
-    state.output_words[start] = 4 * word_count * queued.count
-    state.output_words[start + 1] = FLEXIBLE_REQUESTS_HEADER if is_flexible else REQUESTS_HEADER
-    state.output_word_count += HEADER_WORD_COUNT
-    for tag in range(queued.tag, queued.tag + queued.count):
-        _append_record(state, row_words[tag], word_count)
-    # Consecutive frames of one site share a write.
-    count = state.segment_count
-    if not count or state.segments[count - 1].descriptor != site.descriptor:
-        segment, state.segment_count = state.segments[count], count + 1
-        segment.descriptor, segment.outcome = site.descriptor, Outcome.UNTOUCHED
-        segment.offset, segment.size = 4 * start, 0
-    state.segments[state.segment_count - 1].size += 4 * (state.output_word_count - start)
+    state.segments[site.segment_index].size += 4 * (HEADER_WORD_COUNT + word_count * queued.count)
+
+
+@compile_checked_subroutine
+def _encode_frames(state: Any, sites: Any, row_words: Any, first_index: int) -> None:
+    """Fill the segments with the frames of the messages from `first_index` on.
+
+    The frames of one site share a write, so a generator that is behind its schedule costs less for
+    each, and catches up. As in the client, only a frame with an option has the larger records.
+    """
+    offset = 0
+    for segment in state.segments[: state.segment_count]:
+        segment.offset, segment.size, offset = offset, 0, offset + segment.size
+    for index in range(first_index, state.next_index):
+        message = state.messages[index & RING_MASK]
+        segment = state.segments[sites[message.site_index].segment_index]
+        start = (segment.offset + segment.size) // 4
+        word_count = FLEXIBLE_WORD_COUNT if message.is_flexible else _PLAIN_WORD_COUNT
+        header = FLEXIBLE_REQUESTS_HEADER if message.is_flexible else REQUESTS_HEADER
+        state.output_words[start] = 4 * word_count * message.count
+        state.output_words[start + 1], state.output_word_count = header, start + HEADER_WORD_COUNT
+        for tag in range(message.tag, message.tag + message.count):
+            _append_record(state, row_words[tag], word_count)
+        segment.size += 4 * (state.output_word_count - start)
+    for segment in state.segments[: state.segment_count]:
+        sites[segment.owner].segment_index = -1
 
 
 @compile_checked_subroutine
@@ -176,8 +195,8 @@ def start_messages(
 
     Return the position in `queue`, and the numbers of segments, result words and other messages.
     """
-    state, request_count = states[0], 0
-    state.segment_count = state.output_word_count = state.other_count = state.result_word_count = 0
+    state, request_count, first_index = states[0], 0, states[0].next_index
+    state.segment_count = state.other_count = state.result_word_count = 0
     for _ in range(MAX_START_COUNT):
         due_time = queue[state.position].due_time if state.position < len(queue) else math.inf
         is_deferred = state.deferred_count > 0 and state.deferred[0].due_time < due_time
@@ -197,6 +216,7 @@ def start_messages(
                 rows[index].lag_seconds = now - due_time
         if end_time:
             _defer_message(state, end_time, site_index, tag, count)
+    _encode_frames(state, sites, row_words, first_index)
     return state.position, state.segment_count, state.result_word_count, state.other_count
 
 

@@ -11,7 +11,7 @@ from cerise.transport.batch.segments import SEGMENT_DTYPE
 RING_SIZE = 1 << 20
 RING_MASK = RING_SIZE - 1
 # One call starts at most this many messages, and stops once they have this many requests.
-MAX_START_COUNT = 256
+MAX_START_COUNT = 2048
 MAX_START_REQUEST_COUNT = MAX_RECORDS_PER_FRAME
 FLEXIBLE_WORD_COUNT = FLEXIBLE_REQUEST_RECORD.size // 4
 _MAX_OUTPUT_WORD_COUNT = (
@@ -30,6 +30,8 @@ SITE_DTYPE = np.dtype(
         ("message_count", "<i8"),
         # The index of its last direct message, or -1.
         ("last_index", "<i8"),
+        # Its segment in the call in progress, or else -1.
+        ("segment_index", "<i8"),
         # Whether it repeats a rejected request with no pause and no budget.
         ("is_careless", "<i8"),
         # Copies of the attributes of its session's Throttle.
@@ -41,7 +43,9 @@ SITE_DTYPE = np.dtype(
 _MESSAGE_FIELDS = [(name, "<i8") for name in ("site_index", "tag", "count")]
 # A message has the requests with `count` tags from `tag` on.
 QUEUED_DTYPE = np.dtype([("due_time", "<f8"), *_MESSAGE_FIELDS])
-_SENT_DTYPE = np.dtype([("send_time", "<f8"), *_MESSAGE_FIELDS, ("previous", "<i8")])
+_SENT_DTYPE = np.dtype(
+    [("send_time", "<f8"), *_MESSAGE_FIELDS, ("previous", "<i8"), ("is_flexible", "<i8")]
+)
 # A request is open while its `send_time` is not CLOSED.
 CLOSED = 0.0
 TAG_DTYPE = np.dtype([("send_time", "<f8"), ("failure_count", "<i8")])

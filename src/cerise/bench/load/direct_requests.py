@@ -51,7 +51,7 @@ class DirectRequests:
         # The same if TCP has not acknowledged the request.
         self.acknowledgement_seconds = math.inf
         sites = self._sites = np.zeros(len(careless_flags), layout.SITE_DTYPE)
-        sites["descriptor"], sites["last_index"] = NO_DESCRIPTOR, -1
+        sites["descriptor"], sites["last_index"], sites["segment_index"] = NO_DESCRIPTOR, -1, -1
         sites["is_careless"] = careless_flags
         # By site index. SITE_DTYPE describes them.
         self.receive_times: Any = sites["receive_time"].data
@@ -225,6 +225,6 @@ class DirectRequests:
             self.take_site_frames(0)
 
     def _take_message(self, index: int) -> list[SentFrame]:
-        send_time, _, first_tag, count, _ = self._sent[index & layout.RING_MASK].tolist()
+        send_time, _, first_tag, count, *_ = self._sent[index & layout.RING_MASK].tolist()
         tags = range(first_tag, first_tag + count)
         return self.take_frames(tag for tag in tags if self._send_times[tag] == send_time)

@@ -47,7 +47,7 @@ _KIND_BY_ACTION[Action.CANCEL] = Kind.CANCEL
 _KIND_BY_ACTION[[Action.LOOKUP, Action.TIMED_LOOKUP]] = Kind.LOOKUP
 _OPTION_BYTES = slice(38, 64)
 # Requests are prepared in chunks that take under 1 ms, so that no send is delayed by more.
-_CHUNK_MESSAGE_COUNT = 1024
+_CHUNK_MESSAGE_COUNT = 2048
 _MAX_CHUNK_ROW_COUNT = 4096
 _STORM_COPY_COUNT = 5
 _LOOKUP_SAMPLE_SIZE = 10_000

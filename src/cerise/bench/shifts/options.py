@@ -19,6 +19,8 @@ from cerise.runtime.process import raise_file_limit
 
 # What one process handles with thousands of connections (journal/shift-benchmark.md).
 _MESSAGES_PER_PROCESS_SECOND = 25_000
+# A gateway's threads share its sockets. More processes than needed cost the leader more frames.
+_GATEWAY_MESSAGE_FACTOR = 4
 _REQUESTS_PER_PROCESS_SECOND = 500_000
 _MAX_SITES_PER_PROCESS = 7500
 _MAX_IDLE_GENERATOR_COUNT = 7
@@ -129,7 +131,10 @@ def size_topology(topology: Topology, demand: Demand, options: RunOptions) -> To
     for region, rate, connection_count in zip(
         topology.regions, demand.peak_rates, demand.connection_counts, strict=True
     ):
-        needed_count = count_processes(rate, demand.batch_size, connection_count + storm_share)
+        scaled_rate = rate / (_GATEWAY_MESSAGE_FACTOR if demand.batch_size == 1 else 1)
+        needed_count = count_processes(
+            scaled_rate, demand.batch_size, connection_count + storm_share
+        )
         gateway_count = min(max(region.gateway_count, needed_count), MAX_GATEWAY_COUNT)
         regions.append(
             replace(
