@@ -73,22 +73,22 @@ def test_short_pause_delays_requests_and_rejects_none():
     assert list(site.statuses.values()) == [Status.ACCEPTED] * 2
 
 
-def test_site_moves_from_one_overloaded_gateway_without_a_pause():
+def test_site_resumes_on_the_other_gateway_after_a_pause():
     network = Network("ab")
     (site,) = network.connect_sites(1)
     gateway = site.get_gateways()[0]
-    gateway.outcome, gateway.decision_seconds, gateway.pause_ms = OVERLOADED, 0.001, 500
+    gateway.outcome, gateway.decision_seconds, gateway.pause_ms = OVERLOADED, 0.001, 100
 
     for _ in range(600):
         site.submit_requests()
         network.advance_time(0.05)
+    network.advance_time(0.2)
 
-    assert list(site.statuses.values()) == [Status.ACCEPTED] * 600
-    assert max(site.latencies.values()) < 0.06
-    assert gateway.frame_counts[SiteFrame.REQUESTS] < 30
+    assert Counter(site.statuses.values())[Status.ACCEPTED] > 550
+    assert gateway.frame_counts[SiteFrame.REQUESTS] < 15
 
 
-def test_site_pauses_once_both_gateways_are_overloaded():
+def test_second_overloaded_gateway_gets_no_further_requests():
     network = Network("ab")
     (site,) = network.connect_sites(1)
     for gateway in network.gateways:

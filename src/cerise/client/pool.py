@@ -147,16 +147,15 @@ class GatewayPool:
             link.replace_time = now + _STALL_SECONDS * self._random.uniform(1.0, 2.0)
             self._maintain_links(now)
 
-    def avoid_overloaded_link(self, link: Link, now: float) -> bool:
-        """Prefer another link, if one is healthy and was not overloaded recently. Return if so."""
-        link.overload_time, other = now, self.select_link(excluded=link)
-        if other is None or not other.is_healthy or now < other.overload_time + _REPLACE_SECONDS:
-            return False
-        if link is self.primary:
+    def avoid_overloaded_link(self, link: Link, now: float) -> None:
+        """Prefer another link, if one is healthy and was not overloaded recently."""
+        link.overload_time = now
+        if link is not self.primary or (other := self.select_link(excluded=link)) is None:
+            return
+        if other.is_healthy and now >= other.overload_time + _REPLACE_SECONDS:
             other.hold_down_end_time = 0.0
             self._start_hold_down(link, now)
             self._maintain_links(now)
-        return True
 
     def fail_link(self, link: Link, error: CeriseError, now: float) -> None:
         """Close `link`, and try the other gateways before its own."""

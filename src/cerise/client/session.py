@@ -269,7 +269,7 @@ class SiteSession:
     def _handle_overload(
         self, link: Link, responses: bytes, frames: list[SentFrame | None], now: float
     ) -> bool:
-        """Pause or change gateways after `overloaded`. Return whether all are to be delivered."""
+        """Pause, and perhaps change gateways, after `overloaded`. Return whether to deliver all."""
         reasons = responses[RESPONSE_REASON_OFFSET::_RESPONSE_SIZE]
         if (index := reasons.rfind(_OVERLOADED)) < 0:
             return False
@@ -277,11 +277,9 @@ class SiteSession:
             rejection = responses[index * _RESPONSE_SIZE : (index + 1) * _RESPONSE_SIZE]
             is_rejected = map(_OVERLOADED.__eq__, reasons)
             kinds = bytes(itertools.compress(responses[KIND_OFFSET::_RESPONSE_SIZE], is_rejected))
-            is_general = self.throttle.is_general_pause(rejection, kinds)
-            if is_general and self.pool.avoid_overloaded_link(link, now):
-                self.throttle.rejection = rejection
-            else:
-                self.throttle.start_pause(rejection, kinds, now)
+            self.throttle.start_pause(rejection, kinds, now)
+            if now < self.throttle.pause_end_time and not self.throttle.can_wait(1):
+                self.pool.avoid_overloaded_link(link, now)
             if self.throttle.can_wait(len(self._retries) + len(kinds)):
                 for frame in filter(None, frames):
                     frame.is_persistent = True

@@ -57,10 +57,6 @@ class Throttle:
             self.pause_end_time = max(self.pause_end_time, end_time)
         self.rejection = rejection
 
-    def is_general_pause(self, rejection: bytes, kinds: bytes) -> bool:
-        """Return whether a gateway's `rejection` demands a pause of more than lookups."""
-        return bool(PAUSE_FIELD.unpack_from(rejection, PAUSE_OFFSET)[0] and kinds.strip(_LOOKUP))
-
     def is_pause_short(self, kinds: bytes, now: float) -> bool:
         """Return whether requests can wait for the end of their pause and still be timely."""
         return self.get_pause_end_time(kinds) - now <= MAX_WAIT_SECONDS
