@@ -35,13 +35,6 @@ def resize_records(data, old_size, new_size):
     return memoryview(resized.tobytes())
 
 
-def encode_batch(batch):
-    if batch.format_version >= {NEXT_VERSION} and batch.requests:
-        size = REQUEST_DTYPE.itemsize
-        batch = replace(batch, requests=resize_records(batch.requests, size, size + 8))
-    return encode_message(batch)
-
-
 def resize_messages(frame, old_padding, new_padding):
     size, messages = MESSAGE_DTYPE.itemsize, frame.chunk.messages
     if frame.log_version < {NEXT_VERSION} or not messages:
@@ -50,16 +43,23 @@ def resize_messages(frame, old_padding, new_padding):
     return replace(frame, chunk=replace(frame.chunk, messages=messages))
 
 
-def decode_stream_frame(payload, decode=msgspec.msgpack.Decoder(StreamFrame).decode):
-    return resize_messages(decode(payload), 8, 0)
-
-"""
+def _convert_chunk("""
+_ENCODE_BATCH = "\n    return encode_message(_convert_batch("
+_ENCODE_REQUESTS = f"""
+    if batch.format_version >= {NEXT_VERSION} and batch.requests:
+        size = REQUEST_DTYPE.itemsize
+        requests = resize_records(batch.requests, size, size + 8)
+        return encode_message(replace(batch, requests=requests))"""
+_DECODE_BATCH = "\n    if FIRST_CLUSTER_VERSION <= batch.format_version <= FORMAT_VERSION:"
 _DECODE_REQUESTS = f"""
     if batch.format_version == {NEXT_VERSION} and batch.requests:
         size = REQUEST_DTYPE.itemsize
-        return replace(batch, requests=resize_records(batch.requests, size + 8, size))
-    if batch.format_version in ({MAX_CLUSTER_VERSION}, {NEXT_VERSION}):
-"""
+        return replace(batch, requests=resize_records(batch.requests, size + 8, size))"""
+_ENCODE_FRAME = "\n    return encode_message(_convert_frame("
+_ENCODE_MESSAGES = f"""
+    if frame.log_version >= {NEXT_VERSION}:
+        return encode_message(resize_messages(frame, 0, 8))"""
+_DECODE_FRAME = "_convert_frame(_decode_stream_frame(payload), unpack_records)"
 _SHARE_RULE = f"""
         if batch.format_version >= {NEXT_VERSION}:
             percent = min(self.configuration.sharing.operator_percent, {MAX_OPERATOR_PERCENT})
@@ -87,16 +87,11 @@ PATCHES = {
         ),
     },
     "reservations/state/batch.py": {
-        "decode_stream_frame = msgspec.msgpack.Decoder(StreamFrame).decode\n": _CONVERSIONS,
-        "\n    if batch.format_version == FORMAT_VERSION:\n": _DECODE_REQUESTS,
-    },
-    "reservations/leader/leader.py": {
-        "    encode_message,\n": "    encode_batch,\n",
-        "encode_message(batch)": "encode_batch(batch)",
-    },
-    "reservations/leader/peer_channel.py": {
-        "StreamFrame, encode_message\n": "StreamFrame, encode_message, resize_messages\n",
-        "encode_message(frame)": "encode_message(resize_messages(frame, 0, 8))",
+        "\ndef _convert_chunk(": _CONVERSIONS,
+        _ENCODE_BATCH: _ENCODE_REQUESTS + _ENCODE_BATCH,
+        _DECODE_BATCH: _DECODE_REQUESTS + _DECODE_BATCH,
+        _ENCODE_FRAME: _ENCODE_MESSAGES + _ENCODE_FRAME,
+        _DECODE_FRAME: f"resize_messages({_DECODE_FRAME}, 8, 0)",
     },
     "reservations/state/snapshots.py": {
         "\n    return zlib.compress(": _ENCODE_ROWS,

@@ -126,7 +126,9 @@ def create_reservation_entry_target() -> Target:
     chunk = batch.Chunk(1, (1, 1), 0, 0, 0, 7, records)
     directive = batch.Directive(1, 2, records)
     entry = batch.Batch(batch.FORMAT_VERSION, 1, None, 0, [chunk], [directive], [], records)
-    return Target(batch.decode_batch, [batch.encode_message(entry)], (CeriseError, *DECODE_ERRORS))
+    packed = msgspec.structs.replace(entry, requests=memoryview(bytes([1, 2, 0, 0]) * 1024))
+    seeds = [batch.encode_batch(entry), batch.encode_batch(packed)]
+    return Target(batch.decode_batch, seeds, (CeriseError, *DECODE_ERRORS))
 
 
 def create_round_call_target() -> Target:

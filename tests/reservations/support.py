@@ -19,7 +19,7 @@ from cerise.protocol.codes import SITE_INDEX_BITS, Kind
 from cerise.protocol.records import (
     REQUEST_DTYPE,
 )
-from cerise.reservations.state import streams
+from cerise.reservations.state import packing, streams
 from cerise.reservations.store import compaction, retention, row_files, shift_store, totals, view
 from cerise.reservations.store.directory import DirectoryStorage
 
@@ -99,6 +99,8 @@ def change_fields(request, **values):
 def shrink_store(max_carried_row_count=0):
     """Make a few shifts fill groups and pages, seal open rows and outboxes, and merge files."""
     with (
+        # Below this, a packed array would rarely be shorter.
+        patch.object(packing, "MIN_PACKED_BYTE_COUNT", 48),
         patch.dict(compaction.MERGE_LIMITS, dict.fromkeys(compaction.MERGE_LIMITS, (2, 2**20))),
         patch.dict(row_files.GROUP_ROW_COUNTS, dict.fromkeys(row_files.GROUP_ROW_COUNTS, 16)),
         patch.object(compaction, "OPEN_REWRITE_MS", 500),

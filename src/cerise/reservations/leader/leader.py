@@ -43,7 +43,7 @@ from cerise.reservations.state.batch import (
     Resumption,
     StreamFrame,
     create_configuration,
-    encode_message,
+    encode_batch,
 )
 from cerise.reservations.state.hints import create_hints, encode_hints, load_hints
 from cerise.reservations.state.state_machine import StateMachine
@@ -225,7 +225,7 @@ class RegionLeader:
             self._changes,
             memoryview(requests),
             hints,
-            self._reader.take_rows(),
+            memoryview(self._reader.take_rows()),
             deferred_sequences,
             resumptions,
             not self.early_responses.has_proposed,
@@ -233,7 +233,7 @@ class RegionLeader:
         self._changes = []
         if self.early_responses.add_batch(batch):
             self._send_responses()
-        return encode_message(batch)
+        return encode_batch(batch)
 
     def deliver_results(self, batch: Batch, change_results: list[ChangeResult]) -> None:
         """Answer the gateways and start the timeouts of a batch that has just been applied."""

@@ -12,7 +12,7 @@ from cerise.reservations.leader.inbox import NO_LEADERSHIP, Inbox
 from cerise.reservations.records import (
     MESSAGE_DTYPE,
 )
-from cerise.reservations.state.batch import Chunk, StreamFrame, encode_message
+from cerise.reservations.state.batch import Chunk, StreamFrame, encode_stream_frame
 from cerise.reservations.state.state_machine import StateMachine
 
 _HEARTBEAT_SECONDS = 0.02
@@ -230,4 +230,4 @@ class PeerChannel:
             messages,
         )
         frame = StreamFrame(self._term, chunk, hints, None, self._machine.log_version)
-        return self._host.send_to_peer(self._peer, slot, encode_message(frame))
+        return self._host.send_to_peer(self._peer, slot, encode_stream_frame(frame))

@@ -1,5 +1,7 @@
 """The payload of a log entry, and the frame that regions exchange. Both are MessagePack arrays."""
 
+from collections.abc import Callable
+
 import msgspec
 from msgspec.structs import replace
 
@@ -19,6 +21,7 @@ from cerise.reservations.records import (
     ROW_DTYPE,
 )
 from cerise.reservations.state import version_2
+from cerise.reservations.state.packing import get_unpacked_size, pack_records, unpack_records
 
 # An entry or snapshot has the cluster version of its log. This is the newest.
 FORMAT_VERSION = MAX_CLUSTER_VERSION
@@ -29,6 +32,9 @@ STREAM_FRAME_KIND = 34
 _OPERATIONS_PER_RECORD = 4
 # In place of a StreamFrame, from a follower: its region is about to elect a leader.
 FAILOVER_NOTICE = b""
+READ_TIMESTAMP_SIZE = 8
+# `pack_records` or `unpack_records`.
+_Conversion = Callable[[memoryview, int], memoryview]
 
 
 class Configuration(msgspec.Struct, frozen=True, array_like=True):
@@ -133,7 +139,7 @@ class Batch(msgspec.Struct, frozen=True, array_like=True, gc=False):
     hints: dict[int, bytes] = {}
     # Empty, or a timestamp in 8 bytes and the sealed rows that the leader has read as of that
     # timestamp.
-    stored_rows: bytes = b""
+    stored_rows: memoryview = memoryview(b"")
     # By peer, the sequences of the messages in its chunk that wait for their rows (`deferral.py`).
     deferred_sequences: dict[int, list[int]] = {}
     # Messages that earlier entries deferred. They are applied before `chunks`.
@@ -158,8 +164,55 @@ class _VersionPrefix(msgspec.Struct, array_like=True):
 
 
 encode_message = msgspec.msgpack.Encoder().encode
-decode_stream_frame = msgspec.msgpack.Decoder(StreamFrame).decode
+_decode_stream_frame = msgspec.msgpack.Decoder(StreamFrame).decode
 _decode_batch = msgspec.msgpack.Decoder(Batch).decode
+
+
+def _convert_chunk(chunk: Chunk, convert: _Conversion) -> Chunk:
+    messages = convert(chunk.messages, MESSAGE_DTYPE.itemsize)
+    return chunk if messages is chunk.messages else replace(chunk, messages=messages)
+
+
+def _convert_frame(frame: StreamFrame, convert: _Conversion) -> StreamFrame:
+    chunk = _convert_chunk(frame.chunk, convert)
+    return frame if chunk is frame.chunk else replace(frame, chunk=chunk)
+
+
+def _convert_batch(batch: Batch, convert: _Conversion) -> Batch:
+    stored_rows = batch.stored_rows
+    if stored_rows:
+        rows = convert(stored_rows[READ_TIMESTAMP_SIZE:], ROW_DTYPE.itemsize)
+        stored_rows = memoryview(b"".join([stored_rows[:READ_TIMESTAMP_SIZE], rows]))
+    return replace(
+        batch,
+        chunks=[_convert_chunk(chunk, convert) for chunk in batch.chunks],
+        requests=convert(batch.requests, REQUEST_DTYPE.itemsize),
+        stored_rows=stored_rows,
+    )
+
+
+def encode_stream_frame(frame: StreamFrame) -> bytes:
+    return encode_message(_convert_frame(frame, pack_records))
+
+
+def decode_stream_frame(payload: bytes) -> StreamFrame:
+    return _convert_frame(_decode_stream_frame(payload), unpack_records)
+
+
+def encode_batch(batch: Batch) -> bytes:
+    return encode_message(_convert_batch(batch, pack_records))
+
+
+def measure_entry(payload: bytes) -> int:
+    """Return the size of the entry `payload` with its records unpacked, which shows its work."""
+    try:
+        batch = _decode_batch(payload)
+    except msgspec.DecodeError:
+        # It is one of Raft's empty entries, or `decode_batch` reports it.
+        return len(payload)
+    arrays = [chunk.messages for chunk in batch.chunks]
+    arrays += [batch.requests, batch.stored_rows[READ_TIMESTAMP_SIZE:]]
+    return len(payload) + sum(get_unpacked_size(data) - len(data) for data in arrays)
 
 
 def check_format_version(data: bytes, description: str) -> None:
@@ -179,8 +232,8 @@ def decode_batch(payload: bytes) -> Batch:
     except msgspec.ValidationError:
         check_format_version(payload, "a log entry")
         raise
-    if batch.format_version == FORMAT_VERSION:
-        return batch
+    if FIRST_CLUSTER_VERSION <= batch.format_version <= FORMAT_VERSION:
+        return _convert_batch(batch, unpack_records)
     check_format_version(payload, "a log entry")
     # The batch keeps its version, which selects the rules under which it was first applied.
     if batch.format_version > 2:

@@ -50,7 +50,14 @@ from cerise.reservations.records import (
     MESSAGE_DTYPE,
     ROW_DTYPE,
 )
-from cerise.reservations.state.batch import Batch, Chunk, Configuration, Directive, Resumption
+from cerise.reservations.state.batch import (
+    READ_TIMESTAMP_SIZE,
+    Batch,
+    Chunk,
+    Configuration,
+    Directive,
+    Resumption,
+)
 from cerise.reservations.state.deferral import MESSAGE_SIZE, split_units
 from cerise.reservations.state.hints import create_hints, load_hints
 from cerise.reservations.state.lines import OwnedLines
@@ -232,10 +239,9 @@ class StateMachine:
         self._set_register("unreachable_mask", batch.unreachable_mask)
         load_hints(self.routing.hints, batch.hints, batch.format_version)
         if batch.stored_rows:
-            rows = np.frombuffer(batch.stored_rows, ROW_DTYPE, offset=8)
-            load_stored_rows(
-                self.store.table, rows, int.from_bytes(batch.stored_rows[:8], "little")
-            )
+            rows = view_records(batch.stored_rows[READ_TIMESTAMP_SIZE:], ROW_DTYPE)
+            read_timestamp = int.from_bytes(batch.stored_rows[:READ_TIMESTAMP_SIZE], "little")
+            load_stored_rows(self.store.table, rows, read_timestamp)
         try:
             for resumption in batch.resumptions:
                 self._resume_messages(resumption)
