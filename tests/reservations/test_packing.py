@@ -32,7 +32,7 @@ def create_records(record_size, count, seed=0, zero_share=0.8):
 
 
 def unpack_slowly(data, record_size):
-    """Decode a packed array as docs/reservations.md describes it."""
+    """Decode a packed array as the docstrings of the two `packing` modules describe it."""
     size = int.from_bytes(data[:4], "little")
     words, offset = [0] * (record_size // 4), 4 + size // 16
     for index in range(size // 4):

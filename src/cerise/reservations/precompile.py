@@ -38,6 +38,7 @@ from cerise.reservations.state.hints import create_hints, load_hints
 from cerise.reservations.state.packing import pack_records, unpack_records
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.store.view import select_rows, sort_current_rows
+from cerise.transport.sender import thread as sender_thread
 
 
 def load_kernels() -> None:
@@ -60,6 +61,7 @@ def load_kernels() -> None:
     rows = sort_current_rows(select_rows(machine.store.live_rows, scanning.Selection()))
     revoke_undecided_shifts(machine.arrays, rows)
     move_times_to_timestamps(rows)
+    sender_thread.load_kernels()
     unpack_records(pack_records(memoryview(bytes(2**16)), 16), 16)
     hints = create_hints(1)
     load_hints(hints, {0: b""}, FORMAT_VERSION)

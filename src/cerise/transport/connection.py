@@ -99,6 +99,7 @@ class Connection:
         self.is_closed = False
         self.close_reason = ""
         self._stream = stream
+        stream.handle_backlog = self._handle_writable
         self._descriptor = stream.socket.fileno()
         self._router = router
         self._limits = limits
@@ -189,10 +190,8 @@ class Connection:
             self.close(str(error))
             return False
         self._has_sent = True
-        if stream.unsent_byte_count and not self._is_flushing:
-            self._is_flushing = True
-            self._flushed.clear()
-            self._loop.add_writer(self._descriptor, self._handle_writable)
+        if stream.unsent_byte_count:
+            self._start_flushing()
         return True
 
     async def drain(self) -> None:
@@ -216,7 +215,8 @@ class Connection:
         self._timer.cancel()
         self._poller.remove_reader(self._descriptor)
         self._loop.remove_writer(self._descriptor)
-        self._stream.socket.close()
+        self._stream.handle_backlog = None
+        self._stream.close()
         self._flushed.set()
         self._calls.fail_calls(reason)
         for handler in self._router.close_handlers:
@@ -275,13 +275,21 @@ class Connection:
             _logger.error("frame handler failed", peer=self._peer_name, exc_info=error)
         self.close(str(error))
 
+    def _start_flushing(self) -> None:
+        if not self._is_flushing:
+            self._is_flushing = True
+            self._flushed.clear()
+            self._loop.add_writer(self._descriptor, self._handle_writable)
+
     def _handle_writable(self) -> None:
         try:
             self._stream.flush()
         except OSError as error:
             self.close(str(error))
             return
-        if not self._stream.unsent_byte_count:
+        if self._stream.unsent_byte_count:
+            self._start_flushing()
+        else:
             self._is_flushing = False
             self._loop.remove_writer(self._descriptor)
             self._flushed.set()

@@ -11,6 +11,7 @@ import ssl
 import threading
 from collections import deque
 from collections.abc import Callable
+from contextvars import ContextVar
 
 from cerise.transport.sockets import configure_tcp_socket
 
@@ -54,6 +55,8 @@ class TlsStream:
         self.unsent_byte_count = 0
         # The peer has sent close_notify.
         self.has_ended = False
+        # Called if output needs a `flush` that `unsent_byte_count` did not show after its `write`.
+        self.handle_backlog: Callable[[], None] | None = None
 
     async def perform_handshake(self) -> None:
         """Complete the TLS handshake. The caller sets the timeout."""
@@ -127,6 +130,9 @@ class TlsStream:
                 return
             self._unsent_chunks.popleft()
 
+    def close(self) -> None:
+        self.socket.close()
+
     def _send_ciphertext(self) -> None:
         ciphertext = self._outgoing.read()
         if not ciphertext:
@@ -153,3 +159,9 @@ class TlsStream:
             await ready.wait()
         finally:
             unregister(self.socket.fileno())
+
+
+# Creates the streams of the listeners and links that are started in this context.
+node_stream_factory = ContextVar[Callable[[socket.socket, ssl.SSLContext, str | None], TlsStream]](
+    "node_stream_factory", default=TlsStream
+)

@@ -61,7 +61,7 @@ def pack_words(records: Bytes, record_size: int, output: Bytes) -> int:
         codes = 0
         for word_index in range(4):
             word = _load_word(source) ^ _load_word(source - distance) & previous_mask
-            code = np.int64(word > 0) + np.int64(word > 0xFF) + np.int64(word > 0xFFFF)
+            code = int(word > 0) + int(word > 0xFF) + int(word > 0xFFFF)
             _store_word(target, word)
             source, target = source + 4, target + _get_word_size(code)
             codes |= code << 2 * word_index

@@ -6,6 +6,7 @@ import sys
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 from functools import partial
 from typing import get_args
 
@@ -29,13 +30,15 @@ from cerise.reservations.node.metrics import (
 )
 from cerise.reservations.node.replica import Replica
 from cerise.reservations.precompile import load_kernels
-from cerise.reservations.state.batch import STREAM_FRAME_KIND, encode_message
+from cerise.reservations.state.batch import STREAM_FRAME_KIND, encode_message, measure_entry
 from cerise.reservations.state.repair import serve_fetch
 from cerise.reservations.store.directory import DirectoryStorage
 from cerise.reservations.store.precompile import load_store_kernels
 from cerise.runtime.context import NodeContext
 from cerise.transport import Connection, Link, Listener, Router
 from cerise.transport.redundant_link import RedundantLink
+from cerise.transport.sender.thread import SenderThread
+from cerise.transport.tls_stream import node_stream_factory
 
 _MAX_PEER_BUFFER_BYTE_COUNT = 4 << 20
 _MAX_CALL_BYTE_COUNT = 64 << 10
@@ -56,7 +59,9 @@ async def run_replica(context: NodeContext) -> None:
     load_store_kernels()
     # A full collection of Numba's object graph would pause the loop for tens of milliseconds.
     gc.freeze()
-    await ReplicaServer(context).serve()
+    with closing(SenderThread()) as sender:
+        node_stream_factory.set(sender.create_stream)
+        await ReplicaServer(context).serve()
 
 
 class ReplicaServer:
@@ -67,7 +72,7 @@ class ReplicaServer:
         self._region = context.node.region_index
         self._loop = asyncio.get_running_loop()
         self._router = Router()
-        self._driver = create_driver(context, self._router)
+        self._driver = create_driver(context, self._router, measure_entry)
         self._executors = {
             name: ThreadPoolExecutor(THREAD_COUNTS.get(name, 1), name)
             for name in get_args(JobQueue)

@@ -1,0 +1,1 @@
+"""A thread that encrypts and sends the frames of a busy node."""
