@@ -1,9 +1,13 @@
 """A corrupt sealed file is replaced with another replica's content, without a restart."""
 
+from unittest.mock import patch
+
 import pytest
 
 from cerise.protocol.codes import Kind, Status
+from cerise.reservations.store.file_set import FileChange
 from cerise.reservations.store.kernels.pages import PAGE_SIZE
+from cerise.reservations.store.maintenance import Maintenance
 from tests.reservations.simulation.grid import START_INTERVAL, SimulatedGrid
 from tests.reservations.support import NORTH, SOUTH, shrink_store
 
@@ -113,4 +117,24 @@ def test_another_damaged_page_on_each_replica_is_repaired(first_page):
 
     grid.simulation.run_until(lambda: not any(x in node.files for x in names for node in nodes))
 
+    grid.check_final_state()
+
+
+@shrink_store()
+def test_idle_replica_repairs_a_file_although_maintenance_follows_every_snapshot():
+    grid = SimulatedGrid(0, snapshot_interval_seconds=0.1)
+    run_load(grid, 20)
+    grid.simulation.run_for(2)
+    leader = grid.groups[NORTH].get_leader()
+    storage = leader.application.host.files
+
+    # Like the rewrite of an `open` file. Each change waits for the snapshot at the next entry.
+    with patch.object(Maintenance, "run_once", return_value=[FileChange([], [])]):
+        grid.simulation.run_for(1)
+        file = leader.application.machine.store.file_set.list_files("accepted")[0]
+        storage.flip_bit(file.name, PAGE_SIZE)
+        storage.corrupt_names.add(file.name)
+        grid.simulation.run_for(10)
+
+    assert file.name not in leader.files
     grid.check_final_state()

@@ -101,7 +101,7 @@ class Snapshotter:
             self._seal_oldest()
 
     def repair_files(self) -> None:
-        """Call after applying entries, while the storage has `corrupt_names`."""
+        """Call between entries, while the storage has `corrupt_names`."""
         if not self._has_unadopted_changes():
             self._repairer.advance()
 
@@ -151,6 +151,9 @@ class Snapshotter:
         machine.refresh_arrays()
         self._raft.save_snapshot(snapshot)
         times = self._queue.popleft().times
+        if self._host.files.corrupt_names:
+            # By the next entry, maintenance may have another change that awaits its adoption.
+            self.repair_files()
         if self._queue:
             self._seal_oldest()
         else:
