@@ -126,12 +126,13 @@ class FaultActions:
         yield
         self._session.run_call(control_room.suspend_changes(region))
         with self.kill_nodes(group):
+            # The new leader sends each revocation once, possibly as soon as it starts.
+            self._session.load.set_phase("recovered")
             restore_copy()
             recover_group(self._cluster.get_node_directory(group[0].name), is_confirmed=True)
             for node in group[1:]:
                 self._delete_disk(node)
         self._session.run_call(control_room.repeat_and_confirm(region))
-        self._session.load.set_phase("recovered")
         self._session.load.set_phase("load")
 
     @contextmanager
