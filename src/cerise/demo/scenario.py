@@ -41,6 +41,8 @@ from cerise.rounds.client import RoundClient
 from cerise.site.simulator import SiteSimulator, issue_identities
 
 FIRST_MODEL_TIMEOUT_SECONDS = 300.0
+# On a slow machine, the sites get this long after the load to decide with a model.
+_MODEL_USE_SECONDS = 60.0
 # The share of the duration after which the faults begin. They last until the end.
 _FAULT_SHARE = 0.3
 _PAUSED_OPERATOR_COUNT = 2
@@ -150,6 +152,7 @@ class _Scenario:
 
         async def generate_requests() -> None:
             await self._run_generator()
+            await run_until_first(self._wait_for_model_use(), asyncio.sleep(_MODEL_USE_SECONDS))
             stop_event.set()
 
         async def start_after_first_booking() -> None:
@@ -167,6 +170,10 @@ class _Scenario:
             await run_all(*steps)
 
         await run_all(generate_requests(), start_after_first_booking())
+
+    async def _wait_for_model_use(self) -> None:
+        while not self._simulator.get_report().decision_counts_by_model_age:
+            await asyncio.sleep(0.1)
 
     async def _run_generator(self) -> None:
         options = {
