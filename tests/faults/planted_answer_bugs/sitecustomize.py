@@ -1,6 +1,8 @@
 """Plants two bugs in the nodes of a test: `expired` for booked shifts, and inflated totals."""
 
+import os
 import sys
+from pathlib import Path
 
 from cerise.bench.faults.hooks import install_hooks
 from cerise.protocol.codes import Kind, Reason, Status
@@ -16,6 +18,7 @@ def _expire_lookups():
         for offset in range(0, len(data), 64):
             if (data[offset + 30], data[offset + 48]) == (Kind.LOOKUP, Status.ACCEPTED):
                 data[offset + 48], data[offset + 37] = Status.REFUSED, Reason.EXPIRED
+                Path(os.environ["MARKER_DIRECTORY"], "lookup-expired").touch()
         handle_responses(dispatcher, bytes(data), now)
 
     Dispatcher.handle_responses = handle_altered_responses

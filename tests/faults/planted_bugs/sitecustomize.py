@@ -1,36 +1,32 @@
 """Plants two bugs in the nodes of a test: lost log writes, and limits above the requested ones."""
 
-import fcntl
-import itertools
 import os
 import sys
+from pathlib import Path
 
 from cerise.bench.faults.hooks import install_hooks
 from cerise.raft.storage import ring_syncer
 from cerise.raft.storage.syncer import ThreadSyncer
 
+MARKER_PATH = Path(os.environ["MARKER_DIRECTORY"], "drop-writes")
 
-def _acknowledge_before_writing():
-    """After start-up, keep each log write in memory until 100 more have been acknowledged."""
-    write_numbers = itertools.count()
-    write_buffers, queued_writes = os.pwritev, []
 
-    def queue_write(descriptor, buffers, offset, flags=0):
-        is_log = os.path.realpath(f"/proc/self/fd/{descriptor}").endswith(".log")
-        if not is_log or next(write_numbers) < 50:
-            return write_buffers(descriptor, buffers, offset, flags)
-        # The copy is not aligned for O_DIRECT.
-        fcntl.fcntl(descriptor, fcntl.F_SETFL, 0)
-        data = b"".join(buffers)
-        queued_writes.append((os.dup(descriptor), data, offset))
-        if len(queued_writes) > 100:
-            oldest = queued_writes.pop(0)
-            os.pwrite(*oldest)
-            os.close(oldest[0])
-        return len(data)
+def _acknowledge_without_writing():
+    """From the creation of MARKER_PATH until the process ends, save no log entry or snapshot."""
+    from cerise.reservations.state.snapshotter import Snapshotter
 
-    os.pwritev = queue_write
+    write_buffers, start_snapshot = os.pwritev, Snapshotter.start_snapshot_if_due
+
+    def drop_log_write(descriptor, buffers, offset, flags=0):
+        if MARKER_PATH.exists() and os.path.realpath(f"/proc/self/fd/{descriptor}")[-4:] == ".log":
+            return sum(map(len, buffers))
+        return write_buffers(descriptor, buffers, offset, flags)
+
+    os.pwritev = drop_log_write
     ring_syncer.RingSyncer = ThreadSyncer
+    Snapshotter.start_snapshot_if_due = lambda *arguments: (
+        MARKER_PATH.exists() or start_snapshot(*arguments)
+    )
 
 
 def _export_without_votes():
@@ -55,7 +51,8 @@ def _inflate_limits():
 
 install_hooks()
 if any("-replica-" in argument for argument in sys.orig_argv):
-    _acknowledge_before_writing()
+    if not MARKER_PATH.exists():
+        _acknowledge_without_writing()
     _export_without_votes()
 if any("-gateway-" in argument for argument in sys.orig_argv):
     _inflate_limits()

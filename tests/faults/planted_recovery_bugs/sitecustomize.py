@@ -1,15 +1,15 @@
 """Plants three bugs: attestations that free every line, late repairs, and stalls after a pause."""
 
+import os
 import signal
 import sys
 import time
 from pathlib import Path
 
 from cerise.bench.faults.hooks import install_hooks
-from cerise.protocol.codes import Kind
+from cerise.protocol.codes import SITE_INDEX_BITS, Kind
 
-# Longer than the recovery timeout of the test.
-DELAY_SECONDS = 5
+MARKER_DIRECTORY = Path(os.environ["MARKER_DIRECTORY"])
 
 
 def _acknowledge_instead_of_attesting():
@@ -26,16 +26,30 @@ def _delay_repairs():
     from cerise.reservations.state.repair import Repairer
     from cerise.reservations.store.maintenance import Maintenance
 
-    advance, call_times = Repairer.advance, []
-
-    def advance_after_delay(repairer):
-        call_times.append(time.monotonic())
-        if call_times[-1] > call_times[0] + DELAY_SECONDS:
-            advance(repairer)
-
-    Repairer.advance = advance_after_delay
+    advance = Repairer.advance
+    Repairer.advance = lambda self: (MARKER_DIRECTORY / "delay-repairs").exists() or advance(self)
     # A merge would replace a file in which only the index is corrupt.
     Maintenance.run_once = lambda self, file_set, _: self._verify_next_pages(file_set) or []
+
+
+def _stall_after_pause(*_arguments):
+    while (MARKER_DIRECTORY / "stall").exists():
+        time.sleep(0.05)
+
+
+def _report_delayed_stops():
+    """Tell the test which operator's sites in which region are running a revoked shift."""
+    from cerise.bench.load.generator import Generator
+
+    must_delay_stop = Generator.must_delay_stop
+
+    def report_delayed_stop(generator, connection_key):
+        if is_delayed := must_delay_stop(generator, connection_key):
+            site_key, region = divmod(connection_key, 256)
+            (MARKER_DIRECTORY / f"delayed-stop-{site_key >> SITE_INDEX_BITS}-{region}").touch()
+        return is_delayed
+
+    Generator.must_delay_stop = report_delayed_stop
 
 
 def _get_replica_name():
@@ -46,4 +60,6 @@ install_hooks()
 if _get_replica_name():
     _acknowledge_instead_of_attesting()
     _delay_repairs()
-    signal.signal(signal.SIGCONT, lambda *_: time.sleep(DELAY_SECONDS))
+    signal.signal(signal.SIGCONT, _stall_after_pause)
+if any(argument.startswith("cerise.bench.load") for argument in sys.orig_argv):
+    _report_delayed_stops()
