@@ -301,7 +301,8 @@ shows only in a reading taken after the attestation and before the sites acknowl
 the curtailment overlaps a replica that sleeps for 5 s and a corrupt page, so the window could close first. CI kept no record, and five local
 runs found the bug, with readings 1.3 to 2.4 s after the curtailment. With a sleep of 5 s before the attestations, 2 of 2 runs missed it. Now 5 in 11
 sites run their revoked shifts until the control room has taken its last reading, and 2 of 2 runs with that sleep found it.
-The other sites still race with the attestations. The test, its seed and its assertions are unchanged.
+The other sites still race with the attestations. The test now also waits for the state that it needs
+([test-time.md](test-time.md#tests-that-depended-on-chance)).
 
 ## Bugs found
 1. **A leader with a nearly full disk stopped its region.** Preallocated segments kept its log

@@ -97,3 +97,43 @@ the README's refusal needs other load. Training at nice 19 instead of 10 gave 11
 - NumPy 2.5's types failed mypy on one line, and SciPy 1.18's `kstest` failed with `args`.
 - Hypothesis drew other examples and found a bug: with a value of 3e289 and a norm bound of 1e-30,
   the clipping factor passed through a subnormal number, and the update ended one step over its bound.
+
+## Tests that depended on chance
+
+A release was refused because a planted bug went unnoticed once in CI. The tests that use processes,
+sockets or the real clock were then searched for sleeps and timeouts, and most were read. They were
+also run while a script stopped all of their processes, or one, for 0.3 to 3 s about every 6 to 15 s,
+on three cores shared with other work (load average up to 71). Each ran once, after the changes below,
+so most rows come from reading and have no failure rate.
+
+| Dependence | How it was found | Change |
+| --- | --- | --- |
+| Many tests expected `accepted` within the default 150 ms | The README's and the command line's examples had failed | Test topologies and the examples' `cerise init` get a 9 s prepare timeout and a 10 s deadline |
+| A node's status is empty after 1 s, and tests index it | Reading | 8 s in the test process |
+| Planted bugs showed only if the load, the fault and a timer lined up | CI, and one local failure | Marker files switch each bug on, or report that it was reached. The test waits for the shifts that it needs |
+| Two 4 s runs had to overlap | Reading | One run spans the other |
+| The client's retries had timeouts of 0.1 to 0.7 s, and the listener's test one of 0.3 s | Reading | Their clock advances only while the event loop is idle |
+| The site's tests had 2 s for each answer | Reading | 30 s, except in the tests of outages |
+| The rolling upgrade's window could move 36 hours when an interval ended | Reading | It takes the second window |
+| An export after a forced recovery could still show `cancelling` | Failed twice with the long timeouts | The test waits for the release |
+| The demo could end before a site had used a model | Failed under the pauses | The demo waits for that, up to 60 s |
+
+The long deadline had a cost that was not foreseen. A leader notices a silent follower after 24
+heartbeats, which became 6 s, and the test of a restart beside a silent replica failed under the pauses:
+the leader stopped without fencing it, and could not rejoin. That test keeps the default timers, as do
+the test of crashes under load and the client's. The suite's time was not measured again.
+
+Only considered: retrying a refused request in each test, which would hide a wrong refusal.
+
+The benchmark's sites forgot their acknowledgements only after a forced recovery had ended, but a new
+leader pushes each open revocation when it starts. They now forget them before it starts. This too
+comes from reading, and no run with a forced recovery has confirmed it.
+
+Hypothesis is derandomized everywhere, and ports come from one locked cursor. These limits remain:
+
+| Test | Fails after a stall of about |
+| --- | --- |
+| Token renewal, with a lifetime of 6 s | 3 s |
+| `site run` in a subprocess, `--timeout 2s`, and the upgrade from a release | 1.5 to 2 s, during one request |
+| Commands and clients with the default timeout | 4 to 5 s, during one request |
+| The benchmark's shards | 15 s for both to start |

@@ -5,6 +5,7 @@ import os
 import signal
 from collections.abc import Iterator
 from typing import TYPE_CHECKING
+from unittest import mock
 
 import pytest
 from xdist.remote import Producer
@@ -84,6 +85,13 @@ def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
 def pytest_collection_finish() -> None:
     """Exclude the imported modules and collected tests from every later garbage collection."""
     gc.freeze()
+
+
+@pytest.fixture(scope="session", autouse=True)
+def extend_status_timeout() -> Iterator[None]:
+    """A node that is stalled for a second must not have the empty status of a stopped one."""
+    with mock.patch("cerise.cluster.admin_client._TIMEOUT_SECONDS", 8.0):
+        yield
 
 
 @pytest.fixture(scope="module")

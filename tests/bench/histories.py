@@ -18,7 +18,7 @@ from cerise.config.topology_file import parse_topology
 from cerise.protocol.codes import Kind, Status
 from tests.support.clusters import format_topology
 
-TOPOLOGY = parse_topology(format_topology())
+TOPOLOGY = parse_topology(format_topology(has_long_timeouts=False))
 TRACE_HEADER = (
     "send_time_s,site_index,operator_index,action,request_index,target_request_index,"
     "source_region,destination_region,power_kw,start_interval,interval_count"

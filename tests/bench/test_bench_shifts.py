@@ -99,8 +99,9 @@ def test_other_checkout_with_a_store_a_flood_and_a_slow_machine(tmp_path: Path) 
 
 
 def test_other_checkout_gets_only_the_settings_that_differ_from_the_defaults() -> None:
+    settings = "[reservations]\nmax_route_count = 2"
     topology = parse_topology(
-        format_topology(operator_count=0, settings="[reservations]\nmax_route_count = 2")
+        format_topology(operator_count=0, settings=settings, has_long_timeouts=False)
     )
 
     document = json.loads(encode_without_defaults(topology))

@@ -21,6 +21,7 @@ from cerise.protocol.records import RESPONSE_DTYPE
 from cerise.protocol.wire import SiteFrame, encode_frame
 from cerise.transport.tls_server import AcceptedStream, TlsServer
 from tests.support.clusters import create_cluster, format_topology, issue_test_token
+from tests.support.event_loop import run_with_idle_clock
 from tests.support.responses import encode_responses
 
 Result = TypeVar("Result")
@@ -37,7 +38,8 @@ REPLACED = REVOKED | {"reason": Reason.REPLACED}
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory: pytest.TempPathFactory) -> LocalCluster:
     """A cluster directory without processes."""
-    return create_cluster(tmp_path_factory.mktemp("client"), format_topology(gateway_count=2))
+    topology = format_topology(gateway_count=2, has_long_timeouts=False)
+    return create_cluster(tmp_path_factory.mktemp("client"), topology)
 
 
 class ScriptedConnection:
@@ -133,7 +135,7 @@ def run_script(
             for server in servers:
                 server.close()
 
-    return asyncio.run(run())
+    return run_with_idle_clock(run())
 
 
 def create_request(source: str = "north") -> ShiftRequest:
@@ -243,7 +245,7 @@ def test_burst_of_revocations_runs_few_callbacks_at_once_and_is_acknowledged_in_
         while sum(map(len, batches)) < 1000:
             await asyncio.sleep(0.01)
 
-    asyncio.run(run())
+    run_with_idle_clock(run())
 
     assert len(task_counts) == 1000
     assert max(task_counts) <= 130

@@ -22,7 +22,9 @@ REPLICAS = [f"north-replica-{index}" for index in range(3)]
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    with run_cluster(tmp_path_factory.mktemp("cluster"), format_topology(TWO_REGIONS)) as running:
+    # With long timeouts, a leader would take 6 s to notice a silent follower.
+    topology = format_topology(TWO_REGIONS, has_long_timeouts=False)
+    with run_cluster(tmp_path_factory.mktemp("cluster"), topology) as running:
         yield running
 
 

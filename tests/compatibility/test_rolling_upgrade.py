@@ -34,7 +34,7 @@ from tests.support.clusters import (
 )
 
 LIMIT_MW = 400
-# The load books the next 12 hours, so only `book_whole_line` meets the next version's share.
+# The load books the next 16 hours, so only `book_whole_line` meets the next version's share.
 SETTINGS = f"{SLOW_MACHINE_SETTINGS}[sharing]\nbeyond_hours = 24\n[training]\nenabled = false"
 # `cerise member activate` up to its first message to a node.
 SIGNING_SCRIPT = """
@@ -88,7 +88,8 @@ class RollingUpgrade:
     def book_whole_line(self, source, destination, hour_count):
         """Return the power in MW that one operator is granted, `hour_count` hours ahead."""
         start = datetime.now(UTC) + timedelta(hours=hour_count)
-        with Client(self.cluster.path, issue_test_token(self.cluster)) as client:
+        token = issue_test_token(self.cluster)
+        with Client(self.cluster.path, token, timeout_seconds=60) as client:
 
             def request_shift():
                 request = ShiftRequest(
@@ -169,7 +170,8 @@ def activate_with_crashes(upgrade):
 
 def test_next_version_rolls_in_and_back_and_is_activated_under_load(tmp_path):
     topology = format_topology(("north", "south"), gateway_count=2, settings=SETTINGS)
-    window_index = min(range(WINDOW_COUNT), key=lambda index: locate_window(index).start)
+    # The earliest window can move 36 hours ahead when the current interval ends.
+    window_index = sorted(range(WINDOW_COUNT), key=lambda index: locate_window(index).start)[1]
     with ExitStack() as stack:
         cluster = stack.enter_context(run_cluster(tmp_path / "grid", topology))
         build_next_version(tmp_path / "next")

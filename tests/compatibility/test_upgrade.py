@@ -120,7 +120,8 @@ def test_alliance_is_upgraded_with_its_data_and_can_go_back(run_release, tmp_pat
 
 
 def test_gateway_of_an_earlier_release_is_refused_and_named(release_environment, tmp_path):
-    with create_cluster(tmp_path, format_topology(("north", "south"))) as cluster:
+    topology = format_topology(("north", "south"), has_long_timeouts=False)
+    with create_cluster(tmp_path, topology) as cluster:
         cluster.start([Role.REPLICA])
         gateway, replica = "north-gateway-0", "north-replica-0"
         command = ["node", "run", cluster.get_node_directory(gateway).path]

@@ -1,4 +1,4 @@
-"""The `sh` and `python` blocks of the documentation run as written."""
+"""The `sh` and `python` blocks of the documentation run as written, with longer timeouts."""
 
 import re
 import shutil

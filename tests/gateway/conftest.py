@@ -7,18 +7,9 @@ import pytest
 from cerise.cluster.local import LocalCluster
 from tests.support.clusters import format_topology, run_cluster
 
-# These tests check results, so a busy machine must not turn a decision into a timeout.
-_SETTINGS = """
-[training]
-enabled = false
-[reservations]
-prepare_timeout_ms = 1500
-deadline_ms = 2000
-"""
-
 
 @pytest.fixture(scope="package")
 def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCluster]:
-    topology = format_topology(gateway_count=2, settings=_SETTINGS)
+    topology = format_topology(gateway_count=2)
     with run_cluster(tmp_path_factory.mktemp("gateway"), topology) as running_cluster:
         yield running_cluster

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from cerise.client import Shift
 from tests.gateway.support import allocate_start, create_client, create_request, read_reserved_kw
-from tests.support.clusters import run_cluster, wait_until
+from tests.support.clusters import format_topology, run_cluster, wait_until
 
 
 def test_accepted_shifts_survive_killing_leaders_and_then_everything(tmp_path: Path) -> None:
@@ -28,7 +28,7 @@ def test_accepted_shifts_survive_killing_leaders_and_then_everything(tmp_path: P
         )
 
     with (
-        run_cluster(tmp_path) as cluster,
+        run_cluster(tmp_path, format_topology(has_long_timeouts=False)) as cluster,
         create_client(cluster, timeout_seconds=120) as client,
         ThreadPoolExecutor(2) as executor,
     ):

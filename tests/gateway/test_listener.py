@@ -9,6 +9,7 @@ from cerise.identity.tls import NodeTls, create_site_context, get_server_name
 from cerise.transport import tls_server
 from cerise.transport.tls_server import AcceptedStream, TlsServer
 from tests.support.clusters import create_cluster
+from tests.support.event_loop import run_with_idle_clock
 
 
 class EchoHandler:
@@ -61,7 +62,7 @@ def test_silent_clients_are_bounded_and_cannot_lock_others_out(
         finally:
             server.close()
 
-    asyncio.run(run())
+    run_with_idle_clock(run())
 
     assert max(unauthenticated_counts) == 8
 

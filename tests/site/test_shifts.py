@@ -112,6 +112,12 @@ class Harness:
                 await asyncio.sleep(0.05)
 
 
+@pytest.fixture(autouse=True)
+def extend_shift_timeout(monkeypatch: pytest.MonkeyPatch) -> None:
+    """A stall must not turn an answer into a timeout. The tests of outages undo this."""
+    monkeypatch.setattr("cerise.site.controller.SHIFT_TIMEOUT_SECONDS", 30.0)
+
+
 @pytest.fixture
 def harness(cluster: LocalCluster) -> Iterator[Harness]:
     yield Harness(cluster)
@@ -227,7 +233,10 @@ async def test_shift_on_an_old_disk_is_used_only_if_it_still_stands(
 
 
 @run_in_loop
-async def test_site_that_starts_during_an_outage_runs_at_home(harness: Harness) -> None:
+async def test_site_that_starts_during_an_outage_runs_at_home(
+    harness: Harness, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.undo()
     cluster = harness.cluster
     names = [node.name for node in cluster.alliance.list_nodes(Role.REPLICA, 0)]
     async with harness.create_site() as site:
@@ -243,7 +252,10 @@ async def test_site_that_starts_during_an_outage_runs_at_home(harness: Harness) 
 
 
 @run_in_loop
-async def test_unanswered_shift_runs_at_home_and_is_cancelled(harness: Harness) -> None:
+async def test_unanswered_shift_runs_at_home_and_is_cancelled(
+    harness: Harness, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.undo()
     cluster = harness.cluster
     names = [node.name for node in cluster.alliance.list_nodes(Role.REPLICA, 0)]
     async with harness.create_site() as site:

@@ -19,6 +19,9 @@ from cerise.identity.keys import load_signing_key
 from cerise.identity.tokens import TokenRole, issue_token
 
 Value = TypeVar("Value")
+# Tests check results, so a stall of the machine must not turn a decision into `refused (timeout)`.
+# The failover timers follow `deadline_ms`.
+LONG_TIMEOUTS = "[reservations]\nprepare_timeout_ms = 9000\ndeadline_ms = 10_000\n"
 
 
 def format_topology(
@@ -28,11 +31,16 @@ def format_topology(
     gateway_count: int = 1,
     limit_mw: int = 400,
     settings: str = "[training]\nenabled = false",
+    has_long_timeouts: bool = True,
 ) -> str:
     """Return a topology file whose regions form a chain, with operators `op0`, `op1` and so on.
 
     Operator `i` is at home in region `i`, modulo the region count. `settings` is appended.
+    With `has_long_timeouts`, it is merged with LONG_TIMEOUTS unless it sets `deadline_ms`.
     """
+    if has_long_timeouts and "deadline_ms" not in settings:
+        before, _, after = settings.partition("[reservations]\n")
+        settings = f"{before}\n{LONG_TIMEOUTS}{after}"
     names = list(region_names)
     tables = [f'[[region]]\nname = "{name}"\ngateway_count = {gateway_count}' for name in names]
     tables += [

@@ -2,12 +2,16 @@
 
 import os
 import re
+import shlex
 import signal
 import subprocess
 import sys
 from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
+
+from cerise.config.topology_file import DEFAULT_TOPOLOGY_PATH
+from tests.support.clusters import LONG_TIMEOUTS
 
 REPOSITORY = Path(__file__).parents[2]
 PAGE_NAMES = [
@@ -23,6 +27,20 @@ def list_code_blocks(page_name: str, *languages: str) -> list[tuple[str, str]]:
     return [(language, code) for language, code in blocks if language in languages]
 
 
+def _extend_timeouts(script: str) -> str:
+    """Append LONG_TIMEOUTS to the topology of each `cerise init` in `script`."""
+
+    def format_commands(match: re.Match[str]) -> str:
+        topology_path = shlex.quote(match[2] or str(DEFAULT_TOPOLOGY_PATH))
+        return (
+            f"echo {shlex.quote(LONG_TIMEOUTS)} | cat {topology_path} - > extended.toml\n"
+            f"{match[1]} --topology extended.toml"
+        )
+
+    pattern = r"^(cerise init \w+)(?: --topology (\S+))?"
+    return re.sub(pattern, format_commands, script, flags=re.MULTILINE)
+
+
 def run_examples(page_names: Iterable[str], directory: Path) -> str:
     """Run the pages' `sh` and `python` blocks in one shell in `directory`. Return their output."""
     script = "".join(
@@ -35,7 +53,7 @@ def run_examples(page_names: Iterable[str], directory: Path) -> str:
     with (
         output_path.open("w") as output,
         subprocess.Popen(
-            ["bash", "-ec", script],
+            ["bash", "-ec", _extend_timeouts(script)],
             cwd=directory,
             env=os.environ | {"PATH": search_path, "no_proxy": "*"},
             stdout=output,

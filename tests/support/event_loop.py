@@ -2,10 +2,37 @@
 
 import asyncio
 import functools
+import selectors
+import time
 from collections.abc import Callable, Coroutine
 from typing import Any
+from unittest import mock
 
 import uvloop
+
+
+class _IdleClockSelector(selectors.DefaultSelector):
+    """Keeps a clock that advances only while the loop waits, by at most 2 ms for each wait."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.now = time.monotonic()
+
+    def select(self, timeout: float | None = None) -> list[tuple[selectors.SelectorKey, int]]:
+        step_seconds = 0.002 if timeout is None else min(timeout, 0.002)
+        events = super().select(step_seconds)
+        self.now += 1e-6 if events else max(step_seconds, 1e-6)
+        return events
+
+
+def run_with_idle_clock(coroutine: Coroutine[Any, Any, Any]) -> Any:
+    """Run a client and its servers in one loop, whose timeouts no stall of the machine can fire."""
+    selector = _IdleClockSelector()
+    with (
+        mock.patch("time.monotonic", lambda: selector.now),
+        asyncio.Runner(loop_factory=lambda: asyncio.SelectorEventLoop(selector)) as runner,
+    ):
+        return runner.run(coroutine)
 
 
 def run_in_loop(test: Callable[..., Coroutine[Any, Any, None]]) -> Callable[..., None]:
