@@ -31,7 +31,7 @@ class ScriptedRegion:
         self.files = MemoryStorage()
         self.responses = []
         self.revocations = []
-        self.snapshot = None
+        self.snapshot, self.snapshot_index = None, 0
         self._adopt_machine(StateMachine(index))
         self.commit(configuration=create_configuration(grid.alliance, index))
 
@@ -59,6 +59,7 @@ class ScriptedRegion:
 
     def take_snapshot(self):
         self._snapshotter.start_snapshot(0, 0)
+        self._snapshotter.start_maintenance_if_due()
         return self.snapshot
 
     def restore_snapshot(self, snapshot):

@@ -56,6 +56,8 @@ def test_replica_whose_replay_needs_a_damaged_file_exits_once_and_takes_a_snapsh
     replica = follower.application
     grid.simulation.run_until(lambda: replica.machine.get_register("accepted_count"))
     replica._snapshotter.start_snapshot(replica.applied_index, 0)
+    # A timed snapshot would cover the cancellation, which the replay must apply.
+    replica._snapshotter.start_snapshot_if_due = lambda *_arguments: None
     grid.submit(shift, Kind.CANCEL)
     grid.simulation.run_for(0.3)
     (file,) = replica.machine.store.file_set.list_files("accepted")

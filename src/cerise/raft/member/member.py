@@ -104,6 +104,11 @@ class RaftMember:
         """The group epoch, which a forced recovery raises."""
         return self.state.hard_state.epoch
 
+    @property
+    def snapshot_index(self) -> int:
+        """The log index of the snapshot that is on disk."""
+        return self._snapshots.snapshot_index
+
     def get_clock_state(self) -> ClockState:
         state = self.state
         return self.clock.get_state(state.now, state.wall_time_ms, state.log.last_time_ms)

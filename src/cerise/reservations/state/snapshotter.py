@@ -69,6 +69,8 @@ class Snapshotter:
         self._changes: list[FileChange] = []
         self._maintenance = Maintenance(host.files, machine.region)
         self._repairer = Repairer(machine, host, self._adopt_repair)
+        # The log index and times of the first snapshot that no maintenance has followed.
+        self._due_maintenance: tuple[int, StoreTimes] | None = None
         self._is_sealing = self._is_maintaining = self._is_closed = False
         self._record_start()
         self._populate_table(0)
@@ -82,6 +84,7 @@ class Snapshotter:
 
     def start_snapshot_if_due(self, log_index: int, interval_seconds: float) -> None:
         """The monotonic clock measures the delay, so a step of log time only moves the phase."""
+        self.start_maintenance_if_due()
         elapsed_share = (
             self._host.get_monotonic_seconds() - self._start_seconds
         ) / interval_seconds
@@ -101,6 +104,19 @@ class Snapshotter:
         self._queue.append(_FrozenState(log_index, machine.region, *parts))
         if not self._is_sealing:
             self._seal_oldest()
+
+    def start_maintenance_if_due(self) -> None:
+        """Merge files once a sealed snapshot is saved.
+
+        Two threads that both await the GIL can starve the event loop (journal/stalls.md).
+        """
+        if self._due_maintenance is None or self._raft.snapshot_index < self._due_maintenance[0]:
+            return
+        (_, times), self._due_maintenance = self._due_maintenance, None
+        if not (self._is_maintaining or self._has_unadopted_changes()):
+            self._is_maintaining = True
+            merge = partial(self._maintenance.run_once, self._machine.store.file_set, times)
+            self._host.run_job("maintenance", merge, self._finish_maintenance)
 
     def repair_files(self) -> None:
         """Call between entries, while the storage has `corrupt_names`."""
@@ -168,10 +184,7 @@ class Snapshotter:
             # It takes the memory of the table that the store has just dropped.
             job = machine.store.plan_spare_table()
             self._host.run_job("tables", job, machine.store.set_spare_table)
-        if not (self._is_maintaining or self._has_unadopted_changes()):
-            self._is_maintaining = True
-            merge = partial(self._maintenance.run_once, machine.store.file_set, times)
-            self._host.run_job("maintenance", merge, self._finish_maintenance)
+        self._due_maintenance = self._due_maintenance or (snapshot.log_index, times)
 
     def _finish_maintenance(self, changes: list[FileChange]) -> None:
         self._is_maintaining = False
