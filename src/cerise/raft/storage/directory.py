@@ -76,6 +76,8 @@ class MemberDirectory:
         descriptor = os.open(self.files_directory / name, flags, 0o600)
         try:
             write_fully(descriptor, data, offset)
+            # A download can exceed memory, and reusing its pages is cheaper than finding others.
+            os.posix_fadvise(descriptor, offset, len(data), os.POSIX_FADV_DONTNEED)
         finally:
             os.close(descriptor)
 
