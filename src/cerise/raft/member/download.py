@@ -24,9 +24,11 @@ from cerise.raft.storage.snapshots import SnapshotStore
 _MAX_REQUESTED_CHUNK_COUNT = 8
 _MAX_UNWRITTEN_CHUNK_COUNT = 32
 _MAX_CHUNKS_PER_WRITE = 8
-# New entries and answers queue behind the chunks on the leader's link. The window shrinks when a
-# chunk takes this share of a heartbeat interval longer than the fastest one did.
+# New entries and answers queue behind the chunks on the leader's link. The window is halved when
+# even the fastest chunk of a round takes this share of a heartbeat interval longer than the fastest
+# ever did. A queue delays every chunk, whereas a busy event loop or disk delays only some.
 _MAX_QUEUEING_SHARE = 0.3
+_ROUND_CHUNK_COUNT = 8
 
 _logger = structlog.get_logger(__name__)
 
@@ -78,7 +80,7 @@ class Download:
                 continue
             chunk.data, self._progress_time = message.data, now
             if chunk.index + 1 < chunk.file.chunk_count:
-                self._adjust_window(now - chunk.request_time)
+                self._adjust_window(chunk.request_time)
             return
 
     def advance(self, leader_slot: int) -> None:
@@ -95,6 +97,9 @@ class Download:
             self._window_chunk_count - len(requested),
             _MAX_UNWRITTEN_CHUNK_COUNT - len(self._chunks),
         )
+        if len(self._chunks) >= _MAX_UNWRITTEN_CHUNK_COUNT:
+            # The link is idle while the disk catches up, so the next responses show no queue.
+            self._start_round()
         while self._missing_files and free_count > 0:
             chunk = _Chunk(self._missing_files[0], self._next_chunk_index, state.now)
             self._chunks.append(chunk)
@@ -114,13 +119,26 @@ class Download:
         self._next_chunk_index = self._checksum = 0
         self._has_failed = False
         self._min_response_seconds = float("inf")
+        self._start_round()
 
-    def _adjust_window(self, response_seconds: float) -> None:
-        self._min_response_seconds = min(self._min_response_seconds, response_seconds)
-        limit_seconds = _MAX_QUEUEING_SHARE * self._state.options.heartbeat_seconds
-        step = 1 if response_seconds - self._min_response_seconds < limit_seconds else -1
-        count = self._window_chunk_count + step
+    def _start_round(self) -> None:
+        self._round_start_time = self._state.now
+        self._round_response_seconds: list[float] = []
+
+    def _adjust_window(self, request_time: float) -> None:
+        state, samples = self._state, self._round_response_seconds
+        self._min_response_seconds = min(self._min_response_seconds, state.now - request_time)
+        if request_time > self._round_start_time:
+            samples.append(state.now - request_time)
+        if len(samples) < _ROUND_CHUNK_COUNT:
+            return
+        limit_seconds = _MAX_QUEUEING_SHARE * state.options.heartbeat_seconds
+        count = self._window_chunk_count
+        count = (
+            count + 1 if min(samples) - self._min_response_seconds < limit_seconds else count // 2
+        )
         self._window_chunk_count = min(max(count, 1), _MAX_REQUESTED_CHUNK_COUNT)
+        self._start_round()
 
     def _request_chunk(self, leader_slot: int, chunk: _Chunk) -> None:
         is_suspect = chunk.file == self._mismatched_file
