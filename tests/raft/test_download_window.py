@@ -35,7 +35,7 @@ def measure_window(link_seconds, max_jitter_seconds):
 
 
 def test_busy_leader_on_a_fast_link_gets_many_requests():
-    assert measure_window(link_seconds=0.0002, max_jitter_seconds=0.004) > 4
+    assert measure_window(link_seconds=0.0002, max_jitter_seconds=0.004) > 6
 
 
 def test_slow_link_has_at_most_one_chunk_queued():
