@@ -129,3 +129,41 @@ dropped message is the same as one in flight, since nothing was confirmed for it
 
 A wrong guess: the page cache was first one for the process. File IDs are random in a server, but the simulator
 seeds them, so it now belongs to a leader's term.
+
+## Later: floods and a cold cache
+Beside one site's 25,000 lookups or cancellations a second, the acceptance p99 was 59 to 80 and 66 to 72 ms, against a limit
+of 64. No read was on the loop. But a profile of the leader showed a third of its time in the slow path itself: each batch of 100
+cost a ReadIndex, two thread jobs and a Python step for every request. And every cancellation became a deferred message
+in each region of its route, at any rate that the site chose.
+
+| Option | Result |
+| --- | --- |
+| Queue a site's batch as one piece, and start one group for each tick | Chosen. A group costs about the same at any size |
+| A token bucket for each site: 2,048, then 12,800 lookups or 3,200 cancellations a second | Chosen. The rest of a flood is rejected as `overloaded`, and the client repeats it |
+| Read first, and use a ReadIndex only for what stays out of the log | Chosen. A cancellation or replacement never needed it |
+| A window of 128 unreleased cancellations for each site | Considered only. An ordinary batch of 500 would take four round trips and expire |
+| Defer messages in a kernel | Considered only. It would serve the whole flood, but the rows would still go through up to three more logs |
+
+The three were measured together, with the next two changes but before the shared index pages. `cerise bench shifts --duration 12`
+on 32 cores, in turn; * marks over 0.5 cores of steal time, and † a run with an election:
+
+| Acceptance p99, ms | Before | After | The flood's decisions a second, before; after |
+| --- | --- | --- | --- |
+| No flood, `--stored 1000000` | | 104*†, 76*†, 61† | |
+| `--flood lookups` | 61 | 53, 86*†, 53 | 25,000; 15,900 to 20,500 |
+| `--flood cancellations` | 78 | 56, 76†, 67† | 23,900; 10,600 to 12,900 |
+| `--stored 1000000 --cold-cache` | 1,336*† | 1,743*†, 150†, 172*† | |
+
+Each run without an election met the limit. The runs without a flood had elections too, so the flood is not shown to cause them.
+
+**The cold cache had never been measured, and failed.** `--cold-cache` evicts the cluster's shift files ten times a second. By estimate,
+the six leaders then miss 17,000 rows a second. The virtual disk, which also takes all 18 logs, did 26,000 to 40,000 random reads a second.
+
+| Change | Gain alone |
+| --- | --- |
+| A job requests one level of pages for all its rows, and then waits once | 1,024 cold rows in groups of 256: 0.59 to 0.68 s became 0.12 to 0.17 s; in groups of 8, 0.22 s. It did not rescue the run above |
+| No readahead for single pages | Not measured. With `read_ahead_kb` at 8,192, a miss after cached pages could read megabytes on the loop |
+| Threads use the loop's index pages, and hand it theirs. The checksum replaces a lock | One read for each row instead of three, while the index fits 64 MiB. Threads had read all three again, and the loop never got a cold page |
+| Only reservations, prepares and votes start a read at once | One job for each peer and tick, not for each peer and entry. A cold cancellation takes up to 10 ms longer in each region |
+| A miss costs half of the loop's read budget | Linux submits the read even with `RWF_NOWAIT`: 16 to 22 µs, where the budget assumed 2.4 |
+

@@ -93,3 +93,32 @@ the one destructive step, setting a file aside, now reads it again in Python and
 For a forced recovery from a disk with a corrupt page, dropping only that page was considered and is unsafe. If
 it held a cancellation, the older accepted copy would count again although the ledger has released it, and the
 rebuild would release it a second time. `--discard-log` now works on such a disk, and the error names it.
+
+## Later: two files by lead time
+A scan of one moment read a page for each operator from every group of the 48 hours before it: for nine days, 630,000 random reads
+for 160 MB of matching rows. The virtual disk took 26 µs for each, 15 of them CPU, so no tuning could reach 5 s. Yet in the
+benchmark's history, 70% of each group's shifts end within hours.
+
+| Option | Result |
+| --- | --- |
+| Cluster distant starts before operators | Considered only. Two reads for each group, but an operator's export and feed would read up to 14 times as many pages |
+| Larger groups | Considered only. A new format, and merges would need several times the memory |
+| Split when merging | Considered only. It needs two writers at once, or a second pass |
+| Seal shifts that end within 3 hours of their ID into their own files | Chosen. A merge tells the two kinds apart by their zones, so the format is unchanged, and older files stay mixed |
+
+One thread scanning 30 million shifts for a moment 30 hours ahead, on a busy machine:
+
+| | Read | 14 operators, cold; warm | One line, cold; warm |
+| --- | --- | --- | --- |
+| Before | 59 MB | 0.58, 0.56, 0.63; 0.36 s | 0.80, 0.68, 0.68; 0.48 s |
+| Two kinds of file | 21 MB | 0.34, 0.30, 0.36; 0.15 s | 0.29, 0.28, 0.30; 0.21 s |
+| A line's scan also unpacks only candidate rows | 21 MB | 0.39, 0.31, 0.32; 0.17 s | 0.22, 0.21, 0.21; 0.12 s |
+
+The first table rejected this, because it multiplies a lookup's reads. With two kinds, 1,024 cold lookups read 17 MB instead of 12, in the
+same time. One operator's whole export did not change. A snapshot writes up to two more files. Files of short lead times now expire two
+days sooner, as `retention_seconds` allows. The gain depends on the share of such shifts, and is none if all are booked a day ahead.
+
+What remains: `overlay` groups are clustered by time for the event feed, so each operator's scan reads nearly all their pages. The
+benchmark cancels 2% of its shifts. With 25%, that would be most of a scan.
+
+The benchmark's history took 6 µs a shift on one core. Each core now books one slice of the period, and the ledgers are added up.

@@ -15,3 +15,24 @@ lost disk during the refill would leave one copy of the history while the group 
 
 What remains: replicas have different files, so one that is away for longer than the retained log downloads
 everything, and needs room for both copies. A change of leader restarts the download.
+
+## Later: the window followed jitter
+Nine days need 230 MB/s to arrive in 20 minutes. The disk took 370 to 440 MB/s in synced writes of 2 to 4 MiB, and encryption was only 15%
+of the leader's loop. Yet on a busy machine, a transfer ran at 100 to 200 MB/s. A trace showed the window at 1 or 2 for three chunks in
+four, while the median response took 3.8 to 4.5 ms at every size up to 6. So the delay was the processes' and not the link's.
+
+The window now follows the fastest response of each eight, since a queue delays all of them. In a model with up to 4 ms of jitter, the mean
+number in flight rose from 4.1 to 6.9 on a fast link, and stayed at 2.0 on one of 1 Gbit/s and at 1.5 on one of 100 Mbit/s.
+
+0.7 GB between three idle replicas, on four cores of a machine whose load changed between the rows:
+
+| Version | MB/s | The receiver's writing thread, s/GB |
+| --- | --- | --- |
+| Before | 252, 277, 190; 298, 320, 315 | 1.3 to 3.1 |
+| The new window | 173, 238, 219; 164, 179, 261 | 1.9 to 4.3 |
+| Dropping written pages from the page cache | 265, 266, 279 | 1.5 to 1.7 |
+| Both (chosen) | 318, 330, 318 | 1.2 to 1.3 |
+| Serving the requests of one step in one job (dropped) | 117 to 195, against 111 to 200 in turn | |
+
+These runs show no gain from the window alone, because the receiver's first touch of new pages then set the rate. Serving requests together failed
+for the same reason as the old window: there was seldom more than one. A separate connection with its own thread was only considered.
