@@ -52,3 +52,16 @@ the ending overwrote it before the totals had it. A row with an event within ret
 
 One case remains: the source has a forced recovery while the participant is still cut off, and so repeats an ending that it
 never delivered. The source's totals have it.
+
+## Simulator runs
+| Scenario | Seeds | With a forced recovery | Failed |
+| --- | --- | --- | --- |
+| `early-answers` | 370 | 242 | 9300834, 9301474 |
+| `reservations` | 200 | 20 | None |
+| `flexible` | 40 | 40 | None |
+
+In seed 9301474, the transit region lost a grant of 800 kW, and the shift was settled at its 1,000. That is the limit above, which the check now allows.
+
+In seed 9300834, the source lost a replacement's acceptance, and the rebuild ended that shift as `replaced`. The check allows only `region_recovered`
+or a cancellation. Probably a second replacement had reached another region, so that the check is too strict. That was neither confirmed nor changed,
+and the seed was not run on the earlier code.

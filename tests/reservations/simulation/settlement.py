@@ -48,7 +48,16 @@ class SettlementChecker:
 
 
 def check_acceptances(shifts_by_id, machines):
-    """Check that each shift is settled from the time at which its site could start it."""
+    """Check that each shift is settled from the time at which its site could start it.
+
+    If a transit region's forced recovery has lost a reduced grant, only the site knows that power.
+    """
+    recovered_directions = {
+        direction
+        for machine in machines
+        if machine.streams.get_own_epoch() > 0
+        for direction in machine.lines.initial_limits_kw
+    }
     exports = list(map(read_export, machines))
     for id_low, shift in shifts_by_id.items():
         if shift.response_time_ms:
@@ -57,11 +66,15 @@ def check_acceptances(shifts_by_id, machines):
             assert row.decided_ms <= shift.response_time_ms, "settled from after its answer"
     for machine in machines:
         for rows in machine.store.create_view(machine.select_retained()).iterate_pages():
-            for id_low, power_kw in rows[["id_low", "power_kw"]][
+            for id_low, power_kw, status in rows[["id_low", "power_kw", "status"]][
                 rows["decided_timestamp"] != 0
             ].tolist():
                 grant = shifts_by_id[id_low].grant if id_low in shifts_by_id else ()
-                assert grant[:1] in ((), (power_kw,)), "settled with another power"
+                assert grant[:1] in ((), (power_kw,)) or (
+                    grant[0] < power_kw
+                    and status != Status.ACCEPTED
+                    and recovered_directions.intersection(shifts_by_id[id_low].route)
+                ), "settled with another power"
 
 
 def check_attestations(shifts_by_id, machines):
