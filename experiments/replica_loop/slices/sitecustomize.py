@@ -72,5 +72,5 @@ def install_variants(path):
     RaftMember.handle_tick = handle_tick_and_switch
 
 
-if "run" in sys.orig_argv and any("-replica-" in argument for argument in sys.orig_argv):
+if any("-replica-" in argument for argument in sys.orig_argv):
     install_variants(os.environ["SLICES_PATH"])
