@@ -127,7 +127,11 @@ Only considered: retrying a refused request in each test, which would hide a wro
 
 The benchmark's sites forgot their acknowledgements only after a forced recovery had ended, but a new
 leader pushes each open revocation when it starts. They now forget them before it starts. This too
-comes from reading, and no run with a forced recovery has confirmed it.
+comes from reading. One run with four forced recoveries then had no violation, but the old order was
+not shown to fail.
+
+The three tests of planted bugs also passed with pauses of 5 to 10 s: that of the attestations twice,
+and the others once.
 
 Hypothesis is derandomized everywhere, and ports come from one locked cursor. These limits remain:
 
