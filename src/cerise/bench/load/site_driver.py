@@ -12,11 +12,12 @@ from cerise.bench.load.exchange_log import PUSHED, RESPONSE_SIZE, create_respons
 from cerise.bench.load.generator import Generator, GeneratorPlan
 from cerise.bench.load.record import NO_GATEWAY, Origin
 from cerise.bench.load.sockets import SocketLoop, TlsSocket
+from cerise.client.async_client import DEFAULT_TIMEOUT_SECONDS
 from cerise.client.link import Link, SentFrame
 from cerise.client.session import SiteSession
 from cerise.config.alliance import Role
 from cerise.errors import CeriseError, UnavailableError
-from cerise.protocol.codes import SITE_INDEX_BITS, Status
+from cerise.protocol.codes import SITE_INDEX_BITS, InvalidField, Status
 from cerise.protocol.frames import SiteFrameParser
 from cerise.protocol.outcomes import DECISIONS, is_final
 from cerise.protocol.wire import (
@@ -253,10 +254,28 @@ class SiteDriver:
         tag, reason, status, _, validation_error = RESPONSE_STATUS_FIELDS.unpack(response)
         if is_final(status, reason, validation_error, tag in self._group.uncertain_tags):
             return True
+        if validation_error == InvalidField.REPLACED_UNKNOWN and self._is_replacement_void(tag):
+            return True
         self._group.uncertain_tags.add(tag)
         due_time = time.monotonic() + _RESUBMIT_SECONDS
         self.call_at(due_time, lambda now: self.submit_requests([tag], now, is_persistent=True))
         return False
+
+    def _is_replacement_void(self, tag: int) -> bool:
+        """Return whether the shift that a request replaces can no longer be recorded.
+
+        A schedule also replaces shifts that were rejected, which a real site does not.
+        """
+        group, requests = self._group, self._group.log.requests
+        end_time = (
+            requests["time"][tag] + requests["lag_seconds"][tag] + 2 * DEFAULT_TIMEOUT_SECONDS
+        )
+        return (
+            group.phase == "drain"
+            and time.monotonic() > end_time
+            and requests["replaced_number"][tag]
+            not in requests["number"][list(group.uncertain_tags)]
+        )
 
 
 def _split_responses(records: bytes) -> list[bytes]:
