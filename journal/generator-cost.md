@@ -27,7 +27,28 @@ stand-in gateway that answers after 30 ms, with 6,000 single requests a second f
 - A Numba kernel for each poll was only considered. A poll has two to six single requests, and each needs
   its socket calls from Python anyway. Frames of several answers use NumPy.
 
-## Why the rules still exist once
-`SiteSession.get_direct_link` says where a request may go without the session. `adopt_frames` takes over
-a request as soon as a rule could apply to it: its answer is no decision, its connection may be silent, or
-the session prefers another. A copy of the rules over arrays, only considered, would drift from the client.
+## Under overload
+In a burst of single requests the generators fell seconds behind and never recovered, so the runs said nothing about the servers.
+These runs had two regions, 3,000 sites and four generators on ten cores of a busy machine, whose speed varied by a factor of two.
+Each is one run, and shows only large effects. "32 cores" is the default topology on a machine that ran nothing else.
+
+| Cause | Change | Timely a second in the burst, and after it; lag p99 |
+| --- | --- | --- |
+| A paused site sent everything through its Python session, and one rejection handed over all of its requests | Kernels apply the session's pause and encode the frames. Only the rejected request is handed over | 160,000 from 40,000: 5,400 and 1,200, 5.8 s before; 41,900 and 37,800, 81 ms after |
+| A generator paid one write for each request. It could offer no more than the servers took, so nothing was rejected, no site paused, and the backlog grew | The overdue frames of a site share a write, as they would in a real site's socket | Before, with three generators at 175,000: 2,900 and 250, 4 s. After, with four at 140,000: 61,400 and 33,800, 207 ms. The loads differ; [overload.md](overload.md) has 32 cores |
+| 300,000 a second started 36 generators for 13 cores | At most one for each core | Not measured alone |
+| The schedule replaces shifts that were rejected. With one `unknown` copy, no answer to such a request is final | It ends once its shift can no longer be recorded | Runs with elections no longer wait 60 s, and check their line totals |
+
+**Wrong guess:** the first cause seemed to be the only one. With it removed, 32 cores still gave 9,000 a second of 400,000.
+
+`generator_lag_p99_ms` read 35 to 500 ms in healthy runs because it was computed a second time after the untimed lookups,
+which the client library's process sends late. It now covers timed requests only, and read 1.6 ms at 25,000 a second.
+
+**The aim of half of a gateway's cost is missed.** At 200,000 a second on 32 cores, the generators used 7.6 cores and the gateways 8.1.
+Both make the same system and TLS calls for each request, and those are most of the cost. A generator in C (considered) would make them too.
+
+## Where the client's rules are
+`SiteSession.get_direct_link` says where a request may go without the session, and its `Throttle` until when it is paused.
+The session takes over a request as soon as another rule could apply: its answer is no decision, its connection may be silent, or
+the session prefers another. Only the comparison with the pause exists twice, and a test runs both on the same cases. A copy of all
+rules over arrays, only considered, would drift from the client. The backoff of `--careless-operators` exists only in the kernels.
