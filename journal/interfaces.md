@@ -67,6 +67,20 @@ reading took 4.5, 4.6 and 4.0 s against 4.0, 3.7 and 3.7, and was not measured a
 The rows were identical in all four. A first comparison showed no gain from the first change: it ran
 as a background job, which ignores SIGINT, and asyncio then installs no handler.
 
+## Concurrent single requests
+
+10,000 concurrent calls of `request_shift` cost twice as much each as 1,000, and ten times as much as a
+batch. `gc.callbacks` put two thirds of the client's time in garbage collection: each call in progress held
+the closures, lists and tables that split a batch. A single request now goes straight to its channel.
+
+| Alternating runs on four cores of a loaded machine, s | Before | After |
+| --- | --- | --- |
+| 1,000 concurrent | 0.17, 0.22, 0.18 | 0.10, 0.09, 0.09 |
+| 10,000 concurrent | 2.33, 2.87, 1.91 | 0.98, 1.25, 1.08 |
+| Garbage collection in those | 1.50, 1.86, 1.24 | 0.33, 0.46, 0.38 |
+
+Joining concurrent requests in one frame was only considered: they would share a timeout and an admission.
+
 ## Not fixed
 
 - **Large batches take about 30% longer than in 0.2.0.** The guess was the new session, and it was
@@ -78,9 +92,11 @@ as a background job, which ignores SIGINT, and asyncio then installs no handler.
   11,700, 11,000, 11,000 and 10,400 against 10,300, 11,800, 10,100 and 12,400, so a loss is not
   established. The profile is flat. Batches of 500 gave 80,000, 73,000 and 79,000 against 79,000,
   75,000 and 75,000.
-- **Concurrent single requests** cost five to ten times as much as one batch, and more for each
-  request at 10,000 than at 1,000. The profile's time is at allocations, which suggests garbage
-  collection; sending is 3%. Joining their writes was only considered: a delayed write would disturb
-  the session's test for a silent machine.
+- **HTTP on the site protocol's listener,** which reads and decrypts in a kernel, gave 8,840, 8,290 and 8,720
+  requests for a second of the gateway's CPU time, against 8,770, 9,040 and 9,000 (four cores of a loaded
+  machine). Responses were still written in Python. A profile has 46% in the interpreter, with no function
+  above 6%, 20% in the kernel and 18% in TLS.
+- **A client's batch** takes 14 µs of its own CPU time for each request, most of it to encode and
+  decode. On four loaded cores, 100,000 took 2.0 s with 0.2.0 and with 4e65400 (one run each).
 - **An export** imports NumPy and Arrow, which makes the smallest one take 0.5 s. Where pandas is
   installed, as in these runs, Arrow imports it too.
