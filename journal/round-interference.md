@@ -1,10 +1,9 @@
 # Rounds beside the reservation logs
 
-## Problem
+## Disk writes
 A round wrote 1.8 GB to the disk that holds the reservation logs (a figure taken before this work), and
 acceptances were slower with rounds than without.
 
-## Changes
 | Data | Before, by its size | Now |
 | --- | --- | --- |
 | Each operator's copy of the model | 675 MB, synced | Written once the model stops changing |
@@ -27,7 +26,7 @@ Three alternating runs of `bench round` on a quiet machine, with the new model a
 The likely cause of the added computation is that an operator now decrypts its own body before it
 signs. It was not measured alone.
 
-## Tried and dropped
+## SCHED_IDLE
 `SCHED_IDLE` for operators and aggregators starved rounds for minutes on a machine with other work,
 before any gain was measured. They stay at nice 10. An I/O priority was only considered.
 
@@ -35,6 +34,68 @@ A later prototype left `SCHED_IDLE` when its threads waited 8 times as long as t
 `LimitNICE`. Beside a busy loop on its core, on a loaded machine, it took 8 s to do so and stalled for 2 s
 meanwhile, longer than an aggregator's election timeout. On 32 quiet cores, at 25,000 requests a second with a
 round every 5 s, it lowered acceptance p99 in each of three alternating pairs: from 191 (disturbed), 91 and 84 ms
-to 80, 64 and 77. Four rounds were published either way, and sites downloaded up to 17% fewer models. It stays
-in `experiments/idle_training.patch`: the target of 52 ms is missed either way, both figures are far within the
-deadline, and its stalls would cost rounds on a full machine. It has no test.
+to 80, 64 and 77. Four rounds were published either way, and sites downloaded up to 17% fewer models. Its stalls
+would cost rounds on a full machine, and the core limit below gains as much without a privilege, so it was deleted.
+
+## What takes the time
+`experiments/round_scheduling.py` (it runs on 5c6b9cc, with the core limit's interval raised so that it never acts) changes the
+scheduling of the training threads at each round of one run, and samples `schedstat` and a probe's `fdatasync`. Six runs used 32
+cores, 20 of them for the nodes. The host withheld 4 to 10 cores in most rounds, so only one run's figures are below, and
+each is a single round.
+
+| Suspect | Evidence | Result |
+| --- | --- | --- |
+| Run-queue delay | Replica threads waited for 3 to 7 cores during a round, and 1 between rounds. The p99 of each 250 ms followed: 73 to 145 ms, then 50 to 58 | The cause |
+| The rounds' writes and deletions | With their files on tmpfs the p99 was still 97 ms, and the probe's sync p99 5 ms. Three disturbed pairs showed no consistent difference | Not the cause |
+| The benchmark's processes | Generators waited for 0.04 cores. All proxies together waited for 0.5 to 0.6, with and without the limit; those of shifts were not counted apart | Not the main cause |
+| Softirq work | 1.5 to 1.7 cores under every policy | Constant |
+| Model downloads | They run in operators, never in a gateway, and add about 7 of a round's 27 CPU seconds on a loaded machine | Part of the load |
+| Autogroups | Two busy loops on one core, at nice 0 and 10, got 90% and 10% in one session, and half each in separate ones. `cluster start` keeps one session | Cancels niceness only for nodes started from separate sessions |
+
+A round takes about 20 CPU seconds, in bursts of up to 11 cores. My reading, not traced in the kernel: a waking replica is not placed
+on a core that runs a niced thread, since that core is not idle, so it queues behind another server.
+
+## Scheduling options
+The second column is that run. The third is a model: on 4 cores, six processes pass messages through 12 hops of 0.4 ms, beside
+real rounds that run back to back. Each option had ten periods of 0.6 s in random order. The model's p99 was 9.3 ms without rounds.
+
+| Training threads | Acceptance p99 in one round, ms | Model's p99, ms; cores that training got |
+| --- | --- | --- |
+| Nice 10 | 97 | 20.2; 2.9 |
+| `SCHED_BATCH` | | 20.4; 2.9 |
+| Nice 19 | | 22.8; 2.8 |
+| Both | 83 | 18.2; 2.8 |
+| A slice of 20 ms, so that servers preempt them | 80 | 20.0; 2.8 |
+| All three | 123 | 18.8; 2.8 |
+| `SCHED_IDLE` | 81 (disturbed), and the round took twice as long | 17.0; 2.3 |
+| `SCHED_IDLE` for worker threads alone | 101 (disturbed) | 16.0; 2.5 |
+| Nice 10 on a subset: 6 of 20 cores, or 2 of 4 (chosen) | 73 | 10.6; 2.1 |
+
+I expected the long slice to work, and it gained nothing in the model. Idle workers with a retry at normal priority were not built:
+half of a round's time is on the event loops, and a starved worker can hold the GIL.
+
+## The core limit
+Twice a second, each operator and aggregator reads the user time of its cores, which excludes niced threads. It leaves
+four cores for each that is so used, and runs on the last of the others, but on at least a quarter of all, and at least two.
+Those constants are estimates, and were not tuned. A fixed subset was only considered: it would slow rounds on a machine without shifts.
+
+`cerise bench shifts --rounds` on 32 cores at 5c6b9cc, in alternating runs. No answer was wrong.
+
+| | Without the limit | With it |
+| --- | --- | --- |
+| Acceptance p99, ms | 131 (disturbed), 85, 86 | 68, 70, 65 |
+| Late | 823, 0, 0 | 0, 0, 0 |
+| Cores for which the replicas' main threads waited | 2.3, 1.9, 1.8 | 1.5, 0.9, 0.8 |
+| Rounds published | 4, 4, 4 | 5, 4, 5 |
+| Models downloaded | 3,356, 3,545, 3,518 | 3,533, 3,534, 3,714 |
+| Steal, cores | 1.41, 0.09, 0.03 | 0.27, 0.16, 0.01 |
+| `bench round`, one run: compute; seal to publication, s | 0.151; 0.90 | 0.151; 0.84 |
+| A whole round on 4 cores beside 4 busy loops, s | 13.8, 14.0 | 18.6, 18.8 |
+
+The target of 52 ms is still missed. Each of the six runs had 2 or 3 elections without a fault, which were not traced.
+The limit was not compared on separate machines.
+
+## A round's CPU time
+Its profile is flat: the kernel takes 24% of an operator's time, the interpreter 18%, copies 8%, and TLS 9%. Keeping freed memory
+in the allocator cut a round's page faults from 322,000 to 16,000 and an operator's peak from 460 to 358 MiB, but its CPU time
+only from 18.8 to 18.2 s (one run each, within the noise). It was left out, since large models were not measured with it.
