@@ -35,13 +35,13 @@ A later prototype left `SCHED_IDLE` when its threads waited 8 times as long as t
 meanwhile, longer than an aggregator's election timeout. On 32 quiet cores, at 25,000 requests a second with a
 round every 5 s, it lowered acceptance p99 in each of three alternating pairs: from 191 (disturbed), 91 and 84 ms
 to 80, 64 and 77. Four rounds were published either way, and sites downloaded up to 17% fewer models. Its stalls
-would cost rounds on a full machine, and the core limit below gains as much without a privilege, so it was deleted.
+would cost rounds on a full machine, and the core limit below gains about as much without a privilege, so it was deleted.
 
 ## What takes the time
 `experiments/round_scheduling.py` (it runs on 5c6b9cc, with the core limit's interval raised so that it never acts) changes the
 scheduling of the training threads at each round of one run, and samples `schedstat` and a probe's `fdatasync`. Six runs used 32
-cores, 20 of them for the nodes. The host withheld 4 to 10 cores in most rounds, so only one run's figures are below, and
-each is a single round.
+cores, 20 of them for the nodes. The host withheld 4 to 10 cores in most rounds, so the figures below are of the quietest run,
+which had the rounds' files on tmpfs. Each is a single round.
 
 | Suspect | Evidence | Result |
 | --- | --- | --- |
