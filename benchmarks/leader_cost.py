@@ -66,7 +66,7 @@ class SimulatedNode:
     """The ReplicaHost and RaftHandle of one leader, which counts its time and bytes."""
 
     is_leader = has_free_disk = True
-    term, epoch = 1, 0
+    term, epoch, snapshot_index = 1, 0, 0
 
     def __init__(self, loop, nodes, alliance, region, directory, entry_seconds):
         self._loop, self._nodes, self._region = loop, nodes, region
@@ -113,7 +113,8 @@ class SimulatedNode:
     def get_clock_state(self):
         return "synchronized"
 
-    def save_snapshot(self, _snapshot):
+    def save_snapshot(self, snapshot):
+        self.snapshot_index = snapshot.log_index
         self.counts["snapshots"] += 1
 
     def get_monotonic_seconds(self):

@@ -1,8 +1,8 @@
 """Packs the long arrays of records in log entries and stream frames to about half their size.
 
-A leader encrypts and sends each logged byte twice, and that is a third of its work under load
-(journal/leader-cost.md). A packed array is the u32 size of its records, the output of
-`kernels/packing.py`, and 4 or 5 zeros that make its length odd. That of a plain array is even.
+That halves what replicas write and send, at about the same CPU time (journal/leader-cost.md).
+A packed array is the u32 size of its records, the output of `kernels/packing.py`, and 4 or 5 zeros
+that make its length odd. The length of a plain array is even.
 """
 
 import struct
