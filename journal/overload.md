@@ -85,3 +85,43 @@ sites that were connected again were late for 1 s after the regions served (980)
 (1,391) once a gateway without a leader paused nobody. **The target of none is missed.** Over half
 of the second run's were sent late by a generator. The others probably met the requests that had
 queued in the clients during the outage.
+
+## Bursts of single requests, and careless clients
+On 32 cores, `--rate 75000 --burst 4` fell to 11,000 timely decisions a second and did not recover. Most of that was
+[the generator](generator-cost.md#under-overload). Once it kept its schedule, the faults below remained. `--careless-operators` now gives
+operators the retry rules of 0.2.0. The figures are single runs with two regions on ten cores of a busy machine: both gateways on one
+core, 2,000 sites, and a burst from 10,000 to 50,000 a second. With the shipped client, that burst had 23,400 timely decisions a second, and 0.06% of
+its requests got neither a decision nor a rejection within 200 ms.
+
+| Fault | Change | Timely a second in the burst, and after it |
+| --- | --- | --- |
+| With only careless clients, each rejection returned up to 14 times. The socket delay stayed high, so the limit fell with the throughput, to almost nothing | None yet | 2,600 and 210 |
+| | While over 30% of the reads are from connections that ignored a pause, the socket delay sets no limit. A read suspends its connection once, and not once for each frame | 3,400 and 8,600 |
+| A paused connection was still rejected for 0.5 s although the window had room | In that state, only the window rejects. The generator's backoff was corrected in the same step | 25,600 and 10,000. All 50,000 were decided, half of them late |
+| One careless operator of 14 | All of the above | 18,000 and 9,500. It had 31% of its requests decided in time, and the others 32 to 43% |
+
+Exempting each careless connection from the limit was only considered: it would give one careless operator everybody's share.
+
+These changes have only simulated tests, and their gain was not measured alone:
+
+| Reaction that added load | Change |
+| --- | --- |
+| When both gateways stalled, every site opened a third connection at once, which is a region's handshakes at the worst time | It waits 1 to 2 s. A site whose two gateways really fail together takes that much longer |
+| A site copied its requests back to a silent gateway that still owed it answers | It does not, unless TCP's acknowledgement is missing |
+| The leader's `overloaded` named no pause, so each site repeated up to 500 requests for 5 s | A gateway that is itself shedding adds a pause |
+| One slow gateway kept its sites paused although the other was idle | A site resumes on the other |
+
+**Moving instead of pausing was a mistake.** Each site was then rejected twice at the start of a burst. In the first half second, 51,000 requests
+a second missed the deadline, against 4,000 with neither. With a pause and a move, two runs could not be told from two without the move.
+Nor could saturation after 30 ms instead of 100, or a window without its allowance for fast decisions, so both stay: equal runs had 1% and 15% of misses.
+
+**More gateways on one machine lower the peak.** On 32 cores at 200,000 a second, 15 gateways and 10 generators left 667,000 of 1.2 million requests
+late or rejected; 12 gateways and 8 generators left 784, with a p99.9 of 183 ms. Both runs were disturbed (0.8 and 1.4 cores of steal).
+The benchmark now starts a gateway for each 100,000 single requests a second of a region, and at least two.
+
+**Receipts still add load to a slow gateway.** Each request older than 50 ms can cost a second write. They were about a fifth of a saturated gateway's
+samples, and without them the run with 15 gateways had 68,000 late, with 2.5 cores of steal. They stay, because failover depends on them. A receipt that
+announces a longer interval under load was only considered.
+
+Batches are unchanged. A burst from 300,000 to 1,200,000 a second on 32 cores had 609,000 timely, a rejection p99 of 51 ms, 6% of misses and
+one election. About half of the misses were cancellations, which are never given up.
