@@ -211,9 +211,11 @@ def test_operator_and_aggregator_files_are_private(training_cluster: TrainingClu
 
 def test_documented_examples_run(training_cluster: TrainingCluster, tmp_path: Path) -> None:
     (tmp_path / "grid").symlink_to(training_cluster.path)
+    # Other tests rotate the key of the shared cluster.
+    next_epoch = training_cluster.get_report().epochs[-1].epoch + 1
 
     output = run_examples(["docs/rounds.md"], tmp_path)
 
     assert "is the certified training file" in output
-    assert "Key epoch 2: 14 holders" in output
+    assert f"Key epoch {next_epoch}: 14 holders" in output
     assert "trunk.layer0.weight" in output
