@@ -26,7 +26,8 @@ All 18 loops used 7.3 cores, their threads 3.2, the gateways 1.5 and the generat
 **What the default traffic adds** is mostly in the proposal, where the leader finds and reads sealed rows. With the leaders
 alone, the busiest spent 844 ns there for each request of the alliance, against 261 with young traffic. Applying took 691 ns
 against 529, and the log had 104 bytes against 83. Single requests at 250,000 a second took 3,000 ns in all, since each
-old shift is then on a page of its own. That is three quarters of a core before any I/O.
+old shift is then on a page of its own. That is three quarters of a core before any I/O. The machine
+was busier then than for the table below, where the same code took 1,418 ns.
 
 ## Each change
 | Cluster, decided a second | Before | All changes, and the cheaper Raft loop |
@@ -36,7 +37,7 @@ old shift is then on a page of its own. That is three quarters of a core before 
 | Young traffic | 616,000 of 700,000, p99 233 ms | 767,000 of 1,000,000, p99 182 ms |
 
 The undisturbed runs before and after are from two machines, so this is no alternated comparison. The runs that added one change at a
-time lost 4 to 10 cores to their host and show nothing: 478,000*, 465,000* and 494,000* of 800,000. These are the gains alone:
+time lost 4 to 6 cores to their host and show nothing: 478,000*, 465,000* and 494,000* of 800,000. These are the gains alone:
 
 | Change | Method | Without | With |
 | --- | --- | --- | --- |
@@ -58,7 +59,7 @@ on those of the rows, which one entry's records share pages for. We read that as
 hide; the machine has no hardware counters to confirm it.
 
 A key's first slot now follows its ID's time, so an entry touches a few dozen pages of the 8 MB index. A client chooses that time,
-so a full bucket of 8 slots continues at a secret distance. The samples of the five main kernels fell by 26% from this step, in one run.
+so a full bucket of 8 slots continues at a secret distance. The samples of the five main kernels fell by 26% in one run, from this step and from prefetching tallies and outboxes.
 
 ### Totals
 They were 40% of sealing: up to six lookups for a row, in a table for each 32,768 rows, and a pass that merged those. Now a row's
@@ -82,7 +83,7 @@ Considered only:
 After a frame of 24 KB, a thread without the GIL encrypts and sends all frames for 20 ms. It uses OpenSSL's public API, which
 also reports the `SSL *` of a connection that the `ssl` module creates. Ciphertext that a socket refuses stays in that connection's buffer, so
 a slow peer blocks no other. Before the loop reads or closes a connection, it runs that connection's remaining jobs itself.
-Sending fell from about 20% of the loop to 3%, and `libcrypto` from 9% to 2%.
+Sending fell from about 20% of the loop to 4% in the cluster, together with the packing.
 
 A Python thread was considered only: it would take the GIL three times for each frame, from kernels that hold it for milliseconds.
 
