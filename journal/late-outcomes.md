@@ -60,8 +60,20 @@ never delivered. The source's totals have it.
 | `reservations` | 200 | 20 | None |
 | `flexible` | 40 | 40 | None |
 
-In seed 9301474, the transit region lost a grant of 800 kW, and the shift was settled at its 1,000. That is the limit above, which the check now allows.
+In seed 9301474, the transit region lost a grant of 800 kW, and the shift was settled at its 1,000. That is the limit above: the prepares carry the
+requested power, so only the lost vote and the old leader's overwritten entry had the grant. The check first allowed this for any ended shift over a recovered
+region. It now requires that no surviving region had the acceptance at the loss, and a power of at most the request.
 
-In seed 9300834, the source lost a replacement's acceptance, and the rebuild ended that shift as `replaced`. The check allows only `region_recovered`
-or a cancellation. Probably a second replacement had reached another region, so that the check is too strict. That was neither confirmed nor changed,
-and the seed was not run on the earlier code.
+## A lost acceptance in a chain of replacements
+In seed 9300834, a rebuild ended a replacement as `replaced`, which the check did not allow. The first guess was that the check was too strict. It was,
+but the run also had **a wrong result**. A site had replaced A by B, and B by C. The source lost all three decisions but A's, and only C's had reached
+another region. The rebuild ended B, but A only if B was known to be accepted. So A stayed booked and settled beside C, until its site acknowledged it again.
+
+| Option | Outcome |
+| --- | --- |
+| Follow the chain in one kernel call (considered) | A message has a fixed allowance of rows and outgoing messages, and a chain has no limit |
+| Scan for such shifts when the rebuild ends (considered) | Replicas differ in which acknowledged rows are in memory |
+| **Have the peers end and report the base of a replaced shift without an acceptance** | Chosen. The message exists, for a base that the source has lost. Each report advances one link |
+
+A now ends when C starts, because the time of B's acceptance is lost. The check allows `replaced` only with an exported successor, and requires that A has ended by then.
+On the code before the fix, that fails the seed.

@@ -244,6 +244,37 @@ def test_restored_replacement_ends_an_old_shift_on_another_route(
     assert read_export(north.machine) == expected
 
 
+@pytest.mark.parametrize("is_old_lost", [False, True])
+@pytest.mark.parametrize("first_reporter", [CENTRAL, SOUTH])
+def test_restored_replacement_ends_the_base_of_a_replacement_whose_acceptance_is_lost(
+    is_old_lost, first_reporter
+):
+    grid = ScriptedGrid(lines=TRIANGLE)
+    north, _, south = grid.regions
+    snapshot = north.take_snapshot()
+    old = grid.book_shift(north, south, 30)
+    snapshot = snapshot if is_old_lost else north.take_snapshot()
+    middle = grid.create_request(SOUTH, 20, replaces=old)
+    north.submit(middle)
+    north.send_to(south)
+    south.send_to(north)
+    north.submit(old, Kind.ACKNOWLEDGE_REVOCATION)
+    grid.time_ms += 1000
+    new = grid.create_request(CENTRAL, 10, replaces=middle)
+    north.submit(new)
+    grid.exchange_messages(excluded=[south])
+    grid.time_ms += 1000
+
+    force_recovery(north, snapshot)
+    resend_records(grid, excluded=[grid.regions[CENTRAL + SOUTH - first_reporter]])
+    resend_records(grid)
+
+    expected = Reason.REPLACED, read_export(north.machine)[new["id_low"].item()].decided_ms
+    for region in (north, south):
+        row = read_export(region.machine)[old["id_low"].item()]
+        assert (row.reason, row.ended_ms) == expected
+
+
 def test_reductions_and_extensions_keep_their_capacity_against_a_rival(grid, north):
     """The rival takes whatever is free, on either line, between any two log entries."""
     generator, (_, central, south) = random.Random(0), grid.regions
@@ -313,7 +344,7 @@ def test_replacement_whose_decision_only_the_old_route_heard_is_held_until_its_s
     assert (north.get_status(new), north.get_reserved_kw(NORTH_TO_CENTRAL)) == expected
     # The simulator's check must accept both outcomes, but no cancellation that the site never sent.
     replacement = SimpleNamespace(request=new, is_cancelled=is_cancelled)
-    shifts = [SimpleNamespace(request=old, source=NORTH, replacement=replacement)]
+    shifts = [SimpleNamespace(request=old, source=NORTH, base=None, replacement=replacement)]
     machines = [region.machine for region in grid.regions]
     check_replacements(shifts, machines)
     if is_cancelled:

@@ -43,6 +43,8 @@ class SiteShift:
     replacement: "SiteShift | None" = None
     # Whether only the source had stored the acceptance when it lost its log.
     is_acceptance_lost: bool = False
+    # The directions whose regions lost their logs before any other region had the acceptance.
+    lost_vote_directions: set = field(default_factory=set)
     # The site runs the load from an acceptance until it decides to stop.
     is_running: bool = False
     has_stopped: bool = False

@@ -151,8 +151,12 @@ class SimulatedGrid:
 
     def force_recovery(self, region, survivor, old_disk):
         """Lose every disk of the region but an old copy of one, and recover from that."""
-        for id_low in self._settlement.record_exports(self.list_newest_machines(), region):
+        machines = self.list_newest_machines()
+        for id_low in self._settlement.record_exports(machines, region):
             self.history.shifts[id_low].is_acceptance_lost = True
+        for id_low, shift in self.history.shifts.items():
+            if not self._settlement.has_acceptance(id_low):
+                shift.lost_vote_directions.update(machines[region].lines.initial_limits_kw)
         self._recovered_regions.add(region)
         group = self.groups[region]
         for node in group.nodes:

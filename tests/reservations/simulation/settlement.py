@@ -28,6 +28,10 @@ class SettlementChecker:
         own_ids = {id_low for id_low, x in exports[lost_region].items() if x.source == lost_region}
         return own_ids - self._acceptances.keys()
 
+    def has_acceptance(self, id_low):
+        """Return whether a region that survived a forced recovery had the shift's acceptance."""
+        return id_low in self._acceptances
+
     def check_exports(self, machines):
         """Check the exports of regions that have nothing left to do."""
         exports = list(map(read_export, machines))
@@ -50,14 +54,9 @@ class SettlementChecker:
 def check_acceptances(shifts_by_id, machines):
     """Check that each shift is settled from the time at which its site could start it.
 
-    If a transit region's forced recovery has lost a reduced grant, only the site knows that power.
+    If a transit region's forced recovery has lost a reduced grant before any other region had the
+    acceptance, only the site knows that power. The shift has then ended, at most at its request.
     """
-    recovered_directions = {
-        direction
-        for machine in machines
-        if machine.streams.get_own_epoch() > 0
-        for direction in machine.lines.initial_limits_kw
-    }
     exports = list(map(read_export, machines))
     for id_low, shift in shifts_by_id.items():
         if shift.response_time_ms:
@@ -69,11 +68,12 @@ def check_acceptances(shifts_by_id, machines):
             for id_low, power_kw, status in rows[["id_low", "power_kw", "status"]][
                 rows["decided_timestamp"] != 0
             ].tolist():
-                grant = shifts_by_id[id_low].grant if id_low in shifts_by_id else ()
-                assert grant[:1] in ((), (power_kw,)) or (
-                    grant[0] < power_kw
+                if (shift := shifts_by_id.get(id_low)) is None or not shift.grant:
+                    continue
+                assert shift.grant[0] == power_kw or (
+                    shift.grant[0] < power_kw <= shift.request["power_kw"].item()
                     and status != Status.ACCEPTED
-                    and recovered_directions.intersection(shifts_by_id[id_low].route)
+                    and shift.lost_vote_directions.intersection(shift.route)
                 ), "settled with another power"
 
 
@@ -108,17 +108,31 @@ def check_replacements(shifts, machines):
             assert is_replaced or shift.replacement.is_acceptance_lost, (
                 "settled beyond its replacement"
             )
-            assert _is_ended_during_rebuild(machines[shift.source], shift.replacement), (
-                "a replacement is lost"
+            times_ms = list(_iterate_successor_times(shift.replacement, shifts, export))
+            assert old is None or all(0 < old.ended_ms <= each for each in times_ms), (
+                "settled beyond a later replacement"
             )
+            assert _is_ended_during_rebuild(
+                machines[shift.source], shift.replacement, has_successor=bool(times_ms)
+            ), "a replacement is lost"
 
 
-def _is_ended_during_rebuild(machine, shift):
-    """The rebuild ends by revoking an undecided shift, unless its site has cancelled it before."""
+def _iterate_successor_times(base, shifts, export):
+    """Yield the acceptance time of each exported shift that replaces `base`, directly or not."""
+    for shift in shifts:
+        if shift.base is base:
+            if row := export.get(shift.request["id_low"].item()):
+                yield row.decided_ms
+            yield from _iterate_successor_times(shift, shifts, export)
+
+
+def _is_ended_during_rebuild(machine, shift, has_successor):
+    """The rebuild ends by revoking an undecided shift that is neither replaced nor cancelled."""
     rows = join_rows(list(machine.store.create_view(machine.select_retained()).iterate_pages()))
     rebuild_end_timestamp = machine.registers["losses"][0, 2]
     return any(
         row["reason"] == Reason.REGION_RECOVERED
+        or (has_successor and row["reason"] == Reason.REPLACED)
         or (
             shift.is_cancelled
             and row["status"] == Status.CANCELLED

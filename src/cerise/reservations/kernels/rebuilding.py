@@ -167,6 +167,11 @@ def _merge_at_source(state: State, shift: Record, outcome: Outcome, had_waiter: 
     repeat_to_participants(state, shift)
     if was_revoked or shift.status == Status.REVOKED:
         announce_revocation(state, shift)
+    is_acceptance_lost = shift.reason == Reason.REPLACED and not was_accepted(shift)
+    if is_acceptance_lost and is_replacement(shift) and state.registers[0].entry_version >= 4:
+        # Only an accepted shift can be replaced, so this one had replaced its own base. The peers
+        # report that ending, which bounds the work for one message in a chain of any length.
+        _broadcast_replacement(state, shift)
     return True
 
 
@@ -179,9 +184,16 @@ def _restore_replacement(state: State, replacement: Record) -> None:
         base = state.table.rows[base_index]
         outcome = Outcome(0, ending_offset, Reason.REPLACED.value, 0, False, 0, NO_RELEASE_OFFSET)
         _merge_at_source(state, base, outcome, has_waiter(base))
-        return
+    else:
+        _broadcast_replacement(state, replacement)
+
+
+@compile_cold_subroutine
+def _broadcast_replacement(state: State, replacement: Record) -> None:
+    """Have every region that stores the base of `replacement` end it and report it."""
+    ending_offset = get_replacement_offset(replacement)
     for peer in range(len(state.outboxes.streams)):
-        if peer != region:
+        if peer != state.registers[0].region:
             message = start_message(state, peer)
             clear_record(message)
             message.id_high = replacement.replaced_id_high
@@ -195,7 +207,7 @@ def _restore_replacement(state: State, replacement: Record) -> None:
 
 @compile_cold_subroutine
 def apply_replaced(state: State, source: int, message: Record) -> None:
-    """End a replaced shift of which its source has lost the record, and report it again."""
+    """End a shift whose replacement its source had lost, and report it again."""
     row_index, outcome = load_row(state, message, source), read_outcome(state, source, message)
     if row_index >= 0 and merge_outcome(state, state.table.rows[row_index], outcome):
         resend_as_participant(state, source, message)

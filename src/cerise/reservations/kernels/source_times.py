@@ -100,8 +100,12 @@ def get_ending_ms(shift: Record) -> Any:
 
 @compile_subroutine
 def get_replacement_offset(replacement: Record) -> Any:
-    """Return the time at which `replacement` was accepted, as an offset of the replaced shift."""
-    timestamp = _replace_timestamp_time(replacement, 0, get_acceptance_offset(replacement))
+    """Return the time at which `replacement` was accepted, as an offset of the replaced shift.
+
+    If a forced recovery has lost that time, return its upper bound, the ending of `replacement`.
+    """
+    offset = get_acceptance_offset(replacement) or get_ending_offset(replacement)
+    timestamp = _replace_timestamp_time(replacement, 0, offset)
     return convert_to_offset(Key(replacement.replaced_id_high, 0, 0), timestamp)
 
 
