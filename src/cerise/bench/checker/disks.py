@@ -1,4 +1,4 @@
-"""Reads a replica's log by the format in docs/replication.md, and its snapshot with its code."""
+"""Reads a replica's log by its documented framing, and entries and snapshots with its code."""
 
 import hashlib
 import struct
@@ -13,6 +13,7 @@ import numpy as np
 from cerise.bench.load.record import STORED_DTYPE, Rows, concatenate_rows, select_rows
 from cerise.protocol.codes import Status
 from cerise.reservations.inspection import iterate_stored_shifts
+from cerise.reservations.state.batch import decode_batch, encode_message
 
 _SEGMENT_HEADER_SIZE = 4096
 _SALT = slice(28, 36)
@@ -55,7 +56,9 @@ def _read_snapshot_rows(raft_directory: Path, marker: int) -> Rows:
 def read_shift_numbers(raft_directory: Path, marker: int) -> Rows:
     """Return the numbers of the run's shifts in the log or snapshot of a stopped replica."""
     parts = [_read_snapshot_rows(raft_directory, marker)["number"]]
-    data = b"".join(_read_log_payloads(raft_directory))
+    # A packed array does not contain its records' IDs.
+    batches = map(decode_batch, filter(None, _read_log_payloads(raft_directory)))
+    data = b"".join(map(encode_message, batches))
     # Records are at any offset within MessagePack. In an ID, the number precedes the marker.
     for offset in range(min(4, len(data))):
         words = np.frombuffer(data, "<u4", (len(data) - offset) // 4, offset)
