@@ -18,6 +18,7 @@ def test_audit_finds_each_request_of_an_entry(tmp_path, monkeypatch, request_cou
     payload = encode_batch(Batch(FORMAT_VERSION, 0, None, 0, [], [], [], view_bytes(requests)))
     assert (len(payload) < requests.nbytes) == is_packed
     monkeypatch.setattr(disks, "_read_log_payloads", lambda _directory: [b"", payload])
+    (tmp_path / "files").mkdir()
 
     actual = disks.read_shift_numbers(tmp_path, MARKER)
 
