@@ -167,3 +167,4 @@ the six leaders then miss 17,000 rows a second. The virtual disk, which also tak
 | Only reservations, prepares and votes start a read at once | One job for each peer and tick, not for each peer and entry. A cold cancellation takes up to 10 ms longer in each region |
 | A miss costs half of the loop's read budget | Linux submits the read even with `RWF_NOWAIT`: 16 to 22 µs, where the budget assumed 2.4 |
 
+The last three changes were made after that benchmark, and their gain in latency is not measured.

@@ -122,3 +122,8 @@ What remains: `overlay` groups are clustered by time for the event feed, so each
 benchmark cancels 2% of its shifts. With 25%, that would be most of a scan.
 
 The benchmark's history took 6 µs a shift on one core. Each core now books one slice of the period, and the ledgers are added up.
+
+**The target is still missed.** The 27 s above extrapolated only the scan for a moment 30 hours ahead, with 9 million rows. A present moment has 29 million.
+The whole command for such a moment, over two days of 200 million shifts, took 5.4 to 6.7 s for 2.2 million rows on four shared cores. That extrapolates
+to about a minute, against a target of 13 to 19 s. The old layout was not run that way. Per row, the replica's scan takes 0.5 µs where rows are dense
+and 2 to 3 µs where they are sparse and cold, and the command 0.6 to 0.9 µs to convert and write. A line's scan has one thread, which waits for each page's transfer.

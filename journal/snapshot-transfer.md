@@ -36,3 +36,5 @@ number in flight rose from 4.1 to 6.9 on a fast link, and stayed at 2.0 on one o
 
 These runs show no gain from the window alone, because the receiver's first touch of new pages then set the rate. Serving requests together failed
 for the same reason as the old window: there was seldom more than one. A separate connection with its own thread was only considered.
+
+With both changes, 5.0 GB took 18, 17 and 33 s between idle replicas. With 13 servers on two cores, at a load average of 20 to 70 and with one change of leader, it took 75 s.
