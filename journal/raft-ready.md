@@ -62,6 +62,20 @@ median slice. Differences under 0.02 cores or 1.5 ms are noise.
 | One frame for each gateway and entry, instead of two | Considered. About 2% of a leader, for a millisecond more on each refusal |
 | Fewer keepalives and clock readings | Considered. They are 75,000 bytecodes a second on a follower, about 0.2 cores in all |
 
+## Six regions
+Three alternating pairs of 10 s at 25,000 requests a second, on a 32-core machine whose host withheld 4 to 10 cores in every run. The earlier version already has `Ready`.
+
+| | Replicas' cores | Busiest | Gateways' cores | p99, ms | Steal, cores |
+| --- | --- | --- | --- | --- | --- |
+| 1f1cbf3 | 6.9, 7.4, 7.4 | 0.67, 0.74, 0.72 | 3.6, 3.4, 3.6 | 113, 80, 89 | 9.5, 4.5, 5.7 |
+| With the changes above | 6.9, 6.3, 7.0 | 0.69, 0.61, 0.71 | 3.5, 3.5, 3.5 | 97, 137, 102 | 6.9, 9.8, 5.2 |
+
+No gain is established there, since more steal time also means fewer entries and so fewer cores. The latencies say nothing. No run had an election or a violation.
+
+In slices of three further runs, the 12 followers spent 0.96 to 1.00 ms for each of their writes when they applied each entry, and 0.86 to 1.00 as shipped. They wrote nearly
+every entry, because commits took over 2 ms. Waiting 4 ms took their writes from 1.8 or 1.9 to 1.4 or 1.5 for each of the leaders', and their cores from 2.88, 2.65 and 2.84 to 2.53, 2.48 and 2.64.
+A wait that follows the measured commit time is therefore the next thing to try.
+
 The targets are missed, and no change of this size will reach them. What remains is the number of entries, or a follower that is no Python program.
 
 ## Leaders that look silent
