@@ -89,3 +89,6 @@ A burst of 100 times the load left gaps of 28 to 73 ms between a leader's messag
 | A voter that has stalled refuses pre-votes for that long | Considered. It delays a real failover by a retry |
 
 One stall that outlasts the timeout still changes the leader. Nothing tells it from a stopped process.
+
+With these changes, six quiet runs with rounds still had [2 or 3 elections each](round-interference.md). They were not traced, and not compared with 74eac43,
+so it is not known whether the changes caused them.
