@@ -12,8 +12,8 @@ from pathlib import Path
 
 import numpy as np
 from alternation import WINDOW_SECONDS
-from cerise.bench.shifts.history import REQUEST_DTYPE, Action, map_rows
 
+from cerise.bench.shifts.history import REQUEST_DTYPE, Action, map_rows
 from cerise.protocol.codes import Status
 
 # A request that is sent this close to the end of a window may be decided in the next one.
