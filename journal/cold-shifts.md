@@ -168,3 +168,5 @@ the six leaders then miss 17,000 rows a second. The virtual disk, which also tak
 | A miss costs half of the loop's read budget | Linux submits the read even with `RWF_NOWAIT`: 16 to 22 µs, where the budget assumed 2.4 |
 
 The last three changes were made after that benchmark, and their gain in latency is not measured.
+Two regions on four busy cores, at 2,000 requests a second, then had a p99 of 94 and 104 ms cold and of 190 and 112 ms warm, with every answer right.
+That is too noisy to judge the target.
