@@ -125,3 +125,19 @@ announces a longer interval under load was only considered.
 
 Batches are unchanged. A burst from 300,000 to 1,200,000 a second on 32 cores had 609,000 timely, a rejection p99 of 51 ms, 6% of misses and
 one election. About half of the misses were cancellations, which are never given up.
+
+### The final version on 32 cores
+One run each, with bursts of 6 s. Rates are timely decisions in thousands a second. The peak was not measured beside them.
+
+| Options | Before, during, after | Misses in the burst | Rejection p99 | Elections | Steal |
+| --- | --- | --- | --- | --- | --- |
+| `--rate 75000 --burst 4` | 75, 212, 73 | 2%, most in the first second | 73 ms | 0 | 0.16 |
+| `--rate 85000 --burst 4 --careless-operators 14` | 85, 86, 36 | 74% | 5.7 s | 2 | 0.16 |
+| `--rate 85000 --burst 4` | 63, 24, 73 | 27% | 4.9 s | 13 | 9.5 |
+| The same with one careless operator | 62, 37, 35 | 37% | 5.1 s | 16 | 8.7 |
+| `--rate 200000`, with 10 generators | 66 to 166 | | 181 ms | 4 | 2.2 |
+| `--rate 170000 --generators 12` | 9 to 60 | | 465 ms | 7 | 12.2 |
+
+Only the third run's answers were checked, without a violation. With only careless clients, 157,000 to 245,000 a second were decided in the
+burst, but **the backlog of repeats had not cleared 3 s after it**. In the first run, every request from 1 s after the burst had a timely final
+answer. The report shows 73 because it counts only decisions, and a lookup or replacement of a rejected shift gets none.
