@@ -46,9 +46,23 @@ Steal is the most cores that the host withheld from a load machine, or from a se
 | The same, ten minutes later | 7, 6, 1, 15, 0, 42 f | None | 0.4-1.2 | 130 |
 
 ## Results
-[Faults](../docs/performance/faults.md#what-clients-see) has the 24 trials, the slow machines, the rolling restart and the packet loss at d61cf51, which
+These are the 24 trials of 175,000 requests, the slow machines, the rolling restart and the packet loss, with rounds, at d61cf51, which
 answers on the votes. Their steal also covers south. Every target is missed. Only three trials were undisturbed, all of a follower's
 machine, with 449, 36 and 109 late; a server of another region was losing 0.9 cores during each.
+
+| Machine of | Run | Late | Refused although they fitted | Steal |
+| --- | --- | --- | --- | --- |
+| A leader | 1 | 72, 0, 198, 38, 4, 9 | None | 1.3, 1.2, 1.3, 1.3, 1.2, 1.1 |
+| | 2 | 930, 32, 629, 85, 43, 152 | 72, 0, 21, 0, 0, 0 | 1.2, 1.3, 1.3, 1.1, 1.0, 0.7 |
+| A follower | 1 | 0, 84, 21, 3, 39, 3 | None | 1.3, 1.2, 1.0, 1.3, 1.5, 1.8 |
+| | 2 | 26, 449, 1,456, 36, 1,117, 109 | 0, 53, 656, 0, 298, 9 | 0.52, 0.46, 0.9, 0.46, 0.53, 0.4 |
+
+| Other fault | Late | Steal | Target |
+| --- | --- | --- | --- |
+| A leader's machine runs a third of the time; two trials | 4 and 328 in the first second, then 3 each in 9 s | 1.4, 1.5 | None after 1 s |
+| The same for a follower's | 0, then 289 | 1.5 | The same |
+| Rolling restart of every replica and gateway, in all regions at once | 2,888 of 1.8 million | 1.1 | None |
+| 1% packet loss | 952 of 690,000 (0.14%) | 1.6 | 0.01% |
 
 Two more runs, for completeness:
 

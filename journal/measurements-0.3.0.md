@@ -49,7 +49,8 @@ Rates, for 10 s each, with batches of 500 from 1,200 sites:
 The three bursts are [on the page](../docs/performance/shifts.md#overload): the first two on B, and the third on C with 1.68 cores of steal.
 
 ## 18 machines
-At 17251a5; [the page](../docs/performance/scale.md) has every run. Steal was 0.97, 1.47 and 0.42 cores for 0.2.0, whose servers do not
+At 17251a5, three times in turn for 20 s, the acceptance p99 was 62, 63 and 59 ms for the floor; 131, 128 and 128 for 0.2.0; 93, 89 and 79
+for 0.3.0; and 127, 115 and 137 with rounds. In 10 minutes, 8,814 of 15 million requests were late and 66 timed out. Steal was 0.97, 1.47 and 0.42 cores for 0.2.0, whose servers do not
 report it; 1.26, 1.22 and 0.48 for 0.3.0; 1.24, 0.58 and 1.21 with rounds; and 0.58 in the run of 10 minutes. Its stalls
 at 145, 147 and 388 s made 2,998, 1,267 and 3,812 requests late in every source region. Their cause was not traced.
 
@@ -63,3 +64,29 @@ at 145, 147 and 388 s made 2,998, 1,267 and 3,812 requests late in every source 
   compiled path, which is the suspected cause. Whether the servers would shed that load is not known, and they had 3 and 4 elections.
 - `generator_lag_p99_ms` reads 35 to 94 ms in runs whose acceptance p99 is about 50 ms. It is the maximum over the generators, and was not traced.
 - Not measured again: the large stores and the cold cache, model distribution, Raft alone and the peers.
+
+## Separate machines, after the work on the leader and the stalls
+Virtual machines of 4 cores, default traffic, no tracing. These are all the runs, in their order. None had a violation, but
+a run on an existing cluster does not compare the lines' final totals. Times are in ms.
+
+### 60 machines, at 710aa5f
+18 replicas, 23 gateways and 19 load machines. Each run starts at its full rate, on new processes and empty stores.
+At 17251a5, 2.9% were late at 125,000 a second, 22% at 175,000 and 36% at 250,000.
+
+| Offered a second; seconds | Killed | Acceptance p50; p99 | Late; `timeout` | Late after 4 s | Raft terms | Steal |
+| --- | --- | --- | --- | --- | --- | --- |
+| 125,000; 15 | | 77; 226 | 40,896; 2,115 | 0 | 1 | 1.13 |
+| 250,000; 15 | | Void: the sites connected 2 s after the start | | | | |
+| 250,000; 15 | | 95; 460 | 238,008; 2,262 | 3,222 | 3 | 0.35 |
+| 250,000; 24 | A follower, at 14 s | 103; 501 | 473,466; 15,540 | 282,372 | 5 | 0.29 |
+| 175,000; 20 | | 86; 185 | 58,533; 1,830 | 3,709 | 5 | 0.36 |
+| 1,200,000 in batches of 500; 8 | | 94; 518 | 4,512,194; 22,744 | 2.3 million | 9 | 0.19 |
+| 125,000; 20 | The leader, at 10 s | 79; 349 | 106,482; 969 | 36,935 | 5 | 0.55 |
+
+- **Every run of single requests had a burst of late decisions in its first 3.4 s, and a new leader in the busiest region.** At 125,000 a second it began after
+  1.7 s both times. That is about when the first table of 131,072 rows would fill, which is a guess: nothing was traced.
+- The follower was killed by mistake: it had led at the start. In that second, 1,495 were late. From 16 s on, and so before its restart at 17 s, 236,428 more were.
+- Losing the leader made 36,773 late within 1.6 s, although its successor was elected after 0.2 s. The gateways had rejected 21,754 of them.
+- The busiest leader's loop used 0.74 to 0.84 cores at 250,000 a second and in batches. Quiet regions' leaders reached 0.85 too, so
+  this share does not show the headroom. No gateway's loop used over 0.68, and no machine over 2.9 of its 4 cores.
+- Not run, for lack of time: repeats, the leader's loss at 250,000 a second, fewer machines, and 800,000 a second in batches.
