@@ -93,7 +93,7 @@ class _Gateway:
 
     def __init__(self) -> None:
         with tempfile.TemporaryDirectory() as name:
-            cluster = create_cluster(Path(name), format_topology())
+            cluster = create_cluster(Path(name), format_topology(has_long_timeouts=False))
             tokens = {
                 key: issue_test_token(cluster, role) for key, role in _TOKEN_PLACEHOLDERS.items()
             }

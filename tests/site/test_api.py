@@ -103,8 +103,11 @@ def test_bank_sells_only_the_energy_that_it_holds(cluster):
         for stored_kwh in (400, 0):
             plan = call_api("/v1/stored-energy", {"stored_kwh": stored_kwh})
             sold_kwh = -sum(min(each["home_kw"], 0) for each in plan["intervals"]) / 12
-            # An interval may have been decided meanwhile.
-            assert sold_kwh == pytest.approx(0.95 * stored_kwh, abs=9)
+            # The plan omits the decided intervals: the running one, and shortly before its end the
+            # next. Each can sell 100 kW for 5 minutes.
+            decided_count = 288 - len(plan["intervals"])
+            assert decided_count <= 2
+            assert 0 <= round(0.95 * stored_kwh - sold_kwh, 2) <= decided_count * 8.34
 
 
 def test_readings_reach_an_operator_that_was_down_and_one_that_lost_them(cluster):
