@@ -124,6 +124,10 @@ class ScriptedRegion:
     def time_out(self, request):
         self.commit(directives=create_directives(Kind.TIME_OUT, self.index, request))
 
+    def change_leader(self):
+        """Lose the leader's scans and the directives that it has not committed."""
+        self._bulk_work = BulkWork(self.machine, self)
+
     def run_bulk_work(self):
         """Commit the curtailments and resends that a leader would."""
         for _ in range(20):

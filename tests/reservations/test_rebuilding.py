@@ -7,6 +7,7 @@ from cerise.protocol.codes import INTERVAL_MS, Kind, Reason, Status
 from cerise.protocol.control import SetClosed, SetLimit
 from cerise.reservations.state.batch import create_configuration
 from cerise.reservations.state.validation import check_change
+from cerise.reservations.store import view
 from tests.reservations.exports import read_export
 from tests.reservations.recovery import (
     confirm_direction,
@@ -357,3 +358,22 @@ def test_old_disk_does_not_answer_that_a_cancelled_shift_is_accepted():
         assert north.submit(cancelled, kind)["reason"] == Reason.REBUILDING
     resend_records(grid, excluded=[south])
     assert list(map(north.get_status, (cancelled, kept))) == [Status.CANCELLED, Status.ACCEPTED]
+
+
+def test_resend_finishes_although_no_leader_lasts_for_all_of_it(grid, monkeypatch):
+    monkeypatch.setattr(view, "_PAGE_ROW_COUNT", 1)
+    north, central, _ = grid.regions
+    snapshot = north.take_snapshot()
+    for _ in range(30):
+        grid.book_shift(north, central, 1)
+        grid.book_shift(central, north, 1)
+    expected = read_export(north.machine)
+
+    force_recovery(north, snapshot)
+    for _ in range(20):
+        resend_records(grid)
+        for region in grid.regions:
+            region.change_leader()
+
+    assert [region.machine.get_register("resending_mask") for region in grid.regions] == [0, 0, 0]
+    assert read_export(north.machine) == expected

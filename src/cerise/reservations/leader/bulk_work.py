@@ -7,6 +7,7 @@ from collections import deque
 from collections.abc import Callable
 
 import numpy as np
+from msgspec.structs import replace
 
 from cerise.protocol.codes import Kind
 from cerise.protocol.records import (
@@ -100,7 +101,7 @@ class BulkWork:
         resending_mask = machine.get_register("resending_mask")
         for peer in range(resending_mask.bit_length()):
             epochs = machine.streams.get_epochs(peer)
-            known_epochs, key = self._resend_positions.get(peer, (epochs, MIN_KEY))
+            known_epochs, key = self._resend_positions.get(peer) or self._get_logged_position(peer)
             if known_epochs != epochs:
                 key = MIN_KEY
             if resending_mask >> peer & 1 and key is not None:
@@ -110,6 +111,11 @@ class BulkWork:
                     self._resend_page(peer, epochs, key)
                 return True
         return False
+
+    def _get_logged_position(self, peer: int) -> tuple[tuple[int, int] | None, Key | None]:
+        """Return the epochs and the page of the last resend to `peer` by an earlier leader."""
+        directive = self._machine.last_resends.get(peer)
+        return (directive.epochs, directive.page_key) if directive else (None, None)
 
     def _resend_page(self, peer: int, epochs: tuple[int, int], start_key: Key) -> None:
         machine = self._machine
@@ -131,7 +137,7 @@ class BulkWork:
             directives += create_directives(
                 Kind.RESEND_AS_PARTICIPANT, peer, rows[rows["source"] == peer], epochs
             )
-            return directives
+            return [replace(directive, page_key=start_key) for directive in directives]
 
         self._start_scan(scan)
 

@@ -112,6 +112,9 @@ class Directive(msgspec.Struct, frozen=True, array_like=True, gc=False):
     keys: memoryview
     # For a resend, the (peer, own) epochs of the stream that it belongs to.
     epochs: tuple[int, int] | None = None
+    # For a resend of shifts, the key before which earlier directives have resent all of them.
+    # It changes no decision, so a release that ignores it applies the entry alike.
+    page_key: tuple[int, int, int, int] | None = None
 
 
 class Resumption(msgspec.Struct, frozen=True, array_like=True, gc=False):

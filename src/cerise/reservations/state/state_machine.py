@@ -119,6 +119,9 @@ class StateMachine:
         self._register_values = self.register_array.view(np.int64).data
         self.registers["region"] = region
         self.streams = Streams(region)
+        # By peer, the latest directive of a resend, from which a new leader continues. Snapshots
+        # omit it, because repeating a part of a resend costs only time.
+        self.last_resends: dict[int, Directive] = {}
         self.lines = OwnedLines(region, self.streams.get_own_epoch)
         self.store = ShiftStore(np.empty(0, ROW_DTYPE), FileSet())
         self.routing = _create_routing(self.configuration)
@@ -313,6 +316,8 @@ class StateMachine:
         self.registers["resending_mask"] |= 1 << peer
 
     def _apply_directive(self, directive: Directive) -> None:
+        if directive.page_key is not None:
+            self.last_resends[directive.region] = directive
         if directive.kind == Kind.RESEND_TOTALS:
             resend_totals(
                 self.arrays, directive.region, view_records(directive.keys, MESSAGE_DTYPE)
