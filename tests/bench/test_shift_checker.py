@@ -423,3 +423,25 @@ def test_late_decision_lengthens_the_run() -> None:
     summary = msgspec.json.decode(msgspec.json.encode(statistics.summarize()))
 
     assert summary["decided_per_second"] == 0.5
+
+
+@pytest.mark.parametrize(
+    ("power_kw", "decided_timestamp", "is_allowed"),
+    [(300_000, 1, True), (300_001, 1, False), (300_000, 0, False)],
+)
+def test_closure_lets_a_replacement_keep_the_power_of_a_shift_that_was_cancelled_unanswered(
+    power_kw: int, decided_timestamp: int, is_allowed: bool
+) -> None:
+    record = create_record(
+        create_request(0, Status.CANCELLED),
+        create_request(150, replaces=0, power_kw=power_kw),
+        line_updates=[
+            LineUpdate("closure", CENTRAL_TO_SOUTH, 2, 1, 1, sent_time=0.05, in_force_time=0.1)
+        ],
+    )
+    record.stored = np.zeros(2, STORED_DTYPE)
+    for name in set(STORED_DTYPE.names or ()) & set(record.responses.dtype.names or ()):
+        record.stored[name] = record.responses[name]
+    record.stored["decided_timestamp"] = decided_timestamp, 1
+
+    assert ("closure_ignored" not in count_violations(record)) == is_allowed

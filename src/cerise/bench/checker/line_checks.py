@@ -109,10 +109,13 @@ def check_closures_and_quotas(history: ShiftHistory) -> Iterator[Violation]:
     """
     observations, grants = history.observations, history.grants
     is_new_load = np.isfinite(history.accept_time)
-    # A site may hear of a shift only once it is replaced.
-    powers_kw = grants["power_kw"].copy()
-    replaced = select_rows(history.stored, history.stored["reason"] == Reason.REPLACED)
-    powers_kw[replaced["number"]] = replaced["power_kw"]
+    # A site may hear of an accepted shift only once it has ended.
+    powers_kw, stored = grants["power_kw"].copy(), history.stored
+    was_accepted = stored["reason"] == Reason.REPLACED
+    if history.record.stored is not None:
+        was_accepted |= (stored["decided_timestamp"] != 0) & (stored["status"] != Status.REFUSED)
+    is_unheard = was_accepted & np.isinf(history.accept_time[stored["number"]])
+    powers_kw[stored["number"][is_unheard]] = stored["power_kw"][is_unheard]
     is_new_load[history.replacements] &= (
         powers_kw[history.replacements] > powers_kw[history.replaced]
     )

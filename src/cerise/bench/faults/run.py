@@ -92,8 +92,9 @@ def _read_final_disks(cluster: LocalCluster, record: Record) -> None:
     observations = record.observations
     assert record.stored is not None
     interval_seconds = observations.topology.reservations.snapshot_interval_seconds
-    deadline = time.monotonic() + 10 + 3 * interval_seconds
     for node in cluster.list_nodes([Role.REPLICA]):
+        # Reading one disk must not use up the time for the next one's attempts.
+        deadline = time.monotonic() + 10 + 3 * interval_seconds
         expected = compute_booking_digest(record.stored, node.region_index)
         raft_directory = cluster.get_node_directory(node.name).raft_directory
         while True:
