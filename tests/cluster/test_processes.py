@@ -188,3 +188,14 @@ def test_node_refuses_the_data_and_manifest_of_another_cluster(tmp_path: Path) -
         assert (
             "but the node joined" in run_cerise("node", "run", directory.path, exit_code=2).stderr
         )
+
+
+def test_descriptor_table_is_grown_before_it_is_needed():
+    program = (
+        "from cerise.runtime.process import raise_file_limit\n"
+        "print(raise_file_limit(), raise_file_limit(), open('/proc/self/status').read())"
+    )
+
+    words = subprocess.check_output([sys.executable, "-c", program], text=True).split()
+
+    assert int(words[words.index("FDSize:") + 1]) >= min(int(words[0]), 65_536)

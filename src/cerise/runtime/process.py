@@ -2,12 +2,14 @@
 
 import asyncio
 import faulthandler
+import fcntl
 import gc
 import os
 import resource
 import signal
 import sys
 from collections.abc import Callable, Coroutine
+from pathlib import Path
 
 import uvloop
 
@@ -25,14 +27,23 @@ RoleFunction = Callable[[NodeContext], Coroutine[None, None, None]]
 # A role that has not returned this long after the stop request ends the process with code 1.
 STOP_TIMEOUT_SECONDS = 10
 _MAX_FILE_LIMIT = 1 << 20
+# It takes 8 bytes of kernel memory for each descriptor.
+_DESCRIPTOR_TABLE_SIZE = 1 << 16
 
 
 def raise_file_limit() -> int:
-    """Raise the soft limit on open files to the hard limit, and return it."""
+    """Raise the soft limit on open files to the hard limit, and return it.
+
+    Also grow the descriptor table. Linux doubles it on demand, and once the process has threads,
+    that blocks the caller for about 30 ms, which is an election timeout (journal/stalls.md).
+    """
     soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     limit = _MAX_FILE_LIMIT if hard_limit == resource.RLIM_INFINITY else hard_limit
-    resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft_limit, limit), hard_limit))
-    return max(soft_limit, limit)
+    limit = max(soft_limit, limit)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (limit, hard_limit))
+    with Path(os.devnull).open("rb") as file:
+        os.close(fcntl.fcntl(file, fcntl.F_DUPFD, min(limit, _DESCRIPTOR_TABLE_SIZE) - 1))
+    return limit
 
 
 def run_node(
