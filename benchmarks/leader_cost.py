@@ -36,7 +36,6 @@ from cerise.reservations.node.replica import Replica
 from cerise.reservations.precompile import load_kernels
 from cerise.reservations.state.batch import FORMAT_VERSION
 from cerise.reservations.store.directory import DirectoryStorage
-from cerise.reservations.store.memory_pages import populate_pages
 from cerise.reservations.store.precompile import load_store_kernels
 
 START_TIME_MS = 6_000_000 * INTERVAL_MS
@@ -128,9 +127,6 @@ class SimulatedNode:
 
     def get_max_frame_bytes(self, _region, _slot):
         return 1 << 25
-
-    def populate_pages(self, records):
-        self.run_job("pages", partial(populate_pages, records), lambda _: None)
 
     def schedule_tick(self):
         self.call_later(TICK_SECONDS, "tick", self.replica.handle_tick)

@@ -4,21 +4,11 @@ from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Literal, Protocol, TypeVar
 
-from cerise.protocol.records import Records
-
 Result = TypeVar("Result")
 Payload = bytes | memoryview
 # A long job must not delay those of another kind, so each kind has its own threads.
 JobQueue = Literal[
-    "sealing",
-    "tables",
-    "pages",
-    "maintenance",
-    "repair",
-    "leader",
-    "open_shifts",
-    "queries",
-    "rows",
+    "sealing", "tables", "maintenance", "repair", "leader", "open_shifts", "queries", "rows"
 ]
 THREAD_COUNTS: dict[JobQueue, int] = {"open_shifts": 2, "queries": 3, "rows": 8}
 # What a request waits for on the leader: its batch to close, that batch to commit, and a peer to
@@ -61,9 +51,6 @@ class ReplicaHost(Protocol):
 
     def get_read_budget(self) -> int:
         """Return the `PageCache` cost of the sealed rows that the event loop may read in 2 ms."""
-
-    def populate_pages(self, records: Records) -> None:
-        """Have a thread fault in the memory of `records`, which stay in use."""
 
     def schedule_tick(self) -> None:
         """Call `Replica.handle_tick` once after TICK_SECONDS, in place of any earlier request."""

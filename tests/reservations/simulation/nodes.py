@@ -38,9 +38,6 @@ class SimulatedHost:
         """Nothing, as with a cold cache; one row; or all."""
         return self._generator.choice([0, 1, 10_000])
 
-    def populate_pages(self, _records):
-        pass
-
     def schedule_tick(self):
         self._tick_number = number = self._tick_number + 1
         self._node.call_later(

@@ -16,7 +16,6 @@ from cerise.config.alliance import Alliance, Node, Role
 from cerise.errors import AuthorizationError, CeriseError, InputError, UnavailableError
 from cerise.identity.tls import get_node_identity
 from cerise.protocol.control import ControlCall
-from cerise.protocol.records import Records
 from cerise.protocol.replica_wire import CONTROL_CALL_METHOD, FrameKind
 from cerise.raft.core.clock import UNUSABLE_CLOCK_STATES
 from cerise.raft.driver.node import create_driver
@@ -34,7 +33,6 @@ from cerise.reservations.precompile import load_kernels
 from cerise.reservations.state.batch import STREAM_FRAME_KIND, encode_message, measure_entry
 from cerise.reservations.state.repair import serve_fetch
 from cerise.reservations.store.directory import DirectoryStorage
-from cerise.reservations.store.memory_pages import populate_pages
 from cerise.reservations.store.precompile import load_store_kernels
 from cerise.runtime.context import NodeContext
 from cerise.transport import Connection, Link, Listener, Router
@@ -131,9 +129,6 @@ class ReplicaServer:
 
     def get_read_budget(self) -> int:
         return _READ_BUDGET
-
-    def populate_pages(self, records: Records) -> None:
-        self.run_job("pages", partial(populate_pages, records), lambda _: None)
 
     def schedule_tick(self) -> None:
         if self._tick_timer is not None:

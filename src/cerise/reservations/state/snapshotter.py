@@ -21,7 +21,7 @@ from cerise.reservations.store.outbox_files import OutboxSegment
 from cerise.reservations.store.retention import StoreTimes
 from cerise.reservations.store.sealed_file import FileWriter, SealedFile, run_file_job
 from cerise.reservations.store.sealing import seal_table
-from cerise.reservations.store.shift_store import MIN_TABLE_CAPACITY, FrozenTable
+from cerise.reservations.store.shift_store import FrozenTable
 
 # A replica with the last phase freezes a table when this share of its rows is still free.
 _MAX_FREE_ROW_SHARE = 0.25
@@ -73,7 +73,6 @@ class Snapshotter:
         self._due_maintenance: tuple[int, StoreTimes] | None = None
         self._is_sealing = self._is_maintaining = self._is_closed = False
         self._record_start()
-        self._populate_table(0)
 
     def reserve_rows(self, log_index: int, operation_count: int) -> None:
         """Snapshot the state after `log_index` if the next entry might not fit the live table."""
@@ -97,7 +96,6 @@ class Snapshotter:
         machine = self._machine
         self._record_start()
         table = machine.freeze_table(next_operation_count)
-        self._populate_table(len(table.records.rows))
         segments = machine.streams.spill_outboxes()
         changes, self._changes = self._changes, []
         parts = (create_image(machine), table, machine.get_store_times(), segments, changes)
@@ -128,12 +126,6 @@ class Snapshotter:
         self._is_closed = True
         waiting = list(self._queue)[self._is_sealing :]
         self._add_changes([*self._changes, *(x for state in waiting for x in state.changes)])
-
-    def _populate_table(self, expected_row_count: int) -> None:
-        """Prepare the live table for a load that rises beyond `expected_row_count` rows."""
-        table = self._machine.store.table
-        self._host.populate_pages(table.slots)
-        self._host.populate_pages(table.rows[: expected_row_count + MIN_TABLE_CAPACITY])
 
     def _record_start(self) -> None:
         self._start_seconds = self._host.get_monotonic_seconds()
