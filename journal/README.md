@@ -20,6 +20,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [Answering on the votes](early-answers.md)
 - [Sending the prepare before the hold commits](early-prepare.md)
 - [Flexible requests](flexible-requests.md)
+- [Outcomes that reach a participant late](late-outcomes.md)
 - [One or several logs per region](logs-per-region.md)
 - [Limits lost in a forced recovery](lost-limits.md)
 - [Millions of open shifts](open-shifts.md)
@@ -38,11 +39,13 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [Throughput of a replica in batches](batch-throughput.md)
 - [The runs behind the figures of 0.3.0](measurements-0.3.0.md)
 - [The slowest requests at 25,000 a second](latency.md)
+- [The leader's cost for each request](leader-cost.md)
 - [Decisions under packet loss](packet-loss.md)
 - [The replica's loop](replica-loop.md)
 - [Rounds beside the reservation logs](round-interference.md)
 - [Separate machines](scale.md)
 - [Snapshots and sealed rows under load](snapshot-stalls.md)
+- [Stalls on 18 machines](stalls.md)
 - [A leader whose host withholds its cores](starved-leader.md)
 - [TLS between nodes](transport.md)
 
@@ -66,6 +69,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [Failover](raft-failover.md)
 - [Where the log write runs](raft-fsync-placement.md)
 - [Raft log layout](raft-log-layout.md)
+- [A member that returns its effects](raft-ready.md)
 - [Recovery from old, empty and damaged disks](raft-recovery.md)
 - [Restarting a member while another is down](second-restart.md)
 - [Transferring a large snapshot](snapshot-transfer.md)
