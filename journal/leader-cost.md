@@ -91,9 +91,14 @@ A Python thread was considered only: it would take the GIL three times for each 
 They had been suspected. Two regions on six shared cores got 125,000 requests a second at once, under `perf`. In the first 3 s, the
 loops spent up to a quarter of their time in faults on the rows of new tables, 11 ms for each huge page.
 
-A thread now faults in each new table, for 131,072 rows more than its predecessor had. In one run each, the six loops' time in faults
+A thread then faulted in each new table, for 131,072 rows more than its predecessor had. In one run each, the six loops' time in faults
 fell from 810 ms to 220 ms over 7 s, and the elections from 2 to 0. The late answers did not fall, since those cores were saturated.
-The thread belongs to the server, so simulated tests take no more memory.
+
+**It lost, and is now `experiments/populate_tables.patch`.** At 25,000 a second on 32 cores, six undisturbed runs with it had 1 to 3 elections
+each, all after 12 s, and the second of a snapshot had a p99 of 80 to 188 ms. Stack dumps of stalled leaders on a busy machine showed the thread in
+`madvise` while the loop allocated for the snapshot or started a thread, once for 71 ms. `MADV_POPULATE_WRITE` holds the address space's lock while
+the host backs a huge page. The first tables come from the heap that a replica touches at its start, which would explain the 12 s.
+[The measurements](measurements-0.3.0.md) have the runs with and without it. Touching the pages with an atomic instruction needs no such lock, and was only considered.
 
 ## Several logs for a region
 The emulation of [logs per region](logs-per-region.md), which doubles the two busiest regions, was repeated with all these changes.

@@ -59,6 +59,13 @@ The first three switched every 5 s within run 3. The cells are over the 2.5 s af
 Sleeping did make iterations over 30 ms rarer, but it slows sealing fivefold and needs a profile hook. A process for the merges, and TLS
 calls that keep the GIL, were only considered.
 
+## The descriptor table
+**Wrong guess:** that the elections which came with [the page thread](leader-cost.md#page-faults-after-a-step-from-idle) were the first cold reads opening a
+process's 65th file. Replicas had 45 to 60 descriptors, but most already had a table of 256. The stall itself is real: in a process with a second thread,
+opening descriptor 256 took 26 ms and 512 took 31 ms, since Linux waits for an RCU grace period when it doubles the table. Ten of 35 replicas had
+a table of 64 or 128, and a gateway passes every power of two as its sites connect. Each process now grows its table to 65,536 before it starts a thread.
+Its gain for requests was not measured alone.
+
 ## Rolling restart
 | Order | Generator | Late |
 | --- | --- | --- |

@@ -141,3 +141,9 @@ Hypothesis is derandomized everywhere, and ports come from one locked cursor. Th
 | `site run` in a subprocess, `--timeout 2s`, and the upgrade from a release | 1.5 to 2 s, during one request |
 | Commands and clients with the default timeout | 4 to 5 s, during one request |
 | The benchmark's shards | 15 s for both to start |
+
+## The boundary of an interval
+The battery test of the site API allowed for one decided interval. In the last 15 s of an interval there are two, so it failed in one run of twenty.
+It now counts them, and passed on both sides of a real boundary. The other tests of the site daemon, and most of the gateway's, were then started under
+`libfaketime` 6 s and 19 s before midnight. Only one failed, which compares the clock with a file's time that was not shifted. This finds only what
+happens early in a file.
