@@ -90,3 +90,26 @@ At 17251a5, 2.9% were late at 125,000 a second, 22% at 175,000 and 36% at 250,00
 - The busiest leader's loop used 0.74 to 0.84 cores at 250,000 a second and in batches. Quiet regions' leaders reached 0.85 too, so
   this share does not show the headroom. No gateway's loop used over 0.68, and no machine over 2.9 of its 4 cores.
 - Not run, for lack of time: repeats, the leader's loss at 250,000 a second, fewer machines, and 800,000 a second in batches.
+
+### 18 machines, at c7d380f
+The same replicas' machines, two of each region with a gateway, and five load machines. 25,000 requests a second.
+One machine of another region lost 1.7 to 2.3 cores to its host in every run of 20 s, which the rule for disturbed runs does not count.
+
+| Run | Seconds | Acceptance p50; p99 | Late; `timeout` | Raft terms | Steal |
+| --- | --- | --- | --- | --- | --- |
+| Without rounds | 600 | 72; 581 | 474,083; 36,474 | 4 | 0.27 |
+| Floor | 20 | 51.2; 83.4 | None | | 0.37 |
+| Without rounds | 20 | 64.3; 105.7 | None | 0 | 0.43 |
+| `--rounds` | 20 | 59.4; 109.6 | 3; 0 | 0 | 0.13 |
+| Floor | 20 | 48.4; 73.1 | None | | 0.79 |
+| Without rounds | 20 | 54.0; 76.6 | None | 0 | 0.27 |
+| `--rounds` | 20 | 63.4; 110.0 | None | 0 | 0.08 |
+| Floor | 20 | 49.4; 70.5 | None | | 0.07 |
+| Without rounds | 20 | 55.0; 84.7 | None | 0 | 0.13 |
+
+- **The run of 10 minutes is far worse than any before it**, although it was undisturbed. [The last traced run](stalls.md) had 85 late in 300 s; this
+  one had 57 in its first 140 s and 73,000 in 300 s. Its slowest decision took 60 s, which is not explained.
+- Its largest bursts began at 226, 461 and 546 s, and took 6 s each. In the first two, the busiest leader's machine wrote 20 to 45 MB/s instead of 4, and its
+  servers went from about 1.25 cores to 1.55 while their busiest loop fell from 0.8 to between 0.3 and 0.7. So a merge probably kept that loop from the GIL or a core. It was not traced.
+- That leader shared its machine with a gateway, and the machine used 2.65 cores. So did the leader of the slowest short run without rounds, but not those of the other two.
+- Not run, for lack of time: the third run with rounds, floods, bursts and silent machines. `--cold-cache` does not work with `--cluster`.
