@@ -445,3 +445,22 @@ def test_closure_lets_a_replacement_keep_the_power_of_a_shift_that_was_cancelled
     record.stored["decided_timestamp"] = decided_timestamp, 1
 
     assert ("closure_ignored" not in count_violations(record)) == is_allowed
+
+
+@pytest.mark.parametrize(
+    ("recovered_region", "is_ending_first", "is_allowed"),
+    [(0, True, True), (0, False, False), (1, True, False)],
+)
+def test_feed_may_have_a_lost_cancellation_only_before_the_acceptance_of_its_request(
+    recovered_region: int, is_ending_first: bool, is_allowed: bool
+) -> None:
+    record = create_record(
+        create_request(0, latency_ms=3000),
+        create_request(50, Status.CANCELLED, response={"power_kw": 0}, **CANCEL),
+        faults=[Fault("forced-recovery", 0.01, 2.5, regions=(recovered_region,))],
+        events_by_operator={0: [(0, not is_ending_first), (0, is_ending_first)]},
+    )
+    record.stored = np.zeros(1, STORED_DTYPE)
+    record.stored["status"] = Status.ACCEPTED
+
+    assert ("event_feed" not in count_violations(record)) == is_allowed

@@ -41,13 +41,15 @@ class ShiftHistory:
         self.recoveries = [
             each for each in self.observations.faults if each.kind == "forced-recovery"
         ]
+        self.has_lost_cancellation = np.zeros(self.size, bool)
         for fault in self.recoveries:
             # No other region knows of a refusal, or of a cancellation that found no shift.
             is_lost = (responses["source"] == fault.regions[0]) & (responses["time"] < fault.end)
             is_lost &= responses["time"] > fault.start - _MAX_REPLICATION_LAG_SECONDS
-            self._statuses[
-                is_lost & ((responses["status"] == Status.REFUSED) | (responses["power_kw"] == 0))
-            ] = 0
+            is_lost &= (responses["status"] == Status.REFUSED) | (responses["power_kw"] == 0)
+            self._statuses[is_lost] = 0
+            is_lost &= responses["status"] == Status.CANCELLED
+            self.has_lost_cancellation[responses["number"][is_lost]] = True
         # An expired ID is refused without a record. A lookup may then find nothing, and a
         # cancellation may leave a record without power, but the shift must never be granted.
         is_expired = (self._statuses == Status.REFUSED) & (responses["reason"] == Reason.EXPIRED)

@@ -20,9 +20,13 @@ def check_events(history: ShiftHistory) -> Iterator[Violation]:
         is_own = history.shifts["site_key"] >> SITE_INDEX_BITS == operator_index
         was_accepted = is_own & np.isfinite(history.accept_time)
         is_booked = history.final_status == Status.ACCEPTED
+        # A request whose earlier cancellation was lost is decided again.
+        last_indexes = np.full((2, history.size), -1)
+        last_indexes[is_acceptance, numbers] = np.arange(len(numbers))
+        is_decided_again = history.has_lost_cancellation & (last_indexes[0] < last_indexes[1])
         for kind, is_required, is_forbidden in (
             (1, was_accepted & ~has_lost_acceptance, history.final_status == Status.REFUSED),
-            (0, was_accepted & ~is_booked, is_booked),
+            (0, was_accepted & ~is_booked, is_booked & ~is_decided_again),
         ):
             counts = np.bincount(numbers[is_acceptance == kind], minlength=history.size)
             is_wrong = np.where(counts, is_forbidden | ~is_own, is_required)
