@@ -45,6 +45,9 @@ class ScriptedRegion:
     def get_monotonic_seconds(self):
         return 0.0
 
+    def call_member(self, _attempt, _request, handle_result):
+        handle_result(None)
+
     def run_job(self, _queue, job, handle_result):
         handle_result(job())
 
