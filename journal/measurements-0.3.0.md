@@ -46,7 +46,8 @@ Rates, for 10 s each, with batches of 500 from 1,200 sites:
 | B | 0.2.0 | 700,000, young | 615,803 | 774 | 1,275,269; 80,004 | 0.07 |
 | A | 0.3.0 | 1,000,000, young | 572,217 | 539 | 2,962,051; 32,105 | 0.01 |
 
-The three bursts are [on the page](../docs/performance/shifts.md#overload): the first two on B, and the third on C with 1.68 cores of steal.
+Three runs with `--burst 4`, as thousands of timely decisions a second before, during and after it: batches at 250,000 on B had 252, 592 and 231;
+single requests at 75,000 on B had 75, 11 and 6; and at 50,000 with one gateway on C, with 1.68 cores of steal, 50, 8 and 11.
 
 ## 18 machines
 At 17251a5, three times in turn for 20 s, the acceptance p99 was 62, 63 and 59 ms for the floor; 131, 128 and 128 for 0.2.0; 93, 89 and 79
@@ -113,3 +114,62 @@ One machine of another region lost 1.7 to 2.3 cores to its host in every run of 
   servers went from about 1.25 cores to 1.55 while their busiest loop fell from 0.8 to between 0.3 and 0.7. So a merge probably kept that loop from the GIL or a core. It was not traced.
 - That leader shared its machine with a gateway, and the machine used 2.65 cores. So did the leader of the slowest short run without rounds, but not those of the other two.
 - Not run, for lack of time: the third run with rounds, floods, bursts and silent machines. `--cold-cache` does not work with `--cluster`.
+
+## One machine, final runs
+Three fresh machines of 32 cores: D at e1c62b2, E at 8cb792c, and F at dbb83f5. Only F has the last two fixes: no thread faults in new tables, and the
+descriptor table grows at the start. Cases alternated on each machine, and a cell lists their runs in order. No run had a violation, and each compared the
+lines' final totals. Times are in ms; * marks a disturbed run. Runs took 20 s at 25,000 requests a second unless stated.
+
+| Machine | Run | Acceptance p50 | p99 | Late; `timeout` | Elections | Server cores | Steal |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| D | Floor | 38.8, 38.4, 38.9 | 41.8, 41.2, 42.6 | | | 5.9, 5.5, 5.9 | 0.02, 0.01, 0.08 |
+| D | 0.2.0 | 47.3, 47.9, 50.8 | 99.6, 98.7, 130.1 | 7, 0, 191; 0, 0, 87 | 0 | 11.4, 11.2, 11.5 | 0.02, 0.08, 0.21 |
+| D | Default | 41.9, 41.7, 42.5 | 51.5, 55.0, 62.8 | 0, 21, 727; 0 | 1, 2, 2 | 10.3, 10.0, 10.5 | 0.03 at most |
+| D | `--rounds` | 45.7, 45.4, 45.9 | 65.5, 60.2, 65.0 | 0, 0, 21; 0 | 1, 3, 3 | 10.6, 10.7, 10.9 | 0.06 at most |
+| D | `--mix refused`, 12 s | 40.0, 39.9, 40.0 | 48.4, 47.4, 47.6 | None | 0 | 8.4, 8.4, 8.3 | 0.01 at most |
+| E | Default | 92*, 50*, 42.7 | 1,077*, 115*, 65.1 | 76,496, 33, 0; 6,243, 0, 358 | 8, 0, 1 | 8.8, 10.6, 10.5 | 13.98, 5.08, 0.2 |
+| E | Without the thread | 59*, 52*, 41.6 | 380*, 77*, 50.4 | 41,195, 0, 0; 2,933, 0, 0 | 4, 1, 0 | 9.5, 11.0, 10.1 | 8.51, 5.04, 0.02 |
+| F | Default | 54*, 40.9, 41.3 | 79*, 177.9, 48.7 | 0, 6,935, 0; 0, 2,091, 0 | 0 | 10.7, 9.3, 9.7 | 6.78, 0, 0.01 |
+| F | `--rounds` | 64*, 44.4, 45.8 | 98*, 56.0, 59.2 | None | 0 | 9.9, 10.2, 10.9 | 7.27, 0.01, 0.06 |
+| F | `--flood lookups` | 63*, 43.0, 44.3 | 102*, 54.4, 63.3 | None | 0 | 10.5, 10.4, 10.8 | 8.67, 0.04, 0.44 |
+| F | `--flood cancellations` | 46*, 45.2, 43.4 | 61*, 59.7, 56.9 | None | 0 | 10.4, 11.1, 10.0 | 1.06, 0.05, 0.01 |
+| F | `--stored 1000000`, 12 s | 43.0, 42.6, 42.3 | 50.6, 51.0, 51.7 | None | 0 | 10.5, 10.3, 10.1 | 0.41, 0.02, 0.01 |
+| F | The same with `--cold-cache` | 72*, 62.7, 58.0 | 126*, 103.5, 91.5 | 1,151, 46, 0; 0 | 0 | 12.0, 12.3, 11.9 | 2.78, 0.03, 0.01 |
+
+The second of a snapshot had 1.60, 2.98 and 3.65 times the p99 of the others on D, and 1.18*, 0.22 and 1.03 times on F. For 0.2.0 it was 1.60, 1.29 and 1.04.
+
+**D showed a regression.** The replicas' logs gave a silence of 32 to 38 ms before each new term, so all were election timeouts, and none was a slow leader's
+handover. Those under load came after 12 to 20 s, with and without rounds, and others followed within 2 s of its end. E alternated the default with a version whose
+[thread for page faults](leader-cost.md) did nothing. Only its last pair was undisturbed. F had no election in 18 runs at this rate, but it has both fixes, so it does not separate them.
+
+Rates, for 10 s each, with batches of 500 from 1,200 sites:
+
+| Machine | Offered a second | Decided a second | Acceptance p99; p99.9 | Late; `timeout` | Elections | Steal |
+| --- | --- | --- | --- | --- | --- | --- |
+| D | 175,000 single, 12 generators | 174,999 | 133; 159 | 23; 0 | 0 | 0.06 |
+| E | 200,000 single, 12 generators | 153,198 | 1,042; 1,852 | 551,933; 12,124 | 3 | 2.16* |
+| F | 200,000 single | 194,600 | 151; 182 | 49,279; 0 | 0 | 2.57* |
+| F | 500,000 | 494,339 | 115; 201 | 57,544; 0 | 0 | 0.87* |
+| D | 600,000 | 566,489 | 141; 259 | 330,757; 0 | 0 | 0.01 |
+| F | 1,100,000, young | 709,779 | 178; 2,369 | 2,883,082; 22,832 | 0 | 3.44* |
+
+Bursts of four times the rate for 7 s of 14, in thousands of timely decisions a second. Before each, the rate was as offered.
+A miss is late for another reason than a rejection; a run had 2,975,000 single requests, or 10.5 million in batches.
+
+| Machine | Run | During | After | Rejection p99 | Misses | Elections | Steal |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| E | 85,000 single | 180*, 154*, 248 | 82, 82, 83 | 84, 187, 74 | 74,499, 215,453, 10,140 | 0 | 3.28, 5.7, 0.02 |
+| F | The same | 208*, 242 | 82, 83 | 58, 79 | 30,302, 12,905 | 1, 0 | 2.17, 0.02 |
+| E | One careless operator | 179*, 118*, 243 | 82, 79, 83 | 4,764, 4,997, 73 | 147,453, 347,474, 64,478 | 0, 1, 0 | 1.99, 5.99, 0.01 |
+| F | The same | 177*, 222 | 82, 83 | 4,893, 71 | 138,443, 82,692 | 0 | 3.52, 0.01 |
+| E | 14 careless operators | 61*, 8*, 166 | 53, 23, 62 | 5,332, 6,209, 5,174 | 1,591,330, 2,370,322, 954,428 | 0, 5, 1 | 1.52, 4.78, 0.01 |
+| E | 300,000 in batches | 794, 773, 797 | 292, 288, 290 | 46, 48, 47 | 97,013, 108,179, 91,494 | 0, 0, 1 | 0.01 at most |
+
+The peers ran once on F, each with one client count, which was not tuned. PostgreSQL decided 18,292 a second for 64 clients, and 258,358 in batches for 8, over 5 s with 0.38
+cores of steal. PySyncObj decided 26,129 with 4,000 in flight, and 251,750 with 64 batches, over 4 s without steal. Before 0.3.0, they had reached 20,200 and 344,000, and 37,500 and 275,000.
+
+- **F's second default run stalled without steal or an election**, outside the seconds of the busiest leader's snapshots. Its p99.9 was 643 ms. It was not traced.
+  It was the first run after the peers, so their writes may have delayed the disk, which is a guess.
+- The bursts were planned as twice the saturation rate, but the servers decided more in them than expected: the offered rate was only 1.4 and 1.5 times that. A steady peak was not established.
+- In batches, a generator's lag p99 reached 0.2 to 1.8 s, so part of their p99.9 is the generator's.
+- Not run, for lack of time: the floor and 0.2.0 on F, repeats of the rates and the peers, a batch rate with under 1% late, and the floods `plain` and `unfit`.
