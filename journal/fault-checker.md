@@ -248,7 +248,7 @@ The first campaigns found two bugs in the system, and a third in the fix of the 
    `corrupt-page` reported the documented exit of a replica that needs the page while it replays its log.
 7. Twice, a mass curtailment at 3,000 requests a second did not end within 120 s. The first guess was that each repeated attestation
    had a new `change_id` and so covered new revocations. Keeping the ID did not help. A trace showed 12 concurrent attestations of a line
-   timing out in the leader's queue, where abandoned calls still run. The control room now sends one at a time, and that seed passes.
+   timing out in the leader's queue, where abandoned calls still run. The control room then sent one at a time, and that seed passed. Since d6b75eb the servers finish concurrent ones, and it sends them all at once again.
 8. The audit of the disks ended the run if it met a page that `corrupt-disk` had overwritten. That disk now counts as complete.
 9. The compiled gateway bypassed the method in which a test planted its bug. The test failed, as it should.
 
@@ -303,6 +303,61 @@ runs found the bug, with readings 1.3 to 2.4 s after the curtailment. With a sle
 sites run their revoked shifts until the control room has taken its last reading, and 2 of 2 runs with that sleep found it.
 The other sites still race with the attestations. The test now also waits for the state that it needs
 ([test-time.md](test-time.md#tests-that-depended-on-chance)).
+
+## The repeat after the restructuring of Raft and the packed log
+**Review of the changed tests.** The planted bugs now wait for their state, and test clusters have a deadline of 10 s. Each test still asserts
+what it did, and the tests of crashes and of a second restart keep the default timers. One excuse in the simulator was
+[wider than needed, and one failing seed was a wrong result](late-outcomes.md#a-lost-acceptance-in-a-chain-of-replacements).
+
+**Still unchecked under faults:** the HTTP API, token renewal and revocation, the site daemon's planner, a member's replacement, and the default
+shares. Each has tests without random faults. No interval passes during a run, so only the simulators cover expiry and retention. They do not
+run the gateway, the client or the sender thread. A client cannot see whether a plaintext update crosses the network; the `operators` simulator and the tests
+of rounds inspect that traffic. A local run has too few cores for `--check-times`.
+
+1. **A resend never ended while leaders changed** (seed 1103, at 6,000 requests a second on a saturated machine). 120 s after the load, 14 shifts were
+   still `cancelling` and one line held 18 MW. All came from a recovered region's backup, and the final disks had them closed. Only the leader knew how far
+   it had resent its records, and that region had a new leader every 16 s on average. The first term of over a minute came just before the end.
+   A rebuild waits for such resends, and a region curtails nothing during one. This probably also explains seed 361's recovery of over 120 s, which has no record.
+   Each directive of a resend now names its page, and every replica remembers the last. A position in the snapshot was only considered: it changes that format,
+   and helps only a leader that has applied no such directive since its start.
+2. **The audit of the disks could not see packed records**, because it searched the entries for IDs. It would have failed `not_on_majority` for entries
+   of 48 records or more. It now decodes entries with the servers' code. This was found by reading, before a run met it.
+3. `closure_ignored` took a replaced shift for 0 kW if its site had cancelled it before the acceptance arrived (seed 1108). That record passes now.
+4. In seed 1103, `disks_differ` had no digest for three disks: one timeout covered all disks, and the first ones used it up. Read afterwards, they matched.
+5. Seed 1105 published no model in its last 120 s. Four clusters and the test suite shared the machine, at a load average of 195, and all training
+   processes are niced and choose the same cores. That starvation is the probable cause, and was not proved. The seed passed on its own five cores.
+6. `event_feed` forbade the event of a cancellation that had overtaken its request and was then lost in a forced recovery, although the request may be
+   decided again (seed 361). It now allows that if the site was told of the cancellation and the acceptance follows it. That record passes now.
+7. **A limit was answered `refused`, and applied** (seed 1117). **This is not fixed.** The call had been repeated throughout an outage of every process. The audit trail has
+   its `change_id`, 12 ms before the read that followed the refusal. An applied ID is never refused, so a second copy must have been applied after the first was refused.
+   A refusal leaves no record, and bookings can fall between two copies. Such a copy applies only if the bookings fit, but it could override the owner's next change.
+   A replicated record of refused IDs would fix it, and changes the snapshot's format. A record in the leader's memory would miss a change of leader. Both were only considered.
+
+### The runs
+Each local run had 64 faults of `--kind all`, at 500 requests a second unless a rate follows its seed. Seeds 1102 and 1111 used the policy trainer, and
+published only 8 and 4 rounds. Up to five runs shared one 32-core machine with other work, so 17% to 93% of first attempts missed the deadline.
+
+| Commit | Passed | Failed |
+| --- | --- | --- |
+| 56820fe, 85836b2 | 902, 361 (3,000) | None |
+| c7d380f | 1101, 1102, 1104, 1106 (2,000), 1107 | 1103 (6,000; items 1 and 4), 1105 (item 5), 1108 (4,000; item 3) |
+| 63f1b14 | 1105 | 361 (3,000; item 6) |
+| 17c47ef | 902, 1109 to 1111, 1113, 1114 (2,000), 1115, 1116, 1118, 1119 | 1117 (item 7) |
+
+Two further runs were stopped when their commits were superseded. Seed 1103 was not repeated, so only a scripted test confirms the fix of item 1.
+The recoveries at 2,000 to 6,000 a second took up to 112 s before it, and up to 48 s after it, on machines with different loads.
+
+No simulator seed failed. On c7d380f there were 2,400 each of `raft` and `fencing`, 3,600 of `liveness`, 2,040 of `rounds`, 48 of `operators` and 640 of
+`reservations`. On 63f1b14 there were 160 each of `reservations` and `flexible`, 320 of `early-answers` and 40 of `reservations-liveness`, which had 60 more on 17c47ef.
+
+**18 machines, on 17c47ef.** Five load machines sent 25,000 requests a second for 305 s, with a round every 15 s. A fault came every 5 s, and 48 of the 50 began
+under load. One was a power loss of every server. A run of 30 s followed from one load machine, with a mass curtailment, a killed leader, a paused one and a power loss.
+No safety check failed, all 108 digests matched, and no log had a traceback. There was no long outage, forced recovery or faulty operator.
+
+In the first run, 6.7% of the requests missed the deadline, about half of them around the power loss of every server. `--check-times` failed: `gateway_deadline` for 11,155 requests,
+`late_during_failover` for 48,306, `late_during_rejoin` for 4,083 and `no_refusal_in_time` for 30. The large counts follow within 15 s of a whole region's outage.
+The floor, on the same machines four minutes later and without faults, had no late request in 749,999, and took at most 112 ms. One server lost 1.6 cores to its host.
+The slowest decisions took about 60 s. Those sampled were rejected as `invalid` until their IDs expired, probably as replacements of shifts that the outage had rejected.
 
 ## Bugs found
 1. **A leader with a nearly full disk stopped its region.** Preallocated segments kept its log
