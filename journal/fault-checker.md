@@ -355,7 +355,8 @@ under load. One was a power loss of every server. A run of 30 s followed from on
 No safety check failed, all 108 digests matched, and no log had a traceback. There was no long outage, forced recovery or faulty operator.
 
 In the first run, 6.7% of the requests missed the deadline, about half of them around the power loss of every server. `--check-times` failed: `gateway_deadline` for 11,155 requests,
-`late_during_failover` for 48,306, `late_during_rejoin` for 4,083 and `no_refusal_in_time` for 30. The large counts follow within 15 s of a whole region's outage.
+`late_during_failover` for 48,306, `late_during_rejoin` for 4,083 and `no_refusal_in_time` for 30. The large counts fall into the aftermath of other faults.
+Once, decisions took up to 11 s after south's leader was killed, 30 s after a wipe in that region. The wiped replica may not have rejoined; that was not confirmed.
 The floor, on the same machines four minutes later and without faults, had no late request in 749,999, and took at most 112 ms. One server lost 1.6 cores to its host.
 The slowest decisions took about 60 s. Those sampled were rejected as `invalid` until their IDs expired, probably as replacements of shifts that the outage had rejected.
 
