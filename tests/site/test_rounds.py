@@ -33,13 +33,23 @@ async def test_all_sites_fall_back_after_consecutive_aborts_and_recover(tmp_path
     topology = format_topology(operator_count=10, settings=TRAINING)
     with run_cluster(tmp_path, topology, [Role.AGGREGATOR, Role.OPERATOR]) as cluster:
         latest: dict[str, Decision] = {}
+        version_by_site: dict[str, int] = {}
+        stale_ages = []
+
+        def record_decision(site: str, decision: Decision) -> None:
+            latest[site] = decision
+            if decision.model_version is not None:
+                version_by_site[site] = decision.model_version
+            elif decision.fallback_reason == "stale" and site in version_by_site:
+                stale_ages.append(decision.current_round - version_by_site[site])
+
         simulator = SiteSimulator(
             tmp_path,
             10,
             power_cap_kw=1,
             interval_minutes=5,
             step_seconds=0.5,
-            on_decision=latest.__setitem__,
+            on_decision=record_decision,
         )
 
         def list_reasons() -> list[str | None]:
@@ -63,5 +73,6 @@ async def test_all_sites_fall_back_after_consecutive_aborts_and_recover(tmp_path
         await task
     report = simulator.get_report()
     assert report.highest_model_version >= resumed_round - 3
-    assert max(report.decision_counts_by_model_age) == 3
+    # A decision can take longer than a round, so none need fall in the round with age 3.
+    assert max(report.decision_counts_by_model_age) <= 3 < min(stale_ages)
     assert report.violation_count == 0
