@@ -66,7 +66,7 @@ def replace_node(cluster: LocalCluster, name: str) -> None:
 @pytest.fixture(scope="module")
 def replacement(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Replacement]:
     path = tmp_path_factory.mktemp("replacement")
-    with create_cluster(path / "new") as cluster:
+    with create_cluster(path / "new", format_topology(has_long_timeouts=False)) as cluster:
         shutil.copytree(cluster.path, path / "old")
         for name in (RUNNING_NAME, STOLEN_NAME):
             replace_node(cluster, name)
