@@ -426,14 +426,19 @@ def test_late_decision_lengthens_the_run() -> None:
 
 
 @pytest.mark.parametrize(
-    ("power_kw", "decided_timestamp", "is_allowed"),
-    [(300_000, 1, True), (300_001, 1, False), (300_000, 0, False)],
+    ("power_kw", "decided_timestamp", "latency_ms", "is_allowed"),
+    [
+        (300_000, 1, 160, True),
+        (300_001, 1, 160, False),
+        (300_000, 0, 160, False),
+        (300_000, 1, 30, False),
+    ],
 )
 def test_closure_lets_a_replacement_keep_the_power_of_a_shift_that_was_cancelled_unanswered(
-    power_kw: int, decided_timestamp: int, is_allowed: bool
+    power_kw: int, decided_timestamp: int, latency_ms: int, is_allowed: bool
 ) -> None:
     record = create_record(
-        create_request(0, Status.CANCELLED),
+        create_request(0, Status.CANCELLED, latency_ms=latency_ms),
         create_request(150, replaces=0, power_kw=power_kw),
         line_updates=[
             LineUpdate("closure", CENTRAL_TO_SOUTH, 2, 1, 1, sent_time=0.05, in_force_time=0.1)
@@ -448,14 +453,14 @@ def test_closure_lets_a_replacement_keep_the_power_of_a_shift_that_was_cancelled
 
 
 @pytest.mark.parametrize(
-    ("recovered_region", "is_ending_first", "is_allowed"),
-    [(0, True, True), (0, False, False), (1, True, False)],
+    ("recovered_region", "is_ending_first", "latency_ms", "is_allowed"),
+    [(0, True, 3000, True), (0, False, 3000, False), (1, True, 3000, False), (0, True, 30, False)],
 )
 def test_feed_may_have_a_lost_cancellation_only_before_the_acceptance_of_its_request(
-    recovered_region: int, is_ending_first: bool, is_allowed: bool
+    recovered_region: int, is_ending_first: bool, latency_ms: int, is_allowed: bool
 ) -> None:
     record = create_record(
-        create_request(0, latency_ms=3000),
+        create_request(0, latency_ms=latency_ms),
         create_request(50, Status.CANCELLED, response={"power_kw": 0}, **CANCEL),
         faults=[Fault("forced-recovery", 0.01, 2.5, regions=(recovered_region,))],
         events_by_operator={0: [(0, not is_ending_first), (0, is_ending_first)]},

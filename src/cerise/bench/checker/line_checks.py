@@ -116,9 +116,12 @@ def check_closures_and_quotas(history: ShiftHistory) -> Iterator[Violation]:
         was_accepted |= (stored["decided_timestamp"] != 0) & (stored["status"] != Status.REFUSED)
     is_unheard = was_accepted & np.isinf(history.accept_time[stored["number"]])
     powers_kw[stored["number"][is_unheard]] = stored["power_kw"][is_unheard]
+    # It cannot pass its power on once its site knows that it is cancelled.
+    cancelled_times = history.get_response_times(Status.CANCELLING, Status.CANCELLED)
+    has_ended = cancelled_times[history.replaced] < history.reserve_time[history.replacements]
     is_new_load[history.replacements] &= (
         powers_kw[history.replacements] > powers_kw[history.replaced]
-    )
+    ) | (has_ended & np.isinf(history.accept_time[history.replaced]))
     end_times: dict[object, float] = {}
     for update in reversed(observations.line_updates):
         end_time = end_times.get(_get_setting(update), np.inf)

@@ -24,6 +24,7 @@ def check_events(history: ShiftHistory) -> Iterator[Violation]:
         last_indexes = np.full((2, history.size), -1)
         last_indexes[is_acceptance, numbers] = np.arange(len(numbers))
         is_decided_again = history.has_lost_cancellation & (last_indexes[0] < last_indexes[1])
+        is_decided_again &= history.accept_time > history.cancel_time
         for kind, is_required, is_forbidden in (
             (1, was_accepted & ~has_lost_acceptance, history.final_status == Status.REFUSED),
             (0, was_accepted & ~is_booked, is_booked & ~is_decided_again),
