@@ -389,3 +389,8 @@ The slowest decisions took about 60 s. Those sampled were rejected as `invalid` 
 The docs give the framing, but refer to the code for the fields of `LogWrite`, `Record` and
 `Manifest`, and do not say that a manifest's first file is the state. Those were read from the type
 definitions. Line totals and shift listings are read through the public client.
+
+## A review of the last exemptions
+A review found two of them too wide, with synthetic histories. A lost cancellation also excused a shift that had been accepted before it, and a
+replacement could inherit the power of a shift that its site already knew to be cancelled. Both are narrowed, and tested. The campaigns ran with the
+wider checks, and their records were not kept.

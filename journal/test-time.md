@@ -147,3 +147,13 @@ The battery test of the site API allowed for one decided interval. In the last 1
 It now counts them, and passed on both sides of a real boundary. The other tests of the site daemon, and most of the gateway's, were then started under
 `libfaketime` 6 s and 19 s before midnight. Only one failed, which compares the clock with a file's time that was not shifted. This finds only what
 happens early in a file.
+
+## What the long deadline broke
+- Two fuzz tests waited for it, and took 330 s each instead of 1 s.
+- A key revocation test asks a random gateway, one of which is stopped. That wait now outlasted a connection, and 4 of 9 runs failed.
+  With the default deadline, 25 of 25 passed.
+
+The test of falling back required a decision in the one round with age 3, but a decision can take longer than its 2 s round. It now checks the age at
+every fallback instead.
+
+On two cores of a busy machine the suite took 41 minutes, 11 of them in those fuzz tests, and only the key revocation test failed.
