@@ -173,3 +173,19 @@ cores of steal. PySyncObj decided 26,129 with 4,000 in flight, and 251,750 with 
 - The bursts were planned as twice the saturation rate, but the servers decided more in them than expected: the offered rate was only 1.4 and 1.5 times that. A steady peak was not established.
 - In batches, a generator's lag p99 reached 0.2 to 1.8 s, so part of their p99.9 is the generator's.
 - Not run, for lack of time: the floor and 0.2.0 on F, repeats of the rates and the peers, a batch rate with under 1% late, and the floods `plain` and `unfit`.
+
+## 18 machines, without the page thread
+The machines of the run at c7d380f, now at f417a00, without rounds or tracing. One run each, neither disturbed, with no violation.
+
+| Seconds | Acceptance p50; p99, ms | Slowest, ms | Late; `timeout` | In 100,000 | Elections | Steal |
+| --- | --- | --- | --- | --- | --- | --- |
+| 300 | 64; 118 | 727 | 3,063; 1 | 41 | 1 | 0.13 |
+| 600 | 64; 162 | 1,914 | 92,854; 4,815 | 651 | 1 | 0.10 |
+
+That is a fifth of c7d380f's 3.4%, but **eleven times the 59 in 100,000 of the first run of 10 minutes**, which was on other machines. So a
+regression since 74eac43 is not ruled out. The second run had none late in its first 120 s, and its six largest bursts were mostly in the busiest region,
+whose commits took 9.5 ms on average against 3 to 5 elsewhere. Merges and the growing number of files are the suspects, and sealing by lead time
+has doubled both. The sender thread is another. None was tested. The next step is to alternate 74eac43 and this code on the same machines, with tracing.
+
+## Stored shifts
+The runs in [the manual](../docs/performance/stored-shifts.md#beside-the-store) are of 5a9ef90. The one of lookups among 200 million shifts was ended after 200 s, before it had a result.
