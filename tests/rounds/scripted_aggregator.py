@@ -26,6 +26,7 @@ from cerise.rounds.log import commands
 from cerise.rounds.log.state import ActiveRound
 from cerise.rounds.operator.checkpoints import CheckpointStore
 from cerise.rounds.operator.mirror import LogMirror
+from cerise.rounds.operator.model_store import ModelStore
 from cerise.rounds.operator.models import ModelCache, encode_model
 from cerise.rounds.operator.participation import participate_in_round
 from cerise.rounds.operator.restart_rule import RestartRule
@@ -102,7 +103,7 @@ class ScriptedAggregator:
             mirror=mirror,
             record=SigningRecord(directory / "signed.json"),
             restart_rule=RestartRule(SIGNERS[operator_index], clock_round),
-            models=ModelCache(links, mirror, self.parent.state.layout, directory / "model"),
+            models=ModelCache(links, mirror, self.parent.state.layout, ModelStore(directory)),
             checkpoints=CheckpointStore(directory, self.parent.state.layout),
             trainer=trainer or RegressionTrainer(operator_index),
             trainer_executor=self._executor,
@@ -248,7 +249,12 @@ class ScriptedAggregator:
         cipher = self.create_cipher(round_number)
         sessions = [
             RoundSession(
-                self.services[index], round_number, get_key_shares()[index], self.parent, cipher
+                self.services[index],
+                round_number,
+                get_key_shares()[index],
+                self.parent,
+                self.parent.training_file.digest,
+                cipher,
             )
             for index in operators
         ]

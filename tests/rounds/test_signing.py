@@ -120,14 +120,17 @@ def test_signing_record_survives_a_restart_and_refuses_a_damaged_file(tmp_path: 
         SigningRecord(path)
 
 
-def test_former_member_does_not_count_for_a_round_after_it_left() -> None:
-    def remove_member(departure_round: int) -> Roster:
-        indexes = ROSTER.active_indexes[1:]
-        return Roster(ROSTER.alliance_id, ROSTER.public_keys, indexes, {0: departure_round})
+def test_certificate_survives_departures_but_needs_five_members_of_its_round() -> None:
+    def remove_members(count: int, departure_round: int) -> Roster:
+        departures = dict.fromkeys(range(count), departure_round)
+        indexes = ROSTER.active_indexes[count:]
+        return Roster(ROSTER.alliance_id, ROSTER.public_keys, indexes, departures)
 
-    assert verify_model_certificate(CERTIFICATE, remove_member(STATEMENT.round_number)) == STATEMENT
-    with pytest.raises(VerificationError, match="9 valid signatures"):
-        verify_model_certificate(CERTIFICATE, remove_member(STATEMENT.round_number - 1))
+    round_number = STATEMENT.round_number
+    assert verify_model_certificate(CERTIFICATE, remove_members(10, round_number)) == STATEMENT
+    assert verify_model_certificate(CERTIFICATE, remove_members(5, round_number - 1)) == STATEMENT
+    with pytest.raises(VerificationError, match="4 valid signatures by members"):
+        verify_model_certificate(CERTIFICATE, remove_members(6, round_number - 1))
 
 
 def test_manifest_records_the_round_in_which_an_operator_leaves(tmp_path: Path) -> None:

@@ -130,6 +130,14 @@ async def inspect_replicated_chunks(
     return [next(iter(info_by_slot.values())) for info_by_slot in copies]
 
 
+async def list_missing_digests(
+    links: AggregatorLinks, bucket: Bucket, digests: tuple[bytes, ...]
+) -> list[bytes]:
+    """Return those of `digests` that no connected aggregator stores."""
+    copies = await _locate_chunks(links, bucket, digests, 1)
+    return [digest for digest, stored in zip(digests, copies, strict=True) if not stored]
+
+
 async def _locate_chunks(
     links: AggregatorLinks, bucket: Bucket, digests: tuple[bytes, ...], copy_count: int
 ) -> list[dict[int, ChunkInfo]]:

@@ -93,8 +93,14 @@ class GetLedger(_Call, frozen=True):
     """Leader, linearizable. Returns the caller's encrypted site ledger, or empty bytes."""
 
 
+class ReportModel(_Call, frozen=True):
+    """Leader, from cluster version 5. Reports a publication that the log lacks. Returns None."""
+
+    certificate: Certificate
+
+
 class PutChunk(_Call, frozen=True):
-    """Stores a chunk of the active round. Returns None."""
+    """Stores a chunk of the active round or of a retained model. Returns None."""
 
     bucket: Bucket
     digest: Digest
@@ -138,6 +144,7 @@ Call = (
     | ListRounds
     | GetCertificate
     | GetLedger
+    | ReportModel
     | PutChunk
     | GetChunk
     | InspectChunks

@@ -76,7 +76,7 @@ class Roster:
     alliance_id: str
     public_keys: Mapping[int, Ed25519PublicKey]
     active_indexes: tuple[int, ...]
-    # The last round for which a former member's signature counts, by operator index.
+    # The round in which the authority signed a former member's departure, by operator index.
     departure_rounds: Mapping[int, int] = field(default_factory=dict)
 
     def is_signature_valid(self, operator_index: int, payload: bytes, signature: bytes) -> bool:
@@ -113,15 +113,24 @@ class Roster:
     def verify_certificate(
         self, certificate: Certificate, statement_type: type[Statement], round_number: int
     ) -> None:
-        """Raise VerificationError unless THRESHOLD members as of `round_number` signed it."""
-        valid_count = 0
-        for operator_index, signature in certificate.signatures.items():
-            if round_number <= self.departure_rounds.get(operator_index, round_number):
-                valid_count += self.is_signature_valid(
-                    operator_index, certificate.payload, signature
-                )
-            if valid_count >= THRESHOLD:
+        """Raise VerificationError unless THRESHOLD current or former operators signed it.
+
+        An operator signs until its departure reaches the nodes, which can be any time after its
+        departure round. So its signature still counts, but more than MAX_DISHONEST_COUNT signers
+        must be members as of `round_number`. One of those is honest.
+        """
+        valid_count = member_count = 0
+        for index, signature in certificate.signatures.items():
+            if self.is_signature_valid(index, certificate.payload, signature):
+                valid_count += 1
+                member_count += round_number <= self.departure_rounds.get(index, round_number)
+            if valid_count >= THRESHOLD and member_count > MAX_DISHONEST_COUNT:
                 return
+        if valid_count >= THRESHOLD:
+            raise VerificationError(
+                f"the {statement_type.__name__} certificate has {member_count} valid signatures by "
+                f"members as of round {round_number} and needs {MAX_DISHONEST_COUNT + 1}"
+            )
         raise VerificationError(
             f"the {statement_type.__name__} certificate has {valid_count} valid signatures by "
             f"operators of alliance {self.alliance_id} and needs {THRESHOLD}"

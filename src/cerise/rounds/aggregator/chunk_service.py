@@ -62,10 +62,10 @@ class ChunkService:
         self._sum_semaphore = asyncio.Semaphore(_CONCURRENT_SUM_COUNT)
 
     async def put_chunk(self, operator_index: int, call: protocol.PutChunk) -> None:
-        """Store a chunk of the active round, within the operator's quota."""
+        """Store a chunk of the active round or of a retained model, within the operator's quota."""
         if (claim := self._claim_by_operator.get(operator_index)) is not None:
             claim.expiry_seconds = time.monotonic() + _CLAIM_SECONDS
-        await self._wait_for_round(call.bucket.round_number)
+        await self._wait_until_expected(call.bucket, call.digest)
         context = self._replica.context
         layout = ModelLayout(context.alliance.topology.training.hidden_width)
         quota_bytes = _QUOTA_BASE_BYTES + _QUOTA_BYTES_PER_PARAMETER * layout.parameter_count
@@ -244,11 +244,19 @@ class ChunkService:
         self._uploaded_bytes.clear()
         self._claim_by_operator.clear()
 
-    async def _wait_for_round(self, round_number: int) -> None:
+    async def _wait_until_expected(self, bucket: Bucket, digest: bytes) -> None:
+        """Raise UnavailableError unless the chunk is of the active round or a retained model."""
+        round_number = bucket.round_number
         await self._replica.changes.wait_until(
             lambda: self._replica.state.last_opened_round >= round_number, _CATCH_UP_SECONDS
         )
-        if self._replica.state.find_active(round_number) is None:
+        state = self._replica.state
+        if bucket.kind == "model" and (model := state.find_model(round_number)) is not None:
+            statement = decode_statement(model.certificate.payload, ModelStatement)
+            files = (statement.training_file, statement.inference_file)
+            if any(digest in file.chunk_digests for file in files):
+                return
+        if state.find_active(round_number) is None:
             raise UnavailableError(f"round {round_number} is not open here")
 
     async def _add_chunks(self, manifest: Mapping[int, Signed], chunk_index: int) -> bytes:

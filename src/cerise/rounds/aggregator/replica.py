@@ -1,6 +1,7 @@
 """An aggregator's replica of the round log, for asyncio tasks."""
 
 import asyncio
+import dataclasses
 import time
 
 from cerise.concurrency import ChangeSignal, Result
@@ -79,9 +80,9 @@ class LogReplica:
             self._certificate_by_epoch = {
                 key: value for key, value in self._certificate_by_epoch.items() if key in retained
             }
-            self._certificate_by_epoch[epoch] = EpochCertificate.decode(
-                stored.certificate, self.roster
-            )
+            # The leader verified it before the commit, and later departures do not undo that.
+            roster = dataclasses.replace(self.roster, departure_rounds={})
+            self._certificate_by_epoch[epoch] = EpochCertificate.decode(stored.certificate, roster)
         return self._certificate_by_epoch[epoch]
 
     def _update_alliance(self, _alliance: object) -> None:

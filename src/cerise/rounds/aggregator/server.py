@@ -22,6 +22,7 @@ from cerise.rounds.aggregator.chunk_service import ChunkService
 from cerise.rounds.aggregator.chunk_store import ChunkStore
 from cerise.rounds.aggregator.key_service import KeyService
 from cerise.rounds.aggregator.leader import run_leader_duties
+from cerise.rounds.aggregator.model_reports import ModelReports
 from cerise.rounds.aggregator.replica import LogReplica
 from cerise.rounds.links import AggregatorLinks
 from cerise.rounds.log.commands import AddContribution, ClientCommand
@@ -44,6 +45,7 @@ class CallDispatcher:
         self._links = links
         self._chunks = chunks
         self._keys = KeyService(replica)
+        self._model_reports = ModelReports(replica)
         self._rate_limit = CommandRateLimit()
 
     async def handle_call(self, connection: Connection, request: bytes) -> bytes:
@@ -52,7 +54,7 @@ class CallDispatcher:
         authorize_call(connection.peer, call, self._replica.roster)
         if not is_command_call(call):
             connection.check_protocol()
-        if isinstance(call, protocol.Submit):
+        if isinstance(call, protocol.Submit | protocol.ReportModel):
             self._replica.require_leadership()
             self._rate_limit.charge_peer(connection.peer)
             if len(request) > protocol.MAX_COMMAND_SIZE:
@@ -78,6 +80,8 @@ class CallDispatcher:
                 return None if model is None else model.certificate
             case protocol.GetLedger():
                 return (await self._replica.read_current_state()).ledgers.get(peer_index, b"")
+            case protocol.ReportModel():
+                await self._model_reports.add_report(peer_index, call.certificate)
             case protocol.PutChunk():
                 await self._chunks.put_chunk(peer_index, call)
             case protocol.GetChunk():

@@ -26,6 +26,14 @@ class EpochCertificate:
     def epoch(self) -> int:
         return self.public_key.epoch
 
+    def is_valid_for(self, roster: Roster) -> bool:
+        """Return whether an operator with `roster` accepts this certificate."""
+        try:
+            self.decode(self.encoded, roster)
+        except KeyGenerationError:
+            return False
+        return True
+
     @classmethod
     def decode(cls, data: bytes, roster: Roster) -> "EpochCertificate":
         """Parse and verify `data`, or raise `KeyGenerationError`."""
@@ -37,7 +45,8 @@ class EpochCertificate:
                 raise VerificationError(f"threshold={public_key.threshold} is not {THRESHOLD}")
             if not set(certificate.signatures) <= set(public_key.holders):
                 raise VerificationError("a signer is not a holder")
-            roster.verify_certificate(certificate, EpochStatement, statement.first_round)
+            # Holders sign an epoch in the round before its first.
+            roster.verify_certificate(certificate, EpochStatement, statement.first_round - 1)
         except (VerificationError, CiphertextError) as error:
             raise KeyGenerationError(f"invalid epoch certificate: {error}") from None
         return cls(statement.first_round, statement.roster_digest, public_key, data)

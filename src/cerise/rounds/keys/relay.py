@@ -58,6 +58,8 @@ class KeyRelay:
         self._commit_deadline: float | None = None
         self._earliest_start_seconds = -math.inf
         self._latest_epoch = 0
+        # False if so many signers have left that operators refuse the latest certificate.
+        self._is_latest_valid = True
         self._is_rotation_requested = False
         self._failure_counts: Counter[int] = Counter()
         self._exclusion_end_seconds: dict[int, float] = {}
@@ -87,7 +89,7 @@ class KeyRelay:
             raise KeyGenerationError(f"operator_index={operator_index} is not a current member")
         request = decode_message(data, KeyRequest)
         self._observe_log(latest, now_seconds)
-        if latest is not None and request.known_epoch < latest.epoch:
+        if latest is not None and request.known_epoch < latest.epoch and self._is_latest_valid:
             return encode_record(KeyReply(is_generating=True, certificate=latest.encoded))
         if self._attempt is None and self._commit_deadline is None:
             if not self._is_epoch_due(operator_index, request, latest, current_round, now_seconds):
@@ -113,6 +115,7 @@ class KeyRelay:
             if self._latest_epoch or self._commit_deadline is not None:
                 self._is_rotation_requested = False
             self._latest_epoch = latest.epoch
+            self._is_latest_valid = latest.is_valid_for(self._roster)
             self._attempt = self._commit_deadline = self._quorum_seconds = None
             self._candidates.clear()
         elif self._commit_deadline is not None and now_seconds > self._commit_deadline:

@@ -6,7 +6,7 @@ import msgspec
 
 from cerise.rounds.certificates import Count
 from cerise.rounds.records import KeySummary
-from cerise.rounds.signing import Signed
+from cerise.rounds.signing import Certificate, Signed
 from cerise.rounds.statements import Nonce
 
 # JSON cannot hold the infinite margin of a sum without noise.
@@ -119,6 +119,13 @@ class PublishModel(_Command, frozen=True):
     round_number: int
 
 
+class RestoreModel(_Command, frozen=True):
+    """From cluster version 5: record a publication that a forced recovery removed from the log."""
+
+    certificate: Certificate
+    layout: str
+
+
 class ExpireRound(_Command, frozen=True):
     """Abort a sealed round at its deadline."""
 
@@ -142,5 +149,6 @@ Command = (
     | RecordAdmission
     | SealRound
     | PublishModel
+    | RestoreModel
     | ExpireRound
 )

@@ -111,11 +111,14 @@ class LogState(msgspec.Struct):
             None,
         )
 
+    def list_summaries(self) -> list[RoundSummary]:
+        """Return the retained rounds and the active one, oldest first."""
+        return self.finished + ([self.active.summary] if self.active else [])
+
     def create_report(self, limit: int) -> RoundReport:
         """Return the `limit` newest rounds."""
-        summaries = self.finished + ([self.active.summary] if self.active else [])
         return RoundReport(
-            rounds=summaries[::-1][:limit],
+            rounds=self.list_summaries()[::-1][:limit],
             latest_model_round=self.models[-1].round_number if self.models else None,
             epochs=[item.summary for item in self.epochs],
             last_learned_round=self.last_learned_round,

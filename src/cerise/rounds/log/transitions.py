@@ -21,7 +21,13 @@ from cerise.rounds.log.state import (
 )
 from cerise.rounds.records import RoundSummary
 from cerise.rounds.refusals import RefusedError
-from cerise.rounds.signing import MAX_DISHONEST_COUNT, THRESHOLD, Signed, decode_statement
+from cerise.rounds.signing import (
+    MAX_DISHONEST_COUNT,
+    THRESHOLD,
+    Certificate,
+    Signed,
+    decode_statement,
+)
 from cerise.rounds.statements import (
     Endorsement,
     Header,
@@ -70,6 +76,8 @@ def apply_command(state: LogState, command: commands.Command, time_ms: int) -> N
             _add_opening_failure(state, command.signed, time_ms)
         case commands.PublishModel():
             _publish_model(state, _get_active(state, command.round_number), time_ms)
+        case commands.RestoreModel():
+            _restore_model(state, command, time_ms)
         case commands.RetryRound():
             retried = state.find_active(command.round_number)
             if retried is not None and retried.manifest_digest is not None:
@@ -297,13 +305,43 @@ def _publish_model(state: LogState, active: ActiveRound, time_ms: int) -> None:
         _finish_round(state, active, time_ms, phase="aborted", abort_reason=reason)
         return
     digest = statement.training_file.digest
-    model = PublishedModel(round_number, digest, certificate)
-    state.models = [*state.models, model][-RETAINED_MODEL_COUNT:]
-    if digest != statement.parent_digest:
-        state.last_learned_round, state.last_learned_ms = round_number, time_ms
+    _append_model(state, certificate, statement, time_ms)
     faulty_index = state.fault_search.record_success(round_number, active.headers)
     _update_summary(active, faulty_operator_index=faulty_index)
     _finish_round(state, active, time_ms, phase="published", model_digest=digest.hex())
+
+
+def _append_model(
+    state: LogState, certificate: Certificate, statement: ModelStatement, time_ms: int
+) -> None:
+    model = PublishedModel(statement.round_number, statement.training_file.digest, certificate)
+    if model.digest != (state.models[-1].digest if state.models else statement.parent_digest):
+        state.last_learned_round, state.last_learned_ms = model.round_number, time_ms
+    state.models = [*state.models, model][-RETAINED_MODEL_COUNT:]
+
+
+def _restore_model(state: LogState, command: commands.RestoreModel, time_ms: int) -> None:
+    statement = decode_statement(command.certificate.payload, ModelStatement)
+    round_number = statement.round_number
+    if state.models and round_number <= state.models[-1].round_number:
+        return
+    if state.active is not None and state.last_opened_round <= round_number:
+        reason = "a forced recovery of the round log lost the outcome"
+        _finish_round(state, state.active, time_ms, phase="aborted", abort_reason=reason)
+    _append_model(state, command.certificate, statement, time_ms)
+    state.last_opened_round = max(state.last_opened_round, round_number)
+    summaries = {summary.round_number: summary for summary in state.finished}
+    summaries[round_number] = RoundSummary(
+        round_number=round_number,
+        phase="published",
+        epoch=statement.epoch,
+        layout=command.layout,
+        contributor_indexes=statement.contributor_indexes,
+        opened_ms=time_ms,
+        finished_ms=time_ms,
+        model_digest=statement.training_file.digest.hex(),
+    )
+    state.finished = [summaries[key] for key in sorted(summaries)][-RETAINED_SUMMARY_COUNT:]
 
 
 def _expire_round(state: LogState, active: ActiveRound, time_ms: int) -> None:

@@ -12,7 +12,7 @@ from cerise.crypto import DecryptionError, OpenedSum
 from cerise.errors import CeriseError, UnavailableError
 from cerise.learning.training.bounds import find_oversized_network
 from cerise.rounds import protocol
-from cerise.rounds.certificates import ModelStatement, compute_digest, split_chunks
+from cerise.rounds.certificates import ModelStatement, compute_digest
 from cerise.rounds.chunk_client import (
     WINDOW_CHUNK_COUNT,
     fetch_chunk,
@@ -170,6 +170,8 @@ async def compute_candidate(
         # The gradients were computed on the rejected model, so the checkpoint takes no step.
         state = await asyncio.to_thread(session.services.checkpoints.load_state, digest)
         step = loop.run_in_executor(None, encode_model, state)
+    elif session.parent.training_file.digest != session.parent_digest:
+        raise RefusedError("the parent model is unavailable, and no checkpoint has 10 votes")
     else:
         activities = [header.activity for header in manifest.headers]
         step = loop.run_in_executor(None, compute_next_model, session.parent, opened, activities)
@@ -207,16 +209,7 @@ async def certify_model(
 
 async def store_model(session: RoundSession, model: Model) -> None:
     """Share the upload of the model with the other holders, until the round's end cancels it."""
-    chunks = {
-        digest: (chunk_index, chunk)
-        for file, data in (
-            (model.training_file, model.training_data),
-            (model.inference_file, model.inference_data),
-        )
-        for chunk_index, (digest, chunk) in enumerate(
-            zip(file.chunk_digests, split_chunks(data), strict=True)
-        )
-    }
+    chunks = model.index_chunks()
     bucket = protocol.Bucket(session.round_number, "model")
     while True:
         await upload_shared_chunks(session.services.links, bucket, chunks)

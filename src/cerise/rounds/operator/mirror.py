@@ -10,7 +10,7 @@ from cerise.rounds import protocol
 from cerise.rounds.certificates import ModelStatement, verify_model_certificate
 from cerise.rounds.links import AggregatorLinks
 from cerise.rounds.log.state import ActiveRound
-from cerise.rounds.signing import Certificate, Roster
+from cerise.rounds.signing import Certificate, Roster, VerificationError
 
 _RETRY_SECONDS = 1.0
 _logger = structlog.get_logger(__name__)
@@ -23,6 +23,8 @@ class LogMirror:
         self.roster = roster
         self.view = protocol.View()
         self.latest_model: tuple[Certificate, ModelStatement] | None = None
+        # Whether the view's certificate is invalid, as after the departure of most of its signers.
+        self.has_invalid_certificate = False
         self.changes = ChangeSignal()
         self._links = links
 
@@ -43,9 +45,21 @@ class LogMirror:
 
     def _adopt_view(self, view: protocol.View) -> None:
         certificate, known = view.latest_certificate, self.latest_model
+        is_invalid = False
         if certificate is not None and (known is None or certificate != known[0]):
-            statement = verify_model_certificate(certificate, self.roster)
-            if known is None or statement.round_number > known[1].round_number:
-                self.latest_model = (certificate, statement)
+            try:
+                statement = verify_model_certificate(certificate, self.roster)
+            except VerificationError as error:
+                is_invalid = True
+                if not self.has_invalid_certificate:
+                    _logger.error(
+                        "the round log's latest model is invalid",
+                        reason=str(error),
+                        correction="if rounds abort, vote with `cerise model restore`",
+                    )
+            else:
+                if known is None or statement.round_number > known[1].round_number:
+                    self.latest_model = (certificate, statement)
+        self.has_invalid_certificate = is_invalid
         self.view = view
         self.changes.notify_waiters()

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
-from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 import structlog
@@ -12,7 +12,6 @@ import structlog
 from cerise.concurrency import ChangeSignal, map_concurrently
 from cerise.crypto import OpenedSum
 from cerise.errors import CeriseError
-from cerise.files import overwrite_file_in_steps
 from cerise.learning.model.compact import encode_compact_model
 from cerise.learning.model.layout import FloatArray, ModelLayout
 from cerise.learning.training.optimizer import (
@@ -22,10 +21,17 @@ from cerise.learning.training.optimizer import (
     decode_state,
     encode_state,
 )
-from cerise.rounds.certificates import FileReference, ModelStatement, create_file_reference
+from cerise.rounds.certificates import (
+    FileReference,
+    ModelStatement,
+    create_file_reference,
+    split_chunks,
+    verify_model_certificate,
+)
 from cerise.rounds.chunk_client import WINDOW_CHUNK_COUNT, fetch_chunk
 from cerise.rounds.links import AggregatorLinks
 from cerise.rounds.operator.mirror import LogMirror
+from cerise.rounds.operator.model_store import ModelStore
 from cerise.rounds.protocol import Bucket
 from cerise.rounds.signing import Certificate
 
@@ -46,6 +52,32 @@ class Model:
     def state(self) -> ModelState:
         """The arrays, as views of `training_data`."""
         return decode_state(self.training_data)
+
+    def matches_statement(self, statement: ModelStatement) -> bool:
+        """Return whether these are the files that `statement` describes."""
+        expected_files = (statement.training_file, statement.inference_file)
+        return (self.training_file, self.inference_file) == expected_files
+
+    def index_chunks(self) -> dict[bytes, tuple[int, memoryview]]:
+        """Return the chunks of both files by digest, each with its index in its file."""
+        return {
+            digest: (chunk_index, chunk)
+            for file, data in (
+                (self.training_file, self.training_data),
+                (self.inference_file, self.inference_data),
+            )
+            for chunk_index, (digest, chunk) in enumerate(
+                zip(file.chunk_digests, split_chunks(data), strict=True)
+            )
+        }
+
+
+class CertifiedModel(NamedTuple):
+    """A model whose publication this operator has seen."""
+
+    certificate: Certificate
+    round_number: int
+    model: Model
 
 
 def encode_model(state: ModelState) -> Model:
@@ -75,13 +107,15 @@ class ModelCache:
     """Obtains each published model: from this operator's own step, its disk or the aggregators."""
 
     def __init__(
-        self, links: AggregatorLinks, mirror: LogMirror, layout: ModelLayout, path: Path
+        self, links: AggregatorLinks, mirror: LogMirror, layout: ModelLayout, store: ModelStore
     ) -> None:
         self._links = links
         self._mirror = mirror
         self._layout = layout
-        self._path = path
-        self._saved_file: FileReference | None = None
+        self._store = store
+        # The newest model of this or an earlier process. It can be ahead of a recovered log.
+        self.newest: CertifiedModel | None = None
+        self._failed_statement: ModelStatement | None = None
         self._model: Model | None = None
         # None stands for the initial model.
         self._statement: ModelStatement | None = None
@@ -92,6 +126,14 @@ class ModelCache:
     def model_round(self) -> int | None:
         """The round of the published model in memory."""
         return None if self._statement is None else self._statement.round_number
+
+    @property
+    def is_latest_unavailable(self) -> bool:
+        """Whether the log's latest model is invalid, or every download of it has failed."""
+        failed = self._failed_statement
+        return self._mirror.has_invalid_certificate or (
+            failed is not None and failed == self._get_latest_statement()
+        )
 
     def offer_candidate(self, candidate: Awaitable[Model | None]) -> None:
         """Keep a model that is being computed. If it is published, no download is needed."""
@@ -107,6 +149,7 @@ class ModelCache:
         self, serve_model: Callable[[Certificate, Model], Awaitable[None]]
     ) -> None:
         """For ever: keep the latest model, and pass it to `serve_model`."""
+        self.newest = await asyncio.to_thread(self._read_newest)
         await self._mirror.changes.wait_until(lambda: self._mirror.view.version >= 0)
         if self._mirror.latest_model is None:
             self._model = await asyncio.to_thread(
@@ -125,18 +168,15 @@ class ModelCache:
                     self._model, self._statement = await self._obtain_model(statement), statement
                     self._changes.notify_waiters()
                 await serve_model(certificate, self._model)
-                previous, served_statement = served_statement, statement
-                if previous is not None and previous.training_file == statement.training_file:
-                    await self._save_model(self._model)
+                served_statement = statement
+                if self.newest is None or statement.round_number > self.newest.round_number:
+                    self.newest = CertifiedModel(certificate, statement.round_number, self._model)
+                    await asyncio.to_thread(
+                        self._store.save_model, certificate, self._model.training_data
+                    )
             except (CeriseError, OSError) as error:
                 _logger.warning("cannot update the model", reason=str(error))
                 await asyncio.sleep(_RETRY_SECONDS)
-
-    async def _save_model(self, model: Model) -> None:
-        """Keep a local copy of a model that has stopped changing. It is verified when read."""
-        if self._saved_file != model.training_file:
-            await asyncio.to_thread(overwrite_file_in_steps, self._path, model.training_data)
-            self._saved_file = model.training_file
 
     def _get_latest_statement(self) -> ModelStatement | None:
         return None if self._mirror.latest_model is None else self._mirror.latest_model[1]
@@ -144,19 +184,35 @@ class ModelCache:
     async def _obtain_model(self, statement: ModelStatement) -> Model:
         candidate, self._candidate = self._candidate, None
         model = await candidate if candidate is not None else None
-        if model is None and self._statement is None:
-            model = await asyncio.to_thread(self._read_model)
-        expected_files = (statement.training_file, statement.inference_file)
-        if model is not None and (model.training_file, model.inference_file) == expected_files:
+        for known in (model, self.newest and self.newest.model):
+            if known and known.matches_statement(statement):
+                return known
+        if statement != self._failed_statement and (
+            model := await asyncio.to_thread(self._read_model, statement)
+        ):
             return model
-        files = [await self._download_file(statement, file) for file in expected_files]
+        expected_files = (statement.training_file, statement.inference_file)
+        try:
+            files = [await self._download_file(statement, file) for file in expected_files]
+        except CeriseError:
+            self._failed_statement = statement
+            raise
+        self._failed_statement = None
         return Model(files[0], files[1], *expected_files)
 
-    def _read_model(self) -> Model | None:
+    def _read_newest(self) -> CertifiedModel | None:
         with contextlib.suppress(OSError, CeriseError):
-            data = self._path.read_bytes()
-            return _create_model(data, encode_compact_model(decode_state(data)))
+            certificate = self._store.read_certificate()
+            statement = verify_model_certificate(certificate, self._mirror.roster)
+            if (model := self._read_model(statement)) is not None:
+                return CertifiedModel(certificate, statement.round_number, model)
         return None
+
+    def _read_model(self, statement: ModelStatement) -> Model | None:
+        if (data := self._store.read_training_file(statement.training_file.digest)) is None:
+            return None
+        model = _create_model(data, encode_compact_model(decode_state(data)))
+        return model if model.matches_statement(statement) else None
 
     async def _download_file(self, statement: ModelStatement, file: FileReference) -> bytes:
         bucket = Bucket(statement.round_number, "model")

@@ -23,6 +23,8 @@ from cerise.rounds.operator import participation
 from cerise.rounds.operator.checkpoints import Checkpoint, CheckpointStore
 from cerise.rounds.operator.ledger_backup import LedgerBackup
 from cerise.rounds.operator.mirror import LogMirror
+from cerise.rounds.operator.model_recovery import supply_latest_model, wait_for_parent
+from cerise.rounds.operator.model_store import ModelStore
 from cerise.rounds.operator.models import Model, ModelCache
 from cerise.rounds.operator.privacy_monitor import MonitoredTrainer
 from cerise.rounds.operator.quality_monitor import monitor_model_quality
@@ -80,7 +82,7 @@ class Operator:
             mirror=mirror,
             record=SigningRecord(directory / "signed.json"),
             restart_rule=RestartRule(signer, self._get_clock_round()),
-            models=ModelCache(links, mirror, layout, directory / "model.safetensors"),
+            models=ModelCache(links, mirror, layout, ModelStore(directory)),
             checkpoints=CheckpointStore(context.data_directory, layout),
             trainer=self._trainer,
             trainer_executor=ThreadPoolExecutor(1, "trainer"),
@@ -103,6 +105,7 @@ class Operator:
                 self._model_server.run(),
                 services.mirror.follow_log(),
                 services.models.follow_models(self._serve_model),
+                supply_latest_model(services, self._context),
                 monitor_model_quality(
                     services.models,
                     self._context.data_directory,
@@ -223,15 +226,15 @@ class Operator:
         with contextlib.suppress(OSError):
             await asyncio.to_thread(self._keys.erase_finished_epochs, round_number)
         key_share = await self._wait_for_key_share(round_number, epoch)
-        parent = await self._services.models.wait_for_latest()
+        parent, parent_digest = await wait_for_parent(self._services, round_number)
         cipher = RoundCipher(
             key_share.public_key,
             create_update_format(self._context.alliance.topology.training),
             round_number,
-            parent.training_file.digest,
+            parent_digest,
         )
         await participation.participate_in_round(
-            RoundSession(self._services, round_number, key_share, parent, cipher)
+            RoundSession(self._services, round_number, key_share, parent, parent_digest, cipher)
         )
 
     async def _wait_for_key_share(self, round_number: int, epoch: int) -> KeyShare:

@@ -60,12 +60,10 @@ class RoundSession:
     services: OperatorServices
     round_number: int
     key_share: KeyShare
+    # The model to train on: a checkpoint if the one with `parent_digest` is unavailable.
     parent: Model
+    parent_digest: bytes
     cipher: RoundCipher
-
-    @property
-    def parent_digest(self) -> bytes:
-        return self.parent.training_file.digest
 
     @property
     def ciphertext_bucket(self) -> Bucket:

@@ -1,0 +1,44 @@
+"""The leader's handling of publications that operators have seen and the round log lacks."""
+
+from cerise.config.cluster_version import CLUSTER_VERSION_5
+from cerise.errors import UnavailableError
+from cerise.rounds.aggregator.replica import LogReplica
+from cerise.rounds.certificates import verify_model_certificate
+from cerise.rounds.log.commands import RestoreModel
+from cerise.rounds.signing import MAX_DISHONEST_COUNT, Certificate
+
+
+class ModelReports:
+    """Counts reports in memory. Operators repeat theirs until the log has the model."""
+
+    def __init__(self, replica: LogReplica) -> None:
+        self._replica = replica
+        self._payload_by_operator: dict[int, bytes] = {}
+
+    async def add_report(self, operator_index: int, certificate: Certificate) -> None:
+        """Commit the model once the reports prove that the log has lost its publication."""
+        replica = self._replica
+        alliance, roster = replica.context.alliance, replica.roster
+        if alliance.active_version < CLUSTER_VERSION_5:
+            raise UnavailableError(f"cluster version {CLUSTER_VERSION_5} is not active here")
+        round_number = verify_model_certificate(certificate, roster).round_number
+        state = await replica.read_current_state()
+        if state.models and round_number <= state.models[-1].round_number:
+            return
+        payload = self._payload_by_operator[operator_index] = certificate.payload
+        # A round that this log saw decrypted can have a certificate without being published.
+        is_decrypted = any(
+            summary.round_number == round_number and summary.decrypted_ms is not None
+            for summary in state.list_summaries()
+        )
+        report_count = list(self._payload_by_operator.values()).count(payload)
+        if is_decrypted and report_count <= MAX_DISHONEST_COUNT:
+            return
+        signatures = {
+            index: signature
+            for index, signature in certificate.signatures.items()
+            if roster.is_signature_valid(index, payload, signature)
+        }
+        await replica.commit_command(
+            RestoreModel(Certificate(payload, signatures), alliance.topology.training.layout)
+        )

@@ -1,0 +1,76 @@
+"""How an operator keeps training going after the aggregators have lost the latest model."""
+
+import asyncio
+import contextlib
+
+import structlog
+
+from cerise.config.cluster_version import CLUSTER_VERSION_5
+from cerise.errors import CeriseError
+from cerise.rounds import protocol
+from cerise.rounds.certificates import ModelStatement
+from cerise.rounds.chunk_client import list_missing_digests, upload_shared_chunks
+from cerise.rounds.operator.models import CertifiedModel, Model, encode_model
+from cerise.rounds.operator.services import OperatorServices
+from cerise.rounds.signing import decode_statement
+from cerise.runtime.context import NodeContext
+
+_SUPPLY_INTERVAL_SECONDS = 5.0
+_VOTE_POLL_SECONDS = 0.5
+_logger = structlog.get_logger(__name__)
+
+
+async def supply_latest_model(services: OperatorServices, context: NodeContext) -> None:
+    """For ever: give the aggregators what they lack of this operator's newest model."""
+    while True:
+        await asyncio.sleep(_SUPPLY_INTERVAL_SECONDS)
+        if services.models.newest is None or services.mirror.view.version < 0:
+            continue
+        try:
+            await _supply_model(services, services.models.newest, context.alliance.active_version)
+        except CeriseError as error:
+            _logger.warning("cannot supply the latest model", reason=str(error))
+
+
+async def _supply_model(
+    services: OperatorServices, newest: CertifiedModel, active_version: int
+) -> None:
+    logged = _decode_logged_statement(services)
+    logged_round = -1 if logged is None else logged.round_number
+    if logged_round < newest.round_number and active_version >= CLUSTER_VERSION_5:
+        call = protocol.ReportModel(newest.certificate)
+        await services.links.call_leader(call, None, _SUPPLY_INTERVAL_SECONDS)
+    elif logged_round != newest.round_number:
+        return
+    bucket, chunks = protocol.Bucket(newest.round_number, "model"), newest.model.index_chunks()
+    # The aggregators replicate any chunk of which they have one copy.
+    missing = await list_missing_digests(services.links, bucket, tuple(chunks))
+    await upload_shared_chunks(services.links, bucket, {key: chunks[key] for key in missing})
+
+
+async def wait_for_parent(services: OperatorServices, round_number: int) -> tuple[Model, bytes]:
+    """Return the model to train on, and the digest of the round's parent.
+
+    While the parent is unavailable, the checkpoint that this operator votes for replaces it.
+    Otherwise a vote could not end the loss of every copy.
+    """
+    while True:
+        with contextlib.suppress(CeriseError, OSError):
+            if services.models.is_latest_unavailable and (
+                logged := _decode_logged_statement(services)
+            ):
+                store, parent_digest = services.checkpoints, logged.training_file.digest
+                # No parent digest is passed, because a vote for the lost model must not end.
+                if digest := await asyncio.to_thread(store.prepare_vote, round_number, b""):
+                    state = await asyncio.to_thread(store.load_state, digest)
+                    return await asyncio.to_thread(encode_model, state), parent_digest
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_VOTE_POLL_SECONDS):
+                parent = await services.models.wait_for_latest()
+                return parent, parent.training_file.digest
+
+
+def _decode_logged_statement(services: OperatorServices) -> ModelStatement | None:
+    """Return the log's latest model without verifying its signatures."""
+    certificate = services.mirror.view.latest_certificate
+    return None if certificate is None else decode_statement(certificate.payload, ModelStatement)

@@ -1,0 +1,141 @@
+"""Training resumes after departures and after a forced recovery of the round log."""
+
+import shutil
+
+import pytest
+from msgspec.structs import replace
+
+from cerise.config.topology_file import load_topology
+from cerise.learning.model.layout import ModelLayout
+from cerise.rounds.certificates import verify_model_certificate
+from cerise.rounds.operator.checkpoints import CheckpointStore, Vote
+from cerise.rounds.roster import create_roster
+from tests.rounds.simulation.alliance import SETTINGS, simulate_alliance
+from tests.rounds.simulation.manifests import ManifestUpdates
+from tests.rounds.simulation.scenario import wait_for_model, wait_for_progress
+
+
+def disable_history_checks(alliance):
+    """These checks assume that the log never goes back, and that no checkpoint is elected."""
+    alliance.checker.check_state = alliance.checker.check_served_model = lambda *_: None
+    alliance.checker.check_call = alliance.checker.check_body_sum = lambda *_: None
+
+
+def wait_for_publication(alliance):
+    """Return the statement of a model whose round has not begun yet."""
+    clock_round = alliance.get_clock_round()
+
+    def find_problem():
+        model = alliance.get_leader_state().find_model()
+        return None if model and model.round_number > clock_round else "no new model"
+
+    wait_for_progress(alliance, find_problem, 60)
+    certificate = alliance.get_leader_state().find_model().certificate
+    return verify_model_certificate(certificate, create_roster(alliance.manifest))
+
+
+def force_recovery(alliance):
+    """Continue from the log of aggregator 0, without any chunk."""
+    survivor, *others = alliance.group.nodes
+    for node in others:
+        node.wipe_disk()
+    survivor.force_recover()
+    alliance.group.checker.discard_entries_after(survivor.application.replica.log.applied_index)
+    for node in alliance.group.nodes:
+        shutil.rmtree(alliance.directory / node.name)
+        node.start()
+
+
+def vote_for_initial_model(alliance):
+    for operator in alliance.operators:
+        store = CheckpointStore(operator.directory, ModelLayout(SETTINGS.hidden_width))
+        with operator.loop.enter_loop():
+            store.set_vote(Vote(store.compute_initial_digest(), 1000))
+    return store.compute_initial_digest()
+
+
+def set_members(alliance, updates, indexes, departure_rounds):
+    template = alliance.manifest.topology.operators[0]
+    operators = tuple(
+        replace(template, name=f"op{index}", active=index in indexes)
+        for index in range(len(alliance.operators))
+    )
+    topology = replace(alliance.manifest.topology, operators=operators)
+    updates.apply_changes(alliance, topology=topology, departure_rounds=departure_rounds)
+    for index, operator in enumerate(alliance.operators):
+        alliance.simulation.call_later(0, operator.start if index in indexes else operator.crash)
+
+
+@pytest.mark.parametrize(
+    ("active_version", "is_log_stale", "restarts_operators"),
+    [(4, False, True), (5, True, False), (5, True, True)],
+)
+def test_operators_supply_the_model_that_a_forced_recovery_lost(
+    active_version, is_log_stale, restarts_operators
+):
+    with simulate_alliance(0, 3, 10) as alliance:
+        alliance.manifest = replace(alliance.manifest, active_version=active_version)
+        disable_history_checks(alliance)
+        lost = wait_for_publication(alliance)
+        if is_log_stale:
+            alliance.group.nodes[0].crash()
+            lost = wait_for_publication(alliance)
+        alliance.simulation.run_for(1)
+
+        force_recovery(alliance)
+        if restarts_operators:
+            # Every round needs this operator, which must download the model.
+            alliance.operators[0].restore_disk({})
+            for operator in alliance.operators:
+                operator.crash()
+                operator.start()
+
+        assert wait_for_publication(alliance).parent_digest == lost.training_file.digest
+        phases = {each.round_number: each.phase for each in alliance.get_leader_state().finished}
+        assert phases[lost.round_number] == "published"
+
+
+def test_votes_restore_a_checkpoint_after_the_loss_of_every_copy():
+    with simulate_alliance(0, 3, 10) as alliance:
+        disable_history_checks(alliance)
+        wait_for_publication(alliance)
+        alliance.simulation.run_for(1)
+        force_recovery(alliance)
+        for operator in alliance.operators:
+            operator.restore_disk({})
+            operator.start()
+
+        expected_digest = vote_for_initial_model(alliance)
+
+        assert wait_for_publication(alliance).training_file.digest == expected_digest
+
+
+def test_late_departure_keeps_the_key_and_the_models_valid(monkeypatch):
+    updates = ManifestUpdates(monkeypatch)
+    with simulate_alliance(0, 3, 11) as alliance:
+        set_members(alliance, updates, range(10), {})
+        model = alliance.checker.model_by_round[wait_for_model(alliance)]
+
+        set_members(alliance, updates, range(1, 11), {0: -2})
+
+        assert verify_model_certificate(model.certificate, create_roster(alliance.manifest))
+        assert wait_for_publication(alliance).contributor_indexes == tuple(range(1, 11))
+
+
+def test_training_resumes_after_the_late_departure_of_most_signers(monkeypatch):
+    updates = ManifestUpdates(monkeypatch)
+    topology = load_topology()
+    topology = replace(
+        topology,
+        operators=tuple(replace(topology.operators[0], name=f"op{index}") for index in range(16)),
+    )
+    monkeypatch.setattr("tests.rounds.simulation.alliance.load_topology", lambda: topology)
+    with simulate_alliance(0, 3, 16) as alliance:
+        disable_history_checks(alliance)
+        set_members(alliance, updates, range(10), {})
+        wait_for_publication(alliance)
+
+        set_members(alliance, updates, range(6, 16), dict.fromkeys(range(6), -2))
+        vote_for_initial_model(alliance)
+
+        assert wait_for_publication(alliance).contributor_indexes == tuple(range(6, 16))
