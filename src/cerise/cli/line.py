@@ -408,8 +408,9 @@ async def _acknowledge_routes(
             raise outcome
         else:
             results += [msgspec.structs.replace(each, preview=change.preview) for each in outcome]
-    for result in () if change.preview else results:
-        while (await client.change_line(result.line, result.source, change)).status == "pending":
+    for index, result in enumerate(() if change.preview else results):
+        part = msgspec.structs.replace(change, change_id=f"{change.change_id}-{index}")
+        while (await client.change_line(result.line, result.source, part)).status == "pending":
             pass
     return results, errors
 

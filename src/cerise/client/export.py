@@ -67,7 +67,8 @@ class ExportQuery:
     """Selects the shifts whose window meets `start` to `end`, or that were reserved at `moment`.
 
     A shift is reserved within its window, from its acceptance until it is cancelled or revoked.
-    Its energy counts for that time, clipped to `start` and `end`.
+    Its energy counts for that time, clipped to `start` and `end`. `moment` also selects a revoked
+    shift that still held a line.
     """
 
     start: datetime | None = None
@@ -100,7 +101,7 @@ class ExportQuery:
     def create_table(self, codec: ShiftCodec, page: ShiftPage) -> pa.Table:
         """Return the selected rows of a page from `scan_pages`, with SHIFT_SCHEMA."""
         rows = np.frombuffer(page.rows, SHIFT_DTYPE)
-        is_selected, energy_mwh = self._measure_rows(rows)
+        is_selected, energy_mwh = self._measure_rows(rows, _read_release_times(page))
         terms = np.frombuffer(page.terms, TERMS_DTYPE).compress(is_selected) if page.terms else None
         rows, released_ms = rows.compress(is_selected), _read_release_times(page)[is_selected]
         releases = released_ms, self._measure_held(rows, released_ms)
@@ -109,7 +110,7 @@ class ExportQuery:
     def measure_page(self, page: ShiftPage) -> tuple[Records, list[NDArray[np.float64]]]:
         """Return the selected rows, and their reserved, cancelled, replaced and held MWh."""
         rows = np.frombuffer(page.rows, SHIFT_DTYPE)
-        is_selected, energy_mwh = self._measure_rows(rows)
+        is_selected, energy_mwh = self._measure_rows(rows, _read_release_times(page))
         rows, released_ms = rows.compress(is_selected), _read_release_times(page)[is_selected]
         start_ms, end_ms, window_end_ms = _get_spans_ms(rows)
         unused_mwh = self._measure_energy(rows, np.maximum(start_ms, end_ms), window_end_ms)
@@ -128,14 +129,17 @@ class ExportQuery:
             rows, np.maximum(start_ms, end_ms), np.minimum(released_ms, window_end_ms)
         )
 
-    def _measure_rows(self, rows: Records) -> tuple[NDArray[np.bool_], NDArray[np.float64]]:
-        start_ms, end_ms, _ = _get_spans_ms(rows)
+    def _measure_rows(
+        self, rows: Records, released_ms: NDArray[np.int64] | int = 0
+    ) -> tuple[NDArray[np.bool_], NDArray[np.float64]]:
+        start_ms, end_ms, window_end_ms = _get_spans_ms(rows)
         is_refused = rows["status"] == Status.REFUSED
         was_accepted = (rows["decided_timestamp"] > 0) & ~is_refused
         is_selected = was_accepted | (is_refused & self.include_refused)
         if self.moment is not None:
             moment_ms = _convert_to_ms(self.moment, 0)
-            is_selected = was_accepted & (start_ms <= moment_ms) & (moment_ms < end_ms)
+            held_end_ms = np.maximum(end_ms, np.minimum(released_ms, window_end_ms))
+            is_selected = was_accepted & (start_ms <= moment_ms) & (moment_ms < held_end_ms)
         return is_selected, self._measure_energy(rows, start_ms, end_ms) * was_accepted
 
     def _measure_energy(

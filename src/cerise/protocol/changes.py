@@ -111,7 +111,7 @@ def convert_to_interval(name: str, moment: datetime | None, *, round_up: bool) -
 
 
 def encode_change(topology: Topology, direction: int, change: LineChange) -> control.LineChange:
-    """Return the call for `change`. A range covers every interval that it touches."""
+    """Return the call for `change`. Its range has every interval that `change` touches."""
     fields: dict[str, Any] = {name: getattr(change, name) for name in _Change.__struct_fields__}
     fields["direction"] = direction
     if (
@@ -135,6 +135,11 @@ def encode_change(topology: Topology, direction: int, change: LineChange) -> con
     fields["end_interval"] = convert_to_interval("end", change.end, round_up=True)
     if change.start is not None and change.end is not None and change.end <= change.start:
         raise InputError(f"end={change.end} is not after start={change.start}; choose a later end")
+    if change.start is not None:
+        offset_seconds = get_unix_seconds("start", change.start) % INTERVAL_SECONDS
+        fields["start_offset_ms"] = int(1000 * offset_seconds)
+    if change.end is not None:
+        fields["has_partial_end"] = get_unix_seconds("end", change.end) % INTERVAL_SECONDS > 0
     if isinstance(change, ClosureChange):
         return control.SetClosed(**fields, closed=change.closed)
     fields["caller_time_ms"] = time.time_ns() // 1_000_000

@@ -28,7 +28,15 @@ class Change(Call, frozen=True, kw_only=True):
     preview: bool = False
 
 
-class SetLimit(Change, frozen=True, kw_only=True):
+class _RangeChange(Change, frozen=True, kw_only=True):
+    """Says which intervals a range covers only in part. The leader rounds it, and resets both."""
+
+    # From the beginning of `start_interval` to the range's start.
+    start_offset_ms: int = 0
+    has_partial_end: bool = False
+
+
+class SetLimit(_RangeChange, frozen=True, kw_only=True):
     """Set the limit from `start_interval` (default: now) to `end_interval` (default: for ever)."""
 
     limit_kw: int
@@ -39,7 +47,7 @@ class SetLimit(Change, frozen=True, kw_only=True):
     caller_time_ms: int = 0
 
 
-class SetClosed(Change, frozen=True, kw_only=True):
+class SetClosed(_RangeChange, frozen=True, kw_only=True):
     """Close or open the direction to new shifts. Accepted shifts stay."""
 
     closed: bool

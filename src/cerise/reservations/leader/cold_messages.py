@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 from cerise.protocol.codes import Kind
 from cerise.protocol.records import Records, view_records
 from cerise.reservations.leader.stored_rows import ROWS_PER_JOB, RowReader
-from cerise.reservations.records import MESSAGE_DTYPE
+from cerise.reservations.records import KEY_DTYPE, MESSAGE_DTYPE
 from cerise.reservations.state.batch import Chunk
 from cerise.reservations.state.deferral import (
     MESSAGE_SIZE,
@@ -29,8 +29,7 @@ from cerise.reservations.state.streams import Streams
 _MAX_DEFERRED_COUNT = 8192
 _MAX_JOB_COUNT = 4
 _RETRY_SECONDS = 0.1
-# The low half of an ID. Two shifts that share it merely keep their order too.
-_KEY = slice(8, 16)
+_KEY = slice(0, KEY_DTYPE.itemsize)
 _NO_KEY = bytes(16)
 _TERMS, _RESEND_FINISHED = Kind.TERMS.value, Kind.RESEND_FINISHED.value
 # A site awaits these. Other messages are read at the next tick, so that many share a job.
@@ -97,7 +96,7 @@ class ColdMessages:
         if len(unread) == 0 and self._deferred_count == 0:
             return []
         content, cold_indexes, sequences = bytes(data), set(indexes[unread].tolist()), []
-        keys = np.ndarray(len(messages), "V8", content, _KEY.start, (MESSAGE_SIZE,)).tolist()
+        keys = np.ndarray(len(messages), f"V{_KEY.stop}", content, 0, (MESSAGE_SIZE,)).tolist()
         is_replaced_deferred = False
         for index, kind in enumerate(messages["kind"].tolist()):
             is_deferred = keys[index] in self._queues

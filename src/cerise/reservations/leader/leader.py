@@ -98,7 +98,7 @@ class RegionLeader:
         self.peer_clocks = PeerClocks(machine.region, raft, host)
         self.clock_state = raft.get_clock_state()
         self._changes: list[LineChange] = []
-        self._change_callbacks: deque[ChangeCallback] = deque()
+        self._change_callbacks: deque[tuple[LineChange, ChangeCallback]] = deque()
         self._hints = create_hints(NO_DIRECTION)
         self._hints_reference = create_reference(self._hints)
         self._unlogged_hints: dict[int, bytes] = {}
@@ -139,7 +139,7 @@ class RegionLeader:
         self._cold_requests.close()
         self.early_responses.close()
         self.queries.close()
-        for callback in self._change_callbacks:
+        for _, callback in self._change_callbacks:
             callback(None)
 
     def add_requests(self, gateway_index: int, payload: bytes) -> None:
@@ -170,8 +170,11 @@ class RegionLeader:
             return
         self._directives += directives
         self._changes.append(change)
-        self._change_callbacks.append(callback)
+        self._change_callbacks.append((change, callback))
         self._raft.request_proposal()
+
+    def list_unapplied_changes(self) -> list[LineChange]:
+        return [change for change, _ in self._change_callbacks]
 
     def handle_stream_frame(self, frame: StreamFrame, now: float) -> None:
         self.raise_version(frame.log_version)
@@ -251,7 +254,7 @@ class RegionLeader:
             if hold_count > 0:
                 self._timeouts.add_holds(outputs.new_holds[:hold_count], arrival_seconds)
         for result in change_results:
-            self._change_callbacks.popleft()(result)
+            self._change_callbacks.popleft()[1](result)
         self.early_responses.finish_batch()
 
     def send_stream_messages(self) -> None:

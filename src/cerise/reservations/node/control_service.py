@@ -8,12 +8,11 @@ from cerise.protocol import control
 from cerise.protocol.codes import INTERVAL_MS
 from cerise.raft.core.clock import MAX_TIME_ERROR_MS, UNUSABLE_CLOCK_STATES
 from cerise.reservations.leader.leader import RegionLeader
-from cerise.reservations.node.line_service import report_lines, serve_change
+from cerise.reservations.node.line_service import prepare_change, report_lines, serve_change
 from cerise.reservations.node.replica import Replica
 from cerise.reservations.queries.jobs import Query, create_job
 from cerise.reservations.queries.scheduler import Caller, Reply
 from cerise.reservations.state.state_machine import StateMachine
-from cerise.reservations.state.validation import check_change
 
 
 def handle_call(replica: Replica, call: control.ControlCall, reply: Reply) -> None:
@@ -114,7 +113,7 @@ def _serve_call(
             _check_caller_time(leader.get_time_ms(), change)
             # A repetition must equal the change in the audit trail.
             change = replace(change, caller_time_ms=0)
-        check_change(change, machine.lines)
+        change = prepare_change(machine, leader, change)
         # A limit would be reported as in force although bookings yet to be restored exceed it.
         _check_rebuilt(machine, "change")
         serve_change(machine, leader, change, reply)

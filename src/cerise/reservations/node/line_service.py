@@ -10,6 +10,7 @@ from cerise.protocol.codes import (
 from cerise.reservations.kernels.layout import CLOSED_BIT, NO_QUOTA_KW, PAST_INTERVAL_COUNT
 from cerise.reservations.leader.curtailment import create_victim_scan
 from cerise.reservations.leader.leader import RegionLeader
+from cerise.reservations.node.partial_intervals import RangeChange, round_range
 from cerise.reservations.node.stopped_loads import (
     LEADER_CHANGED,
     acknowledge_for_site,
@@ -19,20 +20,43 @@ from cerise.reservations.queries.curtailed_sites import CurtailedSites
 from cerise.reservations.queries.scheduler import Caller, Job, Reply
 from cerise.reservations.state.lines import FUTURE_INTERVAL_COUNT
 from cerise.reservations.state.state_machine import StateMachine
-from cerise.reservations.state.validation import check_range
+from cerise.reservations.state.validation import check_change, check_range
 
 _REPORTED_CHANGE_COUNT = 100
 _LISTED_VICTIM_COUNT = 10_000
 
 
+def prepare_change(
+    machine: StateMachine, leader: RegionLeader, change: control.LineChange
+) -> control.LineChange:
+    """Return `change` as it may enter the log, or raise InputError or UnavailableError."""
+    is_partial = isinstance(change, RangeChange) and (
+        change.start_offset_ms > 0 or change.has_partial_end
+    )
+    for other in () if change.preview else leader.list_unapplied_changes():
+        # `other` may yet be refused, take the ID, or alter the limit that decides the rounding.
+        is_copy = other.change_id == change.change_id and (
+            other != change or (isinstance(change, control.SetLimit) and not change.curtail)
+        )
+        if is_copy or (is_partial and other.direction == change.direction):
+            raise UnavailableError("an earlier change is being committed; repeat the call")
+    if isinstance(change, RangeChange):
+        change = round_range(change, machine.lines, leader.get_time_ms())
+    check_change(change, machine.lines)
+    return change
+
+
 def serve_change(
     machine: StateMachine, leader: RegionLeader, change: control.LineChange, reply: Reply
 ) -> None:
-    """Preview or commit a change that `check_change` has accepted."""
+    """Preview or commit a change from `prepare_change`."""
     if isinstance(change, control.AcknowledgeSite):
         acknowledge_for_site(machine, leader, change, reply)
     elif isinstance(change, control.AttestStopped):
         attest_for_site(machine, leader, change, reply)
+    elif excess := machine.lines.refused_limits.get_excess(change):
+        current = machine.lines.evaluate_change(change, machine.get_register("timestamp"))
+        reply(control.ChangeResult("refused", current.excess or (excess,)))
     elif not change.preview:
         _commit_change(machine, leader, change, reply)
     else:
@@ -131,7 +155,8 @@ def _report_direction(
         },
         changes=[
             replace(record, pending=record.change.change_id in pending_change_ids)
-            for record in records[-_REPORTED_CHANGE_COUNT:]
+            for index, record in enumerate(records, -len(records))
+            if index >= -_REPORTED_CHANGE_COUNT or record.change.change_id in pending_change_ids
         ],
         unacknowledged_site_keys=site_keys,
         unconfirmed=lines.is_unconfirmed(direction),

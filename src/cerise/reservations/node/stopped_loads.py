@@ -26,6 +26,9 @@ LEADER_CHANGED = "the leader changed; repeat the call with the same change_id"
 # A call commits directives for at most this many shifts, and is `pending` if more remain.
 _MAX_DIRECTIVE_KEY_COUNT = 2**17
 
+# No caller's ID has it, because it is not printable.
+_PARTIAL_ID_SUFFIX = "\npartial"
+
 _Declaration = control.AcknowledgeSite | control.AttestStopped
 
 
@@ -34,6 +37,8 @@ class _Unacknowledged(msgspec.Struct):
 
     shift_count: int
     rows: Records
+    # Of `shift_count`, those that this region has curtailed and their source has yet to revoke.
+    unrevoked_count: int
 
 
 def acknowledge_for_site(
@@ -54,6 +59,10 @@ def attest_for_site(
     machine: StateMachine, leader: RegionLeader, change: control.AttestStopped, reply: Reply
 ) -> None:
     """Record `change`, and have the source of each covered shift free the direction."""
+    # A recorded ID covers no later revocation. So while one is awaited, another ID is recorded.
+    partial_change = msgspec.structs.replace(
+        change, change_id=change.change_id + _PARTIAL_ID_SUFFIX
+    )
 
     def submit_attestation(found: _Unacknowledged) -> None:
         rows, directives = found.rows[:_MAX_DIRECTIVE_KEY_COUNT], []
@@ -63,10 +72,13 @@ def attest_for_site(
         # Another source commits only after this region has, so a repetition reports its shifts.
         own_count = np.count_nonzero(rows["source"] == machine.region)
         result = _create_result(found, is_complete=int(own_count) == found.shift_count)
-        _commit_directives(leader, change, directives, lambda: reply(result), reply)
+        recorded_change = partial_change if found.unrevoked_count > 0 else change
+        _commit_directives(leader, recorded_change, directives, lambda: reply(result), reply)
 
     # Repetitions must not fill the outbox of an unreachable source, which has the first request.
-    is_repetition = change.change_id in machine.lines.records
+    is_repetition = any(
+        each.change_id in machine.lines.records for each in (change, partial_change)
+    )
     source_mask = ~machine.get_register("unreachable_mask") if is_repetition else ANY
     _search_shifts(machine, leader, change, source_mask, submit_attestation, reply)
 
@@ -132,8 +144,9 @@ def _create_search(machine: StateMachine, change: _Declaration, source_mask: int
         direction=change.direction, start_interval=start_interval, include_settled=False
     )
     tested_flags = Flag.UNACKNOWLEDGED
+    awaits_revocations = isinstance(change, control.AttestStopped) and record is None
     if isinstance(change, control.AcknowledgeSite):
-        selection = selection._replace(site_key=change.site_key)
+        selection = selection._replace(site_key=change.site_key, source=machine.region)
     else:
         tested_flags |= Flag.ATTESTED
         selection = selection._replace(operator_index=change.operator_index)
@@ -146,14 +159,17 @@ def _create_search(machine: StateMachine, change: _Declaration, source_mask: int
         view = dataclasses.replace(machine.store.create_view(selection), catalog=view.catalog)
 
     def find_unacknowledged() -> _Unacknowledged:
-        shift_count, found_rows = 0, join_rows([])
+        shift_count, unrevoked_count, found_rows = 0, 0, join_rows([])
         for page in view.iterate_pages():
             is_covered = page["flags"] & tested_flags.value == Flag.UNACKNOWLEDGED.value
             rows = page.compress(is_covered & (page["ended_timestamp"] <= last_timestamp))
             shift_count += len(rows)
+            if awaits_revocations:
+                flags = page["flags"] & (tested_flags | Flag.CURTAILING).value
+                unrevoked_count += int(np.count_nonzero(flags == Flag.CURTAILING.value))
             if len(found_rows) <= _MAX_DIRECTIVE_KEY_COUNT:
                 is_selected = source_mask >> rows["source"].astype(np.int64) & 1 == 1
                 found_rows = join_rows([found_rows, rows.compress(is_selected)])
-        return _Unacknowledged(shift_count, found_rows)
+        return _Unacknowledged(shift_count + unrevoked_count, found_rows, unrevoked_count)
 
     return find_unacknowledged

@@ -41,6 +41,7 @@ from cerise.reservations.kernels.site_usage import (
     load_site_rows,
 )
 from cerise.reservations.state.batch import Configuration
+from cerise.reservations.state.refused_limits import RefusedLimits
 
 FUTURE_INTERVAL_COUNT = RING_LENGTH - PAST_INTERVAL_COUNT
 MAX_CHANGE_COUNT = 10_000
@@ -81,6 +82,7 @@ class OwnedLines:
         # By direction, in the order of the ledger's arrays.
         self.initial_limits_kw: dict[int, int] = {}
         self.records: dict[str, ChangeRecord] = {}
+        self.refused_limits = RefusedLimits()
         self.ledger = self._create_ledger()
 
     def _create_ledger(self) -> CapacityLedger:
@@ -137,6 +139,15 @@ class OwnedLines:
         positions = np.arange(start_interval, end_interval) & RING_MASK
         cells: Records = self.ledger.cells[self.ledger.owned_indexes[direction]].take(positions)
         return cells
+
+    def find_limit_kw(self, direction: int, interval: int) -> int:
+        """Return the limit in `interval`, even beyond the ring, or 0 if another region owns it."""
+        for record in reversed(self.records.values()):
+            if isinstance(record.change, SetLimit) and record.change.direction == direction:
+                start, end = _get_range(record)
+                if start <= interval < end:
+                    return record.change.limit_kw
+        return self.initial_limits_kw.get(direction, 0)
 
     def is_unconfirmed(self, direction: int) -> bool:
         """Return whether the owned `direction` awaits a ConfirmLimits."""
@@ -211,7 +222,9 @@ class OwnedLines:
 
     def apply_change(self, change: LineChange, timestamp: int) -> ChangeResult:
         result = self.evaluate_change(change, timestamp)
-        if result.status != "refused" and change.change_id not in self.records:
+        if result.status == "refused":
+            self.refused_limits.add_refusal(change, result.excess[0])
+        elif change.change_id not in self.records:
             self.records[change.change_id] = record = ChangeRecord(change, timestamp)
             self._write_change(record)
         return result

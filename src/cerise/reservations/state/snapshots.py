@@ -5,7 +5,7 @@ import zlib
 import msgspec
 import numpy as np
 
-from cerise.protocol.control import ChangeRecord
+from cerise.protocol.control import ChangeRecord, Excess, LineChange
 from cerise.protocol.records import view_bytes
 from cerise.raft.interface import Snapshot
 from cerise.reservations.host import FileStorage
@@ -49,6 +49,8 @@ class Image(msgspec.Struct, frozen=True, array_like=True):
     # By peer, the files of the messages that precede those in `streams`.
     outbox_files: list[list[FileInfo]] = []
     remote_allowances: bytes = b""
+    # Release 0.3.0 ignores this element.
+    refused_limits: list[tuple[LineChange, Excess]] = []
 
 
 def create_image(machine: StateMachine) -> Image:
@@ -69,6 +71,7 @@ def create_image(machine: StateMachine) -> Image:
         machine.routing.backoffs.tobytes(),
         dump_site_rows(lines.ledger),
         remote_allowances=dump_allowances(machine.routing.hints),
+        refused_limits=lines.refused_limits.list_refusals(),
     )
 
 
@@ -106,6 +109,8 @@ def restore_machine(
     lines.current_interval = machine.get_register("current_interval")
     lines.initial_limits_kw = dict(image.initial_limits_kw)
     lines.records = {record.change.change_id: record for record in image.change_records}
+    for change, excess in image.refused_limits:
+        lines.refused_limits.add_refusal(change, excess)
     machine.apply_configuration(image.configuration)
     if image.format_version > 2:
         open_rows = np.frombuffer(bytearray(image.open_rows), ROW_DTYPE)

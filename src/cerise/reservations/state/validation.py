@@ -104,12 +104,16 @@ def check_change(change: LineChange, lines: OwnedLines) -> None:
                 "the oldest have expired"
             )
         return
-    change_count = len(lines.records) - len(operator_indexes) - len(attested_directions)
+    change_count = sum(
+        record.change.direction == change.direction
+        and not isinstance(record.change, (AcknowledgeSite, AttestStopped))
+        for record in lines.records.values()
+    )
     # A full audit trail must not keep a direction unconfirmed.
     is_awaited = isinstance(change, ConfirmLimits) and lines.is_unconfirmed(change.direction)
     if change_count >= MAX_CHANGE_COUNT and not is_awaited:
         raise InputError(
-            f"the region holds {MAX_CHANGE_COUNT} line changes; repeat the change once some "
+            f"the direction holds {MAX_CHANGE_COUNT} line changes; repeat the change once some "
             "have decided no interval for a day"
         )
     if isinstance(change, ConfirmLimits):

@@ -1,0 +1,154 @@
+"""What the leader answers to line changes, and whether the answers stay true."""
+
+import pytest
+
+from cerise.errors import InputError, UnavailableError
+from cerise.protocol.changes import ClosureChange, LimitChange, encode_change
+from cerise.protocol.codes import Kind
+from cerise.protocol.control import AcknowledgeSite, AttestStopped, ListLines, SetLimit
+from cerise.protocol.lines import describe_lines
+from cerise.protocol.shifts import get_interval_start
+from cerise.reservations.node import line_service
+from cerise.reservations.node.control_service import handle_call
+from cerise.reservations.state import validation
+from tests.reservations.scripted import ScriptedGrid
+from tests.reservations.simulation.grid import START_INTERVAL, SimulatedGrid
+from tests.reservations.simulation.test_simulation import isolate_region
+from tests.reservations.support import (
+    CENTRAL,
+    CENTRAL_TO_NORTH,
+    CENTRAL_TO_SOUTH,
+    NORTH,
+    SOUTH,
+    create_change,
+)
+
+
+def call_leader(grid, call, copy_count=1):
+    """Send copies of `call` to central's leader at once, and return the first result."""
+    results, node = [], grid.groups[CENTRAL].get_leader()
+    for _ in range(copy_count):
+        node.call_later(0, handle_call, node.application, call, results.append)
+    grid.simulation.run_until(lambda: len(results) == copy_count)
+    return results[0]
+
+
+def get_line_status(grid, start_interval=None):
+    report = call_leader(grid, ListLines(start_interval=start_interval, interval_count=3))
+    return describe_lines(grid.alliance.topology, report)[-1]
+
+
+def create_booked_grid():
+    grid = SimulatedGrid(0)
+    grid.acknowledges_revocations = False
+    shift = grid.request_shift(NORTH, SOUTH, 300_000)
+    grid.simulation.run_for(0.5)
+    return grid, shift
+
+
+def create_range_change(grid, change_type, start, end, **fields):
+    change = change_type(start=get_interval_start(start), end=get_interval_start(end), **fields)
+    return encode_change(grid.alliance.topology, CENTRAL_TO_SOUTH, change)
+
+
+@pytest.mark.parametrize("changes_leader", [False, True])
+def test_late_copy_of_a_refused_limit_is_refused(changes_leader):
+    grid, shift = create_booked_grid()
+    change = create_change(SetLimit, limit_kw=200_000)
+    refusal = call_leader(grid, change)
+    grid.submit(shift, Kind.CANCEL)
+    if changes_leader:
+        grid.groups[CENTRAL].get_leader().crash()
+    grid.simulation.run_for(2)
+    assert call_leader(grid, create_change(SetLimit, limit_kw=100)).status == "applied"
+
+    assert refusal.status == "refused" and call_leader(grid, change) == refusal
+    assert get_line_status(grid).intervals[2].limit_kw == 100
+
+
+def test_copy_of_an_uncommitted_limit_does_not_enter_the_log():
+    grid, _ = create_booked_grid()
+
+    result = call_leader(grid, create_change(SetLimit, limit_kw=200_000), copy_count=2)
+
+    assert isinstance(result, UnavailableError)
+
+
+def test_snapshot_keeps_refused_limits():
+    grid = ScriptedGrid()
+    _, central, south = grid.regions
+    grid.book_shift(central, south, 300_000)
+    change = create_change(SetLimit, limit_kw=1)
+    (result,) = central.commit(changes=[change])
+
+    central.restore_snapshot(central.take_snapshot())
+
+    assert central.machine.lines.refused_limits.get_excess(change) == result.excess[0]
+
+
+@pytest.mark.parametrize(
+    ("limit_kw", "expected_kw"), [(500_000, [400_000, 500_000, 400_000]), (7, [7, 7, 7])]
+)
+def test_partly_covered_interval_has_the_lower_limit(limit_kw, expected_kw):
+    grid, start = SimulatedGrid(0), START_INTERVAL + 5
+    change = create_range_change(grid, LimitChange, start + 0.8, start + 2.2, limit_kw=limit_kw)
+
+    assert [call_leader(grid, change).status for _ in range(2)] == ["applied"] * 2
+    assert [each.limit_kw for each in get_line_status(grid, start).intervals] == expected_kw
+
+
+def test_partly_reopened_interval_stays_closed():
+    grid, start = SimulatedGrid(0), START_INTERVAL + 5
+    for closed in (True, False):
+        call_leader(
+            grid, create_range_change(grid, ClosureChange, start + 0.8, start + 2.2, closed=closed)
+        )
+    too_short = create_range_change(grid, ClosureChange, start + 0.2, start + 0.8, closed=False)
+
+    assert isinstance(call_leader(grid, too_short), InputError)
+    assert [each.closed for each in get_line_status(grid, start).intervals] == [True, False, True]
+
+
+def test_full_audit_trail_blocks_no_other_direction(monkeypatch):
+    monkeypatch.setattr(validation, "MAX_CHANGE_COUNT", 1)
+    grid = SimulatedGrid(0)
+    directions = (CENTRAL_TO_NORTH, CENTRAL_TO_NORTH, CENTRAL_TO_SOUTH)
+
+    results = [call_leader(grid, create_change(SetLimit, each, limit_kw=1)) for each in directions]
+
+    assert [isinstance(result, InputError) for result in results] == [False, True, False]
+
+
+def test_limit_stays_pending_after_many_later_changes(monkeypatch):
+    monkeypatch.setattr(line_service, "_REPORTED_CHANGE_COUNT", 1)
+    grid, _ = create_booked_grid()
+    call_leader(grid, create_change(SetLimit, limit_kw=0, curtail=True))
+    call_leader(grid, create_change(SetLimit, limit_kw=1, start_interval=START_INTERVAL + 9))
+
+    assert get_line_status(grid).pending
+
+
+def test_acknowledgement_on_a_transit_line_counts_no_shift():
+    grid, shift = create_booked_grid()
+    call_leader(grid, create_change(SetLimit, limit_kw=0, curtail=True))
+    grid.simulation.run_for(1)
+
+    result = call_leader(grid, create_change(AcknowledgeSite, site_key=shift.site_key))
+
+    assert result.shift_count == 0 and get_line_status(grid).pending
+
+
+def test_attestation_awaits_a_source_that_missed_the_curtailment():
+    grid, shift = create_booked_grid()
+    isolate_region(grid, NORTH)
+    call_leader(grid, create_change(SetLimit, limit_kw=0, curtail=True))
+    grid.simulation.run_for(1)
+    change = create_change(AttestStopped, operator_index=0, site_index=shift.site_key)
+    assert call_leader(grid, change).status == "pending"
+
+    grid.simulation.network.heal()
+    for _ in range(2):
+        grid.simulation.run_for(2)
+        result = call_leader(grid, change)
+
+    assert result.status == "applied" and not get_line_status(grid).pending
