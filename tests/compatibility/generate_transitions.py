@@ -1,4 +1,4 @@
-"""Record random log entries and snapshots of release 0.2.0, with the effects of each.
+"""Record random log entries and snapshots of release 0.3.0, with the effects of each.
 
 Run it in a checkout of that release: `PYTHONPATH=. python THIS_FILE OUTPUT_PATH`.
 """
@@ -13,6 +13,8 @@ import msgspec
 from cerise.config.sharing import SharingSettings
 from cerise.protocol.codes import INTERVAL_MS, Kind
 from cerise.protocol.control import SetClosed, SetLimit, SetQuota
+from cerise.reservations.leader.bulk_work import create_directives
+from cerise.reservations.state.batch import encode_batch
 from cerise.reservations.state.state_machine import StateMachine
 from tests.reservations.exports import read_export
 from tests.reservations.recovery import confirm_direction, resend_records
@@ -21,16 +23,18 @@ from tests.reservations.support import TRIANGLE, create_change
 
 RESPONSE_FIELDS = ["id_low", "status", "reason", "power_kw", "start_interval", "destination"]
 steps = []
+term_generator = random.Random(1)
 apply_batch = StateMachine.apply_batch
 
 
 def record_entry(machine, batch, time_ms):
+    batch = msgspec.structs.replace(batch, starts_term=term_generator.random() < 0.02)
     results = apply_batch(machine, batch, time_ms)
     responses = machine.outputs.responses[0, : machine.outputs.response_counts[0]]
     steps.append(
         {
             "region": machine.region,
-            "entry": msgspec.msgpack.encode(batch),
+            "entry": encode_batch(batch),
             "time_ms": time_ms,
             "streams": machine.streams.outboxes.streams.tolist(),
             "answers": responses[RESPONSE_FIELDS].tolist(),
@@ -113,6 +117,9 @@ def main():
             restore_snapshot(region, *snapshots[region.index])
         elif draw < 0.35:
             grid.log_hints(region)
+        elif draw < 0.38:
+            for source, request in shifts[-60::6]:
+                region.commit(directives=create_directives(Kind.ATTEST, source.index, request))
         else:
             region.send_to(peer)
     exports = [read_export(region.machine) for region in grid.regions]

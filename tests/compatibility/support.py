@@ -2,10 +2,13 @@
 
 import json
 import random
+import subprocess
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 from unittest import mock
+
+import pytest
 
 from cerise.config.alliance import Alliance, load_alliance
 from cerise.config.layout import ClusterDirectory, NodeDirectory
@@ -20,9 +23,22 @@ from cerise.rounds.log.application import RoundLog
 from cerise.site.directory import SiteDirectory
 from cerise.site.follower import ModelFollower
 from cerise.site.view import AllianceView
+from tests.support.documentation import REPOSITORY
 
 ARCHIVE_PATHS = sorted(Path(__file__).parent.glob("*.tar.xz"))
 _MAX_TAIL_BYTES = 1 << 30
+
+
+def extract_release(config: pytest.Config, commit: str) -> Path:
+    """Return a checkout of `commit`, which is cached with its compiled kernels."""
+    directory = config.cache.mkdir(commit)
+    if not (directory / "src").exists():
+        command = ["env", "git", "archive", commit, "src"]
+        archive = subprocess.run(command, cwd=REPOSITORY, capture_output=True)
+        if archive.returncode != 0:
+            pytest.skip("the Git history is absent")
+        subprocess.run(["tar", "-x"], cwd=directory, input=archive.stdout, check=True)
+    return directory
 
 
 def replay_log(directory: NodeDirectory, application: Application, has_tail: bool = True) -> None:

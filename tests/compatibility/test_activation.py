@@ -61,7 +61,7 @@ def test_region_logs_no_message_under_an_earlier_version_than_its_sender(
 
     monkeypatch.setattr(StateMachine, "apply_batch", check_batch)
     leader = grid.groups[NORTH].get_leader()
-    assert create_image(leader.application.machine).format_version == MIN_CLUSTER_VERSION
+    assert create_image(leader.application.machine).format_version == grid.alliance.active_version
 
     leader.application.update_alliance(replace(grid.alliance, active_version=NEXT_VERSION))
     shifts = []
@@ -87,7 +87,7 @@ def test_frame_of_an_unknown_version_does_not_reach_the_log(version):
         replica.handle_stream_frame(CENTRAL, 0, payload)
 
     grid.simulation.run_for(1)
-    assert replica.machine.log_version == MAX_CLUSTER_VERSION
+    assert replica.machine.log_version == grid.alliance.active_version
 
 
 def create_round_log():

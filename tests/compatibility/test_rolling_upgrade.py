@@ -1,4 +1,4 @@
-"""The rolling procedure of docs/upgrading.md, from this release to the one in `next_version.py`."""
+"""The rolling procedure of docs/upgrading.md, from the previous release and to the next."""
 
 import asyncio
 import shutil
@@ -10,9 +10,17 @@ from datetime import UTC, datetime, timedelta
 from cerise.bench.faults.control_room import WINDOW_COUNT, locate_window
 from cerise.bench.faults.report import check_record
 from cerise.bench.faults.session import ClientSession, RunOptions
-from cerise.bench.shifts.checkout import run_python, use_checkout
+from cerise.bench.shifts.checkout import (
+    create_cluster,
+    precompile_checkout,
+    run_python,
+    use_checkout,
+)
 from cerise.client import Client, ShiftRequest
+from cerise.cluster.local import LocalCluster
 from cerise.config.alliance import MANIFEST_FILE_NAME, Role, load_alliance, read_manifest
+from cerise.config.cluster_version import MAX_CLUSTER_VERSION, MIN_CLUSTER_VERSION
+from cerise.config.topology_file import parse_topology
 from cerise.dashboard.nodes import NodeProber
 from cerise.dashboard.state import StateReader
 from cerise.identity.manifests import install_manifest
@@ -23,6 +31,7 @@ from tests.compatibility.next_version import (
     NEXT_VERSION,
     build_next_version,
 )
+from tests.compatibility.support import extract_release
 from tests.faults.settings import SLOW_MACHINE_SETTINGS
 from tests.support.clusters import (
     format_topology,
@@ -34,7 +43,8 @@ from tests.support.clusters import (
 )
 
 LIMIT_MW = 400
-# The load books the next 16 hours, so only `book_whole_line` meets the next version's share.
+PREVIOUS_RELEASE_COMMIT = "c0d0678"
+# The load books the next 20 hours, so only `book_whole_line` meets the next version's share.
 SETTINGS = f"{SLOW_MACHINE_SETTINGS}[sharing]\nbeyond_hours = 24\n[training]\nenabled = false"
 # `cerise member activate` up to its first message to a node.
 SIGNING_SCRIPT = """
@@ -107,6 +117,14 @@ class RollingUpgrade:
             return wait_until(request_shift)
 
 
+def select_window_index():
+    """Return a window whose load cannot limit `book_whole_line`, at any time of day."""
+    # The earliest window can move 36 hours ahead when the current interval ends.
+    indexes = sorted(range(WINDOW_COUNT), key=lambda index: locate_window(index).start)[1:]
+    # The control room of window 0 sets quotas, which cover every interval.
+    return next(index for index in indexes if index != 0)
+
+
 def run_old_node(cluster, name):
     """Run node `name` with this release until it exits."""
     command = [sys.executable, "-m", "cerise", "node", "run", cluster.get_node_directory(name).path]
@@ -170,8 +188,7 @@ def activate_with_crashes(upgrade):
 
 def test_next_version_rolls_in_and_back_and_is_activated_under_load(tmp_path):
     topology = format_topology(("north", "south"), gateway_count=2, settings=SETTINGS)
-    # The earliest window can move 36 hours ahead when the current interval ends.
-    window_index = sorted(range(WINDOW_COUNT), key=lambda index: locate_window(index).start)[1]
+    window_index = select_window_index()
     with ExitStack() as stack:
         cluster = stack.enter_context(run_cluster(tmp_path / "grid", topology))
         build_next_version(tmp_path / "next")
@@ -209,3 +226,48 @@ def test_next_version_rolls_in_and_back_and_is_activated_under_load(tmp_path):
         # So does the authority, which would otherwise sign a manifest without the new settings.
         result = run_cerise("member", "renew", "--cluster", upgrade.authority_path, exit_code=2)
         assert "upgrade cerise" in result.stderr
+
+
+def test_previous_release_rolls_forward_and_back_and_is_activated_under_load(
+    tmp_path, pytestconfig
+):
+    previous = extract_release(pytestconfig, PREVIOUS_RELEASE_COMMIT)
+    topology = format_topology(("north", "south"), gateway_count=2, settings=SETTINGS)
+    precompile_checkout(previous)
+    create_cluster(tmp_path / "grid", parse_topology(topology), previous)
+    window_index = select_window_index()
+    with ExitStack() as stack:
+        cluster = stack.enter_context(LocalCluster(tmp_path / "grid"))
+        upgrade = RollingUpgrade(cluster, None, tmp_path / "authority")
+
+        def start_nodes(names, checkout):
+            with use_checkout(checkout):
+                for name in names:
+                    cluster.start_node(name, wait=False)
+            cluster.wait_until_ready(names)
+            versions = {max(cluster.get_node_status(name)["cluster_versions"]) for name in names}
+            assert versions == {MIN_CLUSTER_VERSION if checkout else MAX_CLUSTER_VERSION}
+
+        def restart_machines(checkout):
+            for names in map(upgrade.list_names, range(3)):
+                for name in names:
+                    cluster.stop_node(name)
+                start_nodes(names, checkout)
+
+        start_nodes([node.name for node in cluster.list_nodes()], previous)
+        options = RunOptions(rate=100, site_count=20, seed=0, window_index=window_index)
+        session = ClientSession(stack, cluster.path, options)
+
+        for hour_count, checkout in enumerate((None, previous, None), 30):
+            restart_machines(checkout)
+            assert upgrade.book_whole_line("north", "south", hour_count) == LIMIT_MW
+            assert upgrade.collect_values("log_version") == {MIN_CLUSTER_VERSION}
+        upgrade.activate_version(exit_code=0)
+        wait_until(lambda: upgrade.collect_values("log_version") == {MAX_CLUSTER_VERSION})
+        restart_machines(None)
+
+        report = check_record(session.finish_run(), should_check_times=False)
+        assert report.violations == []
+        for name in ("accepted_answers", "cancelled_answers", "limit_changes"):
+            assert report.coverage[name] > 0, name
+        assert not list(cluster.path.glob("nodes/*/data/raft/damaged"))

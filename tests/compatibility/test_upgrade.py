@@ -14,6 +14,7 @@ from cerise.cluster.local import LocalCluster
 from cerise.cluster.roles import RESERVATION_ROLES
 from cerise.config.alliance import Role
 from tests.compatibility.generate_fixture import SETTINGS
+from tests.compatibility.support import extract_release
 from tests.support.clusters import (
     create_cluster,
     format_topology,
@@ -21,7 +22,6 @@ from tests.support.clusters import (
     run_cerise_json,
     wait_until,
 )
-from tests.support.documentation import REPOSITORY
 
 RELEASE_COMMITS = {"0.1.0": "a90dcbf", "0.2.0": "107a49e"}
 
@@ -29,14 +29,7 @@ RELEASE_COMMITS = {"0.1.0": "a90dcbf", "0.2.0": "107a49e"}
 @pytest.fixture(scope="module", params=RELEASE_COMMITS)
 def release_environment(request, pytestconfig):
     """Makes Python import a release. Its source, with its compiled kernels, is cached."""
-    commit = RELEASE_COMMITS[request.param]
-    directory = pytestconfig.cache.mkdir(commit)
-    if not (directory / "src").exists():
-        command = ["env", "git", "archive", commit, "src"]
-        archive = subprocess.run(command, cwd=REPOSITORY, capture_output=True)
-        if archive.returncode != 0:
-            pytest.skip("the Git history is absent")
-        subprocess.run(["tar", "-x"], cwd=directory, input=archive.stdout, check=True)
+    directory = extract_release(pytestconfig, RELEASE_COMMITS[request.param])
     return os.environ | {"PYTHONPATH": str(directory / "src")}
 
 
@@ -107,6 +100,7 @@ def test_alliance_is_upgraded_with_its_data_and_can_go_back(run_release, tmp_pat
         assert select_known(read_state(run_cerise_json), expected) == expected
         run_cerise("model", "verify", *cluster_option, tmp_path / "old.safetensors")
         run_cerise("member", "renew", *cluster_option)
+        run_cerise("member", "activate", *cluster_option)
         assert run_release(*request, "--power", "51MW", exit_code=3)["reason"] == "capacity"
         assert run_release(*request, "--power", "50MW")["status"] == "accepted"
         wait_until(lambda: get_model_round(run_cerise_json) > old_round, 300)
