@@ -19,13 +19,20 @@ from cerise.cluster.membership import (
     activate_version,
     apply_topology,
     approve_requests,
+    is_key_listed,
     load_certificate,
     renew_certificates,
 )
 from cerise.cluster.placement import place_nodes
-from cerise.cluster.publishing import publish_directory
+from cerise.cluster.publishing import publish_directory, synchronize_authority
 from cerise.cluster.versions import NodeVersion, fetch_node_versions
-from cerise.config.alliance import MANIFEST_FILE_NAME, MAX_MANIFEST_BYTES, Alliance, load_alliance
+from cerise.config.alliance import (
+    MANIFEST_FILE_NAME,
+    MAX_MANIFEST_BYTES,
+    Alliance,
+    Role,
+    load_alliance,
+)
 from cerise.config.changes import check_topology_change
 from cerise.config.layout import ClusterDirectory, NodeDirectory
 from cerise.config.topology_file import parse_topology_file, read_topology_file
@@ -45,8 +52,15 @@ def _read_input_file(path: Path) -> bytes:
     return content
 
 
-def _publish_and_print(path: Path, alliance: Alliance, changes: list[str]) -> None:
+def _publish_and_print(
+    path: Path, alliance: Alliance, changes: list[str], must_reach_node: bool = True
+) -> None:
     publication = publish_directory(path)
+    if must_reach_node:
+        publication.check_stored(
+            "run `cerise member apply` once a node is reachable, or `cerise member install` on a "
+            f"node with {path / MANIFEST_FILE_NAME}"
+        )
     pending_names = [node.name for node in alliance.nodes if not node.key_fingerprint]
     lines = [
         *changes,
@@ -150,9 +164,16 @@ def approve_membership(
                 "get the request from the member again"
             )
     directory = ClusterDirectory(cluster_directory)
+    synchronize_authority(directory)
+    previous = load_alliance(cluster_directory)
     alliance = approve_requests(directory, requests, allow_replacement=replace)
-    changes = [f"approve {each.node_name} (fingerprint {each.fingerprint})" for each in requests]
-    _publish_and_print(cluster_directory, alliance, changes)
+    changes = [
+        f"{'keep the key of' if is_key_listed(previous, each) else 'approve'} {each.node_name} "
+        f"(fingerprint {each.fingerprint})"
+        for each in requests
+    ]
+    # A first approval revokes nothing, and its nodes get it through `member install`.
+    _publish_and_print(cluster_directory, alliance, changes, must_reach_node=replace)
 
 
 @command.command("install")
@@ -173,7 +194,7 @@ def approve_membership(
 def install_membership(directory: Path, manifest_path: Path, start: str | None) -> None:
     """Install the certificates of the node or machine in DIRECTORY. Running nodes pick them up."""
     alliance = install_approvals(directory, _read_input_file(manifest_path), manifest_path)
-    directories = list_node_directories(directory)
+    directories = list_node_directories(directory, alliance)
     names = [each.load_settings().name for each in directories]
     warnings = start_machine(directory, start == "systemd") if start else []
     next_step = f"Check the machine with: cerise node preflight {directories[0].path}"
@@ -212,6 +233,7 @@ def apply_topology_file(cluster_directory: Path, topology_path: Path | None, pre
         place_nodes(topology, current.nodes)
         print_result({"changes": changes}, lambda: "\n".join(changes) or "No changes.")
         return
+    synchronize_authority(directory)
     alliance = apply_topology(directory, topology)
     if not directory.topology_path.exists() or not source_path.samefile(directory.topology_path):
         write_file_atomically(directory.topology_path, content, mode=0o644)
@@ -223,7 +245,14 @@ def apply_topology_file(cluster_directory: Path, topology_path: Path | None, pre
 @format_option
 def renew_membership(cluster_directory: Path) -> None:
     """Renew every certificate for a year. Running nodes switch without a restart."""
-    alliance = renew_certificates(ClusterDirectory(cluster_directory))
+    directory = ClusterDirectory(cluster_directory)
+    synchronize_authority(directory)
+    alliance = renew_certificates(directory)
+    node_indexes = {node.index for node in alliance.list_nodes(Role.OPERATOR)}
+    for index, operator in enumerate(alliance.topology.operators):
+        key_path = directory.get_signing_key_path(operator.name)
+        if operator.active and index not in node_indexes and not key_path.exists():
+            click.echo(f"Warning: {key_path} is missing; restore it to renew its tokens.", err=True)
     _publish_and_print(cluster_directory, alliance, ["renew all certificates"])
 
 
@@ -235,6 +264,7 @@ def activate_release(cluster_directory: Path) -> None:
 
     It is refused unless every node answers and is upgraded. Repeat it if it was interrupted.
     """
+    synchronize_authority(ClusterDirectory(cluster_directory))
     alliance = activate_version(ClusterDirectory(cluster_directory))
     changes = [f"cluster version {alliance.active_version} is active"]
     _publish_and_print(cluster_directory, alliance, changes)

@@ -11,8 +11,8 @@ import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from cerise.cli.common import cluster_option, format_option, format_table, print_result
-from cerise.cluster.publishing import publish_directory
-from cerise.config.alliance import Alliance, Role, load_alliance
+from cerise.cluster.publishing import collect_revocations, publish_directory
+from cerise.config.alliance import Alliance, Role
 from cerise.config.layout import ClusterDirectory, NodeDirectory
 from cerise.config.units import format_time, parse_duration_seconds
 from cerise.errors import AuthorizationError, InputError
@@ -147,7 +147,7 @@ def issue_access_token(
         raise InputError("--site is missing; pass the site's number, or another --role")
     if role != TokenRole.SITE and (site_index, site_ranges) != (None, None):
         raise InputError(f"--site has no meaning with --role {role}; remove one of them")
-    alliance = load_alliance(cluster_directory)
+    alliance = collect_revocations(cluster_directory)
     operator_index, key = _load_operator_key(
         cluster_directory, alliance, operator_name, may_be_any=role == TokenRole.VIEWER
     )
@@ -246,7 +246,7 @@ def list_tokens(cluster_directory: Path, operator_name: str | None, site_index: 
     Run it on the operator's machine, where its node records each renewal. Tokens that expired
     over 90 days ago, or that release 0.2.0 or earlier issued, are not shown.
     """
-    alliance = load_alliance(cluster_directory)
+    alliance = collect_revocations(cluster_directory)
     operator_index, _ = _load_operator_key(cluster_directory, alliance, operator_name)
     directories = _list_inventory_directories(cluster_directory, alliance, operator_index)
     stored = [principal for directory in directories for principal in load_tokens(directory)]
@@ -281,7 +281,7 @@ def list_tokens(cluster_directory: Path, operator_name: str | None, site_index: 
 @format_option
 def inspect_token(cluster_directory: Path, token_file: BinaryIO) -> None:
     """Verify the token in TOKEN_FILE (- for standard input) and show its claims."""
-    alliance = load_alliance(cluster_directory)
+    alliance = collect_revocations(cluster_directory)
     claims = _describe_principal(alliance, TokenVerifier(alliance).verify(_read_token(token_file)))
     lines = [f"{name}: {value}" for name, value in claims.items() if value is not None]
     print_result(claims, lambda: "\n".join(lines))
@@ -312,7 +312,7 @@ def revoke_token(
     """
     if [token_file, token_id, site_index].count(None) != 2:
         raise InputError("pass either TOKEN_FILE or --id or --site")
-    alliance, expiry_seconds = load_alliance(cluster_directory), compute_revocation_expiry()
+    alliance, expiry_seconds = collect_revocations(cluster_directory), compute_revocation_expiry()
     if token_file is not None:
         principal = TokenVerifier(alliance).verify_signature(_read_token(token_file))
         operator_name = alliance.topology.operators[principal.operator_index].name
@@ -333,6 +333,7 @@ def revoke_token(
             "wait until one of those in revocations.json has expired"
         )
     publication = publish_directory(cluster_directory)
+    publication.check_stored("repeat the command once a node is reachable")
     print_result(
         {"id": token_id, **msgspec.structs.asdict(publication)},
         lambda: f"Revoked {description}. {publication.describe()}",

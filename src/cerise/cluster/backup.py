@@ -19,6 +19,8 @@ from cerise.versioning import decode_versioned_json
 
 FORMAT_VERSION = 1
 INDEX_FILE_NAME = "backup.json"
+# The part of data/rounds that cannot be fetched or computed again.
+_CHECKPOINT_PREFIX = "data/rounds/checkpoints/"
 _EXCLUDED_PATTERNS = (
     "node.lock",
     "node.log*",
@@ -59,8 +61,9 @@ def create_backup(directory: NodeDirectory, output_path: Path) -> BackupIndex:
             raft_backup.create_backup(
                 directory.raft_directory, NodeDirectory(path).raft_directory, group=group
             )
-        for name in _list_files(directory.path, _EXCLUDED_PATTERNS):
-            _copy_live_file(directory.path / name, path / name)
+        for prefix in ("", _CHECKPOINT_PREFIX):
+            for name in _list_files(directory.path, _EXCLUDED_PATTERNS, prefix):
+                _copy_live_file(directory.path / name, path / name)
         digests = {name: _hash_file(path / name) for name in _list_files(path)}
         index = BackupIndex(
             FORMAT_VERSION, settings.cluster_id, settings.name, int(time.time()), digests
@@ -75,7 +78,8 @@ def verify_backup(path: Path) -> BackupIndex:
     if not index_path.is_file():
         raise InputError(f"{index_path} is missing; pass the output of `cerise node backup`")
     index = decode_versioned_json(index_path.read_bytes(), index_path, BackupIndex, FORMAT_VERSION)
-    names = set(_list_files(path, (INDEX_FILE_NAME,)))
+    # A command that only reads the backup leaves its lock file.
+    names = set(_list_files(path, (INDEX_FILE_NAME, NodeDirectory(path).lock_path.name)))
     for name in sorted(names | index.digests.keys()):
         if name not in names or _hash_file(path / name) != index.digests.get(name):
             raise StorageError(f"{path / name} is missing, added or damaged; use another backup")

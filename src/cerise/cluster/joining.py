@@ -163,8 +163,8 @@ def install_approval(directory: NodeDirectory, manifest: bytes, source: object) 
         )
     if not directory.certificate_path.exists():
         create_initial_data(directory, node)
+    install_manifest(directory.path, manifest, source)
     if node.role is Role.OPERATOR:
         signing_key = load_signing_key(directory.signing_key_path)
-        write_default_tokens(directory.path, alliance, node.index, signing_key)
-    install_manifest(directory.path, manifest, source)
+        write_default_tokens(directory.path, load_alliance(directory.path), node.index, signing_key)
     return alliance

@@ -7,7 +7,7 @@ from pathlib import Path
 from cerise.cluster.joining import JoinRequest, create_request, install_approval
 from cerise.cluster.local import LocalCluster
 from cerise.cluster.preflight import run_preflight
-from cerise.config.alliance import Alliance
+from cerise.config.alliance import Alliance, load_alliance
 from cerise.config.layout import NodeDirectory
 from cerise.errors import CeriseError, InputError
 from cerise.identity.authority import verify_first_manifest
@@ -17,12 +17,18 @@ from cerise.identity.manifests import write_manifest
 SYSTEMD_DIRECTORY = Path("/var/lib/cerise")
 
 
-def list_node_directories(path: Path) -> list[NodeDirectory]:
-    """Return the node directory `path`, or those in the machine directory `path`."""
+def list_node_directories(path: Path, alliance: Alliance) -> list[NodeDirectory]:
+    """Return the node directory `path`, or those in the machine directory `path`.
+
+    The directories of nodes that have left `alliance` are omitted.
+    """
     if NodeDirectory(path).settings_path.exists():
         return [NodeDirectory(path)]
     children = map(NodeDirectory, sorted(path.glob("*/")))
-    return [each for each in children if each.settings_path.exists()] or [NodeDirectory(path)]
+    directories = [each for each in children if each.settings_path.exists()]
+    names = {node.name for node in alliance.nodes}
+    members = [each for each in directories if each.load_settings().name in names]
+    return members or directories or [NodeDirectory(path)]
 
 
 def create_machine_requests(
@@ -44,7 +50,7 @@ def create_machine_requests(
 
 def install_approvals(path: Path, manifest: bytes, source: object) -> Alliance:
     """Install `manifest` for each node of the node or machine directory `path`."""
-    directories = list_node_directories(path)
+    directories = list_node_directories(path, verify_first_manifest(manifest, source))
     *_, alliance = (install_approval(each, manifest, source) for each in directories)
     if directories[0].path != path:
         write_manifest(path, alliance, manifest)
@@ -56,7 +62,7 @@ def start_machine(path: Path, uses_systemd: bool) -> list[str]:
 
     It does not wait for readiness, which needs the other machines.
     """
-    directories = list_node_directories(path)
+    directories = list_node_directories(path, load_alliance(path))
     if uses_systemd and directories[0].path.resolve().parent != SYSTEMD_DIRECTORY.resolve():
         raise InputError(f"the systemd unit runs nodes in {SYSTEMD_DIRECTORY}; move them there")
     if not uses_systemd and directories[0].path == path:

@@ -12,13 +12,15 @@ from cerise.cluster.joining import JoinRequest
 from cerise.cluster.placement import place_nodes
 from cerise.cluster.provisioning import (
     certify_node,
+    create_private_directory,
+    derive_signing_key,
     generate_missing_keys,
     store_manifest,
     write_admin_credential,
     write_default_tokens,
 )
 from cerise.cluster.versions import check_nodes_speak
-from cerise.config.alliance import Alliance, Node, Role, read_manifest
+from cerise.config.alliance import Alliance, Node, Role, load_alliance, read_manifest
 from cerise.config.changes import check_topology_change
 from cerise.config.cluster_version import MAX_CLUSTER_VERSION, check_active_version
 from cerise.config.layout import ClusterDirectory
@@ -35,6 +37,7 @@ from cerise.identity.keys import (
     generate_tls_key,
     load_signing_key,
     load_tls_key,
+    save_private_key,
 )
 from cerise.identity.manifests import lock_public_files
 from cerise.rounds.schedule import create_schedule
@@ -46,6 +49,12 @@ def approve_requests(
     """Certify the keys in `requests`, all or none. Other nodes keep their keys and certificates."""
 
     def approve_all(authority: Authority, alliance: Alliance) -> Alliance:
+        if allow_replacement and all(is_key_listed(alliance, each) for each in requests):
+            raise InputError(
+                "--replace revokes no key, because each request has its node's current key; "
+                "request from a new directory, or run `cerise member apply` to publish an "
+                "earlier approval"
+            )
         for request in requests:
             alliance = _approve_request(authority, alliance, request, allow_replacement)
         return alliance
@@ -91,8 +100,17 @@ def renew_certificates(
     def renew_all(authority: Authority, alliance: Alliance) -> Alliance:
         for index, operator in enumerate(alliance.topology.operators):
             key_path = directory.get_signing_key_path(operator.name)
+            derived_key = derive_signing_key(authority, index)
+            is_derived = (
+                derived_key.public_key().public_bytes_raw() == alliance.operator_public_keys[index]
+            )
+            if operator.active and is_derived and not key_path.exists():
+                create_private_directory(key_path.parent)
+                save_private_key(key_path, derived_key)
             if operator.active and key_path.exists():
-                write_default_tokens(directory.path, alliance, index, load_signing_key(key_path))
+                write_default_tokens(
+                    directory.path, load_alliance(directory.path), index, load_signing_key(key_path)
+                )
         nodes = tuple(
             certify_node(authority, alliance, node, _get_public_key(node), lifetime)
             if node.key_fingerprint
@@ -120,22 +138,36 @@ def load_certificate(node: Node) -> x509.Certificate:
     return x509.load_pem_x509_certificate(node.certificate_pem.encode())
 
 
+def load_authority(directory: ClusterDirectory) -> tuple[Authority, Alliance]:
+    """Return the authority in `directory` and its verified manifest."""
+    key = load_tls_key(directory.authority_key_path)
+    current = verify_first_manifest(read_manifest(directory.path), directory.path)
+    if compute_cluster_id(key.public_key()) != current.cluster_id:
+        raise AuthorizationError(
+            f"{directory.authority_key_path} is not the authority of cluster "
+            f"{current.cluster_id}; restore the matching key or manifest"
+        )
+    # A release that is too old would drop the fields that it does not know.
+    check_active_version(current.active_version)
+    return Authority(key, current.ca_certificate_pem), current
+
+
+def is_key_listed(alliance: Alliance, request: JoinRequest) -> bool:
+    """Return whether the node of `request` already has the request's key."""
+    fingerprint = compute_key_fingerprint(request.get_tls_public_key())
+    return any(
+        (node.name, node.key_fingerprint) == (request.node_name, fingerprint)
+        for node in alliance.nodes
+    )
+
+
 def _revise_manifest(
     directory: ClusterDirectory,
     revise: Callable[[Authority, Alliance], Alliance],
     admin_key: ec.EllipticCurvePrivateKey | None = None,
 ) -> Alliance:
-    key = load_tls_key(directory.authority_key_path)
     with lock_public_files(directory.path):
-        current = verify_first_manifest(read_manifest(directory.path), directory.path)
-        if compute_cluster_id(key.public_key()) != current.cluster_id:
-            raise AuthorizationError(
-                f"{directory.authority_key_path} is not the authority of cluster "
-                f"{current.cluster_id}; restore the matching key or manifest"
-            )
-        # A release that is too old would drop the fields that it does not know.
-        check_active_version(current.active_version)
-        authority = Authority(key, current.ca_certificate_pem)
+        authority, current = load_authority(directory)
         revised = _record_additions(current, _record_departures(revise(authority, current)))
         if admin_key is not None:
             fingerprint = compute_key_fingerprint(admin_key.public_key())
@@ -148,6 +180,9 @@ def _revise_manifest(
                 revoked_key_fingerprints=(*current.revoked_key_fingerprints, *removed),
             )
             store_manifest(directory, revised, authority.sign_manifest(revised))
+        else:
+            # An interrupted command may have left node directories without it.
+            store_manifest(directory, current, read_manifest(directory.path))
         if admin_key is not None:
             # After the manifest: a key that no revision lists could never be revoked.
             write_admin_credential(directory, authority, revised, admin_key)

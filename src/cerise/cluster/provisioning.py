@@ -1,13 +1,19 @@
 """Creation of a cluster directory, and of the keys of nodes that live inside it."""
 
+import contextlib
+import hashlib
+import itertools
 import os
 import shutil
 import time
+from collections.abc import Iterator
 from datetime import timedelta
 from pathlib import Path
 
+from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 from msgspec.structs import replace
 
 from cerise.cluster.placement import place_nodes
@@ -20,7 +26,7 @@ from cerise.config.layout import (
     NodeSettings,
 )
 from cerise.config.topology import Topology
-from cerise.errors import InputError
+from cerise.errors import AuthorizationError, InputError
 from cerise.files import sync_directory, write_file_atomically
 from cerise.identity.authority import (
     CERTIFICATE_LIFETIME,
@@ -36,6 +42,7 @@ from cerise.identity.keys import (
     save_private_key,
 )
 from cerise.identity.manifests import install_manifest, write_manifest
+from cerise.identity.principal import read_unverified_principal
 from cerise.identity.tls import PeerIdentity, get_node_identity
 from cerise.identity.tokens import TokenRole, issue_token
 from cerise.runtime.lock import claim_data_directory
@@ -105,7 +112,10 @@ def generate_missing_keys(
     public_keys = list(alliance.operator_public_keys)
     for index, operator in enumerate(alliance.topology.operators):
         if operator.active and not public_keys[index] and index not in joining_operators:
-            signing_key = Ed25519PrivateKey.generate()
+            has_node = any(node.index == index for node in alliance.list_nodes(Role.OPERATOR))
+            signing_key = (
+                Ed25519PrivateKey.generate() if has_node else derive_signing_key(authority, index)
+            )
             write_default_tokens(directory.path, alliance, index, signing_key)
             save_private_key(directory.get_signing_key_path(operator.name), signing_key)
             public_keys[index] = signing_key.public_key().public_bytes_raw()
@@ -116,6 +126,14 @@ def generate_missing_keys(
         for node in alliance.nodes
     )
     return replace(alliance, nodes=nodes, operator_public_keys=tuple(public_keys))
+
+
+def derive_signing_key(authority: Authority, operator_index: int) -> Ed25519PrivateKey:
+    """Return the key of an operator without a node, which no node's backup would hold."""
+    secret = authority.key.private_numbers().private_value.to_bytes(32)
+    context = f"cerise operator signing key {operator_index}".encode()
+    seed = HKDF(hashes.SHA256(), length=32, salt=None, info=context).derive(secret)
+    return Ed25519PrivateKey.from_private_bytes(seed)
 
 
 def _provision_node(
@@ -158,19 +176,40 @@ def create_initial_data(directory: NodeDirectory, node: Node) -> None:
 def write_default_tokens(
     path: Path, alliance: Alliance, operator_index: int, signing_key: Ed25519PrivateKey
 ) -> None:
-    """Write one token of each role for the operator, valid as long as a certificate."""
+    """Write one token of each role for the operator, valid as long as a certificate.
+
+    Each keeps its predecessor's ID unless that is revoked, so one revocation ends both.
+    """
+    operator_name = alliance.topology.operators[operator_index].name
+    revoked_ids = {
+        entry.token_id
+        for entry in alliance.revoked_tokens
+        if entry.operator_index == operator_index
+    }
     for role in TokenRole:
+        token_path = ClusterDirectory(path).get_token_path(operator_name, role)
+        token_ids = _iterate_default_token_ids(token_path, signing_key, role)
         token = issue_token(
             alliance,
             signing_key,
             operator_index=operator_index,
             role=role,
             lifetime_seconds=CERTIFICATE_LIFETIME.total_seconds(),
+            token_id=next(each for each in token_ids if each not in revoked_ids),
         )
-        operator_name = alliance.topology.operators[operator_index].name
-        token_path = ClusterDirectory(path).get_token_path(operator_name, role)
         token_path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
         write_file_atomically(token_path, f"{token}\n".encode())
+
+
+def _iterate_default_token_ids(
+    token_path: Path, signing_key: Ed25519PrivateKey, role: TokenRole
+) -> Iterator[str]:
+    """Yield the stored token's ID, and then IDs that can be derived again if the file is lost."""
+    with contextlib.suppress(FileNotFoundError, AuthorizationError):
+        yield read_unverified_principal(token_path.read_text(errors="replace").strip()).token_id
+    for number in itertools.count():
+        signature = signing_key.sign(f"cerise default token ID\0{role}\0{number}".encode())
+        yield hashlib.sha256(signature).hexdigest()[:16]
 
 
 def write_admin_credential(
@@ -178,10 +217,11 @@ def write_admin_credential(
     authority: Authority,
     alliance: Alliance,
     key: ec.EllipticCurvePrivateKey,
+    lifetime: timedelta = CERTIFICATE_LIFETIME,
 ) -> None:
     """Write `key` and a certificate for it, for commands that run in `directory`."""
     identity = PeerIdentity(alliance.cluster_id, Role.ADMIN, 0, 0)
-    certificate = authority.issue_certificate(identity, key.public_key())
+    certificate = authority.issue_certificate(identity, key.public_key(), lifetime=lifetime)
     write_file_atomically(directory.admin_credential_path, encode_private_key(key), certificate)
 
 

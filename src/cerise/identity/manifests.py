@@ -6,6 +6,8 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from cerise.config.alliance import MANIFEST_FILE_NAME, Alliance, load_alliance
 from cerise.config.layout import CA_CERTIFICATE_FILE_NAME, NodeDirectory
 from cerise.errors import AuthorizationError
@@ -42,16 +44,31 @@ def install_manifest(path: Path, manifest: bytes, source: object) -> int:
     """Install `manifest` unless `path` has a higher revision. Returns the revision now there.
 
     Raises AuthorizationError unless the authority that `path` already trusts signed it, or if it
-    changes the privacy schedule or lowers the active version.
+    cannot follow the manifest there.
     """
     with lock_public_files(path):
         current = load_alliance(path)
         alliance = verify_manifest(manifest, source, current.ca_certificate_pem)
         if alliance.revision >= current.revision:
-            _check_privacy_schedule(current, alliance, source)
-            _check_version_order(current, alliance, source)
+            check_successor(current, alliance, source)
             write_manifest(path, alliance, manifest)
         return max(alliance.revision, current.revision)
+
+
+def check_successor(current: Alliance, revised: Alliance, source: object) -> None:
+    """Raise AuthorizationError if the authority signed `revised` without knowing `current`."""
+    _check_privacy_schedule(current, revised, source)
+    _check_version_order(current, revised, source)
+    if revised.revision == current.revision and revised != replace(current, revoked_tokens=()):
+        conflict = "differs from the installed manifest with that number"
+    elif not set(current.revoked_key_fingerprints) <= set(revised.revoked_key_fingerprints):
+        conflict = "reinstates a revoked key"
+    else:
+        return
+    raise AuthorizationError(
+        f"{source}: revision {revised.revision} {conflict}; restore the authority's "
+        f"{MANIFEST_FILE_NAME} from a node that has revision {current.revision}"
+    )
 
 
 def _check_privacy_schedule(current: Alliance, revised: Alliance, source: object) -> None:

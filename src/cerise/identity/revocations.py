@@ -3,10 +3,11 @@
 An operator revokes without the authority, and any node can pass the entries on.
 """
 
+import functools
 import re
 import time
 from collections import Counter, defaultdict
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from pathlib import Path
 
 import msgspec
@@ -21,11 +22,13 @@ from cerise.config.alliance import (
     RevocationFile,
     load_revocations,
 )
+from cerise.config.topology import MAX_OPERATOR_COUNT
 from cerise.errors import AuthorizationError
 from cerise.files import write_file_atomically
 from cerise.identity.manifests import lock_public_files
 
 MAX_REVOCATION_COUNT_PER_OPERATOR = 2000
+_SIGNATURE_BYTES = 64
 # Outlasts the token, so that a node whose clock is behind does not accept it again.
 _GRACE_SECONDS = 86_400
 # An entry with such an ID revokes the tokens of one site whose `site_generation` is lower.
@@ -64,51 +67,84 @@ def sign_revocation(
     return msgspec.structs.replace(unsigned, signature=signature)
 
 
-def merge_revocations(path: Path, alliance: Alliance, revocations: Iterable[Revocation]) -> int:
+def merge_revocations(path: Path, alliance: Alliance, revocations: Collection[Revocation]) -> int:
     """Add `revocations` to the directory `path`. Returns how many exceeded an operator's limit.
 
-    Entries of operators whose keys `alliance` lacks are dropped. The clock may be wrong, so an
-    expired entry is dropped only to make room. An invalid signature raises AuthorizationError and
-    adds nothing.
+    An invalid signature raises AuthorizationError, after the valid entries are stored.
     """
     with lock_public_files(path):
-        min_expiry_seconds = time.time() - _GRACE_SECONDS
         stored = load_revocations(path)
-        merged = set(stored)
-        expired_by_operator = defaultdict(list)
-        for entry in sorted(stored, key=lambda each: each.expiry_seconds, reverse=True):
-            if entry.expiry_seconds <= min_expiry_seconds:
-                expired_by_operator[entry.operator_index].append(entry)
-        counts = Counter(entry.operator_index for entry in merged)
-        public_keys = dict(enumerate(alliance.operator_public_keys))
-        surplus_count = 0
-        for entry in revocations:
-            public_key = public_keys.get(entry.operator_index)
-            if not public_key or entry in merged:
-                continue
-            if counts[entry.operator_index] >= MAX_REVOCATION_COUNT_PER_OPERATOR:
-                if entry.expiry_seconds <= min_expiry_seconds:
-                    continue
-                if not expired_by_operator[entry.operator_index]:
-                    surplus_count += 1
-                    continue
-                merged.remove(expired_by_operator[entry.operator_index].pop())
-                counts[entry.operator_index] -= 1
-            try:
-                Ed25519PublicKey.from_public_bytes(public_key).verify(
-                    entry.signature, _encode_statement(alliance, entry)
-                )
-            except InvalidSignature:
-                raise AuthorizationError(
-                    f"the revocation of token {entry.token_id!r} is not signed by operator "
-                    f"{entry.operator_index}; only a token's own operator can revoke it"
-                ) from None
-            merged.add(entry)
-            counts[entry.operator_index] += 1
-        if merged != set(stored):
-            content = msgspec.json.encode(RevocationFile(FORMAT_VERSION, tuple(sorted(merged))))
+        merged, surplus_count = combine_revocations(alliance, stored, revocations)
+        if merged != stored:
+            content = msgspec.json.encode(RevocationFile(FORMAT_VERSION, merged))
             write_file_atomically(path / REVOCATION_FILE_NAME, content, mode=0o644)
+    for entry in revocations:
+        if _has_invalid_signature(alliance, entry):
+            raise AuthorizationError(
+                f"the revocation of token {entry.token_id!r} is not signed by operator "
+                f"{entry.operator_index}; only a token's own operator can revoke it"
+            )
     return surplus_count
+
+
+def combine_revocations(
+    alliance: Alliance, stored: Iterable[Revocation], revocations: Iterable[Revocation]
+) -> tuple[tuple[Revocation, ...], int]:
+    """Return the sorted union, and how many of `revocations` exceeded an operator's limit.
+
+    Entries with an invalid signature are dropped, and new ones of operators whose keys `alliance`
+    lacks. The clock may be wrong, so an expired entry is dropped only to make room.
+    """
+    min_expiry_seconds = time.time() - _GRACE_SECONDS
+    merged = {entry for entry in stored if not _has_invalid_signature(alliance, entry)}
+    expired_by_operator = defaultdict(list)
+    for entry in sorted(merged, key=lambda each: (each.expiry_seconds, each), reverse=True):
+        if entry.expiry_seconds <= min_expiry_seconds:
+            expired_by_operator[entry.operator_index].append(entry)
+    counts = Counter(entry.operator_index for entry in merged)
+    surplus_count = 0
+    for entry in revocations:
+        if (
+            entry in merged
+            or not _get_public_key(alliance, entry)
+            or _has_invalid_signature(alliance, entry)
+        ):
+            continue
+        if counts[entry.operator_index] >= MAX_REVOCATION_COUNT_PER_OPERATOR:
+            if entry.expiry_seconds <= min_expiry_seconds:
+                continue
+            if not expired_by_operator[entry.operator_index]:
+                surplus_count += 1
+                continue
+            merged.remove(expired_by_operator[entry.operator_index].pop())
+            counts[entry.operator_index] -= 1
+        merged.add(entry)
+        counts[entry.operator_index] += 1
+    return tuple(sorted(merged)), surplus_count
+
+
+def _get_public_key(alliance: Alliance, entry: Revocation) -> bytes:
+    keys = alliance.operator_public_keys
+    return keys[entry.operator_index] if 0 <= entry.operator_index < len(keys) else b""
+
+
+def _has_invalid_signature(alliance: Alliance, entry: Revocation) -> bool:
+    """Return False also if `alliance` lacks the operator's key."""
+    public_key = _get_public_key(alliance, entry)
+    statement = _encode_statement(alliance, entry)
+    return bool(public_key) and not (
+        len(entry.signature) == _SIGNATURE_BYTES
+        and _is_signature_valid(public_key, entry.signature, statement)
+    )
+
+
+@functools.lru_cache(MAX_OPERATOR_COUNT * MAX_REVOCATION_COUNT_PER_OPERATOR)
+def _is_signature_valid(public_key: bytes, signature: bytes, statement: bytes) -> bool:
+    try:
+        Ed25519PublicKey.from_public_bytes(public_key).verify(signature, statement)
+    except InvalidSignature:
+        return False
+    return True
 
 
 def _encode_statement(alliance: Alliance, entry: Revocation) -> bytes:

@@ -49,6 +49,7 @@ def issue_token(
     subject: str | None = None,
     lifetime_seconds: float = DEFAULT_LIFETIME_SECONDS,
     renewal_secret: str | None = None,
+    token_id: str | None = None,
 ) -> str:
     """Return a token of operator `operator_index`. The region defaults to the operator's own.
 
@@ -71,7 +72,7 @@ def issue_token(
         subject=subject or default_subject,
         cluster_id=alliance.cluster_id,
         expiry_seconds=int(time.time() + lifetime_seconds),
-        token_id=secrets.token_hex(8),
+        token_id=token_id or secrets.token_hex(8),
         site_generation=compute_site_generations(alliance).get((operator_index, site_index), 0),
         renewal=renewal,
     )

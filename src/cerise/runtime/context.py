@@ -9,11 +9,19 @@ import structlog
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from prometheus_client import CollectorRegistry
 
-from cerise.config.alliance import LOCAL_HOSTS, LOOPBACK_HOST, Alliance, Node, load_alliance
+from cerise.config.alliance import (
+    LOCAL_HOSTS,
+    LOOPBACK_HOST,
+    Alliance,
+    Node,
+    load_alliance,
+    read_manifest,
+)
 from cerise.config.cluster_version import check_active_version
 from cerise.config.layout import NodeDirectory
 from cerise.errors import InputError
 from cerise.files import sync_directory
+from cerise.identity.authority import verify_first_manifest
 from cerise.identity.keys import load_signing_key
 from cerise.identity.tls import NodeTls, get_node_identity
 from cerise.transport.addresses import ALL_ADDRESSES, is_ip_address
@@ -36,6 +44,8 @@ class NodeContext:
                 f"{directory.path}: the manifest has cluster_id={self.alliance.cluster_id}, but "
                 f"the node joined {self.settings.cluster_id}; install that alliance's manifest"
             )
+        # A corrupt file could hold another limit or key, and still decode.
+        verify_first_manifest(read_manifest(directory.path), directory.path)
         check_active_version(self.alliance.active_version)
         self.node = self.alliance.get_node(self.settings.name)
         self.identity = get_node_identity(self.alliance, self.node)

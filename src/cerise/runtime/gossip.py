@@ -25,9 +25,11 @@ from cerise.config.alliance import (
     load_alliance,
     read_manifest,
 )
+from cerise.config.cluster_version import check_active_version
 from cerise.errors import CeriseError, UnavailableError
-from cerise.identity.manifests import install_manifest
-from cerise.identity.revocations import merge_revocations
+from cerise.identity.authority import verify_manifest
+from cerise.identity.manifests import check_successor, install_manifest
+from cerise.identity.revocations import combine_revocations, merge_revocations
 from cerise.identity.tls import get_node_identity
 from cerise.runtime.context import NodeContext
 from cerise.transport import Connection, Limits, Listener, Router, open_connection
@@ -37,6 +39,8 @@ _PUBLISH_METHOD = 2
 _MEAN_PULL_INTERVAL_SECONDS = 15.0
 _RETRY_INTERVAL_SECONDS = 1.0
 _CALL_TIMEOUT_SECONDS = 10.0
+_FIRST_PULL_TIMEOUT_SECONDS = 2.0
+_MANIFEST_SOURCE = "the received manifest"
 _LIMITS = Limits(max_payload_bytes=MAX_MANIFEST_BYTES, idle_timeout_seconds=_CALL_TIMEOUT_SECONDS)
 
 
@@ -62,10 +66,28 @@ def summarize_alliance(alliance: Alliance) -> Summary:
 
 def install_update(path: Path, update: Update) -> None:
     """Verify `update` and write what is new into the directory `path`."""
+    try:
+        if update.manifest is not None:
+            install_manifest(path, update.manifest, _MANIFEST_SOURCE)
+    finally:
+        if update.revocations:
+            merge_revocations(path, load_alliance(path), update.revocations)
+
+
+def _apply_update(alliance: Alliance, update: Update) -> Alliance:
+    """Return `alliance` with what is new and valid in `update`."""
+    known_revocations = alliance.revoked_tokens
     if update.manifest is not None:
-        install_manifest(path, update.manifest, "the received manifest")
-    if update.revocations:
-        merge_revocations(path, load_alliance(path), update.revocations)
+        with contextlib.suppress(CeriseError):
+            revised = verify_manifest(
+                update.manifest, _MANIFEST_SOURCE, alliance.ca_certificate_pem
+            )
+            if revised.revision > alliance.revision:
+                check_successor(alliance, revised, _MANIFEST_SOURCE)
+                check_active_version(revised.active_version)
+                alliance = revised
+    revocations, _ = combine_revocations(alliance, known_revocations, update.revocations)
+    return msgspec.structs.replace(alliance, revoked_tokens=revocations)
 
 
 async def pull_update(alliance: Alliance, node: Node, tls_context: ssl.SSLContext) -> Update:
@@ -108,6 +130,8 @@ class GossipService:
         self._reload_files = reload_files
         # One installation at a time bounds the threads that peers can occupy.
         self._install_lock = asyncio.Lock()
+        # What is in force only in memory, because the disk refused it.
+        self._unstored_update: Update | None = None
         router = Router()
         router.add_call_handler(_PULL_METHOD, self._handle_pull)
         router.add_call_handler(_PUBLISH_METHOD, self._handle_publish)
@@ -125,15 +149,28 @@ class GossipService:
         """Pull until cancelled."""
         with contextlib.closing(self._listener):
             while True:
+                await self._store_adopted_update()
                 has_pulled = await self._pull_from_random_peer()
                 interval = _MEAN_PULL_INTERVAL_SECONDS if has_pulled else _RETRY_INTERVAL_SECONDS
                 await asyncio.sleep(interval * random.uniform(0.5, 1.5))
 
-    async def _pull_from_random_peer(self) -> bool:
+    async def pull_from_region(self) -> None:
+        """Get what the region's running nodes have learned while this node was stopped."""
+        region_index = self._context.node.region_index
+        peers = [peer for peer in self._list_peers() if peer.region_index == region_index]
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_FIRST_PULL_TIMEOUT_SECONDS):
+                await asyncio.gather(*map(self._pull_from_peer, peers))
+
+    def _list_peers(self) -> list[Node]:
         context = self._context
-        peer = random.choice(
-            [each for each in context.alliance.nodes if each.name != context.node.name]
-        )
+        return [each for each in context.alliance.nodes if each.name != context.node.name]
+
+    async def _pull_from_random_peer(self) -> bool:
+        return await self._pull_from_peer(random.choice(self._list_peers()))
+
+    async def _pull_from_peer(self, peer: Node) -> bool:
+        context = self._context
         try:
             await self._install(await pull_update(context.alliance, peer, context.tls.peer_client))
         except UnavailableError:
@@ -166,5 +203,29 @@ class GossipService:
             try:
                 await asyncio.to_thread(install_update, self._context.directory.path, update)
             except OSError as error:
-                raise CeriseError(f"cannot store the update: {error.strerror}") from None
-        self._reload_files()
+                await self._adopt_in_memory(update)
+                raise CeriseError(
+                    f"cannot store the update: {error.strerror}; it is in force only in memory"
+                ) from None
+            finally:
+                self._reload_files()
+
+    async def _adopt_in_memory(self, update: Update) -> None:
+        context = self._context
+        # The thread only fills the cache of signatures: `context.alliance` can change meanwhile.
+        await asyncio.to_thread(_apply_update, context.alliance, update)
+        alliance = _apply_update(context.alliance, update)
+        if alliance == context.alliance:
+            return
+        manifest = self._unstored_update.manifest if self._unstored_update else None
+        if alliance.revision > context.alliance.revision:
+            manifest = update.manifest
+        self._unstored_update = Update(manifest, alliance.revoked_tokens, update.time_seconds)
+        context.adopt_alliance(alliance)
+
+    async def _store_adopted_update(self) -> None:
+        if update := self._unstored_update:
+            with contextlib.suppress(CeriseError):
+                await self._install(update)
+                if self._unstored_update is update:
+                    self._unstored_update = None

@@ -20,6 +20,7 @@ from cerise.config.alliance import (
 from cerise.config.cluster_version import MAX_CLUSTER_VERSION, check_active_version
 from cerise.errors import CeriseError
 from cerise.identity.authority import verify_manifest
+from cerise.identity.revocations import combine_revocations
 from cerise.runtime.context import NodeContext
 from cerise.runtime.steal import StealCollector, StealMeter
 
@@ -123,6 +124,9 @@ class NodeMonitor:
     def _reload_revocations(self) -> None:
         context = self._context
         revocations = load_revocations(context.directory.path)
+        # The file lacks the entries that a full disk refused.
+        if unstored := set(context.alliance.revoked_tokens).difference(revocations):
+            revocations, _ = combine_revocations(context.alliance, revocations, unstored)
         if revocations != context.alliance.revoked_tokens:
             context.adopt_alliance(replace(context.alliance, revoked_tokens=revocations))
 

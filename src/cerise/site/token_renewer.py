@@ -84,7 +84,10 @@ class TokenRenewer:
         max_pause_seconds = min(_MAX_PAUSE_SHARE * terms.lifetime_seconds, _MAX_PAUSE_SECONDS)
         try:
             successor = await self._fetch_successor()
-            self._verify_token(successor)
+            if self._verify_token(successor).expiry_seconds < self.principal.expiry_seconds:
+                raise AuthorizationError(
+                    "the new token expires before the current one; correct the operator's clock"
+                )
             # A token that an administrator has installed meanwhile takes precedence.
             if self._directory.load_token() == self._token:
                 write_file_atomically(self._directory.token_path, successor.encode())
