@@ -98,14 +98,16 @@ def sum_channels(site_name: str, channels: Sequence[Series]) -> Series:
     end = max(channel.end for channel in channels)
     total = np.zeros((end - start) // step_seconds)
     is_covered = np.zeros(len(total), bool)
-    for _, parts in itertools.groupby(channels, lambda channel: channel.channel):
+    for _, group in itertools.groupby(channels, lambda channel: channel.channel):
+        parts = list(group)
         # One channel has one part per resolution, and they do not overlap.
         values = np.fmax.reduce(
             [part.resample(step_seconds).select_range(start, end).values for part in parts]
         )
-        # A channel counts from its first to its last value; a gap in between is a gap.
-        first_index, last_index = np.flatnonzero(~np.isnan(values))[[0, -1]]
-        total[first_index : last_index + 1] += values[first_index : last_index + 1]
-        is_covered[first_index : last_index + 1] = True
+        # A channel counts from its first to its last interval, with or without a value.
+        first_index = (min(part.first_start for part in parts) - start) // step_seconds
+        end_index = (max(part.end for part in parts) - start) // step_seconds
+        total[first_index:end_index] += values[first_index:end_index]
+        is_covered[first_index:end_index] = True
     total[~is_covered] = np.nan
     return Series(site_name, SeriesKind.LOAD, "kW", start, step_seconds, total)

@@ -102,14 +102,15 @@ def sum_readings(
 
     If the registers usually have a reading together, one that is missing makes the sum a gap.
     """
+    parts = list(parts)
     timestamps, values = zip(*(_sort_readings(name, *part) for part in parts), strict=True)
     distinct, indices = np.unique(np.concatenate(timestamps), return_inverse=True)
     sums = np.bincount(indices, np.concatenate(values)).astype(np.float64)
     is_zero, is_shared = sums == 0, np.bincount(indices) > 1
-    for register_times in timestamps:
+    for register_times, (row_times, _) in zip(timestamps, parts, strict=True):
         is_present = np.isin(distinct, register_times)
         if 2 * np.count_nonzero(is_present & is_shared) > len(distinct):
-            is_installed = (register_times[0] < distinct) & (distinct < register_times[-1])
+            is_installed = (row_times.min() <= distinct) & (distinct <= row_times.max())
             sums[~is_present & (is_installed | is_zero)] = np.nan
     return distinct, sums
 

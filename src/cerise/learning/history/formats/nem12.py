@@ -3,13 +3,14 @@
 import csv
 import functools
 from collections.abc import Iterable, Iterator
+from dataclasses import replace
 from datetime import datetime, timedelta, timezone
 
 import numpy as np
 
 from cerise.errors import InputError
 from cerise.learning.history.formats.buffer import ReadingBuffer, SeriesKey
-from cerise.learning.history.formats.grid import build_buffered_series
+from cerise.learning.history.formats.grid import build_series
 from cerise.learning.history.formats.publishers import NEM_OFFSET_HOURS
 from cerise.learning.history.options import ReadOptions
 from cerise.learning.history.series import Series, SeriesKind, Timestamps, Values
@@ -25,7 +26,27 @@ def read_nem12(lines: Iterable[str], separator: str, options: ReadOptions) -> It
     with ReadingBuffer(options.series_names) as buffer:
         for key, starts, values in _read_days(lines, separator):
             buffer.add_readings(key, starts, values)
-        yield from build_buffered_series(buffer)
+        load_channels: dict[str, set[str]] = {}
+        for key in buffer.get_keys():
+            if key.kind is SeriesKind.LOAD:
+                load_channels.setdefault(_get_meter_point(key), set()).add(key.channel)
+        for key in sorted(buffer.get_keys()):
+            is_summed = (
+                key.kind is SeriesKind.LOAD and len(load_channels[_get_meter_point(key)]) > 1
+            )
+            build = _build_padded_series if is_summed else build_series
+            yield from build(key, *buffer.read_readings(key))
+
+
+def _get_meter_point(key: SeriesKey) -> str:
+    return key.name.removesuffix(f" {key.channel}")
+
+
+def _build_padded_series(key: SeriesKey, starts: Timestamps, values: Values) -> Iterator[Series]:
+    """Yield the series with its leading and trailing null intervals, which are gaps in a sum."""
+    for extent in build_series(key, starts, np.zeros(len(starts))):
+        series = next(build_series(key, starts, values), replace(extent, values=np.empty(0)))
+        yield series.select_range(extent.first_start, extent.end)
 
 
 def _read_days(

@@ -1,0 +1,53 @@
+"""Inputs that must be stored correctly or refused, and must not damage stored values."""
+
+from datetime import UTC, datetime
+
+import pytest
+
+from cerise.learning.history.importer import import_files
+from cerise.learning.history.store import HistoryStore
+
+
+@pytest.fixture
+def store(tmp_path):
+    return HistoryStore(tmp_path / "history")
+
+
+def import_lines(store, lines, options=None, name="a", **arguments):
+    path = store.path.parent.with_name(f"{name}.csv")
+    path.write_text("\n".join(lines), encoding="utf-8")
+    import_files(store, [path], options, name=name, **arguments)
+    return store.read_series(name)
+
+
+def create_nem12(**qualities_by_channel):
+    lines = []
+    for channel, qualities in qualities_by_channel.items():
+        lines.append(f"200,NMI0000001,E1E2,1,{channel},N1,M1,kWh,30,")
+        lines += [f"300,2025010{day},{'1,' * 48}{flag}" for day, flag in enumerate(qualities, 1)]
+    return lines
+
+
+def create_table(header, cells="5"):
+    return [header, *(f"2025-07-14 0{hour}:00,{cells}" for hour in range(3))]
+
+
+START = datetime(2025, 7, 14, tzinfo=UTC).timestamp()
+
+
+@pytest.mark.parametrize("qualities", ["AAN", "NAA"])
+def test_null_day_of_one_channel_is_a_gap(store, qualities):
+    assert import_lines(store, create_nem12(E1=qualities, E2="AAA")).values.tolist() == [4] * 96
+
+
+def test_null_channel_replaces_nothing(store):
+    import_lines(store, create_nem12(E1="A", E2="A"))
+    series = import_lines(store, create_nem12(E1="N", E2="A"), replace_values=True)
+    assert series.values.tolist() == [4] * 48
+
+
+def test_empty_last_cell_of_a_register_replaces_nothing(store):
+    lines = create_table("start_utc,import peak [kWh],import controlled [kWh]", "5,1")
+    import_lines(store, lines)
+    lines[-1] = lines[-1].replace(",5,", ",,")
+    assert import_lines(store, lines, replace_values=True).values.tolist() == [6] * 3
