@@ -4,6 +4,7 @@ from datetime import UTC, datetime
 
 import pytest
 
+from cerise.errors import InputError
 from cerise.learning.history.importer import import_files
 from cerise.learning.history.store import HistoryStore
 
@@ -51,3 +52,10 @@ def test_empty_last_cell_of_a_register_replaces_nothing(store):
     import_lines(store, lines)
     lines[-1] = lines[-1].replace(",5,", ",,")
     assert import_lines(store, lines, replace_values=True).values.tolist() == [6] * 3
+
+
+def test_correction_without_a_configured_channel_is_refused(store):
+    import_lines(store, create_nem12(E1="A", E2="A"))
+    with pytest.raises(InputError, match="NMI0000001 E1"):
+        import_lines(store, create_nem12(E2="A"), replace_values=True)
+    assert store.read_series("a").values.tolist() == [4] * 48

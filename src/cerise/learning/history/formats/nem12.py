@@ -2,6 +2,7 @@
 
 import csv
 import functools
+import re
 from collections.abc import Iterable, Iterator
 from dataclasses import replace
 from datetime import datetime, timedelta, timezone
@@ -24,7 +25,7 @@ _QUALITY_FLAGS = ("A", "E", "F", "N", "S", "V")
 def read_nem12(lines: Iterable[str], separator: str, options: ReadOptions) -> Iterator[Series]:
     """Yield one series per meter point (NMI) and channel. `E` channels are loads."""
     with ReadingBuffer(options.series_names) as buffer:
-        for key, starts, values in _read_days(lines, separator):
+        for key, starts, values in _read_days(lines, separator, options):
             buffer.add_readings(key, starts, values)
         load_channels: dict[str, set[str]] = {}
         for key in buffer.get_keys():
@@ -50,9 +51,11 @@ def _build_padded_series(key: SeriesKey, starts: Timestamps, values: Values) -> 
 
 
 def _read_days(
-    lines: Iterable[str], separator: str
+    lines: Iterable[str], separator: str, options: ReadOptions
 ) -> Iterator[tuple[SeriesKey, Timestamps, Values]]:
     key = None
+    configured_names: set[str] = set()
+    present_names: set[str] = set()
     day: tuple[SeriesKey, Timestamps, Values] | None = None
     record_type, has_header = "", False
     reader = csv.reader(lines, delimiter=separator, skipinitialspace=True)
@@ -68,8 +71,11 @@ def _read_days(
         try:
             if record_type == "200":
                 key = _parse_channel(row)
+                for channel in re.findall(r"E\d", row[2].upper()):
+                    configured_names.add(f"{row[1].strip()} {channel}")
             elif record_type == "300" and key is not None:
                 day = (key, *_parse_day(row, key.interval_seconds))
+                present_names.add(key.name)
             elif record_type == "400" and day is not None:
                 first_number, last_number = int(row[1]), int(row[2])
                 if not 1 <= first_number <= last_number <= len(day[2]):
@@ -92,6 +98,11 @@ def _read_days(
     # Retailers' portals omit both the 100 and the 900 record.
     if has_header and record_type != "900":
         raise InputError("the file does not end with a 900 record, so it may be truncated")
+    if (missing_names := configured_names - present_names) and not options.series_names:
+        raise InputError(
+            f"the NMI configuration lists channel {min(missing_names)!r}, but the file has no "
+            "data for it; request all E channels, or select the channels to add up with --series"
+        )
     if day is not None:
         yield day
 
