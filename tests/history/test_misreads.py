@@ -59,3 +59,11 @@ def test_correction_without_a_configured_channel_is_refused(store):
     with pytest.raises(InputError, match="NMI0000001 E1"):
         import_lines(store, create_nem12(E2="A"), replace_values=True)
     assert store.read_series("a").values.tolist() == [4] * 48
+
+
+def test_price_keeps_its_region(store):
+    lines = create_table("start_utc,price [EUR/MWh]")
+    import_lines(store, lines, region="north")
+    with pytest.raises(InputError, match="--name"):
+        import_lines(store, lines, region="south")
+    assert store.read_series("a").region == "north"

@@ -311,6 +311,11 @@ def _merge_summary(connection: sqlite3.Connection, series: Series) -> None:
             f"series {series.name!r} is stored as a {stored.kind} in {stored.unit}, but the new "
             f"values are a {series.kind} in {series.unit}; import them under another name"
         )
+    if series.kind is SeriesKind.PRICE and len({stored.region, series.region} - {""}) > 1:
+        raise InputError(
+            f"series {series.name!r} is the price of region {stored.region!r}; pass --name to "
+            f"store another price for region {series.region!r}, or first run `cerise data remove`"
+        )
     connection.execute(
         "INSERT OR REPLACE INTO series VALUES (?, ?, ?, ?, ?, ?, ?, ?)",
         (
