@@ -67,3 +67,8 @@ def test_price_keeps_its_region(store):
     with pytest.raises(InputError, match="--name"):
         import_lines(store, lines, region="south")
     assert store.read_series("a").region == "north"
+
+
+@pytest.mark.parametrize("header", ["Start - End (UTC)", "Time (converted to UTC)"])
+def test_start_header_is_not_read_as_end(store, header):
+    assert import_lines(store, create_table(f"{header},a [kW]")).first_start == START

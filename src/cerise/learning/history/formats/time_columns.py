@@ -20,6 +20,8 @@ from cerise.learning.history.formats.timestamps import (
 _MAX_COLUMN_COUNT = 8
 _END_WORDS = {"end", "ending", "to", "until", "bis", "ende", "settlementdate", "he"}
 _START_WORDS = {"from", "von"}
+_START_PREFIX = re.compile(r"start|begin|anfang|(from|von)$")
+_CONVERSION = re.compile(r"\b(converted to|to (utc|gmt|local|ces?t))\b")
 _TIME_WORD = re.compile(r"time|timestamp|datetime|date|start|end|utc|unix|epoch|ts")
 # Under these headers, `7` and `10.15` are times of day and not readings.
 _CLOCK_HEADER = re.compile(
@@ -64,7 +66,15 @@ def is_time_cell(header: str, cell: str) -> bool:
 def is_interval_end(headers: Sequence[str]) -> bool:
     """Return whether the `headers` of the time columns say that a time ends its interval."""
     words = [word for header in headers for word in split_words(header)]
-    return not _END_WORDS.isdisjoint(words) and _START_WORDS.isdisjoint(words[-3:])
+    return any(map(_has_leading_end_word, headers)) and _START_WORDS.isdisjoint(words[-3:])
+
+
+def _has_leading_end_word(header: str) -> bool:
+    """Return whether `header` names an end before any start, unlike `Start - End`."""
+    words = _CONVERSION.sub("", " ".join(split_words(header))).split()
+    return not _END_WORDS.isdisjoint(
+        itertools.takewhile(lambda word: not _START_PREFIX.match(word), words)
+    )
 
 
 def find_header_timezone(headers: Sequence[str]) -> str | None:
