@@ -72,3 +72,12 @@ def test_price_keeps_its_region(store):
 @pytest.mark.parametrize("header", ["Start - End (UTC)", "Time (converted to UTC)"])
 def test_start_header_is_not_read_as_end(store, header):
     assert import_lines(store, create_table(f"{header},a [kW]")).first_start == START
+
+
+@pytest.mark.parametrize("month", ["25-03-", "25/03/", "25.03."])
+def test_leading_two_digit_year_is_refused(store, month):
+    with pytest.raises(InputError, match="--date-order"):
+        import_lines(
+            store,
+            ["start_utc,a [kW]", f"{month}14 23:00,5", f"{month}15 00:00,4", f"{month}15 01:00,4"],
+        )

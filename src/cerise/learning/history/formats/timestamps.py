@@ -122,7 +122,9 @@ def parse_timestamps(
     """Parse `texts`. `timezone` applies to those without a UTC offset."""
     parts = list(map(_split_timestamp, _remove_range_ends(texts), line_numbers))
     dates = {date_text for date_text, _, _ in parts}
-    date_order = date_order or _infer_date_order(dates)
+    if not date_order:
+        date_order = _infer_date_order(dates)
+        _check_year_position(dates, date_order)
     midnights = {date_text: _parse_date(date_text, date_order) for date_text in dates}
     seconds = np.empty(len(texts), np.int64)
     for index, (date_text, day_seconds, _) in enumerate(parts):
@@ -217,6 +219,23 @@ def _infer_date_order(dates: set[str]) -> str:
                 "pass --date-order dmy or --date-order mdy"
             )
     return "dmy"
+
+
+def _check_year_position(dates: set[str], date_order: str) -> None:
+    """Raise InputError if dates of three two-digit fields may start with the year."""
+    texts = sorted(text for text in dates if re.fullmatch(r"\d\d[-/.]\d\d[-/.]\d\d", text))
+    spans = []
+    for century in ("20", ""):
+        parsed = (_parse_date(century + text, date_order) for text in texts)
+        midnights = [midnight for midnight in parsed if midnight is not None]
+        if not texts or len(midnights) < len(texts):
+            return
+        spans.append(max(midnights) - min(midnights))
+    if spans[0] < spans[1] or (spans[0] == spans[1] and "-" in texts[0]):
+        raise InputError(
+            f"date {texts[0]!r} is ambiguous: the year may come first or last; write it with "
+            f"four digits, or pass --date-order {date_order} if it comes last"
+        )
 
 
 def _parse_date(text: str, date_order: str) -> int | None:
