@@ -6,6 +6,7 @@ import pytest
 
 from cerise.errors import InputError
 from cerise.learning.history.importer import import_files
+from cerise.learning.history.options import ReadOptions
 from cerise.learning.history.store import HistoryStore
 
 
@@ -81,3 +82,9 @@ def test_leading_two_digit_year_is_refused(store, month):
             store,
             ["start_utc,a [kW]", f"{month}14 23:00,5", f"{month}15 00:00,4", f"{month}15 01:00,4"],
         )
+
+
+def test_total_price_is_private(store):
+    lines = create_table("date,Total price [€/MWh]")
+    assert import_lines(store, lines, ReadOptions(timezone="UTC")).first_start == START
+    assert not store.list_series()[0].is_public

@@ -14,7 +14,8 @@ _SMARD_HEADER = re.compile(
     r".*\] *(originalauflösung|berechnete auflösung|(original|calculated) resolution).*"
     r"|(deutschland|germany|de/at/lu|d[äe]n[e]?mark [12]|∅|belgi|frankreich|france|niederlande"
     r"|netherlands|österreich|austria|pol(en|and)|schwe[di]|sweden|switzerland|norw|tschechien"
-    r"|czech|itali|northern italy|slo[vw]enia?|ungarn|hungary|gesamt|total).*\[((€|euro)/)?mwh\]",
+    r"|czech|itali|northern italy|slo[vw]enia?|ungarn|hungary).*\[((€|euro)/)?mwh\]"
+    r"|(gesamt|total).*\[mwh\]",
     re.IGNORECASE,
 )
 _SMARD_FIRST_HEADERS = {
