@@ -88,3 +88,12 @@ def test_total_price_is_private(store):
     lines = create_table("date,Total price [€/MWh]")
     assert import_lines(store, lines, ReadOptions(timezone="UTC")).first_start == START
     assert not store.list_series()[0].is_public
+
+
+@pytest.mark.parametrize("zone", ["GMT/BST", "UTC+0/+1"])
+def test_header_with_summer_time_uses_timezone_option(store, zone):
+    lines = create_table(f"Time ({zone}),a [kW]")
+    assert (
+        import_lines(store, lines, ReadOptions(timezone="Europe/London")).first_start
+        == START - 3600
+    )

@@ -39,6 +39,9 @@ _AUDIT_WORD = re.compile(
 _HEADER_TIMEZONE = re.compile(
     r"(?:(?:utc|(?<!m)gmt)(?![a-z])|(?<![a-z])(?:utc|gmt)) ?(?:([-+])(\d\d?):?(\d\d)?)?"
 )
+_VARIABLE_OFFSET = re.compile(
+    r"(?:utc|gmt)[-+\d: ]*(?:/|or) ?(?:bst|ist|(?:utc|gmt)? ?[-+]?\d)|bst ?/ ?gmt", re.IGNORECASE
+)
 
 
 class _Rank(NamedTuple):
@@ -80,7 +83,7 @@ def _has_leading_end_word(header: str) -> bool:
 def find_header_timezone(headers: Sequence[str]) -> str | None:
     """Return `UTC` or the offset from it that one of `headers` states."""
     match = _HEADER_TIMEZONE.search(re.sub(r"(?<=[a-z])(?=[A-Z])", " ", " ".join(headers)).lower())
-    if match is None:
+    if match is None or any(map(_VARIABLE_OFFSET.search, headers)):
         return None
     return f"{match[1]}{int(match[2]):02}:{match[3] or '00'}" if match[1] else "UTC"
 
