@@ -97,3 +97,10 @@ def test_header_with_summer_time_uses_timezone_option(store, zone):
         import_lines(store, lines, ReadOptions(timezone="Europe/London")).first_start
         == START - 3600
     )
+
+
+def test_clock_range_may_span_a_clock_change(store):
+    ranges = ("01:30-01:45", "01:45-03:00", "03:00-03:15")
+    lines = ["date,time,a [kW]", *(f"2025-03-30,{text},5" for text in ranges)]
+    series = import_lines(store, lines, ReadOptions(timezone="Europe/Berlin"))
+    assert (series.interval_seconds, series.values.tolist()) == (900, [5] * 3)

@@ -157,15 +157,19 @@ def _require_time_of_day(seconds: Timestamps) -> None:
 
 def _remove_range_ends(texts: list[str]) -> list[str]:
     """Return the starts if every text is a range such as `10:00-10:15`, which is no UTC offset."""
-    starts = []
+    starts, durations = [], []
     for text in texts:
         match = _CLOCK_RANGE.fullmatch(text)
         if match is None:
             return texts
         hour, minute, end_hour, end_minute = map(int, match.groups()[1:])
-        if not 0 < (60 * (end_hour - hour) + end_minute - minute) % 1440 <= 60:
-            return texts
+        durations.append((60 * (end_hour - hour) + end_minute - minute) % 1440)
         starts.append(match[1])
+    regular = [minutes for minutes in durations if 0 < minutes <= 60]
+    # A clock change moves the end of a range by one hour.
+    allowed = {(minutes + shift) % 1440 for minutes in set(regular) for shift in (-60, 0, 60)}
+    if 2 * len(regular) <= len(durations) or not allowed.issuperset(durations):
+        return texts
     return starts if len({text[-5:] for text in texts}) > 1 else texts
 
 
