@@ -104,3 +104,16 @@ def test_clock_range_may_span_a_clock_change(store):
     lines = ["date,time,a [kW]", *(f"2025-03-30,{text},5" for text in ranges)]
     series = import_lines(store, lines, ReadOptions(timezone="Europe/Berlin"))
     assert (series.interval_seconds, series.values.tolist()) == (900, [5] * 3)
+
+
+def test_price_stored_before_the_write_lock_is_seen(store, monkeypatch):
+    lines = create_table("start_utc,price [EUR/MWh]")
+    other = HistoryStore(store.path.parent)
+
+    def append_after_other_import(*arguments, **options):
+        import_lines(other, lines, name="b", region="north")
+        return other.append_series(*arguments, **options)
+
+    monkeypatch.setattr(store, "append_series", append_after_other_import)
+    with pytest.raises(InputError, match="one price"):
+        import_lines(store, lines, region="north")

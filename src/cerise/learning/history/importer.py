@@ -45,14 +45,15 @@ def import_files(
     skipped_names: list[str] = []
     price_names: dict[str, set[str]] = {}
     public_names: list[str] = []
-    for summary in store.list_series(SeriesKind.PRICE):
-        price_names.setdefault(summary.region, set()).add(summary.name)
-        if summary.is_public:
-            public_names.append(summary.name)
     for text in (name, region):
         validate_name(text or "")
 
     def read_paths() -> Iterator[Series]:
+        # `append_series` holds the write lock here, so no other import can add a price.
+        for summary in store.list_series(SeriesKind.PRICE):
+            price_names.setdefault(summary.region, set()).add(summary.name)
+            if summary.is_public:
+                public_names.append(summary.name)
         for path in paths:
             series_list = stream_file(path, options, skipped_names)
             if not allow_rising:
