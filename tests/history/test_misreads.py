@@ -1,7 +1,9 @@
 """Inputs that must be stored correctly or refused, and must not damage stored values."""
 
+import sqlite3
 from datetime import UTC, datetime
 
+import numpy as np
 import pytest
 
 from cerise.errors import InputError
@@ -117,3 +119,20 @@ def test_price_stored_before_the_write_lock_is_seen(store, monkeypatch):
     monkeypatch.setattr(store, "append_series", append_after_other_import)
     with pytest.raises(InputError, match="one price"):
         import_lines(store, lines, region="north")
+
+
+def test_removal_erases_renamed_readings(store, monkeypatch):
+    connect = sqlite3.connect
+
+    def connect_without_secure_delete(*arguments, **options):
+        connection = connect(*arguments, **options)
+        connection.execute("PRAGMA secure_delete = OFF")
+        return connection
+
+    monkeypatch.setattr(sqlite3, "connect", connect_without_secure_delete)
+    lines = ["timestamp,a [kW]", *(f"{int(START) + 900 * index},12.34" for index in range(20_000))]
+    for name in "ab":
+        import_lines(store, lines, name=name, allow_duplicates=True)
+    store.rename_meter("a", "b", lambda _: None)
+    store.remove_series(["b"])
+    assert store.path.read_bytes().count(np.float64(12.34).tobytes()) == 0

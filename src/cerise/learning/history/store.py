@@ -211,7 +211,6 @@ class HistoryStore:
         """Erase the series in `names`, or raise InputError and erase none if one is not stored."""
         self._check_names(names)
         with self._open_transaction("IMMEDIATE") as connection:
-            connection.execute("PRAGMA secure_delete = ON")
             MeterNames(connection).record_removal(names)
             for table in ("series", "chunks"):
                 connection.executemany(f"DELETE FROM {table} WHERE name = ?", zip(names))
@@ -252,6 +251,7 @@ class HistoryStore:
 
     def _prepare_schema(self, connection: sqlite3.Connection) -> None:
         connection.execute("PRAGMA synchronous = FULL")
+        connection.execute("PRAGMA secure_delete = ON")
         (version,) = connection.execute("PRAGMA user_version").fetchone()
         if version == 0:
             connection.execute("PRAGMA page_size = 16384")
