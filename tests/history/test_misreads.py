@@ -1,6 +1,8 @@
 """Inputs that must be stored correctly or refused, and must not damage stored values."""
 
+import contextlib
 import sqlite3
+import time
 from datetime import UTC, datetime
 
 import numpy as np
@@ -10,6 +12,7 @@ from cerise.errors import InputError
 from cerise.learning.history.importer import import_files
 from cerise.learning.history.options import ReadOptions
 from cerise.learning.history.store import HistoryStore
+from cerise.site.readings import Reading, store_readings
 
 
 @pytest.fixture
@@ -37,6 +40,23 @@ def create_table(header, cells="5"):
 
 
 START = datetime(2025, 7, 14, tzinfo=UTC).timestamp()
+RECENT_START = int(time.time()) // 3600 * 3600 - 3 * 3600
+
+
+def import_values(store, lines, **options):
+    """Return the stored values, or None if the file is refused."""
+    try:
+        return import_lines(store, lines, ReadOptions(**options)).values.tolist()
+    except InputError:
+        return None
+
+
+def post_reading(store, offset_seconds, power_kw, duration_seconds, replace_values=False):
+    """Store one reading and return the meter's values without gaps."""
+    start = datetime.fromtimestamp(RECENT_START + offset_seconds, UTC)
+    store_readings(store, "a", [Reading(start, power_kw, None, duration_seconds)], replace_values)
+    values = store.read_series("a").values
+    return values[~np.isnan(values)].tolist()
 
 
 @pytest.mark.parametrize("qualities", ["AAN", "NAA"])
@@ -136,3 +156,162 @@ def test_removal_erases_renamed_readings(store, monkeypatch):
     store.rename_meter("a", "b", lambda _: None)
     store.remove_series(["b"])
     assert store.path.read_bytes().count(np.float64(12.34).tobytes()) == 0
+
+
+@pytest.mark.xfail(
+    reason="Import ignores a table's end column, so fewer than 12 rows at another resolution"
+    " get the wrong power.",
+    raises=AssertionError,
+    strict=True,
+)
+def test_stated_interval_is_used(store):
+    edges = [int(START) + 900 * index for index in (*range(17), 20, 24)]
+    lines = [f"{edges[index]},{edges[index + 1]},5" for index in range(18)]
+    assert import_lines(store, ["start_utc,end_utc,a [kWh]", *lines]).values[-1] == 5
+
+
+@pytest.mark.xfail(
+    reason="An hourly table that ends with fewer than 12 quarter hours, such as the ENTSO-E "
+    "File Library's September 2025, is refused.",
+    raises=AssertionError,
+    strict=True,
+)
+def test_resolution_code_is_used(store):
+    lines = ["DateTime(UTC),ResolutionCode,AreaCode,Price[Currency/MWh],Currency"]
+    lines += [f"2025-09-30 {hour:02}:00,PT60M,10YNL----------L,5,EUR" for hour in range(23)]
+    lines += [
+        f"2025-09-30 23:{minute:02},PT15M,10YNL----------L,5,EUR" for minute in (0, 15, 30, 45)
+    ]
+    assert import_values(store, lines) == [5] * 96
+
+
+@pytest.mark.xfail(
+    reason="In an unordered table of local times, the two autumn hours can be swapped.",
+    raises=AssertionError,
+    strict=True,
+)
+def test_row_order_does_not_swap_the_repeated_hour(store):
+    lines = [
+        "time,a [kW]",
+        *(
+            f"2025-10-26 0{hour}:00,{value}"
+            for hour, value in ((0, 1), (3, 5), (2, 4), (1, 2), (2, 3), (4, 6))
+        ),
+    ]
+    assert import_values(store, lines, timezone="Europe/Berlin") in (None, [1, 2, 3, 4, 5, 6])
+
+
+@pytest.mark.xfail(
+    reason="A cumulative register that resets daily is imported as interval energy.",
+    raises=AssertionError,
+    strict=True,
+)
+def test_daily_register_is_not_interval_energy(store):
+    lines = [
+        "timestamp,a [kWh]",
+        *(f"{int(START) + 3600 * hour},{hour % 24 + 1}" for hour in range(168)),
+    ]
+    assert import_values(store, lines) in (None, [1] * 168)
+
+
+@pytest.mark.xfail(
+    reason="A repeated autumn hour that is numbered 25 is imported as the last hour of the day.",
+    raises=AssertionError,
+    strict=True,
+)
+def test_hour_25_may_be_the_repeated_hour(store):
+    lines = [
+        "date,hour,a [kW]",
+        *(f"2025-11-02,{hour},{index}" for index, hour in enumerate([1, 2, 25, *range(3, 25)])),
+    ]
+    assert import_values(store, lines, timezone="America/Los_Angeles") in (None, list(range(25)))
+
+
+@pytest.mark.xfail(
+    reason="A production column in an unknown language is imported as a site.",
+    raises=AssertionError,
+    strict=True,
+)
+def test_unknown_production_header_is_not_a_site(store, tmp_path):
+    path = tmp_path / "meter.csv"
+    path.write_text("\n".join(create_table("start_utc,Kulutus,Tuotanto", "5,1")))
+    with contextlib.suppress(InputError):
+        import_files(store, [path], ReadOptions(unit="kWh"))
+    assert len(store.list_series()) <= 1
+
+
+@pytest.mark.xfail(
+    reason="A NEM12 channel that has no record for a file's first or last days counts as 0 "
+    "there, also with `--replace`.",
+    raises=AssertionError,
+    strict=True,
+)
+def test_correction_with_a_shorter_channel_keeps_the_sum(store):
+    import_lines(store, create_nem12(E1="AA", E2="AA"))
+    with contextlib.suppress(InputError):
+        import_lines(store, create_nem12(E1="A", E2="AA"), replace_values=True)
+    assert store.read_series("a").values.tolist() == [4] * 96
+
+
+@pytest.mark.xfail(
+    reason="A tariff register that is empty in at least half of a table's rows counts as 0 "
+    "there, also with `--replace`.",
+    raises=AssertionError,
+    strict=True,
+)
+def test_mostly_empty_register_replaces_nothing(store):
+    header = "start_utc,import peak [kWh],import controlled [kWh]"
+    import_lines(store, create_table(header, "5,1"))
+    with contextlib.suppress(InputError):
+        import_lines(store, create_table(header, ",1"), replace_values=True)
+    assert store.read_series("a").values.tolist() == [6] * 3
+
+
+@pytest.mark.xfail(
+    reason="A posted reading undoes imported corrections of nearby readings that were posted"
+    " in the last 7 days.",
+    raises=AssertionError,
+    strict=True,
+)
+def test_posted_reading_keeps_an_imported_correction(store):
+    post_reading(store, 0, 9000, 600)
+    import_lines(
+        store,
+        ["timestamp,a [kW]", f"{RECENT_START},90", f"{RECENT_START + 300},80"],
+        replace_values=True,
+    )
+    assert post_reading(store, 600, 70, 300) == [90, 80, 70]
+
+
+@pytest.mark.xfail(
+    reason="A posted period is lost from the time of a sample inside it that arrived first.",
+    raises=AssertionError,
+    strict=True,
+)
+def test_period_resumes_after_a_sample(store):
+    post_reading(store, -300, 800, 300)
+    post_reading(store, 60, 800, None)
+    assert post_reading(store, 0, 800, 3600) == [800] * 13
+
+
+@pytest.mark.xfail(
+    reason="`data remove` leaves a site's recently posted readings on disk, and the next "
+    "reading restores those near it.",
+    raises=AssertionError,
+    strict=True,
+)
+def test_removed_readings_do_not_return(store):
+    post_reading(store, 0, 9000, 300)
+    store.remove_series(["a"])
+    assert post_reading(store, 300, 70, 300) == [70]
+
+
+@pytest.mark.xfail(
+    reason="Replacing a posted reading with a shorter one leaves the old power in the "
+    "remaining intervals.",
+    raises=AssertionError,
+    strict=True,
+)
+def test_shorter_replacement_leaves_a_gap(store):
+    post_reading(store, 0, 9000, 3600)
+    assert post_reading(store, 0, 90, 900, replace_values=True) == [90] * 3
