@@ -75,9 +75,8 @@ def is_interval_end(headers: Sequence[str]) -> bool:
 def _has_leading_end_word(header: str) -> bool:
     """Return whether `header` names an end before any start, unlike `Start - End`."""
     words = _CONVERSION.sub("", " ".join(split_words(header))).split()
-    return not _END_WORDS.isdisjoint(
-        itertools.takewhile(lambda word: not _START_PREFIX.match(word), words)
-    )
+    markers = (word for word in words if word in _END_WORDS or _START_PREFIX.match(word))
+    return next(markers, "") in _END_WORDS
 
 
 def find_header_timezone(headers: Sequence[str]) -> str | None:
