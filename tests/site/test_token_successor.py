@@ -1,0 +1,29 @@
+"""A site never replaces its token with one that expires earlier."""
+
+import asyncio
+from unittest import mock
+
+import pytest
+
+from cerise.site.directory import SiteDirectory
+from cerise.site.token_renewer import TokenRenewer
+from cerise.site.view import AllianceView
+from tests.support.clusters import create_cluster, issue_test_token
+
+
+@pytest.mark.parametrize(("lifetime_seconds", "is_stored"), [(-1000, False), (2000, True)])
+def test_only_a_later_successor_is_stored(tmp_path, lifetime_seconds, is_stored):
+    cluster, directory = create_cluster(tmp_path / "grid"), SiteDirectory(tmp_path)
+    token, successor = (
+        issue_test_token(cluster, lifetime_seconds=seconds, renewal_secret="secret")
+        for seconds in (1000, lifetime_seconds)
+    )
+    directory.token_path.write_text(token)
+    renewer = TokenRenewer(
+        AllianceView(cluster.alliance), directory, token, lambda: 2.0**40, mock.AsyncMock()
+    )
+
+    with mock.patch.object(renewer, "_fetch_successor", return_value=successor):
+        asyncio.run(renewer.renew_if_due())
+
+    assert directory.load_token() == (successor if is_stored else token)
