@@ -11,7 +11,7 @@ from cerise.site.view import AllianceView
 from tests.support.clusters import create_cluster, issue_test_token
 
 
-@pytest.mark.parametrize(("lifetime_seconds", "is_stored"), [(-1000, False), (2000, True)])
+@pytest.mark.parametrize(("lifetime_seconds", "is_stored"), [(10, False), (2000, True)])
 def test_only_a_later_successor_is_stored(tmp_path, lifetime_seconds, is_stored):
     cluster, directory = create_cluster(tmp_path / "grid"), SiteDirectory(tmp_path)
     token, successor = (
