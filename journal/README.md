@@ -121,3 +121,36 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [The load-shift benchmark and its checker](shift-benchmark.md)
 - [The time of `make test` on two cores](test-time.md)
 - [Token renewal](token-renewal.md)
+
+## Bugs
+
+- [The authority's backup lost signing keys](bug-authority-restore-loses-signing-keys.md)
+- [A backup omitted the model checkpoints](bug-backup-omits-checkpoints.md)
+- [Accept clock ranges across a clock change](bug-clock-ranges-read-as-offsets.md)
+- [Check a region's price under the write lock](bug-concurrent-imports-store-two-prices.md)
+- [One corrupt revocation blocked all later ones](bug-corrupt-entry-blocks-revocations.md)
+- [A corrupt manifest overloaded a line](bug-corrupt-manifest-overloads-line.md)
+- [A departed node's directory blocked `member install`](bug-departed-operator-blocks-install.md)
+- [A departure just after a key generation stopped training](bug-departure-voids-key-epoch.md)
+- [A dry run invalidated a backup](bug-dry-run-invalidates-backup.md)
+- [A recovered round log was behind the operators](bug-forced-recovery-needs-operator-restart.md)
+- [Training never resumed after a forced recovery of five aggregators](bug-forced-recovery-strands-model.md)
+- [A full disk kept a revoked token valid](bug-full-disk-keeps-revoked-token.md)
+- [Do not read GMT/BST headers as UTC](bug-header-overrides-timezone-option.md)
+- [An interrupted `member apply` could not be repeated](bug-interrupted-apply-cannot-repeat.md)
+- [A late departure invalidated published models](bug-late-manifest-voids-models.md)
+- [Store a gap where a channel's value is missing](bug-missing-channel-counts-as-zero.md)
+- [Refuse NEM12 files that lack a configured channel](bug-nem12-channel-correction-replaces-sum.md)
+- [Keep a stored price in its region](bug-price-import-moves-other-region.md)
+- [Do not take a total price for a SMARD column](bug-private-price-taken-for-smard.md)
+- [A site's new token was already revoked](bug-reissued-site-token-is-revoked.md)
+- [Enable secure_delete for every history write](bug-remove-leaves-readings-in-file.md)
+- [Renewal left default tokens that could not be revoked](bug-renewal-orphans-default-tokens.md)
+- [`member approve --replace` kept the stolen key](bug-replace-keeps-stolen-key.md)
+- [A restored gateway accepted a revoked token](bug-restored-gateway-accepts-revoked-token.md)
+- [An operator's slow clock destroyed a site's token](bug-slow-operator-clock-destroys-token.md)
+- [An outdated authority reinstated a revoked key](bug-stale-authority-reports-in-force.md)
+- [Read headers that name a start as interval starts](bug-start-header-read-as-end.md)
+- [Refuse dates that may start with a two-digit year](bug-two-digit-year-guessed.md)
+- [A revocation that reached no node reported success](bug-unpublished-revocation-reports-success.md)
+- [The rolling upgrade test failed for four hours in every 36](bug-upgrade-test-time-of-day.md)
