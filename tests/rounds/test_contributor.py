@@ -36,7 +36,10 @@ def test_upload_waits_for_the_fixed_time_and_an_overrun_is_logged(
 ) -> None:
     session, sleep = mock.Mock(), mock.AsyncMock()
     session.services = mock.Mock(
-        ledger_backup=None, trainer_executor=None, release_interval_seconds=30
+        ledger_backup=None,
+        trainer_executor=None,
+        trainer_lock=asyncio.Lock(),
+        release_interval_seconds=30,
     )
     monkeypatch.setattr(contributor, "create_upload", lambda _: None)
     monkeypatch.setattr(

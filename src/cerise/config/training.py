@@ -14,7 +14,7 @@ MAX_HOLDER_COUNT = 18
 # holders have no limit. This layer cannot import `derive_noise_budget`, so a test compares the two.
 _MAX_DIRECT_WIDTH_BY_HOLDER_COUNT = {14: 4707, 15: 2508, 16: 1952, 17: 1063, 18: 850}
 
-# What a running alliance may change. Only the aggregators' leader reads these, at each use.
+# What a running alliance may change. Aggregators and operators adopt these without a restart.
 ADJUSTABLE_FIELDS = frozenset(
     {
         "collection_timeout_seconds",

@@ -50,10 +50,13 @@ async def fetch_chunk(
     )
 
 
-async def upload_chunks(links: AggregatorLinks, bucket: Bucket, chunks: Sequence[Chunk]) -> None:
+async def upload_chunks(
+    links: AggregatorLinks, bucket: Bucket, chunks: Sequence[Chunk], extra_copy_count: int = 0
+) -> None:
     """Store the chunks with enough copies, skipping existing ones, or raise UnavailableError."""
+    copy_count = bucket.copy_count + extra_copy_count
     digests = tuple(await asyncio.to_thread(lambda: [compute_digest(chunk) for chunk in chunks]))
-    copies = await _locate_chunks(links, bucket, digests, bucket.copy_count)
+    copies = await _locate_chunks(links, bucket, digests, copy_count)
 
     async def upload_chunk(chunk_index: int) -> None:
         stored = copies[chunk_index]
@@ -70,23 +73,25 @@ async def upload_chunks(links: AggregatorLinks, bucket: Bucket, chunks: Sequence
                     reason = str(error)
                 else:
                     return
-            raise UnavailableError(
-                f"cannot store a chunk on {bucket.copy_count} aggregators: {reason}"
-            )
+            raise UnavailableError(f"cannot store a chunk on {copy_count} aggregators: {reason}")
 
-        await run_all(*(store_copy() for _ in range(bucket.copy_count - len(stored))))
+        await run_all(*(store_copy() for _ in range(copy_count - len(stored))))
 
     await map_concurrently(upload_chunk, range(len(chunks)), WINDOW_CHUNK_COUNT)
 
 
 async def upload_shared_chunks(
-    links: AggregatorLinks, bucket: Bucket, chunks: Mapping[bytes, tuple[int, Chunk]]
+    links: AggregatorLinks,
+    bucket: Bucket,
+    chunks: Mapping[bytes, tuple[int, Chunk]],
+    extra_copy_count: int = 0,
 ) -> None:
     """Upload those chunks, by digest and with their index, that no other operator is uploading.
 
     Every holder has the same model, so they share the work. Call it until the model is published:
     the claims of a holder that has failed expire.
     """
+    copy_count = bucket.copy_count + extra_copy_count
     failed_slots: set[int] = set()
 
     async def fill_slot(slot: int, digests: tuple[bytes, ...]) -> None:
@@ -108,7 +113,7 @@ async def upload_shared_chunks(
         digests_by_slot: dict[int, list[bytes]] = {}
         for digest, (chunk_index, _) in chunks.items():
             slots = links.list_connected_slots(get_rotation(bucket, chunk_index))
-            for slot in [slot for slot in slots if slot not in failed_slots][: bucket.copy_count]:
+            for slot in [slot for slot in slots if slot not in failed_slots][:copy_count]:
                 digests_by_slot.setdefault(slot, []).append(digest)
         failed_count = len(failed_slots)
         await run_all(*(fill_slot(slot, tuple(items)) for slot, items in digests_by_slot.items()))

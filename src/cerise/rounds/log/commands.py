@@ -86,7 +86,7 @@ class AddOpeningFailure(_Command, frozen=True):
 
 
 class RetryRound(_Command, frozen=True):
-    """Restart the deadline of a sealed, unfinished round. Its manifest stays."""
+    """Restart the deadline of an unfinished round. A sealed manifest stays."""
 
     round_number: Count
 

@@ -57,13 +57,14 @@ def find_next_deadline(
 def _compute_seal_seconds(
     active: ActiveRound, schedule: RoundSchedule, settings: TrainingSettings, holder_count: int
 ) -> float:
-    opened_seconds = active.summary.opened_ms / 1000
-    due_seconds = opened_seconds + settings.collection_timeout_seconds
+    retried_ms = active.collection_retried_ms
+    start_ms = active.summary.opened_ms if retried_ms is None else retried_ms
+    due_seconds = start_ms / 1000 + settings.collection_timeout_seconds
     if len(active.headers.keys() | active.summary.refusals.keys()) >= holder_count:
         return 0.0
     if active.quorum_ms is not None:
         return min(due_seconds, active.quorum_ms / 1000 + settings.grace_seconds)
-    if len(_list_trainers(active) | active.headers.keys()) < THRESHOLD:
+    if retried_ms is None and len(_list_trainers(active) | active.headers.keys()) < THRESHOLD:
         # Too few operators are training, as after a restart: do not hold up the next round.
         return min(due_seconds, _get_period_end(active, schedule, active.summary.opened_ms))
     return due_seconds

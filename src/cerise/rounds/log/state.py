@@ -35,6 +35,8 @@ class ActiveRound(msgspec.Struct):
     opening_failures: dict[int, str] = {}
     # Operators that started during the round, and therefore cannot train for it or endorse it.
     restarted_indexes: list[int] = []
+    # From cluster version 5: when the round was last retried before its seal.
+    collection_retried_ms: int | None = None
 
     def find_certificate(self) -> Certificate | None:
         """Return the certificate of the model that at least 10 holders signed, if there is one."""

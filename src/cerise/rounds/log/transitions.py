@@ -9,6 +9,7 @@ from typing import Any, assert_never
 
 import msgspec
 
+from cerise.config.cluster_version import CLUSTER_VERSION_5
 from cerise.rounds.certificates import ModelStatement
 from cerise.rounds.log import commands
 from cerise.rounds.log.state import (
@@ -82,6 +83,8 @@ def apply_command(state: LogState, command: commands.Command, time_ms: int) -> N
             retried = state.find_active(command.round_number)
             if retried is not None and retried.manifest_digest is not None:
                 retried.resumed_ms = time_ms
+            elif retried is not None and state.entry_version >= CLUSTER_VERSION_5:
+                retried.collection_retried_ms = time_ms
         case commands.ExpireRound():
             _expire_round(state, _get_active(state, command.round_number), time_ms)
         case _:

@@ -33,6 +33,9 @@ from cerise.rounds.statements import OpeningFailure, PartialDecryption
 # failure adds as much again, so that a slow machine can finish a search.
 _QUORUM_SEARCH_SECONDS = 1.0
 _UPLOAD_POLL_SECONDS = 0.25
+# A certified model that stays unpublished for this many polls gets another copy, because the
+# leader counts only the copies that it can reach.
+_POLLS_PER_EXTRA_COPY = 12
 _logger = structlog.get_logger(__name__)
 
 
@@ -50,6 +53,9 @@ async def fetch_body_sums(
 ) -> list[bytes]:
     """Return the aggregators' sums of the body chunks. The tag checks them later."""
     links = session.services.links
+    # The direct layout has no body chunk, and so makes no call that could fail.
+    if only_slot is not None and only_slot not in links.list_connected_slots():
+        raise UnavailableError(f"no connection to aggregator {only_slot}")
 
     async def fetch_sum(chunk_index: int) -> bytes:
         slots = links.list_connected_slots(get_rotation(session.ciphertext_bucket, chunk_index))
@@ -112,6 +118,9 @@ async def open_sum(
     async def try_opening() -> OpenedSum:
         nonlocal body_sums, failure_count
         await fetch_partial_decryptions(session, manifest, partials)
+        if len(partials) < THRESHOLD:
+            # A failed download is no evidence against a contribution.
+            raise UnavailableError(f"obtained {len(partials)} of {THRESHOLD} partial decryptions")
         try:
             return await asyncio.to_thread(
                 session.cipher.open_sum,
@@ -211,6 +220,10 @@ async def store_model(session: RoundSession, model: Model) -> None:
     """Share the upload of the model with the other holders, until the round's end cancels it."""
     chunks = model.index_chunks()
     bucket = protocol.Bucket(session.round_number, "model")
+    poll_count = 0
     while True:
-        await upload_shared_chunks(session.services.links, bucket, chunks)
+        extra_count = poll_count // _POLLS_PER_EXTRA_COPY
+        await upload_shared_chunks(session.services.links, bucket, chunks, extra_count)
         await asyncio.sleep(_UPLOAD_POLL_SECONDS)
+        active = session.services.mirror.find_active(session.round_number)
+        poll_count += active is not None and active.find_certificate() is not None

@@ -15,10 +15,12 @@ from cerise.rounds.certificates import compute_digest
 from cerise.rounds.chunk_client import upload_chunks
 from cerise.rounds.log.commands import AddContribution, JoinRound, StoreLedger
 from cerise.rounds.operator.services import RoundSession
+from cerise.rounds.refusals import RefusedError
 from cerise.rounds.signing import Signed, decode_statement
 from cerise.rounds.statements import Header
 
 FORMAT_VERSION = 1
+_LINK_POLL_SECONDS = 0.5
 _logger = structlog.get_logger(__name__)
 
 
@@ -42,8 +44,34 @@ async def contribute_update(session: RoundSession) -> None:
             JoinRound(session.round_number, services.signer.operator_index)
         )
         upload = await _train_in_fixed_time(session)
-    if upload is not None:
-        await session.retry_step("upload", partial(send_upload, session, upload))
+    if upload is None:
+        return
+    links = services.links
+    slots = links.list_connected_slots()
+    await session.retry_step("upload", partial(send_upload, session, upload))
+    # Until the round's end cancels this, replace the copies of aggregators that stop.
+    replace_copies = partial(upload_chunks, links, session.ciphertext_bucket, upload.chunks)
+    while True:
+        await asyncio.sleep(_LINK_POLL_SECONDS)
+        previous_slots, slots = slots, links.list_connected_slots()
+        if slots != previous_slots:
+            await session.retry_step("upload", replace_copies)
+
+
+async def _run_trainer(session: RoundSession) -> Upload | None:
+    """Run `create_upload` in the trainer's thread, once the previous call has returned."""
+    services = session.services
+    if services.trainer_lock.locked():
+        _logger.error(
+            "the trainer has not returned from an earlier round",
+            round=session.round_number,
+            correction="restart the operator if this repeats",
+        )
+    await services.trainer_lock.acquire()
+    loop = asyncio.get_running_loop()
+    future = loop.run_in_executor(services.trainer_executor, create_upload, session)
+    future.add_done_callback(lambda _: services.trainer_lock.release())
+    return await asyncio.shield(future)
 
 
 async def _train_in_fixed_time(session: RoundSession) -> Upload | None:
@@ -56,8 +84,7 @@ async def _train_in_fixed_time(session: RoundSession) -> Upload | None:
         if latest is not None and services.signer.operator_index in latest[1].contributor_indexes:
             services.ledger_backup.confirm_round(latest[1].round_number)
     start_seconds = time.monotonic()
-    loop = asyncio.get_running_loop()
-    upload = await loop.run_in_executor(services.trainer_executor, create_upload, session)
+    upload = await _run_trainer(session)
     # The duration of the training would tell the aggregators how many units were sampled.
     if interval_seconds := services.release_interval_seconds:
         duration_seconds = time.monotonic() - start_seconds
@@ -117,8 +144,16 @@ async def send_upload(session: RoundSession, upload: Upload) -> None:
     links = session.services.links
     if upload.ledger is not None:
         await links.submit_command(upload.ledger)
-    await upload_chunks(links, session.ciphertext_bucket, upload.chunks)
-    await links.submit_command(AddContribution(upload.header))
+    # The leader counts only the copies that it can reach, which a minority of them may not be.
+    max_extra_count = links.slot_count // 2
+    for extra_count in range(max_extra_count + 1):
+        await upload_chunks(links, session.ciphertext_bucket, upload.chunks, extra_count)
+        try:
+            await links.submit_command(AddContribution(upload.header))
+            return
+        except CeriseError as error:
+            if isinstance(error, RefusedError) or extra_count == max_extra_count:
+                raise
 
 
 def _read_upload(path: Path, round_number: int) -> Upload | None:

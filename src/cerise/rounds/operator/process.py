@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -73,9 +74,6 @@ class Operator:
         backup = None
         if has_noise and privacy.has_site_ledger:
             backup = _create_ledger_backup(context, signer, confirmation)
-        release_interval_seconds = min(
-            settings.period_seconds / 10, settings.collection_timeout_seconds / 4
-        )
         self._services = OperatorServices(
             signer=signer,
             links=links,
@@ -88,7 +86,7 @@ class Operator:
             trainer_executor=ThreadPoolExecutor(1, "trainer"),
             upload_path=directory / "upload",
             has_noise=has_noise,
-            release_interval_seconds=release_interval_seconds if has_noise else 0.0,
+            release_interval_seconds=_compute_release_interval(context.alliance, has_noise),
             ledger_backup=backup,
         )
         self._keys = self._create_key_manager()
@@ -161,6 +159,8 @@ class Operator:
     def _adopt_alliance(self, alliance: Alliance) -> None:
         self._services.links.update_alliance(alliance)
         self._services.mirror.roster = create_roster(alliance)
+        seconds = _compute_release_interval(alliance, self._services.has_noise)
+        self._services = dataclasses.replace(self._services, release_interval_seconds=seconds)
 
     async def _exchange_key_messages(self) -> None:
         services = self._services
@@ -243,6 +243,12 @@ class Operator:
             if key_share is not None and key_share.public_key.epoch == epoch:
                 return key_share
             await asyncio.sleep(_POLL_SECONDS)
+
+
+def _compute_release_interval(alliance: Alliance, has_noise: bool) -> float:
+    settings = alliance.topology.training
+    seconds = min(settings.period_seconds / 10, settings.collection_timeout_seconds / 4)
+    return seconds if has_noise else 0.0
 
 
 def _create_ledger_backup(

@@ -50,6 +50,8 @@ class OperatorServices:
     # An upload starts a multiple of this after the training did. Zero adds no delay.
     release_interval_seconds: float = 0.0
     ledger_backup: LedgerBackup | None = None
+    # Held until the call in `trainer_executor` ends, so that no cancelled call stays in its queue.
+    trainer_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
     backoff: DecryptionBackoff = field(default_factory=DecryptionBackoff)
 
 
