@@ -8,7 +8,7 @@ import pytest
 from cerise.client.export import ExportQuery, create_shift_table
 from cerise.config.topology_file import load_topology
 from cerise.protocol.codes import NO_DIRECTION, TIMESTAMP_COUNTER_BITS, Status
-from cerise.protocol.control import ShiftPage
+from cerise.protocol.control import NOT_RELEASED_MS, ShiftPage
 from cerise.protocol.records import SHIFT_DTYPE, TERMS_DTYPE
 from cerise.protocol.shifts import ShiftCodec, create_shift_id, parse_shift_id
 from cerise.protocol.terms import ShiftTerms, decode_terms
@@ -59,6 +59,19 @@ def test_shift_counts_from_acceptance_until_it_ends(
 
     assert energy_mwh.tolist() == (early_mwh + late_mwh).tolist() == expected_mwh
     assert len(reserved_rows) == is_reserved_at_minute_5
+
+
+@pytest.mark.parametrize(("released_minute", "row_count"), [(None, 1), (6, 1), (4, 0)])
+def test_revoked_shift_is_reserved_until_its_release(released_minute, row_count):
+    released_ms = (
+        get_time(released_minute).timestamp() * 1000 if released_minute else NOT_RELEASED_MS
+    )
+    releases = np.array([released_ms], "<i8").tobytes()
+    page = ShiftPage(create_page(Status.REVOKED, -10, 1), b"", False, released_ms=releases)
+
+    table = ExportQuery(moment=get_time(5)).create_table(ShiftCodec(load_topology(None)), page)
+
+    assert len(table) == row_count
 
 
 def test_table_spells_ids_as_the_client_does() -> None:

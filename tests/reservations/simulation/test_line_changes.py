@@ -1,12 +1,16 @@
 """What the leader answers to line changes, and whether the answers stay true."""
 
+import asyncio
+from types import SimpleNamespace
+
 import pytest
 
+from cerise.cli.line import _acknowledge_routes
 from cerise.errors import InputError, UnavailableError
-from cerise.protocol.changes import ClosureChange, LimitChange, encode_change
+from cerise.protocol.changes import ClosureChange, LimitChange, SiteAcknowledgement, encode_change
 from cerise.protocol.codes import Kind
 from cerise.protocol.control import AcknowledgeSite, AttestStopped, ListLines, SetLimit
-from cerise.protocol.lines import describe_lines
+from cerise.protocol.lines import describe_lines, describe_result, find_direction
 from cerise.protocol.shifts import get_interval_start
 from cerise.reservations.node import line_service
 from cerise.reservations.node.control_service import handle_call
@@ -24,9 +28,9 @@ from tests.reservations.support import (
 )
 
 
-def call_leader(grid, call, copy_count=1):
-    """Send copies of `call` to central's leader at once, and return the first result."""
-    results, node = [], grid.groups[CENTRAL].get_leader()
+def call_leader(grid, call, copy_count=1, region=CENTRAL):
+    """Send copies of `call` to the region's leader at once, and return the first result."""
+    results, node = [], grid.groups[region].get_leader()
     for _ in range(copy_count):
         node.call_later(0, handle_call, node.application, call, results.append)
     grid.simulation.run_until(lambda: len(results) == copy_count)
@@ -136,6 +140,28 @@ def test_acknowledgement_on_a_transit_line_counts_no_shift():
     result = call_leader(grid, create_change(AcknowledgeSite, site_key=shift.site_key))
 
     assert result.shift_count == 0 and get_line_status(grid).pending
+
+
+def test_command_acknowledges_two_lines_of_one_region():
+    grid = SimulatedGrid(0)
+    grid.acknowledges_revocations, topology = False, grid.alliance.topology
+    for destination, direction in ((NORTH, CENTRAL_TO_NORTH), (SOUTH, CENTRAL_TO_SOUTH)):
+        shift = grid.request_shift(CENTRAL, destination, 5)
+        grid.simulation.run_for(0.5)
+        call_leader(grid, create_change(SetLimit, direction, limit_kw=0, curtail=True))
+        grid.history.stop_load(shift)
+    grid.simulation.run_for(1)
+
+    async def change_line(line, source, change):
+        call = encode_change(topology, find_direction(topology, line, source), change)
+        result = call_leader(grid, call, region=topology.get_region_index(source))
+        assert not isinstance(result, InputError)
+        return describe_result(topology, call, result)
+
+    client = SimpleNamespace(alliance=grid.alliance, change_line=change_line)
+    asyncio.run(_acknowledge_routes(client, SiteAcknowledgement(site_index=shift.site_key)))
+
+    assert grid.get_machine(CENTRAL).get_register("open_count") == 0
 
 
 def test_attestation_awaits_a_source_that_missed_the_curtailment():

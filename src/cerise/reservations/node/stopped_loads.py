@@ -146,7 +146,9 @@ def _create_search(machine: StateMachine, change: _Declaration, source_mask: int
     tested_flags = Flag.UNACKNOWLEDGED
     awaits_revocations = isinstance(change, control.AttestStopped) and record is None
     if isinstance(change, control.AcknowledgeSite):
-        selection = selection._replace(site_key=change.site_key, source=machine.region)
+        # A preview finds the lines that the shifts hold, whose owners get an audit entry.
+        source = ANY if change.preview else machine.region
+        selection = selection._replace(site_key=change.site_key, source=source)
     else:
         tested_flags |= Flag.ATTESTED
         selection = selection._replace(operator_index=change.operator_index)
