@@ -154,3 +154,13 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [Refuse dates that may start with a two-digit year](bug-two-digit-year-guessed.md)
 - [A revocation that reached no node reported success](bug-unpublished-revocation-reports-success.md)
 - [The rolling upgrade test failed for four hours in every 36](bug-upgrade-test-time-of-day.md)
+- [`?preview=true` curtailed for real](bug-unknown-query-parameter-ignored.md)
+- [A revoked token completed a request](bug-revoked-token-completes-request.md)
+- [An interrupted call acknowledged a replaced shift](bug-interrupted-replacement-acknowledged.md)
+- [An `async def` callback was acknowledged without running](bug-coroutine-callback-acknowledged-unrun.md)
+- [Some exceptions ended the delivery of revocations](bug-raising-callback-not-repeated.md)
+- [Revocations stopped with the main thread](bug-main-thread-exit-stops-revocations.md)
+- [Failing callbacks blocked the others](bug-failing-callbacks-starve-others.md)
+- [A client that was entered again dropped revocations](bug-reentered-client-drops-revocations.md)
+- [A new event loop lost the subscriptions](bug-next-event-loop-loses-subscriptions.md)
+- [A fork lost the subscriptions](bug-forked-client-loses-subscriptions.md)

@@ -84,6 +84,9 @@ class AsyncClient:
         self._tracker = ManifestTracker(alliance, self._handle_revision, on_manifest)
         self._loop: asyncio.AbstractEventLoop | None = None
         self._channels: dict[int, RegionChannel] = {}
+        self._on_revocation = on_revocation
+        # They outlive the connections, which end with `close` or with their event loop.
+        self._subscribed_indexes: set[int] = set()
         self._revocations = RevocationHandler(
             on_revocation, self._acknowledge_shifts, revocation_filter, on_token_refused
         )
@@ -93,7 +96,14 @@ class AsyncClient:
         """The highest revision of the manifest that the client knows."""
         return self._tracker.alliance
 
+    def _list_subscriptions(self) -> list[str]:
+        """Return the source regions whose revocations go to `on_revocation`."""
+        regions = self.alliance.topology.regions
+        return [regions[index].name for index in sorted(self._subscribed_indexes)]
+
     async def __aenter__(self) -> Self:
+        self._revocations.callback = self._on_revocation
+        self.subscribe(self._list_subscriptions())
         self.subscribe([self.alliance.topology.regions[self._principal.region_index].name])
         return self
 
@@ -317,6 +327,7 @@ class AsyncClient:
                     "or from before a fork; create a client for each event loop"
                 )
             self._loop, self._channels = loop, {}
+            self.subscribe(self._list_subscriptions())
         channel = self._channels.get(region_index)
         if channel is None:
             channel = self._channels[region_index] = RegionChannel(
@@ -329,6 +340,7 @@ class AsyncClient:
 
     def _subscribe_region(self, region_index: int) -> None:
         if self._revocations.callback is not None:
+            self._subscribed_indexes.add(region_index)
             channel = self._get_channel(region_index)
             self._revocations.start_task(region_index, channel.maintain_connection)
 

@@ -1,7 +1,9 @@
 """The blocking client."""
 
 import asyncio
+import concurrent.futures
 import functools
+import inspect
 import os
 import threading
 from collections.abc import Callable, Coroutine, Iterable
@@ -30,6 +32,27 @@ def _create_blocking_method(
     return call_method
 
 
+async def _run_callback(callback: Callable[[Shift], object], shift: Shift) -> None:
+    """Run `callback` on a new thread. An executor refuses work once the main thread has ended."""
+    future: concurrent.futures.Future[None] = concurrent.futures.Future()
+    future.set_running_or_notify_cancel()
+
+    def call_callback() -> None:
+        try:
+            if inspect.isawaitable(result := callback(shift)):
+                asyncio.run(asyncio.wait_for(result, None))
+        except BaseException as error:
+            # SystemExit would stop the loop, and StopIteration cannot be set on its futures.
+            failure = RuntimeError(f"on_revocation raised {type(error).__name__}")
+            failure.__cause__ = error
+            future.set_exception(failure)
+        else:
+            future.set_result(None)
+
+    threading.Thread(target=call_callback, name="cerise-callback", daemon=False).start()
+    await asyncio.wrap_future(future)
+
+
 class _ClientThread:
     """Runs an AsyncClient's event loop."""
 
@@ -41,7 +64,12 @@ class _ClientThread:
         self.run_coroutine(client.__aenter__())
 
     def run_coroutine(self, coroutine: Coroutine[Any, Any, _Result]) -> _Result:
-        return asyncio.run_coroutine_threadsafe(coroutine, self._loop).result()
+        future = asyncio.run_coroutine_threadsafe(coroutine, self._loop)
+        try:
+            return future.result()
+        finally:
+            # After a signal handler's exception, nobody would get the result of a replacement.
+            future.cancel()
 
     def stop(self) -> None:
         if self._loop.is_closed():
@@ -76,7 +104,7 @@ class Client:
             token,
             on_revocation=None
             if on_revocation is None
-            else lambda shift: asyncio.to_thread(on_revocation, shift),
+            else lambda shift: _run_callback(on_revocation, shift),
             timeout_seconds=timeout_seconds,
         )
         # A forked child keeps its parent's entry, whose finalizers would disturb shared sockets.
@@ -120,5 +148,9 @@ class Client:
         if process_id not in self._threads_by_process:
             with self._fork_lock:
                 if process_id not in self._threads_by_process:
-                    self._threads_by_process[process_id] = _ClientThread(self._create_client())
+                    *_, parent_thread = self._threads_by_process.values()
+                    client = self._create_client()
+                    client.adopt_alliance(parent_thread.client.alliance)
+                    client._subscribed_indexes |= parent_thread.client._subscribed_indexes
+                    self._threads_by_process[process_id] = _ClientThread(client)
         return self._threads_by_process[process_id]

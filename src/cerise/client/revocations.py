@@ -117,13 +117,10 @@ class RevocationHandler:
         elif (
             (callback := self.callback) is not None
             and key not in self._callback_keys
+            and (key not in self._tasks or self._tasks[key].done())
             and self._revocation_filter(shift)
         ):
-            self._queued[key] = shift
-            if len(self._workers) < _MAX_CALLBACK_COUNT:
-                worker = asyncio.create_task(self._run_callbacks(callback))
-                self._workers.add(worker)
-                worker.add_done_callback(self._workers.discard)
+            self._queue_callback(callback, shift)
 
     @contextlib.contextmanager
     def expect_replacements(self, keys: Collection[ShiftKey]) -> Iterator[None]:
@@ -181,6 +178,13 @@ class RevocationHandler:
         finally:
             del self._tasks[key]
 
+    def _queue_callback(self, callback: RevocationCallback, shift: Shift) -> None:
+        self._queued[shift.source, shift.id] = shift
+        if len(self._workers) < _MAX_CALLBACK_COUNT:
+            worker = asyncio.create_task(self._run_callbacks(callback))
+            self._workers.add(worker)
+            worker.add_done_callback(self._workers.discard)
+
     async def _run_callbacks(self, callback: RevocationCallback) -> None:
         while self._queued:
             key, shift = self._queued.popitem(last=False)
@@ -194,16 +198,23 @@ class RevocationHandler:
         self._workers -= {asyncio.current_task()}
 
     async def _notify_site(self, callback: RevocationCallback, shift: Shift) -> None:
-        while True:
-            try:
-                result = callback(shift)
-                if inspect.isawaitable(result):
-                    await result
-                break
-            except Exception:
-                _logger.exception("on_revocation failed for shift %s; calling it again", shift.id)
-                await asyncio.sleep(_RETRY_SECONDS)
-        self._queue_acknowledgement((shift.source, shift.id))
+        key = shift.source, shift.id
+        try:
+            result = callback(shift)
+            if inspect.isawaitable(result):
+                await result
+        except (Exception, asyncio.CancelledError):
+            if (worker := asyncio.current_task()) and worker.cancelling():
+                raise
+            _logger.exception("on_revocation failed for shift %s; calling it again", shift.id)
+            # The delay occupies no worker, so failing callbacks cannot block the others.
+            self.start_task(key, lambda: self._repeat_callback(callback, shift))
+        else:
+            self._queue_acknowledgement(key)
+
+    async def _repeat_callback(self, callback: RevocationCallback, shift: Shift) -> None:
+        await asyncio.sleep(_RETRY_SECONDS)
+        self._queue_callback(callback, shift)
 
     def _queue_acknowledgement(self, key: ShiftKey) -> None:
         self._known_keys[key] = None

@@ -129,6 +129,7 @@ class Route(Generic[PrincipalT]):
     handle: Callable[[Request[PrincipalT]], Response | PendingResponse | None]
     max_body_bytes: int = 0
     is_public: bool = False
+    accepts_query: bool = True
 
 
 def create_event_stream(events: AsyncIterator[bytes]) -> StreamingResponse:

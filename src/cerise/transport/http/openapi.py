@@ -47,7 +47,16 @@ def create_routes(
     """Return the routes of `endpoints`, and /openapi.json, which needs no token."""
     description = Response(msgspec.json.encode(_create_document(endpoints, info)))
     return [
-        *(Route(each.method, each.path, each.handle, each.max_body_bytes) for each in endpoints),
+        *(
+            Route(
+                each.method,
+                each.path,
+                each.handle,
+                each.max_body_bytes,
+                accepts_query=bool(each.query_type),
+            )
+            for each in endpoints
+        ),
         Route("GET", "/openapi.json", lambda _request: description, is_public=True),
     ]
 

@@ -273,7 +273,13 @@ class HttpConnection(Generic[PrincipalT]):
             try:
                 if not isinstance(item, tuple):
                     raise item
-                result = item[0].handle(item[1])
+                route, request = item
+                if not route.is_public:
+                    # The token may have been revoked or may have expired since the head arrived.
+                    self._authenticate(request.headers)
+                if request.query_string and not route.accepts_query:
+                    raise HttpError(400, f"invalid query string: {route.path} has no parameters")
+                result = route.handle(request)
             except CeriseError as error:
                 result = create_problem_response(error)
             if isinstance(result, Response):
