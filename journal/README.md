@@ -124,43 +124,60 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 
 ## Bugs
 
+- [`line acknowledge` failed on a region's second line](bug-acknowledge-second-line.md)
+- [An attestation was applied without effect](bug-attest-applied-without-effect.md)
 - [The authority's backup lost signing keys](bug-authority-restore-loses-signing-keys.md)
 - [A backup omitted the model checkpoints](bug-backup-omits-checkpoints.md)
 - [Accept clock ranges across a clock change](bug-clock-ranges-read-as-offsets.md)
+- [A lower collection timeout aborted every round](bug-collection-timeout-not-adopted.md)
 - [Check a region's price under the write lock](bug-concurrent-imports-store-two-prices.md)
+- [An `async def` callback was acknowledged without running](bug-coroutine-callback-acknowledged-unrun.md)
 - [One corrupt revocation blocked all later ones](bug-corrupt-entry-blocks-revocations.md)
-- [A corrupt manifest overloaded a line](bug-corrupt-manifest-overloads-line.md)
 - [A departed node's directory blocked `member install`](bug-departed-operator-blocks-install.md)
 - [A departure just after a key generation stopped training](bug-departure-voids-key-epoch.md)
 - [A dry run invalidated a backup](bug-dry-run-invalidates-backup.md)
+- [Running operators ignored enabled training (open)](bug-enabled-training-not-adopted.md)
+- [`export --at` omitted held shifts](bug-export-at-omits-held-shifts.md)
+- [Failing callbacks blocked the others](bug-failing-callbacks-starve-others.md)
 - [A recovered round log was behind the operators](bug-forced-recovery-needs-operator-restart.md)
 - [Training never resumed after a forced recovery of five aggregators](bug-forced-recovery-strands-model.md)
+- [A fork lost the subscriptions](bug-forked-client-loses-subscriptions.md)
+- [One line's changes blocked its region's other lines](bug-full-audit-trail.md)
 - [A full disk kept a revoked token valid](bug-full-disk-keeps-revoked-token.md)
 - [Do not read GMT/BST headers as UTC](bug-header-overrides-timezone-option.md)
+- [A hung trainer leaked one model in every round](bug-hung-trainer-leaks-models.md)
 - [An interrupted `member apply` could not be repeated](bug-interrupted-apply-cannot-repeat.md)
+- [An interrupted call acknowledged a replaced shift](bug-interrupted-replacement-acknowledged.md)
 - [A late departure invalidated published models](bug-late-manifest-voids-models.md)
+- [Revocations stopped with the main thread](bug-main-thread-exit-stops-revocations.md)
 - [Store a gap where a channel's value is missing](bug-missing-channel-counts-as-zero.md)
 - [Refuse NEM12 files that lack a configured channel](bug-nem12-channel-correction-replaces-sum.md)
+- [A network outage got a correct operator suspended](bug-network-outage-blames-operator.md)
+- [A new event loop lost the subscriptions](bug-next-event-loop-loses-subscriptions.md)
+- [One failed link between aggregators aborted the round](bug-one-failed-link-aborts-round.md)
+- [An operator that trains alone reveals its mean gradient (open)](bug-operator-trains-alone.md)
+- [A line above its limit read open](bug-pending-limit-shown-as-open.md)
 - [Keep a stored price in its region](bug-price-import-moves-other-region.md)
 - [Do not take a total price for a SMARD column](bug-private-price-taken-for-smard.md)
+- [A raised limit started early](bug-raised-limit-starts-early.md)
+- [Some exceptions ended the delivery of revocations](bug-raising-callback-not-repeated.md)
+- [A client that was entered again dropped revocations](bug-reentered-client-drops-revocations.md)
+- [A refused limit was applied later](bug-refused-limit-applied-later.md)
 - [A site's new token was already revoked](bug-reissued-site-token-is-revoked.md)
 - [Enable secure_delete for every history write](bug-remove-leaves-readings-in-file.md)
 - [Renewal left default tokens that could not be revoked](bug-renewal-orphans-default-tokens.md)
 - [`member approve --replace` kept the stolen key](bug-replace-keeps-stolen-key.md)
 - [A restored gateway accepted a revoked token](bug-restored-gateway-accepts-revoked-token.md)
+- [`round retry` did not extend a collecting round](bug-retry-keeps-collection-deadline.md)
+- [A revoked token completed a request](bug-revoked-token-completes-request.md)
+- [One site's cancellations blocked a stream](bug-shared-id-half.md)
 - [An operator's slow clock destroyed a site's token](bug-slow-operator-clock-destroys-token.md)
 - [An outdated authority reinstated a revoked key](bug-stale-authority-reports-in-force.md)
 - [Read headers that name a start as interval starts](bug-start-header-read-as-end.md)
+- [An acknowledgement counted shifts that it did not free](bug-transit-acknowledgement.md)
+- [Two stopped aggregators aborted the round](bug-two-aggregators-before-seal.md)
 - [Refuse dates that may start with a two-digit year](bug-two-digit-year-guessed.md)
-- [A revocation that reached no node reported success](bug-unpublished-revocation-reports-success.md)
-- [The rolling upgrade test failed for four hours in every 36](bug-upgrade-test-time-of-day.md)
 - [`?preview=true` curtailed for real](bug-unknown-query-parameter-ignored.md)
-- [A revoked token completed a request](bug-revoked-token-completes-request.md)
-- [An interrupted call acknowledged a replaced shift](bug-interrupted-replacement-acknowledged.md)
-- [An `async def` callback was acknowledged without running](bug-coroutine-callback-acknowledged-unrun.md)
-- [Some exceptions ended the delivery of revocations](bug-raising-callback-not-repeated.md)
-- [Revocations stopped with the main thread](bug-main-thread-exit-stops-revocations.md)
-- [Failing callbacks blocked the others](bug-failing-callbacks-starve-others.md)
-- [A client that was entered again dropped revocations](bug-reentered-client-drops-revocations.md)
-- [A new event loop lost the subscriptions](bug-next-event-loop-loses-subscriptions.md)
-- [A fork lost the subscriptions](bug-forked-client-loses-subscriptions.md)
+- [A revocation that reached no node reported success](bug-unpublished-revocation-reports-success.md)
+- [A node started with a corrupt manifest](bug-unverified-manifest.md)
+- [The rolling upgrade test failed for four hours in every 36](bug-upgrade-test-time-of-day.md)

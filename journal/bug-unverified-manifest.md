@@ -1,8 +1,8 @@
-# A corrupt manifest overloaded a line
+# A node started with a corrupt manifest
 
-Case `corrupt_manifest_overloads_line`, found by an independent tester (a model).
+A lead of an independent tester (a model).
 
-- **Symptom:** One flipped bit in a replica's `alliance.json` let its region accept 600 MW on a 400 MW line once it led.
+- **Symptom:** A replica started with a flipped bit in a limit of its `alliance.json`. The suspected overload did not occur in two runs.
 - **Cause:** A node trusted its stored manifest without checking the signature.
 - **Fix:** A node verifies the signature at its start.
 - **Cost:** The node stays down until the file is copied again.
