@@ -140,3 +140,20 @@ def test_idle_replica_repairs_a_file_although_maintenance_follows_every_snapshot
 
     assert file.name not in leader.files
     grid.check_final_state()
+
+
+@pytest.mark.parametrize("offset", [9, 100, PAGE_SIZE - 1])
+@shrink_store()
+def test_corrupt_header_page_is_found_and_repaired(offset):
+    grid = SimulatedGrid(0, snapshot_interval_seconds=0.4)
+    grid.request_shift(NORTH, SOUTH, 1)
+    grid.simulation.run_for(2)
+    leader = grid.groups[NORTH].get_leader()
+    files = leader.application.machine.store.file_set.list_files("accepted", "totals")
+    for file in files:
+        leader.application.host.files.flip_bit(file.name, offset)
+
+    grid.simulation.run_for(10)
+
+    assert files and not any(file.name in leader.files for file in files)
+    grid.check_final_state()

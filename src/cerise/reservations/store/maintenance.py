@@ -26,7 +26,7 @@ class Maintenance:
         self._storage = storage
         self._region = region
         # The (file ID, page index) at which verification continues.
-        self._position = (storage.generate_file_id(), 1)
+        self._position = (storage.generate_file_id(), 0)
 
     def run_once(self, file_set: FileSet, times: StoreTimes) -> list[FileChange]:
         def merge(files: Sequence[SealedFile]) -> FileChange:
@@ -42,7 +42,7 @@ class Maintenance:
         file_id, start = self._position
         budget = _VERIFIED_PAGE_COUNT
         for file in sorted(file_set.files, key=lambda file: (file.info.file_id - file_id) % 2**63):
-            start = start if file.info.file_id == file_id else 1
+            start = start if file.info.file_id == file_id else 0
             end = min(start + budget, file.info.page_count)
             with contextlib.suppress(UnreadableFileError):
                 file.verify_pages(start, end)
@@ -50,4 +50,4 @@ class Maintenance:
             if budget == 0:
                 self._position = (file.info.file_id, end)
                 return
-        self._position = (file_id, 1)
+        self._position = (file_id, 0)

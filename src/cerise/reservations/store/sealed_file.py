@@ -66,6 +66,9 @@ def encode_header(version: int) -> bytes:
     return HEADER.pack(_MAGIC, version, zlib.crc32(_MAGIC + version.to_bytes(4, "little")))
 
 
+_HEADER_PAGE = encode_header(FORMAT_VERSION).ljust(pages.PAGE_SIZE, b"\0")
+
+
 def get_key(row: Records) -> Key:
     return int(row["id_high"]), int(row["id_low"]), int(row["site_key"]), int(row["source"])
 
@@ -218,7 +221,18 @@ class SealedFile:
         self._read_pages(1, self.info.footer_page, columns, output)
 
     def verify_pages(self, start_page: int, end_page: int) -> None:
-        self._read_pages(start_page, end_page, groups.GROUP_COLUMNS, self._groups[:0])
+        if start_page == 0:
+            self._verify_header_page()
+        self._read_pages(max(start_page, 1), end_page, groups.GROUP_COLUMNS, self._groups[:0])
+
+    def _verify_header_page(self) -> None:
+        try:
+            with self._storage.get_path(self.name).open("rb") as file:
+                page = file.read(pages.PAGE_SIZE)
+        except OSError:
+            self.report_corruption()
+        if page != _HEADER_PAGE:
+            self.report_corruption()
 
     def _read_pages(self, start: int, end: int, columns: Words, output: Records) -> None:
         if not pages.read_records(
@@ -298,7 +312,7 @@ class FileWriter:
 
         def iterate_parts() -> Iterator[Payload]:
             nonlocal footer_page
-            yield encode_header(FORMAT_VERSION).ljust(pages.PAGE_SIZE, b"\0")
+            yield _HEADER_PAGE
             for group in chain([first_group], content):
                 if sum(map(len, unwritten_sections)) >= _MIN_WRITE_PAGE_COUNT:
                     yield finish_pages()
