@@ -2,6 +2,8 @@
 
 import asyncio
 import concurrent.futures
+import contextlib
+import contextvars
 import functools
 import inspect
 import os
@@ -11,9 +13,14 @@ from pathlib import Path
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 from cerise.client.async_client import DEFAULT_TIMEOUT_SECONDS, AsyncClient
+from cerise.client.forks import ForkSelector, child_callbacks, fork_lock
+from cerise.client.revocations import ResultDelivery, current_delivery
 from cerise.concurrency import cancel_tasks
 from cerise.config.alliance import Alliance
 from cerise.protocol.shifts import Shift
+
+# A child first needs time to call `exec`, or to close the descriptors that it inherited.
+_CHILD_DELAY_SECONDS = 1.0
 
 _Parameters = ParamSpec("_Parameters")
 _Result = TypeVar("_Result")
@@ -58,28 +65,57 @@ class _ClientThread:
 
     def __init__(self, client: AsyncClient) -> None:
         self.client = client
-        self._loop = asyncio.new_event_loop()
-        self._thread = threading.Thread(target=self._loop.run_forever, name="cerise", daemon=True)
+        self._selector = ForkSelector()
+        self._loop = asyncio.SelectorEventLoop(self._selector)
+        self._stop_event = asyncio.Event()
+        # No call is submitted after the stop. It is reentrant for signal handlers.
+        self._submission_lock = threading.RLock()
+        self._is_stopping = False
+        # It runs before any call.
+        self.entry: concurrent.futures.Future[AsyncClient] = asyncio.run_coroutine_threadsafe(
+            client.__aenter__(), self._loop
+        )
+        self._thread = threading.Thread(target=self._run_loop, name="cerise", daemon=True)
         self._thread.start()
-        self.run_coroutine(client.__aenter__())
 
     def run_coroutine(self, coroutine: Coroutine[Any, Any, _Result]) -> _Result:
-        future = asyncio.run_coroutine_threadsafe(coroutine, self._loop)
+        delivery, future = ResultDelivery(), None
         try:
-            return future.result()
-        finally:
-            # After a signal handler's exception, nobody would get the result of a replacement.
-            future.cancel()
+            future = self._submit_coroutine(coroutine, delivery)
+            result = future.result()
+        except BaseException:
+            delivery.is_returned = False
+            if future is not None:
+                future.cancel()
+            raise
+        # No function call may follow, because a signal handler could raise in it.
+        delivery.is_returned = True
+        return result
 
     def stop(self) -> None:
-        if self._loop.is_closed():
-            return
-        self.run_coroutine(self._shut_down())
-        self._loop.call_soon_threadsafe(self._loop.stop)
+        # The loop is already closed if another call stopped it.
+        with self._submission_lock, contextlib.suppress(RuntimeError):
+            self._is_stopping = True
+            self._loop.call_soon_threadsafe(self._stop_event.set)
         self._thread.join()
-        self._loop.close()
 
-    async def _shut_down(self) -> None:
+    def _submit_coroutine(
+        self, coroutine: Coroutine[Any, Any, _Result], delivery: ResultDelivery
+    ) -> concurrent.futures.Future[_Result]:
+        context = contextvars.copy_context()
+        context.run(current_delivery.set, delivery)
+        with self._submission_lock:
+            if self._is_stopping:
+                coroutine.close()
+                raise RuntimeError("the client is closed; create another")
+            return context.run(asyncio.run_coroutine_threadsafe, coroutine, self._loop)
+
+    def _run_loop(self) -> None:
+        with self._selector.exclude_forks(), contextlib.closing(self._loop):
+            self._loop.run_until_complete(self._close_after_stop())
+
+    async def _close_after_stop(self) -> None:
+        await self._stop_event.wait()
         await cancel_tasks(asyncio.all_tasks() - {asyncio.current_task()})
         await self.client.close()
 
@@ -88,7 +124,7 @@ class Client:
     """AsyncClient on a background thread. Any number of threads may call it.
 
     `on_revocation` runs on a worker thread, so it may call the client. A forked process opens its
-    own connections on first use.
+    own connections. Until its first call, it leaves acknowledgements to its parent, if that runs.
     """
 
     def __init__(
@@ -108,8 +144,14 @@ class Client:
             timeout_seconds=timeout_seconds,
         )
         # A forked child keeps its parent's entry, whose finalizers would disturb shared sockets.
-        self._threads_by_process = {os.getpid(): _ClientThread(self._create_client())}
-        self._fork_lock = threading.Lock()
+        self._threads_by_process: dict[int, _ClientThread] = {}
+        self._process_id = self._caller_process_id = os.getpid()
+        self._parent_process_id = os.getppid()
+        with fork_lock:
+            thread = self._threads_by_process[os.getpid()] = _ClientThread(self._create_client())
+            if on_revocation is not None:
+                child_callbacks.add(self._handle_fork)
+        thread.entry.result()
 
     request_shift = _create_blocking_method(AsyncClient.request_shift)
     request_shifts = _create_blocking_method(AsyncClient.request_shifts)
@@ -134,6 +176,8 @@ class Client:
 
     def close(self) -> None:
         """Close the connections and stop the thread. Calls in progress raise CancelledError."""
+        with fork_lock:
+            child_callbacks.discard(self._handle_fork)
         if thread := self._threads_by_process.get(os.getpid()):
             thread.stop()
 
@@ -144,13 +188,31 @@ class Client:
         self.close()
 
     def _get_thread(self) -> _ClientThread:
-        process_id = os.getpid()
-        if process_id not in self._threads_by_process:
-            with self._fork_lock:
-                if process_id not in self._threads_by_process:
-                    *_, parent_thread = self._threads_by_process.values()
-                    client = self._create_client()
-                    client.adopt_alliance(parent_thread.client.alliance)
-                    client._subscribed_indexes |= parent_thread.client._subscribed_indexes
-                    self._threads_by_process[process_id] = _ClientThread(client)
-        return self._threads_by_process[process_id]
+        process_id = self._caller_process_id = os.getpid()
+        return self._threads_by_process.get(process_id) or self._start_child_thread()
+
+    def _start_child_thread(self) -> _ClientThread:
+        with fork_lock:
+            if os.getpid() not in self._threads_by_process:
+                *_, parent_thread = self._threads_by_process.values()
+                client = self._create_client()
+                client.adopt_alliance(parent_thread.client.alliance)
+                client._subscribed_indexes |= parent_thread.client._subscribed_indexes
+                client._revocations.can_acknowledge = self._can_acknowledge
+                self._threads_by_process[os.getpid()] = _ClientThread(client)
+            return self._threads_by_process[os.getpid()]
+
+    def _handle_fork(self) -> None:
+        def receive_revocations() -> None:
+            with fork_lock:
+                if self._handle_fork in child_callbacks:
+                    self._start_child_thread()
+
+        self._parent_process_id, self._process_id = self._process_id, os.getpid()
+        timer = threading.Timer(_CHILD_DELAY_SECONDS, receive_revocations)
+        timer.daemon = True
+        timer.start()
+
+    def _can_acknowledge(self) -> bool:
+        """An unrelated worker's callback changes only its own copy of the parent's state."""
+        return self._caller_process_id == os.getpid() or os.getppid() != self._parent_process_id

@@ -7,6 +7,7 @@ import itertools
 import logging
 from collections import Counter, OrderedDict
 from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterator, Sequence
+from contextvars import ContextVar
 from typing import Any
 
 from msgspec.structs import replace
@@ -20,12 +21,26 @@ RevocationCallback = Callable[[Shift], Awaitable[None] | None]
 ShiftKey = tuple[str | None, str]
 
 _RETRY_SECONDS = 1.0
+_DELIVERY_POLL_SECONDS = 0.001
 _BATCH_SIZE = 500
 # With more, a burst of revocations keeps the event loop from reading its connections in time.
 _MAX_CALLBACK_COUNT = 128
 _MAX_KNOWN_COUNT = 16_384
 _ENDED_STATUSES = frozenset(("cancelling", "cancelled", "revoked"))
 _logger = logging.getLogger("cerise.client")
+
+
+class ResultDelivery:
+    """Whether a blocking call returned its result, or None while it is in progress.
+
+    The calling thread only assigns it: a signal handler could raise in a notification.
+    """
+
+    is_returned: bool | None = None
+
+
+# Set in the task of a blocking call.
+current_delivery: ContextVar[ResultDelivery | None] = ContextVar("current_delivery", default=None)
 
 
 def _lacks_grant(ending: Shift) -> bool:
@@ -89,6 +104,7 @@ class RevocationHandler:
         on_token_refused: Callable[[], object] = lambda: None,
     ) -> None:
         self.callback = callback
+        self.can_acknowledge: Callable[[], bool] = lambda: True
         self._revocation_filter = revocation_filter
         self._on_token_refused = on_token_refused
         self.endings = EndingTracker()
@@ -105,6 +121,8 @@ class RevocationHandler:
         self._withheld: dict[ShiftKey, Shift] = {}
         # For each replaced and unacknowledged shift, its successor and an event set afterwards.
         self._successors: dict[ShiftKey, tuple[ShiftKey, asyncio.Event]] = {}
+        # The replaced shift and its successor, for blocking calls that have not returned them yet.
+        self._undelivered: dict[tuple[ShiftKey, ShiftKey, ResultDelivery], None] = {}
 
     def handle_revocation(self, shift: Shift) -> None:
         """Process a pushed revocation, which may be a repetition."""
@@ -130,17 +148,18 @@ class RevocationHandler:
             yield
         finally:
             for key in keys:
-                self._replacement_counts[key] -= 1
-                if not self._replacement_counts[key]:
-                    del self._replacement_counts[key]
-                    if shift := self._withheld.pop(key, None):
-                        self.handle_revocation(shift)
+                self._release_revocation(key)
 
     def confirm_replacement(self, key: ShiftKey, successor: Shift) -> None:
-        """Acknowledge the shift `key` in the background. The caller is about to get `successor`."""
+        """Acknowledge the shift `key` in the background, once the caller has `successor`."""
         self.endings.record_ending(Shift(key[1], "revoked", "replaced", source=key[0]))
-        self._successors.setdefault(key, ((successor.source, successor.id), asyncio.Event()))
-        self._queue_acknowledgement(key)
+        successor_key = successor.source, successor.id
+        if (delivery := current_delivery.get()) is None:
+            self._acknowledge_replacement(key, successor_key)
+        elif (key, successor_key, delivery) not in self._undelivered:
+            self._undelivered[key, successor_key, delivery] = None
+            self._replacement_counts[key] += 1
+            self.start_task(ResultDelivery, self._poll_deliveries)
 
     async def wait_for_replacements(
         self, timeout_seconds: float, successor_keys: Collection[ShiftKey] | None = None
@@ -148,6 +167,7 @@ class RevocationHandler:
         """Wait until the shifts that `successor_keys` (default: any) replaced are acknowledged."""
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout_seconds):
+                await self._wait_for_deliveries(successor_keys)
                 for key, (successor_key, event) in list(self._successors.items()):
                     if not event.is_set() and (
                         successor_keys is None or successor_key in successor_keys
@@ -168,6 +188,38 @@ class RevocationHandler:
         for _, shift_id in self._successors:
             _logger.warning("the replaced shift %s may still hold capacity; cancel it", shift_id)
         await cancel_tasks([*self._tasks.values(), *self._workers])
+
+    def _release_revocation(self, key: ShiftKey) -> None:
+        self._replacement_counts[key] -= 1
+        if not self._replacement_counts[key]:
+            del self._replacement_counts[key]
+            if shift := self._withheld.pop(key, None):
+                self.handle_revocation(shift)
+
+    def _acknowledge_replacement(self, key: ShiftKey, successor_key: ShiftKey) -> None:
+        self._successors.setdefault(key, (successor_key, asyncio.Event()))
+        self._queue_acknowledgement(key)
+
+    async def _poll_deliveries(self) -> None:
+        while self._undelivered:
+            await asyncio.sleep(_DELIVERY_POLL_SECONDS)
+            self._process_deliveries()
+
+    async def _wait_for_deliveries(self, successor_keys: Collection[ShiftKey] | None) -> None:
+        for _, successor_key, delivery in list(self._undelivered):
+            if successor_keys is None or successor_key in successor_keys:
+                while delivery.is_returned is None:
+                    await asyncio.sleep(_DELIVERY_POLL_SECONDS)
+        self._process_deliveries()
+
+    def _process_deliveries(self) -> None:
+        """Acknowledge what ended calls replaced, or leave it to the callback if they raised."""
+        for entry in [each for each in self._undelivered if each[2].is_returned is not None]:
+            key, successor_key, delivery = entry
+            del self._undelivered[entry]
+            if delivery.is_returned:
+                self._acknowledge_replacement(key, successor_key)
+            self._release_revocation(key)
 
     async def _run_task(self, key: object, run: Callable[[], Coroutine[Any, Any, None]]) -> None:
         try:
@@ -225,6 +277,8 @@ class RevocationHandler:
         self.start_task(key[0], lambda: self._send_acknowledgements(keys))
 
     async def _send_acknowledgements(self, keys: dict[ShiftKey, None]) -> None:
+        while not self.can_acknowledge():
+            await asyncio.sleep(_RETRY_SECONDS)
         while batch := list(itertools.islice(keys, _BATCH_SIZE)):
             for key, response in zip(batch, await self._acknowledge(batch), strict=True):
                 if response.reason == "unauthorized":

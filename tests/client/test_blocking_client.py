@@ -1,0 +1,148 @@
+"""The blocking client across signals, forks and `close`."""
+
+import asyncio
+import concurrent.futures
+import multiprocessing
+import os
+import threading
+import time
+from datetime import UTC, datetime, timedelta
+from unittest import mock
+
+import pytest
+
+from cerise.client import AsyncClient, Client, ShiftRequest, create_shift_id
+from cerise.protocol.shifts import Shift
+from tests.support.clusters import create_cluster, issue_test_token, wait_until
+
+pytestmark = pytest.mark.filterwarnings("ignore:.*multi-threaded.*:DeprecationWarning")
+CONTEXT = multiprocessing.get_context("fork")
+OLD_ID = create_shift_id()
+
+
+@pytest.fixture(scope="module")
+def credentials(tmp_path_factory):
+    cluster = create_cluster(tmp_path_factory.mktemp("grid"))
+    return cluster.alliance, issue_test_token(cluster)
+
+
+@pytest.fixture
+def events(monkeypatch):
+    """Replace the gateways. A forked process gets a revocation when it connects."""
+    queue, process_id = CONTEXT.SimpleQueue(), os.getpid()
+
+    def create_channel(_gateways, _tracker, _token, handle_revocation):
+        async def maintain_connection():
+            if os.getpid() != process_id:
+                handle_revocation(Shift(OLD_ID, "revoked", "curtailed", source="north"))
+            await asyncio.Event().wait()
+
+        async def resolve_requests(*_arguments, **_options):
+            handle_revocation(Shift(OLD_ID, "revoked", "replaced", source="north"))
+            return [Shift("new", "accepted", source="north")]
+
+        return mock.Mock(maintain_connection=maintain_connection, resolve_requests=resolve_requests)
+
+    async def acknowledge_shifts(_client, keys):
+        queue.put("acknowledgement")
+        return [Shift(shift_id, "revoked") for _, shift_id in keys]
+
+    monkeypatch.setattr("cerise.client.async_client.RegionChannel", create_channel)
+    monkeypatch.setattr(AsyncClient, "_acknowledge_shifts", acknowledge_shifts)
+    monkeypatch.setattr("cerise.client.revocations._RETRY_SECONDS", 0.02)
+    monkeypatch.setattr("cerise.client.blocking._CHILD_DELAY_SECONDS", 0.02, raising=False)
+    return queue
+
+
+def read_event(events):
+    wait_until(lambda: not events.empty(), 10)
+    return events.get()
+
+
+@pytest.mark.parametrize("is_interrupted", [False, True])
+def test_replacement_is_acknowledged_only_if_the_call_returns(credentials, events, is_interrupted):
+    get_result = concurrent.futures.Future.result
+
+    def interrupt_return(future):
+        if isinstance(get_result(future), Shift):
+            time.sleep(0.05)
+            raise InterruptedError
+
+    start = datetime.now(UTC) + timedelta(hours=1)
+    request = ShiftRequest(
+        source="north",
+        destination="south",
+        power_kw=1,
+        start=start,
+        end=start + timedelta(minutes=5),
+        replaces=OLD_ID,
+    )
+    with Client(*credentials, on_revocation=lambda _: events.put("callback")) as client:
+        if is_interrupted:
+            with (
+                mock.patch("concurrent.futures.Future.result", interrupt_return),
+                pytest.raises(InterruptedError),
+            ):
+                client.request_shift(request)
+            assert read_event(events) == "callback"
+            wait_until(lambda: not events.empty())
+        else:
+            assert client.request_shift(request).status == "accepted"
+    assert read_event(events) == "acknowledgement"
+
+
+def test_child_without_a_call_receives_revocations(credentials, events):
+    def run_parent():
+        if not os.fork():
+            time.sleep(5)
+            os._exit(0)
+        exit_event.wait(30)
+        os._exit(0)
+
+    exit_event = CONTEXT.Event()
+    with Client(*credentials, on_revocation=lambda _: events.put("callback")):
+        parent = CONTEXT.Process(target=run_parent, daemon=True)
+        parent.start()
+        assert [read_event(events), read_event(events)] == ["callback"] * 2
+        time.sleep(0.2)
+        assert events.empty()
+        exit_event.set()
+        assert read_event(events) == "acknowledgement"
+
+
+def test_fork_waits_for_the_event_loop(credentials):
+    lock, is_locked = threading.Lock(), threading.Event()
+
+    def hold_lock():
+        with lock:
+            is_locked.set()
+            time.sleep(0.3)
+
+    with Client(*credentials) as client:
+        client._get_thread()._loop.call_soon_threadsafe(hold_lock)
+        assert is_locked.wait(10)
+        child = CONTEXT.Process(target=lambda: os._exit(lock.locked()))
+        child.start()
+        child.join()
+    assert child.exitcode == 0
+
+
+def test_call_during_close_raises(credentials, monkeypatch):
+    errors, is_closing = [], threading.Event()
+
+    async def close_slowly(_client):
+        is_closing.set()
+        await asyncio.sleep(0.2)
+
+    def look_up_shift():
+        is_closing.wait(10)
+        with pytest.raises(RuntimeError, match="closed") as error:
+            client.get_shift(OLD_ID, "north")
+        errors.append(error)
+
+    monkeypatch.setattr(AsyncClient, "close", close_slowly)
+    with Client(*credentials) as client:
+        caller = threading.Thread(target=look_up_shift, daemon=True)
+        caller.start()
+    caller.join(5)
+    assert errors
