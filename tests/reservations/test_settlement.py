@@ -238,3 +238,34 @@ def test_ending_that_a_rebuild_repeats_after_retention_is_counted_once():
     recover_without_loss(grid, north)
 
     assert read_totals(central.machine, direction=CENTRAL_TO_SOUTH) == {ROUTE: (1, 10, 50)}
+
+
+@pytest.mark.parametrize("is_acceptance_lost", [True, False])
+@pytest.mark.parametrize("is_revoked", [False, True])
+def test_later_endings_keep_a_recovered_total(is_acceptance_lost, is_revoked):
+    grid = ScriptedGrid(retention_seconds=60, refusal_retention_seconds=60)
+    north, _, south = grid.regions
+    backup = north.take_snapshot()
+    forgotten = grid.book_shift(north, south, 300_000)
+    running = [grid.book_shift(north, south, 1200, interval_count=24) for _ in range(3)]
+    if not is_acceptance_lost:
+        backup = north.take_snapshot()
+    grid.time_ms = (START_INTERVAL + 2) * INTERVAL_MS + 60_000
+    if is_revoked:
+        limit = create_change(SetLimit, NORTH_TO_CENTRAL, limit_kw=300_000 - 1, curtail=True)
+        north.commit(changes=[limit])
+        north.run_bulk_work()
+        grid.time_ms += 60_000
+    grid.decide(north, forgotten, Kind.CANCEL)
+    grid.time_ms += 4 * INTERVAL_MS
+    grid.exchange_messages()
+    names = ("shift_count", "energy_mwh", "cancelled_mwh", "held_mwh")
+    window = {"start_interval": START_INTERVAL + 2, "end_interval": START_INTERVAL + 3}
+    expected = read_totals(north.machine, names, **window)
+
+    force_recovery(north, backup)
+    resend_records(grid)
+    for request in running:
+        grid.decide(north, request, Kind.CANCEL)
+
+    assert read_totals(north.machine, names, **window) == expected

@@ -93,7 +93,7 @@ def merge_totals(files: Sequence[SealedFile]) -> Records:
 
 
 def resolve_imports(totals: Records) -> Records:
-    """Keep the region's own total, unless an imported one covers more events."""
+    """Keep the region's own total, unless an imported one is more complete."""
     if not totals["is_imported"].any():
         return totals
     totals = totals.take(np.argsort(totals["is_imported"], kind="stable"))

@@ -60,7 +60,7 @@ TOTAL_DTYPE = np.dtype(
         # The accepted shifts whose window covers the interval, and those that start with it.
         ("shift_count", "<i8"),
         ("start_count", "<i8"),
-        # The acceptances and endings of the former. Of two regions' totals, the higher is newer.
+        # The acceptances and endings of the former.
         ("event_count", "<i8"),
     ]
 )
@@ -289,9 +289,20 @@ def accumulate_steps(steps: Records) -> Records:
     return totals
 
 
+@compile_subroutine
+def _rank_total(total: Record) -> tuple[Any, Any, Any]:
+    """Return a value that each event increases, unless that event leaves the interval unchanged.
+
+    An acceptance adds a shift, and an ending lowers the energy. With a reason, a revocation adds
+    to `cancelled_kw_ms`, and a release lowers the energy.
+    """
+    revoked_kw_ms = total.cancelled_kw_ms if total.reason != Reason.NONE else 0
+    return total.shift_count, revoked_kw_ms, -total.energy_kw_ms
+
+
 @compile_kernel
 def combine_totals(totals: Records) -> Records:
-    """Return one total for each key: the sum, or the imported one that covers the most events."""
+    """Return one total for each key: the sum, or the most complete of the imported ones."""
     output = np.empty(len(totals), TOTAL_DTYPE)
     slots = np.zeros(_count_slots(len(totals)), np.int32)
     for total in totals:
@@ -301,7 +312,7 @@ def combine_totals(totals: Records) -> Records:
         is_new = index == known_count
         if not is_new and not total.is_imported:
             _add_values(target, total, 1)
-        elif not is_new and total.event_count > target.event_count:
+        elif not is_new and _rank_total(total) > _rank_total(target):
             _add_values(target, target, -1)
             _add_values(target, total, 1)
     return output[: slots[-1]]
