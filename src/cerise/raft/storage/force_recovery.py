@@ -1,5 +1,6 @@
 """Restarts a group from one surviving disk after a majority of its disks were lost."""
 
+import shutil
 import time
 from pathlib import Path
 
@@ -16,7 +17,7 @@ from cerise.raft.storage.inspection import (
     check_log_exists,
     inspect_storage,
 )
-from cerise.raft.storage.segments import append_hard_state
+from cerise.raft.storage.segments import append_hard_state, replay_segments
 
 # 2025-01-01T00:00:00Z. Epochs counted in seconds from here fit 31 bits until 2093.
 _EPOCH_ORIGIN_SECONDS = 1_735_689_600
@@ -40,12 +41,19 @@ def force_recover(
     with an empty directory; the group elects a leader once all of them run. With `discard_log`
     the log and the snapshot are set aside, and the new epoch starts empty.
     """
-    directory = MemberDirectory(path)
-    check_log_exists(directory)
+    directory, replacement = MemberDirectory(path), MemberDirectory(path / "replacement")
+    # An interrupted call may have set aside any part of the log and the snapshot.
+    is_resumed = discard_log and any(
+        frames for _, frames in replay_segments(replacement.log_directory)
+    )
+    surviving_directory = replacement if is_resumed else directory
+    check_log_exists(surviving_directory)
     directory.acquire()
     try:
         try:
-            report, hard_state = inspect_storage(path, verify_contents=not discard_log)
+            report, hard_state = inspect_storage(
+                surviving_directory.path, verify_contents=not discard_log
+            )
         except CorruptFileError as error:
             # Dropping the page could revive an older state of a shift, whose power is already free.
             raise StorageError(
@@ -61,13 +69,20 @@ def force_recover(
             return report
         hard_state = create_forced_state(hard_state, time.time())
         if discard_log:
+            replacement.create()
+            append_hard_state(replacement.log_directory, hard_state)
             directory.quarantine_paths(sorted(directory.log_directory.iterdir()))
             directory.quarantine_files()
         # No peer will replace what was set aside, so the end of recovery must not delete it.
         if directory.quarantine_directory.exists():
             directory.quarantine_directory.rename(path / f"damaged-before-{hard_state.epoch}")
             sync_directory(path)
-        append_hard_state(directory.log_directory, hard_state)
+        if discard_log:
+            replacement.log_directory.rename(directory.log_directory)
+            sync_directory(path)
+            shutil.rmtree(replacement.path)
+        else:
+            append_hard_state(directory.log_directory, hard_state)
         return replace(report, epoch=hard_state.epoch)
     finally:
         directory.release()
