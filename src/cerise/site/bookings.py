@@ -36,14 +36,16 @@ class Bookings:
         self.is_token_refused = False
         # The equipment keeps failing, so the site holds only shifts whose load may be running.
         self.is_suspended = False
+        # Other programs may have booked since the last listing, so the site requests nothing.
+        self.has_listing_failed = False
         # The shifts of other programs with the site's token. None until the first listing.
         self._unmarked: list[Booking] | None = None
         self._settings = settings
 
     @property
     def is_reconciled(self) -> bool:
-        """Whether the servers have listed the site's shifts, and still accept its token."""
-        return self._unmarked is not None and not self.is_token_refused
+        """Whether the servers answered the last listing, and still accept the site's token."""
+        return self._unmarked is not None and not (self.is_token_refused or self.has_listing_failed)
 
     def controls_shift(self, shift: Shift) -> bool:
         """Return whether this site, and not another program, runs and cancels `shift`."""
@@ -56,6 +58,7 @@ class Bookings:
     def adopt_listing(self, shifts: Iterable[Shift]) -> list[Shift]:
         """Take the state of `shifts` from the servers. Return the accepted ones that are new."""
         self._unmarked, self.is_token_refused, adopted = [], False, []
+        self.has_listing_failed = False
         for shift in shifts:
             listed, stored = _create_booking(shift), self.by_id.get(shift.id)
             if not self.controls_shift(shift):

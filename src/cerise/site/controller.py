@@ -174,6 +174,16 @@ class Site:
         return bool(self.settings.movable_kw or self._state.bookings)
 
     @property
+    def has_shifts(self) -> bool:
+        """Whether the site has a record of any shift."""
+        return bool(self._state.bookings)
+
+    @property
+    def has_unconfirmed_shifts(self) -> bool:
+        """Whether a shift carries no load until `reconcile_shifts` or a decision confirms it."""
+        return any(each.status == "unconfirmed" for each in self._state.bookings.values())
+
+    @property
     def is_gateway_connected(self) -> bool:
         """Whether a gateway of the home region accepts the token and has a leader."""
         return self._requester.client.is_connected(self.region)
@@ -314,6 +324,8 @@ class Site:
         """Plan from `start`, and make that plan the setpoints until `end`."""
         if self._is_listing_due or not self._bookings.is_reconciled:
             await self._reconcile_bookings(finds_orphans=self._schedule is None)
+        else:
+            await self._requester.confirm_bookings()
         selection, schedule = await self._negotiator.negotiate_plan(start, [])
         self._schedule = schedule
         self._accounts.replace_commitments(
@@ -410,6 +422,7 @@ class Site:
         booking = self._state.bookings.get(shift.id)
         if booking is not None and booking.status != "revoked":
             booking.status = "revoked"
+            self._requester.revoke_replaced_booking(shift.id)
             self._on_shift(shift)
             self._start_task(self._replace_shift(booking))
         # `replace_token` cancels this callback, which must not interrupt the equipment.

@@ -4,7 +4,6 @@ import asyncio
 import functools
 import math
 import random
-import sys
 import time
 from collections.abc import Callable, Collection, Mapping
 
@@ -18,6 +17,7 @@ from cerise.errors import CeriseError, InputError
 from cerise.files import write_file_atomically
 from cerise.identity.manifests import install_manifest
 from cerise.learning.history.series import Series, SeriesKind
+from cerise.site.apply_command import ApplyCommand
 from cerise.site.controller import DECISION_LEAD_SECONDS, Site
 from cerise.site.directory import Inputs, SiteDirectory
 from cerise.site.forecasts import ForecastSource
@@ -31,13 +31,13 @@ from cerise.site.view import AllianceView
 from cerise.site.workload import HORIZON_SECONDS
 
 SETPOINTS_FORMAT_VERSION = 1
-APPLY_TIMEOUT_SECONDS = 60.0
 # The clock is read again this often, because it may be set or the machine suspended.
 _POLL_SECONDS = 0.25
 # Time for the operator to confirm a model before the first decision.
 _WARM_UP_SECONDS = 2.0
 # Bounds the revisions that make up for a late `apply_command`, since each of them is late too.
 _MAX_CATCH_UP_COUNT = 2
+_LISTING_RETRY_SECONDS = 10.0
 _logger = structlog.get_logger(__name__)
 
 
@@ -53,6 +53,9 @@ class SiteDaemon:
         self._change_count, self._planned_change_count = 1, 0
         directory.read_history(SeriesKind.PRICE, 0)
         directory.data_directory.mkdir(mode=0o700, exist_ok=True)
+        self._command = ApplyCommand(
+            self.settings.apply_command, directory.data_directory / "apply.lock"
+        )
         self.view = view = AllianceView(
             load_alliance(directory.path),
             lambda manifest: install_manifest(directory.path, manifest, "the served manifest"),
@@ -200,15 +203,24 @@ class SiteDaemon:
         """Release capacity whenever a setpoint ends, and list the shifts once in each interval.
 
         The listing has a random phase, so that the sites of a region do not all list at once.
+        It is repeated after a reconnection, because an acknowledged revocation is not pushed.
         """
         site, step = self.site, self.settings.interval_seconds
         phase_seconds = random.uniform(0.1, 0.8) * step
         previous = site.follower.guard.get_time_seconds()
+        was_connected, retry_time = True, math.inf
         while True:
             await asyncio.sleep(_POLL_SECONDS)
             now = site.follower.guard.get_time_seconds()
-            if (now - phase_seconds) // step > (previous - phase_seconds) // step:
+            is_connected = site.is_gateway_connected
+            if is_connected and site.has_unconfirmed_shifts and retry_time == math.inf:
+                retry_time = time.monotonic() + _LISTING_RETRY_SECONDS * random.uniform(0.5, 1)
+            is_reconnected = is_connected and not was_connected and site.has_shifts
+            was_connected = is_connected
+            is_periodic = (now - phase_seconds) // step > (previous - phase_seconds) // step
+            if is_periodic or is_reconnected or time.monotonic() >= retry_time:
                 await site.reconcile_shifts()
+                retry_time = math.inf
             elif any(previous < each.end.timestamp() <= now for each in site.get_setpoints()):
                 site.start_synchronization()
             previous = now
@@ -254,17 +266,5 @@ class SiteDaemon:
         path = self.directory.setpoints_path
         document = {"format_version": SETPOINTS_FORMAT_VERSION, "setpoints": setpoints}
         write_file_atomically(path, msgspec.json.encode(document))
-        if not self.settings.apply_command:
-            return
-        process = await asyncio.create_subprocess_exec(
-            *self.settings.apply_command, path, stdout=sys.stderr
-        )
-        try:
-            async with asyncio.timeout(APPLY_TIMEOUT_SECONDS):
-                exit_code = await process.wait()
-        finally:
-            if process.returncode is None:
-                process.kill()
-                await process.wait()
-        if exit_code:
-            raise CeriseError(f"apply_command exited with code {exit_code}")
+        if self.settings.apply_command:
+            await self._command.run_command(path)

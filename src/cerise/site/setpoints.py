@@ -82,6 +82,8 @@ class Equipment:
         self._applied: tuple[list[Commitment], list[Setpoint]] | None = None
         # By shift ID, the end of its load in the last success and in any attempt since then.
         self._load_ends: dict[str, int] = {}
+        # The same for the latest attempt alone.
+        self._attempt_load_ends: dict[str, int] = {}
 
     @property
     def is_current(self) -> bool:
@@ -99,15 +101,16 @@ class Equipment:
 
     def record_replacement(self, replaced_id: str, shift_id: str) -> None:
         """Record that the load of `replaced_id` now runs under `shift_id`."""
-        if replaced_id in self._load_ends:
-            self._load_ends[shift_id] = self._load_ends[replaced_id]
+        for load_ends in (self._load_ends, self._attempt_load_ends):
+            if replaced_id in load_ends:
+                load_ends[shift_id] = load_ends[replaced_id]
 
     async def publish_setpoints(self) -> None:
         """Return once `apply_setpoints` has succeeded with the present setpoints or later ones."""
         async with self._lock:
             while (update := self._create_update()) != self._applied:
                 commitments, setpoints = update
-                load_ends = {
+                self._attempt_load_ends = load_ends = {
                     load.shift_id: commitment.end
                     for commitment, setpoint in zip(commitments, setpoints, strict=True)
                     for load in setpoint.remote_loads

@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from datetime import UTC, datetime
 
 import structlog
@@ -40,6 +40,8 @@ class ShiftRequester:
         self._equipment = equipment
         self._save_state = save_state
         self._on_shift = on_shift
+        # By the ID of each request in progress, the shift that it replaces.
+        self._replaced_ids: dict[str, str | None] = {}
 
     async def reconcile_bookings(self) -> None:
         """Adopt the servers' listing, and look up the stored shifts that it does not confirm."""
@@ -49,18 +51,30 @@ class ShiftRequester:
         except CeriseError as error:
             _logger.warning("shifts_not_listed", reason=str(error))
             bookings.is_token_refused |= isinstance(error, AuthorizationError)
-            confirmed_ids = {
-                key for key, each in bookings.by_id.items() if each.status == "accepted"
-            }
+            bookings.has_listing_failed = True
+            await self.confirm_bookings()
         else:
             for shift in bookings.adopt_listing(listing.shifts):
                 self._on_shift(shift)
-            confirmed_ids = {shift.id for shift in listing.shifts if shift.status == "accepted"}
+            await self.confirm_bookings(
+                {shift.id for shift in listing.shifts if shift.status == "accepted"}
+            )
+
+    async def confirm_bookings(self, confirmed_ids: Collection[str] = ()) -> None:
+        """Look up the stored shifts outside `confirmed_ids`. One without an answer carries no load.
+
+        A revocation that the operator or the line's owner has acknowledged is never pushed.
+        """
         await self._resolve_bookings(
             shift_id
-            for shift_id, booking in bookings.by_id.items()
+            for shift_id, booking in self._bookings.by_id.items()
             if booking.status in ("accepted", "unconfirmed") and shift_id not in confirmed_ids
         )
+
+    def revoke_replaced_booking(self, shift_id: str) -> None:
+        """Stop using the shift that the revoked `shift_id` replaced, if its response is pending."""
+        if replaced_id := self._replaced_ids.get(shift_id):
+            self._bookings.by_id[replaced_id].status = "revoked"
 
     async def request_shifts(
         self, origin: int, interval_seconds: int, shifts: Sequence[sites.Shift]
@@ -152,7 +166,11 @@ class ShiftRequester:
         by_id = self._bookings.by_id
         # Saved as abandoned first, so that a crash or a lost answer leads to a cancellation.
         self._save_state()
-        responses = await self.client.request_shifts(requests)
+        self._replaced_ids = {request.id: request.replaces for request in requests}
+        try:
+            responses = await self.client.request_shifts(requests)
+        finally:
+            self._replaced_ids = {}
         for request, response in zip(requests, responses, strict=True):
             booking = by_id[request.id]
             self._on_shift(response)
@@ -197,3 +215,5 @@ class ShiftRequester:
             booking.status = "accepted"
         elif response.status not in ("unknown", "rejected") or response.reason == "not_found":
             del self._bookings.by_id[shift_id]
+        elif is_lookup:
+            booking.status = "unconfirmed"

@@ -1,0 +1,108 @@
+"""Runs `apply_command`, so that no process of an unsuccessful call outlasts the next call.
+
+A call has its own session, its ID in the environment, and the descriptor of a locked file that
+holds this ID. The first two identify the processes to kill, also after a restart of the daemon.
+The lock covers those that cannot be identified.
+"""
+
+import asyncio
+import contextlib
+import fcntl
+import os
+import secrets
+import signal
+import sys
+from collections.abc import Sequence
+from pathlib import Path
+
+from cerise.errors import CeriseError
+
+APPLY_TIMEOUT_SECONDS = 60.0
+_CALL_ID_VARIABLE = "CERISE_APPLY_ID"
+_CALL_ID_BYTES = 16
+_POLL_SECONDS = 0.05
+
+
+class ApplyCommand:
+    """Calls `arguments` one at a time. Processes that a successful call leaves keep running."""
+
+    def __init__(self, arguments: Sequence[str], lock_path: Path) -> None:
+        self._arguments = arguments
+        self._lock_path = lock_path
+        # The sessions of unsuccessful calls that may still have a process.
+        self._session_ids: set[int] = set()
+
+    async def run_command(self, setpoints_path: Path) -> None:
+        """Raise unless every earlier call has ended, and this one exits with 0 in time."""
+        descriptor = os.open(self._lock_path, os.O_RDWR | os.O_CREAT, 0o600)
+        try:
+            await self._end_previous_call(descriptor)
+            call_id = secrets.token_hex(_CALL_ID_BYTES)
+            os.pwrite(descriptor, call_id.encode(), 0)
+            await self._call_command(setpoints_path, descriptor, call_id)
+            os.ftruncate(descriptor, 0)
+            fcntl.flock(descriptor, fcntl.LOCK_UN)
+        finally:
+            os.close(descriptor)
+
+    async def _end_previous_call(self, descriptor: int) -> None:
+        call_id = os.pread(descriptor, 2 * _CALL_ID_BYTES, 0)
+        try:
+            async with asyncio.timeout(APPLY_TIMEOUT_SECONDS):
+                while (call_id and self._kill_processes(call_id)) or not _try_lock(descriptor):
+                    await asyncio.sleep(_POLL_SECONDS)
+        except TimeoutError:
+            raise CeriseError(
+                "a process of an earlier apply_command is still running and cannot be killed; "
+                f"end it (it may have {self._lock_path} open)"
+            ) from None
+
+    async def _call_command(self, setpoints_path: Path, descriptor: int, call_id: str) -> None:
+        process = await asyncio.create_subprocess_exec(
+            *self._arguments,
+            setpoints_path,
+            stdout=sys.stderr,
+            env=os.environ | {_CALL_ID_VARIABLE: call_id},
+            pass_fds=[descriptor],
+            start_new_session=True,
+        )
+        try:
+            async with asyncio.timeout(APPLY_TIMEOUT_SECONDS):
+                exit_code = await process.wait()
+        finally:
+            if process.returncode != 0:
+                self._session_ids.add(process.pid)
+                self._kill_processes(call_id.encode())
+                with contextlib.suppress(TimeoutError):
+                    await asyncio.wait_for(process.wait(), 1)
+        if exit_code:
+            raise CeriseError(f"apply_command exited with code {exit_code}")
+
+    def _kill_processes(self, call_id: bytes) -> bool:
+        """Send SIGKILL to the processes of the call. Return whether there were any."""
+        entry = b"%b=%b" % (_CALL_ID_VARIABLE.encode(), call_id)
+        session_ids = {}
+        for path in Path("/proc").glob("[0-9]*"):
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError, PermissionError):
+                state, _, _, session_id = (
+                    (path / "stat").read_bytes().rpartition(b")")[2].split()[:4]
+                )
+                if state != b"Z":
+                    session_ids[int(path.name)] = int(session_id)
+                    if entry in (path / "environ").read_bytes().split(b"\0"):
+                        self._session_ids.add(int(session_id))
+        # A call may have started this daemon.
+        self._session_ids &= set(session_ids.values()) - {os.getsid(0)}
+        for process_id, session in session_ids.items():
+            if session in self._session_ids:
+                with contextlib.suppress(ProcessLookupError, PermissionError):
+                    os.kill(process_id, signal.SIGKILL)
+        return bool(self._session_ids)
+
+
+def _try_lock(descriptor: int) -> bool:
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        return False
+    return True

@@ -1,0 +1,109 @@
+"""Load runs only under confirmed shifts, and holds its shift until it has stopped."""
+
+import asyncio
+
+import pytest
+
+from cerise.client import AsyncClient, Shift
+from cerise.errors import UnavailableError
+from cerise.site.setpoints import Equipment, RemoteLoad, Setpoint
+from cerise.site.state import Booking, Commitment
+from tests.site.test_bookings import convert_time, harness
+from tests.support.event_loop import run_in_loop, wait_until_true
+
+__all__ = ["harness"]
+
+
+async def end_shift_without_push(harness):
+    """Like a revocation that the operator acknowledges, a cancellation is never pushed."""
+    (shift,) = await harness.list_shifts()
+    async with AsyncClient(harness.cluster.alliance, harness.token, timeout_seconds=30) as client:
+        await client.cancel_shift(shift.id, "north")
+
+
+def disconnect_client(patch, client):
+    async def list_shifts(_source):
+        raise UnavailableError("no gateway is reachable")
+
+    async def get_shift(shift_id, source):
+        return Shift(shift_id, "unknown", source=source)
+
+    patch.setattr(client, "list_shifts", list_shifts)
+    patch.setattr(client, "get_shift", get_shift)
+    patch.setattr(client, "is_connected", lambda _: False)
+
+
+@pytest.mark.parametrize("is_disconnected", [False, True])
+@run_in_loop
+async def test_no_load_starts_under_an_unconfirmed_shift(harness, monkeypatch, is_disconnected):
+    async with harness.run_daemon(jobs=[harness.create_job(0, 600)]):
+        site = harness.daemon.site
+        harness.set_time(-40)
+        await asyncio.sleep(0.2)
+        await site.reconcile_shifts()
+        await end_shift_without_push(harness)
+        if is_disconnected:
+            disconnect_client(monkeypatch, site._requester.client)
+        (ended_id,) = site._state.bookings
+
+        harness.set_time(-14)
+        await wait_until_true(lambda: site.decided_until > harness.start)
+
+        assert ended_id not in [each.shift_id for each in site.get_setpoints()[-1].remote_loads]
+
+
+@run_in_loop
+async def test_reconnected_daemon_lists_its_shifts(harness, monkeypatch):
+    async with harness.run_daemon():
+        await harness.start_remote_load(600)
+        await asyncio.sleep(0.2)
+        with monkeypatch.context() as patch:
+            disconnect_client(patch, harness.daemon.site._requester.client)
+            await end_shift_without_push(harness)
+            await asyncio.sleep(0.2)
+
+        await asyncio.wait_for(harness.wait_for_load(100, 2000, 0), 8)
+
+
+@run_in_loop
+async def test_revoked_replacement_stops_the_load_before_its_response_arrives(harness, monkeypatch):
+    async with harness.run_daemon():
+        await harness.start_remote_load(600)
+        site, loads_kw = harness.daemon.site, []
+        request_shifts = site._requester.client.request_shifts
+
+        async def revoke_before_response(requests):
+            responses = await request_shifts(requests)
+            if requests[0].replaces:
+                await site._handle_revocation(Shift(requests[0].id, "revoked", source="north"))
+                loads_kw.append(harness.read_load_kw(100))
+            return responses
+
+        monkeypatch.setattr(site._requester.client, "request_shifts", revoke_before_response)
+        await harness.post_jobs(harness.create_job(0, 600, 500))
+        await wait_until_true(lambda: loads_kw)
+
+        assert loads_kw[0] == (500, 0)
+
+
+@run_in_loop
+async def test_replacement_during_a_call_inherits_its_load():
+    commitments, may_run = [Commitment(0, 300, 10, {})], []
+
+    def create_setpoint(each):
+        loads = [RemoteLoad("old", "south", 10)] if each.power_kw else []
+        return Setpoint(convert_time(each.start), convert_time(each.end), 0, loads, {})
+
+    async def apply_setpoints(setpoints):
+        if setpoints[0].remote_loads:
+            equipment.record_replacement("old", "new")
+            commitments[0] = Commitment(0, 300, 0, {})
+        else:
+            may_run.append(equipment.may_run_shift("new", Booking("south", 0, 300, 10), 100))
+
+    equipment = Equipment(
+        apply_setpoints, commitments.copy, create_setpoint, lambda _: None, lambda: None, 0
+    )
+    await equipment.publish_setpoints()
+
+    assert may_run == [True]
