@@ -11,6 +11,7 @@ from cerise.raft.core.log import HardState, LogWrite
 from cerise.raft.core.messages import DiskState, Record
 from cerise.raft.storage.directory import MemberDirectory, write_fully
 from cerise.raft.storage.segmented_log import SegmentedLog
+from cerise.raft.storage.segments import SEGMENT_SUFFIX
 from cerise.raft.storage.syncer import SyncCallback
 
 HARD_STATE = HardState(term=9, vote=(1, 7), disk_state=DiskState.ESTABLISHED)
@@ -56,7 +57,9 @@ class SynchronousLog:
         self, descriptor: int, data: memoryview, offset: int, callback: SyncCallback
     ) -> None:
         write_fully(descriptor, data, offset)
-        self.last_path = Path(os.readlink(f"/proc/self/fd/{descriptor}"))  # noqa: PTH115
+        path = Path(os.readlink(f"/proc/self/fd/{descriptor}"))  # noqa: PTH115
+        if path.suffix == SEGMENT_SUFFIX:
+            self.last_path = path
         self._calls.append(lambda: callback(self.sync_error))
 
     def close(self) -> None:

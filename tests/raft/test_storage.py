@@ -6,6 +6,7 @@ import itertools
 import os
 import tempfile
 from collections.abc import Iterator
+from operator import itemgetter
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -14,10 +15,12 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from cerise.errors import StorageError
-from cerise.raft.core.messages import Record
+from cerise.raft.core.log import LogWrite
+from cerise.raft.core.messages import DiskState, Record
 from cerise.raft.storage import segment_format, segmented_log, segments
 from cerise.raft.storage.segment_format import HEADER_BYTES
-from cerise.raft.storage.snapshots import UnsupportedVersionError
+from cerise.raft.storage.snapshots import SnapshotStore, UnsupportedVersionError
+from cerise.raft.storage.startup import load_state
 from tests.raft.storage import HARD_STATE, SynchronousLog, flip_bit, overwrite_bytes
 
 SEGMENT_BYTES = 2 * HEADER_BYTES
@@ -102,8 +105,19 @@ def test_log_equals_a_list_after_any_operations(
 
 @pytest.mark.parametrize(("start", "end"), [(0, 1), (0, 200), (10, 14), (200, 300), (300, 9999)])
 def test_torn_last_write_is_dropped_and_is_no_damage(tmp_path: Path, start: int, end: int) -> None:
-    log = create_log(tmp_path)
-    offset, size = log.get_last_frame()
+    log = SynchronousLog(tmp_path)
+    append_records(log, 1, RECORD_COUNT - 1)
+    # The power fails during this write, so its completion is never processed.
+    log.store.write_log(
+        LogWrite(HARD_STATE, RECORD_COUNT - 1, 1, [Record(1, RECORD_COUNT, b"x" * 400)]),
+        pytest.fail,
+    )
+    log.close()
+    *_, (_, (*_, previous, last)) = filter(
+        itemgetter(1), segments.replay_segments(tmp_path / "log")
+    )
+    assert last.write.previous_index == RECORD_COUNT - 1
+    offset, size = previous.end_offset, last.end_offset - previous.end_offset
     torn_bytes = log.last_path.read_bytes()[offset + start : offset + min(end, size)]
     overwrite_bytes(log.last_path, offset + start, bytes(byte ^ 255 for byte in torn_bytes))
 
@@ -113,6 +127,56 @@ def test_torn_last_write_is_dropped_and_is_no_damage(tmp_path: Path, start: int,
     log.close()
     stored = SynchronousLog(tmp_path).stored
     assert (stored.corruption, stored.log.last_index) == (None, RECORD_COUNT + 1)
+
+
+def load_disk_state(path: Path) -> DiskState:
+    log = SynchronousLog(path)
+    store = segmented_log.SegmentedLog(log.directory, log, log)
+    return load_state(store, SnapshotStore(log.directory), 1000).hard_state.disk_state
+
+
+@pytest.mark.parametrize("corruption", ["bit", "block", "file", "all files"])
+def test_loss_of_the_last_acknowledged_write_is_detected(tmp_path: Path, corruption: str) -> None:
+    log = create_log(tmp_path)
+    offset, size = log.get_last_frame()
+    assert load_disk_state(tmp_path) == DiskState.ESTABLISHED
+    if corruption == "bit":
+        flip_bit(log.last_path, offset + size - 1)
+    elif corruption == "block":
+        overwrite_bytes(log.last_path, HEADER_BYTES, bytes(HEADER_BYTES))
+    elif corruption == "file":
+        log.last_path.unlink()
+    else:
+        for path in segments.list_segment_paths(tmp_path / "log"):
+            path.unlink()
+
+    # The second start follows one that has written nothing.
+    assert [load_disk_state(tmp_path) for _ in range(2)] == [DiskState.UNVERIFIED] * 2
+    log = SynchronousLog(tmp_path)
+    append_records(log, log.stored.log.last_index + 1, RECORD_COUNT)
+    log.close()
+    stored = SynchronousLog(tmp_path).stored
+    assert (stored.corruption, stored.log.last_index) == (None, RECORD_COUNT)
+
+
+def test_appended_hard_state_overrides_a_lost_end_of_the_log(tmp_path: Path) -> None:
+    create_log(tmp_path)
+    for path in segments.list_segment_paths(tmp_path / "log")[1:]:
+        path.unlink()
+
+    segments.append_hard_state(tmp_path / "log", HARD_STATE)
+
+    assert load_disk_state(tmp_path) == DiskState.ESTABLISHED
+
+
+@pytest.mark.parametrize("content", [b"", b"\xff" * 4096])
+def test_corrupt_end_marker_is_no_corruption_of_the_log(tmp_path: Path, content: bytes) -> None:
+    create_log(tmp_path)
+    (tmp_path / "log" / "end-marker").write_bytes(content)
+
+    stored = SynchronousLog(tmp_path).stored
+
+    assert (stored.corruption, stored.log.last_index) == (None, RECORD_COUNT)
 
 
 def test_any_subset_of_written_sectors_keeps_the_earlier_frames_of_their_block(

@@ -8,6 +8,7 @@ from collections import deque
 from collections.abc import Callable
 from functools import partial
 from operator import itemgetter
+from pathlib import Path
 from typing import Protocol
 
 import structlog
@@ -19,6 +20,13 @@ from cerise.raft.host import ResultT, StoredLog, is_disk_full_error
 from cerise.raft.storage import segments
 from cerise.raft.storage.block_buffer import BLOCK_BYTES, BlockBuffer
 from cerise.raft.storage.directory import MemberDirectory
+from cerise.raft.storage.end_marker import (
+    END_MARKER_NAME,
+    LogEnd,
+    allocate_end_marker,
+    encode_end_marker,
+    read_end_marker,
+)
 from cerise.raft.storage.segment_format import HEADER_BYTES, decode_frame, encode_frame, seal_frame
 from cerise.raft.storage.segments import CorruptSegmentError, Segment
 from cerise.raft.storage.syncer import Syncer
@@ -63,9 +71,11 @@ class SegmentedLog:
         self._next_sequence = 1
         self._next_size = MIN_SEGMENT_BYTES
         self._current: Segment | None = None
-        self._descriptor = -1
+        self._descriptor = self._marker_descriptor = -1
         self._offset = 0
         self._blocks = BlockBuffer()
+        self._marker_path = directory.log_directory / END_MARKER_NAME
+        self._marker_blocks = BlockBuffer()
         self._mean_frame_size = 0.0
         self._prepared: deque[Segment] = deque()
         self._is_preparing = False
@@ -80,6 +90,7 @@ class SegmentedLog:
         if self._directory.quarantine_directory.exists():
             corruption = f"an earlier start moved files to {self._directory.quarantine_directory}"
         empty_paths = []
+        end = LogEnd()
         try:
             for segment, frames in segments.replay_segments(self._directory.log_directory):
                 self._next_sequence = segment.header.sequence + 1
@@ -94,10 +105,13 @@ class SegmentedLog:
                     self._index_frame(segment, frame.write, offset, frame.end_offset - offset)
                     offset = frame.end_offset
                 self._frame_number = frames[-1].number + 1
+                end = LogEnd(segment.header.sequence, offset)
         except CorruptSegmentError as error:
             corruption = str(error)
             paths = segments.list_segment_paths(self._directory.log_directory)
             self._directory.quarantine_paths(path for path in paths if path >= error.path)
+        if corruption is None and end < (marker := read_end_marker(self._directory.log_directory)):
+            corruption = f"the log ends at {end}, but was durable up to {marker}"
         for path in empty_paths:
             segments.retire_segment(path, _MAX_SPARE_COUNT)
         return StoredLog(hard_state, log, corruption)
@@ -139,9 +153,10 @@ class SegmentedLog:
 
     def close(self) -> None:
         self._syncer.close()
-        if self._descriptor >= 0:
-            os.close(self._descriptor)
-            self._descriptor = -1
+        for descriptor in (self._descriptor, self._marker_descriptor):
+            if descriptor >= 0:
+                os.close(descriptor)
+        self._descriptor = self._marker_descriptor = -1
 
     def _clear_index(self) -> None:
         self._segments: dict[int, Segment] = {}
@@ -179,17 +194,35 @@ class SegmentedLog:
         offset = self._offset
         self._offset += len(frame)
 
-        def finish_write(error: OSError | None) -> None:
-            if error is not None:
-                # After a failed fsync the kernel may have dropped the data, so no retry is safe.
-                failure = StorageError(f"cannot write {segment.path}: {error}; check the disk")
-                self._scheduler.report_failure(failure)
-                return
-            self._index_frame(segment, write, offset, len(frame))
-            self._scheduler.run_guarded(callback)
+        def write_marker() -> None:
+            marker = encode_end_marker(LogEnd(segment.header.sequence, offset + len(frame)))
+            blocks = self._marker_blocks.align_append(marker, 0)
+            self._write_blocks(self._marker_path, self._marker_descriptor, *blocks, finish_write)
 
-        blocks, block_offset = self._blocks.align_append(frame, offset)
-        self._syncer.write_durably(self._descriptor, blocks, block_offset, finish_write)
+        def finish_write() -> None:
+            self._index_frame(segment, write, offset, len(frame))
+            callback()
+
+        blocks = self._blocks.align_append(frame, offset)
+        self._write_blocks(segment.path, self._descriptor, *blocks, write_marker)
+
+    def _write_blocks(
+        self,
+        path: Path,
+        descriptor: int,
+        blocks: memoryview,
+        offset: int,
+        callback: Callable[[], None],
+    ) -> None:
+        def handle_result(error: OSError | None) -> None:
+            if error is None:
+                self._scheduler.run_guarded(callback)
+            else:
+                # After a failed fsync the kernel may have dropped the data, so no retry is safe.
+                failure = StorageError(f"cannot write {path}: {error}; check the disk")
+                self._scheduler.report_failure(failure)
+
+        self._syncer.write_durably(descriptor, blocks, offset, handle_result)
 
     def _open_next_segment(self, min_size: int) -> Segment | None:
         while self._prepared and self._prepared[0].header.size < min_size:
@@ -204,12 +237,9 @@ class SegmentedLog:
         segment = self._current = self._prepared.popleft()
         if self._descriptor >= 0:
             os.close(self._descriptor)
-        self._descriptor = os.open(segment.path, os.O_WRONLY)
-        # Not every file system can bypass the page cache (journal/raft-fsync-placement.md).
-        # One with larger blocks may have larger sectors, to which a direct write must be aligned.
-        with contextlib.suppress(OSError):
-            if os.fstatvfs(self._descriptor).f_bsize <= BLOCK_BYTES:
-                fcntl.fcntl(self._descriptor, fcntl.F_SETFL, os.O_DIRECT)
+        self._descriptor = _open_for_writing(segment.path)
+        if self._marker_descriptor < 0:
+            self._marker_descriptor = _open_for_writing(self._marker_path)
         self._offset = HEADER_BYTES
         self._add_segment(segment)
         self._next_size = min(2 * segment.header.size, MAX_SEGMENT_BYTES)
@@ -221,13 +251,13 @@ class SegmentedLog:
             return
         self._is_preparing = True
         has_large_frames = self._mean_frame_size > _LARGE_FRAME_BYTES and not self._is_disk_full
-        create_segment = partial(
-            segments.create_segment,
-            self._directory.log_directory,
-            self._next_sequence,
-            max(MAX_SEGMENT_BYTES if has_large_frames else self._next_size, min_size),
-            is_zero_filled=not has_large_frames,
-        )
+        log_directory, sequence = self._directory.log_directory, self._next_sequence
+        size = max(MAX_SEGMENT_BYTES if has_large_frames else self._next_size, min_size)
+
+        def create_segment() -> Segment:
+            allocate_end_marker(log_directory)
+            return segments.create_segment(log_directory, sequence, size, not has_large_frames)
+
         self._scheduler.run_in_background(create_segment, self._finish_preparation)
 
     def _finish_preparation(self, get_segment: Callable[[], Segment]) -> None:
@@ -253,6 +283,16 @@ class SegmentedLog:
             blocked_write()
         elif not self._prepared:
             self._prepare_segment(0)
+
+
+def _open_for_writing(path: Path) -> int:
+    descriptor = os.open(path, os.O_WRONLY)
+    # Not every file system can bypass the page cache (journal/raft-fsync-placement.md).
+    # One with larger blocks may have larger sectors, to which a direct write must be aligned.
+    with contextlib.suppress(OSError):
+        if os.fstatvfs(descriptor).f_bsize <= BLOCK_BYTES:
+            fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_DIRECT)
+    return descriptor
 
 
 def _read_records(

@@ -10,6 +10,7 @@ from cerise.files import sync_directory
 from cerise.raft.core.log import HardState, LogWrite
 from cerise.raft.storage.block_buffer import BLOCK_BYTES, round_up_to_block
 from cerise.raft.storage.directory import write_fully
+from cerise.raft.storage.end_marker import END_MARKER_NAME
 from cerise.raft.storage.segment_format import (
     HEADER_BYTES,
     SALT_BYTES,
@@ -127,6 +128,8 @@ def append_hard_state(log_directory: Path, hard_state: HardState) -> None:
         sequence = segment.header.sequence + 1
         if frames:
             frame_number = frames[-1].number + 1
+    # It may be past a lost end of the log, and would then override `hard_state` at the next start.
+    (log_directory / END_MARKER_NAME).unlink(missing_ok=True)
     segment = create_segment(log_directory, sequence, 2 * HEADER_BYTES)
     frame = encode_frame(LogWrite(hard_state))
     seal_frame(frame, segment.header.salt, frame_number)
