@@ -5,6 +5,7 @@ from unittest.mock import patch
 import pytest
 
 from cerise.protocol.codes import Kind, Status
+from cerise.reservations.kernels.scanning import Selection
 from cerise.reservations.store.file_set import FileChange
 from cerise.reservations.store.kernels.pages import PAGE_SIZE
 from cerise.reservations.store.maintenance import Maintenance
@@ -157,3 +158,35 @@ def test_corrupt_header_page_is_found_and_repaired(offset):
 
     assert files and not any(file.name in leader.files for file in files)
     grid.check_final_state()
+
+
+@pytest.mark.parametrize("page_indexes", [(1, 2, 3), (-1, 1, 2), (1, 1, 3)])
+def test_different_corrupt_pages_of_totals_are_repaired(page_indexes):
+    grid = SimulatedGrid(2, snapshot_interval_seconds=1000)
+    for index in range(1500):
+        power_kw, start = 1 + index % 97, START_INTERVAL + 40 + index // 3
+        grid.request_shift(NORTH, SOUTH, power_kw, start, operator_index=index % 3)
+        if index % 100 == 0:
+            grid.simulation.run_for(0.02)
+    grid.simulation.run_for(1)
+    nodes, names = grid.groups[NORTH].nodes, []
+    expected = read_totals(nodes[0])
+    for node, page_index in zip(nodes, page_indexes, strict=True):
+        replica = node.application
+        replica._snapshotter.start_snapshot(replica.applied_index, 0)
+        grid.simulation.run_until(lambda each=replica: each.machine.store.file_set.files)
+        (file,) = replica.machine.store.file_set.list_files("totals")
+        assert file.info.footer_page > max(page_indexes)
+        replica.host.files.flip_bit(file.name, page_index % file.info.page_count * PAGE_SIZE)
+        names.append(file.name)
+    for node, name in zip(nodes, names, strict=True):
+        node.application.host.files.corrupt_names.add(name)
+
+    grid.simulation.run_until(lambda: not any(x in node.files for x in names for node in nodes))
+
+    assert [read_totals(node) for node in nodes] == [expected] * 3
+
+
+def read_totals(node):
+    totals = node.application.machine.store.create_totals_view(Selection()).read_totals()
+    return sorted(total.tobytes() for total in totals)

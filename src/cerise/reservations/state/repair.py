@@ -33,7 +33,14 @@ from cerise.reservations.store.sealed_file import (
     run_file_job,
 )
 from cerise.reservations.store.sealing import split_rows
-from cerise.reservations.store.totals import TotalsView, add_totals, compute_totals, encode_totals
+from cerise.reservations.store.totals import (
+    TotalsView,
+    add_totals,
+    compute_totals,
+    encode_totals,
+    salvage_totals,
+    view_values,
+)
 from cerise.reservations.store.view import StoreView, sort_current_rows
 
 _PAGE_ROW_COUNT = 16_384
@@ -113,6 +120,13 @@ def _copy_intact_rows(writer: FileWriter, file: SealedFile, region: int) -> list
     return [Zone(*fields) for fields in zones.tolist()]
 
 
+def _copy_intact_totals(writer: FileWriter, file: SealedFile) -> list[Selection]:
+    """Write the readable totals to a new file. Return selections that cover the others."""
+    totals, lost = salvage_totals(file, range(1, file.info.footer_page))
+    writer.write_file("totals", encode_totals(totals), file.info.sealed_timestamp)
+    return lost
+
+
 def _select_zone(zone: Zone, category: str) -> Selection:
     """Return a narrow selection of the zone's rows, so that the peer reads few of its own pages.
 
@@ -146,7 +160,8 @@ def _compute_missing_totals(page: RecordPage, own: TotalsView, later: StoreView)
     for rows in later.iterate_pages():
         added.append(select_totals(compute_totals(rows, timestamps, timestamps), own.selection))
     known = own.read_totals()
-    return add_totals(added, [known.compress(known["is_imported"] == 0)])
+    totals = add_totals(added, [known.compress(known["is_imported"] == 0)])
+    return totals.compress(view_values(totals).any(axis=1))
 
 
 class Repairer:
@@ -196,9 +211,16 @@ class Repairer:
         return result
 
     def _fetch_page(
-        self, selection: Selection, start_key: Key | None, min_timestamp: int
+        self,
+        selection: Selection,
+        start_key: Key | None,
+        min_timestamp: int,
+        is_required: bool = True,
     ) -> _Steps:
-        """Return a page once this replica has applied more than its sender had."""
+        """Return a page once this replica has applied more than its sender had.
+
+        If no replica answers, end the repair if `is_required`, and otherwise return None.
+        """
         machine = self._machine
         call = FetchRecords(machine.streams.get_own_epoch(), min_timestamp, selection, start_key)
         request = msgspec.msgpack.encode(call)
@@ -209,15 +231,21 @@ class Repairer:
                 if data is None and remaining_count > 1:
                     call_members(remaining_count - 1, finish_step)
                 else:
-                    finish_step(data)
+                    finish_step(None if data is None and is_required else (data,))
 
             self._host.call_member(self._member_index, request, handle_result)
 
-        data = yield partial(call_members, _MAX_OTHER_REPLICA_COUNT)
+        (data,) = yield partial(call_members, _MAX_OTHER_REPLICA_COUNT)
+        if data is None:
+            return None
         page = msgspec.msgpack.decode(data, type=RecordPage)
         while machine.get_register("timestamp") <= page.timestamp:
             yield partial(setattr, self, "_resume")
         return page
+
+    def _await_any_member(self, min_timestamp: int) -> _Steps:
+        """Fail before a file is copied, if no other replica answers."""
+        yield from self._fetch_page(Selection(max_id_time_ms=0), MIN_KEY, min_timestamp)
 
     def _repair_files(self, files: list[SealedFile]) -> _Steps:
         # Totals are repaired last and together, because that reads the other files.
@@ -233,8 +261,7 @@ class Repairer:
 
     def _restore_rows(self, writer: FileWriter, file: SealedFile) -> _Steps:
         info, region = file.info, self._machine.region
-        # Fail before the file is copied, if no other replica answers.
-        yield from self._fetch_page(Selection(max_id_time_ms=0), MIN_KEY, info.sealed_timestamp)
+        yield from self._await_any_member(info.sealed_timestamp)
         zones = yield from self._run_job(partial(_copy_intact_rows, writer, file, region))
 
         def write_rows(page: RecordPage) -> None:
@@ -255,16 +282,28 @@ class Repairer:
         return deleted_zones
 
     def _restore_totals(self, writer: FileWriter, files: list[SealedFile]) -> _Steps:
-        start = min(file.info.zone.start_interval for file in files)
-        end = max(file.info.zone.end_interval for file in files)
         timestamp = max(file.info.sealed_timestamp for file in files)
-        while start < end:
-            selection = Selection(start_interval=start, end_interval=end)
-            page = yield from self._fetch_page(selection, None, timestamp)
-            start = page.next_position or end
-            selection, store = selection._replace(end_interval=start), self._machine.store
-            intact = Catalog(each for each in store.file_set.totals.files if each not in files)
-            own = replace(store.create_totals_view(selection), catalog=intact)
+        yield from self._await_any_member(timestamp)
+        lost: list[Selection] = []
+        for file in files:
+            lost += yield from self._run_job(partial(_copy_intact_totals, writer, file))
+        while lost:
+            selection = lost.pop()
+            start, end = selection.start_interval, selection.end_interval
+            # Each other replica may have a corrupt page in another part of the range.
+            page = yield from self._fetch_page(selection, None, timestamp, end - start == 1)
+            middle = (start + end) // 2 if page is None else page.next_position or end
+            if middle < end:
+                lost.append(selection._replace(start_interval=middle))
+            selection, store = selection._replace(end_interval=middle), self._machine.store
+            if page is None:
+                lost.append(selection)
+                continue
+            # With the new files, so that overlapping selections add nothing twice.
+            intact = [each for each in store.file_set.totals.files if each not in files]
+            own = replace(
+                store.create_totals_view(selection), catalog=Catalog(intact + writer.files)
+            )
             later = store.create_view(selection._replace(after_timestamp=page.timestamp))
             totals = yield from self._run_job(partial(_compute_missing_totals, page, own, later))
             content = encode_totals(totals)

@@ -177,7 +177,7 @@ class SealedFile:
         for page_index in range(first_page, zone_page):
             rows = np.zeros(pages.MAX_PAGE_RECORD_COUNT, ROW_DTYPE)
             try:
-                self._read_pages(page_index, page_index + 1, groups.ROW_COLUMNS, rows)
+                self.read_page(page_index, groups.ROW_COLUMNS, rows)
             except UnreadableFileError:
                 lost_indexes.append(page_index - first_page)
             else:
@@ -219,6 +219,10 @@ class SealedFile:
     def read_unindexed_records(self, columns: Words, output: Records) -> None:
         """Fill `output` with all records of a file whose groups have no zone maps or index."""
         self._read_pages(1, self.info.footer_page, columns, output)
+
+    def read_page(self, page_index: int, columns: Words, output: Records) -> None:
+        """Fill the start of `output` with the records of one page."""
+        self._read_pages(page_index, page_index + 1, columns, output)
 
     def verify_pages(self, start_page: int, end_page: int) -> None:
         if start_page == 0:

@@ -2,20 +2,22 @@
 
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
+from functools import cache
 from itertools import accumulate
 from operator import itemgetter
 from typing import Any, NamedTuple
 
 import numpy as np
 
+from cerise.config.topology import MAX_OPERATOR_COUNT
 from cerise.protocol.records import Records, join_records
-from cerise.reservations.kernels.scanning import MAX_INTEGER, Selection
+from cerise.reservations.kernels.scanning import ANY, MAX_INTEGER, Selection
 from cerise.reservations.store.file_set import Catalog
 from cerise.reservations.store.kernels import totals as kernels
-from cerise.reservations.store.kernels.pages import Words, encode_pages
+from cerise.reservations.store.kernels.pages import MAX_PAGE_RECORD_COUNT, Words, encode_pages
 from cerise.reservations.store.kernels.totals import TOTAL_DTYPE, TOTAL_KEY_WORD_COUNT
 from cerise.reservations.store.kernels.zones import create_empty_zones, merge_zones
-from cerise.reservations.store.sealed_file import Group, SealedFile
+from cerise.reservations.store.sealed_file import Group, SealedFile, UnreadableFileError
 
 _GROUP_TOTAL_COUNT = 16_384
 _RANGE_TOTAL_COUNT = 2**17
@@ -92,6 +94,66 @@ def merge_totals(files: Sequence[SealedFile]) -> Records:
     return kernels.combine_totals(totals)
 
 
+def salvage_totals(file: SealedFile, page_indexes: range) -> tuple[Records, list[Selection]]:
+    """Return the totals of the intact pages, and selections that cover those of the others.
+
+    A file is sorted by operator and interval, so the nearest intact pages bound a corrupt one.
+    """
+
+    @cache
+    def read_page(page_index: int) -> Records | None:
+        totals = np.zeros(MAX_PAGE_RECORD_COUNT, TOTAL_DTYPE)
+        totals["interval"] = ANY
+        try:
+            file.read_page(page_index, kernels.TOTAL_COLUMNS, totals)
+        except UnreadableFileError:
+            return None
+        return totals.compress(totals["interval"] != ANY)
+
+    def find_key(indexes: range, record_index: int, default: tuple[int, int]) -> tuple[int, int]:
+        for totals in map(read_page, indexes):
+            if totals is not None:
+                total = totals[record_index]
+                return int(total["operator_index"]), int(total["interval"])
+        return default
+
+    zone, parts, lost = file.info.zone, [], list[Selection]()
+    for index in page_indexes:
+        if (totals := read_page(index)) is not None:
+            parts.append(totals)
+        elif index == page_indexes.start or read_page(index - 1) is not None:
+            first = find_key(range(index, 0, -1), -1, (0, zone.start_interval))
+            last_default = (MAX_OPERATOR_COUNT - 1, zone.end_interval - 1)
+            last = find_key(range(index, file.info.footer_page), 0, last_default)
+            lost += [
+                Selection(
+                    operator_index=operator_index,
+                    start_interval=first[1] if operator_index == first[0] else zone.start_interval,
+                    end_interval=last[1] + 1 if operator_index == last[0] else zone.end_interval,
+                )
+                for operator_index in range(first[0], last[0] + 1)
+                if zone.operator_mask >> operator_index & 1
+            ]
+    return join_records(parts, TOTAL_DTYPE), lost
+
+
+def _read_group(file: SealedFile, group_index: int, selection: Selection) -> Records:
+    """Return the group's totals. Omit corrupt pages that cannot match `selection`."""
+    try:
+        return file.read_group(group_index, TOTAL_DTYPE, kernels.TOTAL_COLUMNS)
+    except UnreadableFileError:
+        group = file.groups[group_index]
+        totals, lost = salvage_totals(file, range(group["first_page"], group["zone_page"]))
+        if any(
+            selection.operator_index in (ANY, each.operator_index)
+            and selection.start_interval < each.end_interval
+            and each.start_interval < selection.end_interval
+            for each in lost
+        ):
+            raise
+        return totals
+
+
 def resolve_imports(totals: Records) -> Records:
     """Keep the region's own total, unless an imported one is more complete."""
     if not totals["is_imported"].any():
@@ -123,7 +185,7 @@ class TotalsView:
                 selection = selection._replace(start_interval=start_interval)
                 parts = [kernels.select_totals(totals, selection)]
                 budget = max(_RANGE_TOTAL_COUNT, len(parts[0]))
-            totals = file.read_group(index, TOTAL_DTYPE, kernels.TOTAL_COLUMNS)
+            totals = _read_group(file, index, selection)
             parts.append(kernels.select_totals(totals, selection))
             if start_interval >= selection.start_interval:
                 budget -= len(totals)
