@@ -94,7 +94,10 @@ def _format_report(report: RoundReport, cluster_directory: Path) -> str:
         return "No round yet: key generation has not finished. It needs 10 running operators."
     lines = [_format_rounds(report.rounds, cluster_directory), *map(_format_epoch, report.epochs)]
     if report.last_learned_ms is None:
-        lines.append("No round is known to have changed the model.")
+        lines.append(
+            "No round is known to have changed the model. It learns once the sites of "
+            f"{THRESHOLD} operators train."
+        )
     else:
         learned_time = format_time(report.last_learned_ms // 1000)
         lines.append(

@@ -1,20 +1,99 @@
-"""A decrypted sum must not have the gradient of only one operator."""
+"""A decrypted sum must not have the gradients of only a few operators."""
 
+import contextlib
+
+import numpy as np
 import pytest
+from msgspec.structs import replace
 
-from tests.rounds.simulation import test_site_ledger
-from tests.rounds.simulation.test_site_ledger import import_sites, run_rounds
+from cerise.config.privacy import PrivacySettings
+from cerise.config.topology_file import load_topology
+from cerise.learning.history.store import HistoryStore
+from cerise.learning.synthetic import generate_history
+from cerise.learning.training import bounds, gradient
+from cerise.learning.training.gradient_quorum import GradientQuorum
+from cerise.rounds.operator import certifier
+from tests.rounds.simulation import alliance as alliance_module
+from tests.rounds.simulation.alliance import SETTINGS, simulate_alliance
+from tests.rounds.simulation.checker import ExpectedModel, PromiseChecker
+from tests.rounds.simulation.test_site_ledger import run_rounds
 
-alliance = test_site_ledger.alliance
-rounds_by_site = test_site_ledger.rounds_by_site
+# Every site is sampled in every round, and one site makes its operator active.
+PRIVACY = PrivacySettings(budget_period="lifetime", noise_multiplier=100, backlog_round_count=20)
 
 
-@pytest.mark.xfail(
-    reason="updates of pure noise count toward the 10", raises=AssertionError, strict=True
-)
-def test_no_sum_is_published_in_which_only_one_operator_trains(alliance, rounds_by_site):
-    import_sites(alliance, "a")
+@pytest.fixture
+def gradient_count_by_round(monkeypatch):
+    """The number of operators' gradients in each decrypted sum."""
+    counts, open_sum = {}, certifier.open_sum
 
-    run_rounds(alliance, 5)
+    def compute_gradient(layout, _parameters, units, *_):
+        values = np.zeros(layout.parameter_count, np.float32)
+        # 16 coordinates of 5 standard deviations, so that the sum's noise is 0.16 gradients.
+        values[:16] = 5 * PRIVACY.noise_multiplier * bool(units)
+        return values
 
-    assert not alliance.checker.model_by_round.keys() & set(rounds_by_site["a"])
+    async def record_sum(session, *arguments):
+        opened = await open_sum(session, *arguments)
+        scale = 5 * bounds.get_noise_scale(session.parent.state.layout)
+        counts[session.round_number] = certifier.convert_sum(opened)[:16].mean() / scale
+        return opened
+
+    def record_model(checker, model):
+        checker.model_by_round[model.round_number] = ExpectedModel(model.certificate, (), b"", b"")
+
+    monkeypatch.setattr(gradient, "compute_gradient", compute_gradient)
+    monkeypatch.setattr(gradient, "COUNT_WEIGHT", 20 * PRIVACY.noise_multiplier)
+    monkeypatch.setattr(certifier, "open_sum", record_sum)
+    monkeypatch.setattr(PromiseChecker, "_check_new_model", record_model)
+    monkeypatch.setattr(PromiseChecker, "check_served_model", lambda *_: None)
+    topology = replace(load_topology(), privacy=PRIVACY)
+    monkeypatch.setattr(alliance_module, "load_topology", lambda: topology)
+    return counts
+
+
+@contextlib.contextmanager
+def start_alliance(data_operator_count, active_version=5, operator_count=10):
+    with simulate_alliance(0, 3, operator_count, replace(SETTINGS, trainer="policy")) as alliance:
+        alliance.manifest = replace(alliance.manifest, active_version=active_version)
+        history = generate_history("a", "north", alliance.manifest.start_time_seconds, 1, 30)
+        for operator in alliance.operators[:data_operator_count]:
+            HistoryStore(operator.directory / "history").append_series(history[1:])
+        yield alliance
+
+
+@pytest.mark.parametrize(("data_operator_count", "active_version"), [(1, 4), (1, 5), (5, 5)])
+def test_sums_have_no_gradient_while_few_operators_train(
+    gradient_count_by_round, data_operator_count, active_version
+):
+    with start_alliance(data_operator_count, active_version) as alliance:
+        run_rounds(alliance, 6)
+
+        assert len(alliance.checker.model_by_round) >= 4
+        assert alliance.get_leader_state().last_learned_round is None
+        assert max(gradient_count_by_round.values()) < 0.8
+
+
+def test_ten_operators_learn_and_four_of_them_can_stop(gradient_count_by_round):
+    with start_alliance(10, operator_count=14) as alliance:
+        run_rounds(alliance, 5)
+        for operator in alliance.operators[:4]:
+            operator.crash()
+        run_rounds(alliance, 2)
+
+        counts = list(gradient_count_by_round.values())[-3:]
+        assert counts == pytest.approx([10, 6, 0], abs=1)
+        state = alliance.get_leader_state()
+        assert state.last_learned_round is not None
+        assert [summary.phase for summary in state.finished[-3:]] == ["published"] * 3
+
+
+def test_holders_do_not_decrypt_a_sum_with_one_gradient(gradient_count_by_round, monkeypatch):
+    # Aggregators that hide manifests can make the operators disagree about the quorum.
+    monkeypatch.setattr(GradientQuorum, "is_gradient_permitted", lambda *_: True)
+    with start_alliance(1) as alliance:
+        monkeypatch.setattr(gradient, "update_activity", lambda _, count: 0.01 + (count > 10))
+        run_rounds(alliance, 6)
+
+        assert alliance.get_leader_state().finished[-1].sealed_ms is not None
+        assert not gradient_count_by_round

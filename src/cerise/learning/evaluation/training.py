@@ -20,6 +20,7 @@ from cerise.learning.privacy.sampling import Span, sample_units
 from cerise.learning.series import HourlySeries
 from cerise.learning.trainer import Trainer, compute_gradient_sum
 from cerise.learning.training.gradient import Update, UpdateMechanism
+from cerise.learning.training.gradient_quorum import GradientQuorum
 from cerise.learning.training.optimizer import ModelState, apply_update_sum, create_initial_state
 
 
@@ -38,6 +39,7 @@ class SimulatedOperator:
         self, sites: Sequence[HourlySeries], schedule: PrivacySchedule, trainer: Trainer, seed: str
     ) -> None:
         self.schedule = schedule
+        self.quorum = GradientQuorum(schedule)
         self._mechanism = UpdateMechanism(schedule.settings, trainer)
         self._random = SecureRandom(hashlib.sha256(seed.encode()).digest())
         self.set_history(sites, schedule.backlog_rounds.start - 1)
@@ -55,7 +57,8 @@ class SimulatedOperator:
             self._site_by_name[name].select_hours(start, end) for name, start, end in sample.units
         ]
         round_kind = self.schedule.get_round_kind(round_number)
-        return self._mechanism.compute_update(state, units, self._random, round_kind)
+        is_permitted = self.quorum.is_gradient_permitted(round_number)
+        return self._mechanism.compute_update(state, units, self._random, round_kind, is_permitted)
 
 
 @dataclass(frozen=True)
@@ -108,6 +111,8 @@ class Simulation:
         for values, activity in filter(None, executor.map(contribute, members)):
             total += values
             activities.append(activity)
+        for member in members:
+            member.quorum.record_activities(round_number, activities)
         if len(members) == 1:
             # An operator that trains its own model is not limited by the solo allowance.
             activities *= 2

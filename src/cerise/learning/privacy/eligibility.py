@@ -146,9 +146,7 @@ class PrivacySchedule(msgspec.Struct, frozen=True):
 
     def get_round_kind(self, round_number: int) -> int:
         """Return a number that is equal for rounds in which about the same units are eligible."""
-        return (
-            0 if self.common_start_round is None else self.site_rounds.get_round_kind(round_number)
-        )
+        return self.site_rounds.get_round_kind(round_number) if self.settings.has_site_ledger else 0
 
     def get_released_hour(self, round_number: int) -> int:
         """Return the latest block end that has become eligible by `round_number`."""

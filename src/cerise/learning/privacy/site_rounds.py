@@ -53,9 +53,14 @@ class SiteRounds:
         return self.first_year_round_count
 
     def get_round_kind(self, round_number: int) -> int:
-        """Return 2 for a daily common round, 1 for another common round, and otherwise 0."""
+        """Return 2 for a daily common round, and 1 for another common round.
+
+        Other rounds have a kind of at most 0, which changes at each round in which sites start.
+        """
         intervals = (self.frequent_interval, self.daily_interval)
-        return sum(round_number % interval == 0 for interval in intervals)
+        offset = max(round_number - self.settings.backlog_first_round, 0)
+        start_index = offset // self.settings.backlog_round_count
+        return sum(round_number % interval == 0 for interval in intervals) or -start_index
 
     def find_start(self, earliest_round: int) -> int:
         """Return the first round of a site that is ready from `earliest_round` on.

@@ -19,6 +19,7 @@ from cerise.learning.trainer import (
     compute_gradient_sum,
 )
 from cerise.learning.training import bounds
+from cerise.learning.training.gradient_quorum import encode_withheld_activity
 from cerise.learning.training.optimizer import ModelState
 from cerise.learning.training.step_size import update_activity
 
@@ -52,16 +53,21 @@ class UpdateMechanism:
         units: Sequence[HourlySeries],
         random: SecureRandom,
         round_kind: int = 0,
+        is_gradient_permitted: bool = True,
     ) -> Update | None:
         """Return the update, or None if there is neither noise nor an example.
 
         An update of zeros would count toward the quorum, and leave fewer updates in the sum.
-        The activity is smoothed over the rounds of one `round_kind`.
+        The activity is smoothed over the rounds of one `round_kind`. Without
+        `is_gradient_permitted` a noised update is only noise. The trainer still runs, so that its
+        failures are logged before the alliance learns.
         """
         if self._settings.unit == "none":
             return _normalize_gradient(self._compute_gradient(state, units, random), state)
         gradient = self._try_gradient(state, units, random)
-        if gradient is None:
+        if not is_gradient_permitted:
+            gradient = np.zeros_like(state.parameters)
+        elif gradient is None:
             # A missing update would reveal that the unit which causes the failure was sampled.
             gradient = np.zeros_like(state.parameters)
             for unit in units:
@@ -78,6 +84,8 @@ class UpdateMechanism:
             self._activity_by_round_kind.get(round_kind, 0.0), float(noised[-1]) / deviation
         )
         noised *= np.float32(bounds.get_noise_scale(state.layout) / deviation)
+        if not is_gradient_permitted:
+            activity = encode_withheld_activity(activity)
         return Update(noised[:-1], activity)
 
     def _try_gradient(

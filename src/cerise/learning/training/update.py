@@ -17,6 +17,7 @@ from cerise.learning.privacy.noise import SecureRandom
 from cerise.learning.privacy.sampling import Sample, Span, sample_units
 from cerise.learning.series import HourlySeries, convert_to_hourly
 from cerise.learning.training.gradient import Update, UpdateMechanism
+from cerise.learning.training.gradient_quorum import GradientQuorum
 from cerise.learning.training.optimizer import ModelState
 
 _logger = structlog.get_logger(__name__)
@@ -37,6 +38,7 @@ class UpdateProducer:
         self._confirmation = confirmation
         self._mechanism = UpdateMechanism(schedule.settings, load_trainer(data_directory))
         self._store = HistoryStore(data_directory / DIRECTORY_NAME)
+        self.quorum = GradientQuorum(schedule)
         self._review = NameReview(self._store, membership or Membership())
         # These describe the latest round without noise, so they must not leave the operator.
         self.has_history = False
@@ -78,8 +80,9 @@ class UpdateProducer:
         units = [
             self._read_unit(unit._replace(name=stored_names[unit.name])) for unit in sample.units
         ]
-        round_kind = (schedule or self._schedule).get_round_kind(round_number)
-        return self._mechanism.compute_update(state, units, random, round_kind)
+        round_kind = self._schedule.get_round_kind(round_number)
+        is_permitted = self.quorum.is_gradient_permitted(round_number)
+        return self._mechanism.compute_update(state, units, random, round_kind, is_permitted)
 
     def _calibrate_rates(self) -> None:
         """Fill the cache in the first round. Later, the delay would show when data arrived."""

@@ -5,14 +5,16 @@ import contextlib
 from dataclasses import dataclass
 
 from cerise.concurrency import map_concurrently
+from cerise.config.cluster_version import CLUSTER_VERSION_5
 from cerise.errors import CeriseError
+from cerise.learning.training.gradient_quorum import MIN_GRADIENT_COUNT, is_sum_decryptable
 from cerise.rounds.certificates import compute_digest
 from cerise.rounds.chunk_client import WINDOW_CHUNK_COUNT, fetch_chunk, upload_chunks
 from cerise.rounds.log.commands import AddEndorsement, AddPartialDecryption
 from cerise.rounds.log.state import ActiveRound
 from cerise.rounds.operator.checks import select_holder_statements, verify_header, verify_manifest
 from cerise.rounds.operator.services import RoundSession
-from cerise.rounds.signing import Signed
+from cerise.rounds.signing import Signed, VerificationError
 from cerise.rounds.statements import (
     Endorsement,
     Header,
@@ -85,6 +87,8 @@ async def check_manifest(
     headers = verify_manifest(
         sealed.headers, roster, cipher, session.round_number, session.parent_digest
     )
+    if (quorum := session.services.gradient_quorum) is not None:
+        quorum.record_activities(session.round_number, [header.activity for header in headers])
 
     async def add_chunks(chunk_index: int) -> bytes:
         async def get_chunk(header: Header) -> bytes:
@@ -113,6 +117,13 @@ def _create_endorsement(session: RoundSession, manifest: VerifiedManifest) -> En
 async def endorse_manifest(session: RoundSession, manifest: VerifiedManifest) -> None:
     """Record the manifest as this round's only one, then sign it."""
     services = session.services
+    activities = [header.activity for header in manifest.headers]
+    # An operator of release 0.3.0 never withholds its gradient, and would abort every round.
+    if services.active_version >= CLUSTER_VERSION_5 and not is_sum_decryptable(activities):
+        raise VerificationError(
+            f"the manifest of round {session.round_number} has gradients, but those of fewer than "
+            f"{MIN_GRADIENT_COUNT} active operators; its sum must not be decrypted"
+        )
     await session.wait_for_permission()
     receipts = {
         header.operator_index: LedgerReceipt(header.round_number, header.ledger_signature)

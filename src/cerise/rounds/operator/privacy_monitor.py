@@ -6,7 +6,9 @@ import structlog
 from prometheus_client import CollectorRegistry, Gauge
 
 from cerise.config.privacy import PrivacySettings
+from cerise.config.training import THRESHOLD
 from cerise.learning.training.gradient import Update
+from cerise.learning.training.gradient_quorum import is_gradient_withheld
 from cerise.learning.training.optimizer import ModelState
 from cerise.learning.training.update import UpdateProducer
 from cerise.rounds.operator.trainers import Trainer
@@ -35,6 +37,11 @@ class MonitoredTrainer:
         self._epsilon = create_gauge(
             "cerise_privacy_epsilon_spent", "The largest epsilon that a site or block has spent."
         )
+        self._withheld = create_gauge(
+            "cerise_gradient_withheld",
+            "Whether the latest round with eligible sites had too few active operators.",
+        )
+        self._is_withheld = False
         self._budget = math.inf if settings.unit == "none" else settings.epsilon
         self._limit = create_gauge(
             "cerise_privacy_epsilon_limit", "The lifetime budget of a site or block, if it has one."
@@ -45,7 +52,20 @@ class MonitoredTrainer:
         update = self._trainer.compute_update(state, round_number)
         if isinstance(self._trainer, UpdateProducer):
             self._report_round(self._trainer, round_number)
+            if update is not None and self._trainer.eligible_count:
+                self._report_quorum(self._trainer, round_number, update)
         return update
+
+    def _report_quorum(self, producer: UpdateProducer, round_number: int, update: Update) -> None:
+        was_withheld, self._is_withheld = self._is_withheld, is_gradient_withheld(update.activity)
+        self._withheld.set(self._is_withheld)
+        if self._is_withheld and not was_withheld:
+            _logger.warning(
+                "too few operators train, so the update is only noise",
+                round=round_number,
+                active_operator_count=producer.quorum.get_active_count(round_number),
+                correction=f"if this lasts, have {THRESHOLD} operators import their sites",
+            )
 
     def _report_round(self, producer: UpdateProducer, round_number: int) -> None:
         if not producer.has_history and not self.networks_without_data:

@@ -15,6 +15,7 @@ from cerise.crypto.precompile import compile_kernels
 from cerise.errors import CeriseError
 from cerise.learning.model.layout import ModelLayout
 from cerise.learning.privacy.ledger import LedgerConfirmation
+from cerise.learning.training.update import UpdateProducer
 from cerise.rounds import protocol
 from cerise.rounds.certificates import ModelStatement
 from cerise.rounds.distribution.server import ModelServer
@@ -88,6 +89,8 @@ class Operator:
             has_noise=has_noise,
             release_interval_seconds=_compute_release_interval(context.alliance, has_noise),
             ledger_backup=backup,
+            gradient_quorum=trainer.quorum if isinstance(trainer, UpdateProducer) else None,
+            active_version=context.alliance.active_version,
         )
         self._keys = self._create_key_manager()
         context.on_alliance_change(self._adopt_alliance)
@@ -160,7 +163,9 @@ class Operator:
         self._services.links.update_alliance(alliance)
         self._services.mirror.roster = create_roster(alliance)
         seconds = _compute_release_interval(alliance, self._services.has_noise)
-        self._services = dataclasses.replace(self._services, release_interval_seconds=seconds)
+        self._services = dataclasses.replace(
+            self._services, release_interval_seconds=seconds, active_version=alliance.active_version
+        )
 
     async def _exchange_key_messages(self) -> None:
         services = self._services

@@ -1,0 +1,64 @@
+"""Keeps an operator's gradient out of the sums in which too few other operators have one.
+
+An update of pure noise hides no gradient from somebody who averages many sums. So an operator adds
+its gradient only if 10 operators were active in the previous round of the same kind. Activities are
+noised and already released, so the decision spends no budget and reveals no site.
+"""
+
+from collections.abc import Sequence
+
+from cerise.config.training import THRESHOLD
+from cerise.learning.privacy.eligibility import PrivacySchedule
+
+# About 110 sites by default, and two standard deviations of the activity of an empty operator.
+_QUORUM_ACTIVITY = 0.1
+# What a sum needs is lower, so that neither noise nor four absent operators abort its round.
+MIN_GRADIENT_COUNT = THRESHOLD - 4
+_SUM_ACTIVITY = _QUORUM_ACTIVITY / 2
+# The activity of an update without a gradient is multiplied by this power of two. That loses no
+# bits, and the step size of every release then counts the update as noise.
+_WITHHELD_SCALE = 2.0**-60
+_MAX_WITHHELD_MAGNITUDE = 2.0**-58
+
+
+def encode_withheld_activity(activity: float) -> float:
+    """Return the reported activity of an update that has no gradient."""
+    return activity * _WITHHELD_SCALE
+
+
+def is_gradient_withheld(reported_activity: float) -> bool:
+    """Return whether the update with `reported_activity` is only noise, whatever was sampled."""
+    return abs(reported_activity) < _MAX_WITHHELD_MAGNITUDE
+
+
+def decode_activity(reported_activity: float) -> float:
+    """Return the activity of an update with or without a gradient."""
+    is_withheld = is_gradient_withheld(reported_activity)
+    return reported_activity / _WITHHELD_SCALE if is_withheld else reported_activity
+
+
+def is_sum_decryptable(reported_activities: Sequence[float]) -> bool:
+    """Return whether the sum has no gradient, or those of MIN_GRADIENT_COUNT active operators."""
+    active_count = sum(activity > _SUM_ACTIVITY for activity in reported_activities)
+    return active_count >= MIN_GRADIENT_COUNT or all(map(is_gradient_withheld, reported_activities))
+
+
+class GradientQuorum:
+    """What one operator process has seen of the alliance's activity."""
+
+    def __init__(self, schedule: PrivacySchedule) -> None:
+        self._schedule = schedule
+        self._active_count_by_round_kind: dict[int, int] = {}
+
+    def record_activities(self, round_number: int, reported_activities: Sequence[float]) -> None:
+        """Record the activities in the verified manifest of `round_number`."""
+        count = sum(decode_activity(each) > _QUORUM_ACTIVITY for each in reported_activities)
+        self._active_count_by_round_kind[self._schedule.get_round_kind(round_number)] = count
+
+    def get_active_count(self, round_number: int) -> int:
+        """Return the active operators of the latest recorded round of `round_number`'s kind."""
+        return self._active_count_by_round_kind.get(self._schedule.get_round_kind(round_number), 0)
+
+    def is_gradient_permitted(self, round_number: int) -> bool:
+        """Return whether the update of `round_number` may have a gradient."""
+        return self.get_active_count(round_number) >= THRESHOLD
