@@ -26,10 +26,14 @@ MODULE_BY_SCENARIO = {
     "reservations": "tests.reservations.simulation.scenario",
     "flexible": "tests.reservations.simulation.scenario",
     "early-answers": "tests.reservations.simulation.early_response_scenario",
+    "lost-votes": "tests.reservations.simulation.early_response_scenario",
     "rounds": "tests.rounds.simulated_log",
     "operators": "tests.rounds.simulation.scenario",
 }
-OPTIONS_BY_SCENARIO = {"flexible": {"is_flexible": True}}
+OPTIONS_BY_SCENARIO = {
+    "flexible": {"is_flexible": True},
+    "lost-votes": {"has_early_responses": False},
+}
 
 
 def run_seed(scenario: str, seed: int) -> Counter[str]:

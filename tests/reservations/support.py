@@ -12,6 +12,7 @@ from unittest.mock import patch
 import numpy as np
 
 from cerise.config.alliance import Alliance, Node, Role
+from cerise.config.cluster_version import MAX_CLUSTER_VERSION
 from cerise.config.reservations import ReservationSettings
 from cerise.config.sharing import SharingSettings
 from cerise.config.topology import Line, Operator, Region, Topology
@@ -33,7 +34,13 @@ _change_ids = map(str, itertools.count())
 
 
 def create_alliance(
-    lines=CHAIN, limit_kw=400_000, replica_count=3, revision=1, sharing=None, **settings
+    lines=CHAIN,
+    limit_kw=400_000,
+    replica_count=3,
+    revision=1,
+    sharing=None,
+    active_version=MAX_CLUSTER_VERSION,
+    **settings,
 ):
     """Return a manifest without keys, with two gateways in each region."""
     region_count = 1 + max(map(max, lines))
@@ -49,7 +56,7 @@ def create_alliance(
         for region in range(region_count)
         for index in range(2)
     )
-    return Alliance("test", revision, 0, topology, gateways, "", ())
+    return Alliance("test", revision, 0, topology, gateways, "", (), active_version=active_version)
 
 
 def create_request(

@@ -16,6 +16,6 @@ def test_shifts_that_share_a_part_of_their_key_are_read_together():
     streams = Mock(deferred_units=[dict(enumerate(each.tobytes() for each in messages))])
     reader = Mock(find_message_rows=Mock(return_value=([], [])))
 
-    ColdMessages(streams, 0, reader, Mock(), Mock()).handle_tick(0)
+    ColdMessages(streams, 0, reader, Mock()).handle_tick(0)
 
     assert reader.find_message_rows.call_args.args[1].tobytes() == messages[:3].tobytes()

@@ -16,11 +16,6 @@ from cerise.protocol.records import (
 from cerise.reservations.kernels import planning, scanning
 from cerise.reservations.kernels.clock import advance_log_time, compute_first_unfinished_interval
 from cerise.reservations.kernels.directives import apply_directives
-from cerise.reservations.kernels.early_responses import (
-    CHUNK_HEADER_DTYPE,
-    block_shifts,
-    response_on_votes,
-)
 from cerise.reservations.kernels.hints import RUN_DTYPE, encode_runs
 from cerise.reservations.kernels.inheritance import inherit_holds, put_holds_in_doubt
 from cerise.reservations.kernels.messages import apply_messages, receive_messages
@@ -55,9 +50,6 @@ def load_kernels() -> None:
     apply_directives(machine.arrays, int(Kind.TIME_OUT), 0, view_records(b"", KEY_DTYPE))
     inherit_holds(machine.arrays)
     put_holds_in_doubt(machine.arrays)
-    block_shifts(machine.arrays, 0, view_records(b"", KEY_DTYPE))
-    headers, messages = view_records(b"", CHUNK_HEADER_DTYPE), view_records(b"", MESSAGE_DTYPE)
-    response_on_votes(machine.arrays, 0, 0, True, headers, messages, operations)
     rows = sort_current_rows(select_rows(machine.store.live_rows, scanning.Selection()))
     revoke_undecided_shifts(machine.arrays, rows)
     move_times_to_timestamps(rows)

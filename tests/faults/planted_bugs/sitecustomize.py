@@ -29,13 +29,6 @@ def _acknowledge_without_writing():
     )
 
 
-def _export_without_votes():
-    """Lost writes also lose votes for good, and an export would wait for those."""
-    from cerise.reservations.leader.early_responses import EarlyResponses
-
-    EarlyResponses.has_inherited_holds = lambda _: False
-
-
 def _inflate_limits():
     from msgspec.structs import replace
 
@@ -50,9 +43,7 @@ def _inflate_limits():
 
 
 install_hooks()
-if any("-replica-" in argument for argument in sys.orig_argv):
-    if not MARKER_PATH.exists():
-        _acknowledge_without_writing()
-    _export_without_votes()
+if any("-replica-" in argument for argument in sys.orig_argv) and not MARKER_PATH.exists():
+    _acknowledge_without_writing()
 if any("-gateway-" in argument for argument in sys.orig_argv):
     _inflate_limits()

@@ -1,21 +1,17 @@
-"""One planted bug for each rule that early answers depend on.
+"""One planted bug for each rule that the early answers of release 0.3.0 depend on.
 
 Kernels are compiled, so a bug in one is planted by changing its input.
 """
 
 import numpy as np
-from msgspec.structs import replace
 
-from cerise.protocol.codes import Kind, Reason, Status
+from cerise.protocol.codes import Kind, Status
 from cerise.protocol.records import REQUEST_DTYPE, view_records
-from cerise.reservations.leader import early_responses
-from cerise.reservations.leader.early_responses import EarlyResponses
 from cerise.reservations.leader.leader import RegionLeader
 from cerise.reservations.records import (
     KEY_DTYPE,
     MESSAGE_DTYPE,
     OUTCOME_MESSAGE_DTYPE,
-    REPLY_MESSAGE_DTYPE,
 )
 from cerise.reservations.state import state_machine
 from cerise.reservations.state.state_machine import StateMachine
@@ -120,115 +116,13 @@ def plant_refused_replacement(monkeypatch):
     _wrap_function(monkeypatch, StateMachine, "apply_batch", apply_batch)
 
 
-def plant_response_before_first_entry(monkeypatch):
-    def initialize(original, responses, machine):
-        original(responses, machine)
-        responses._suspending_number = 0
-
-    _wrap_function(monkeypatch, EarlyResponses, "__init__", initialize)
-
-
 def plant_export_before_votes(monkeypatch):
-    monkeypatch.setattr(EarlyResponses, "has_inherited_holds", lambda _: False)
+    monkeypatch.setattr(RegionLeader, "has_inherited_holds", lambda _: False)
 
 
-def plant_export_before_apply(monkeypatch):
-    monkeypatch.setattr(EarlyResponses, "wait_until_applied", lambda _, callback: callback(True))
+def plant_inheritance_by_own_version(monkeypatch):
+    def apply_batch(original, machine, batch, time_ms):
+        machine.registers["entry_version"] = batch.format_version
+        return original(machine, batch, time_ms)
 
-
-def _change_batch(monkeypatch, **fields):
-    def add_batch(original, responses, batch):
-        return original(responses, replace(batch, **fields))
-
-    _wrap_function(monkeypatch, EarlyResponses, "add_batch", add_batch)
-
-
-def plant_ignored_cancellation(monkeypatch):
-    _change_batch(monkeypatch, requests=memoryview(b""))
-
-
-def plant_ignored_directive(monkeypatch):
-    _change_batch(monkeypatch, directives=[])
-
-
-def plant_ignored_deferral(monkeypatch):
-    monkeypatch.setattr(EarlyResponses, "block_unit", lambda _responses, _unit: None)
-
-
-def plant_ignored_stream_positions(monkeypatch):
-    monkeypatch.setattr(early_responses, "_continues_stream", lambda _streams, _chunk: True)
-
-
-def _change_messages(monkeypatch, change_messages):
-    """Give the leader's kernel changed messages, with the hashes that it expects for them."""
-
-    def join_chunks(original, responses, batch):
-        headers, messages = (records.copy() for records in original(responses, batch))
-        change_messages(messages.view(REPLY_MESSAGE_DTYPE))
-        words = iter(messages.view("<u8").tolist())
-        for header in headers:
-            stream = responses._machine.streams.outboxes.streams[header["sender"]]
-            is_next = header["first_sequence"] == stream["received_sequence"]
-            digest = int(stream["received_hash"] if is_next else header["previous_hash"])
-            word_count = (header["end_sequence"] - header["first_sequence"]) * 6
-            for _ in range(word_count):
-                digest = (digest ^ next(words)) * 0x9E3779B97F4A7C15 % 2**64
-                digest ^= digest >> 32
-            header["running_hash"] = digest
-        return tuple(view_records(each.tobytes(), each.dtype) for each in (headers, messages))
-
-    _wrap_function(monkeypatch, EarlyResponses, "_join_chunks", join_chunks)
-
-
-def plant_ignored_hash(monkeypatch):
-    _change_messages(monkeypatch, lambda _messages: None)
-
-
-def plant_ignored_revocation_request(monkeypatch):
-    _change_messages(monkeypatch, lambda x: np.putmask(x["kind"], x["kind"] == Kind.REVOKE, 0))
-
-
-def plant_ignored_no_vote(monkeypatch):
-    _change_messages(monkeypatch, lambda messages: messages["reason"].fill(Reason.NONE))
-
-
-def plant_ignored_grant(monkeypatch):
-    _change_messages(monkeypatch, lambda messages: messages["granted_kw"].fill(0))
-
-
-def _change_rows_for_batch(monkeypatch, change_rows):
-    def add_batch(original, responses, batch):
-        rows = responses._machine.store.live_rows
-        saved = rows.copy()
-        change_rows(rows)
-        result = original(responses, batch)
-        rows[:] = saved
-        return result
-
-    _wrap_function(monkeypatch, EarlyResponses, "add_batch", add_batch)
-
-
-def plant_early_replacement(monkeypatch):
-    def hide_bases(rows):
-        rows["replaced_id_high"] = rows["replaced_id_low"] = 0
-
-    _change_rows_for_batch(monkeypatch, hide_bases)
-
-
-def plant_response_to_uncommitted_request(monkeypatch):
-    waiters = {}
-
-    def record_waiters(original, leader, gateway_index, payload):
-        for id_low, kind, tag in view_records(payload, REQUEST_DTYPE)[
-            ["id_low", "kind", "tag"]
-        ].tolist():
-            waiters[id_low] = kind, tag, gateway_index
-        original(leader, gateway_index, payload)
-
-    def replace_waiters(rows):
-        for row in rows:
-            if row["status"] == Status.PENDING and row["id_low"] in waiters:
-                row["kind"], row["tag"], row["gateway_index"] = waiters[row["id_low"]]
-
-    _wrap_function(monkeypatch, RegionLeader, "add_requests", record_waiters)
-    _change_rows_for_batch(monkeypatch, replace_waiters)
+    _wrap_function(monkeypatch, StateMachine, "apply_batch", apply_batch)

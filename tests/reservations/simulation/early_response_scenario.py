@@ -1,4 +1,4 @@
-"""One seeded run in which leaders lose the entries that they have just answered from."""
+"""One seeded run in which leaders lose the entries with the last votes on shifts."""
 
 from collections import Counter
 from unittest.mock import patch
@@ -7,7 +7,6 @@ from cerise.errors import UnavailableError
 from cerise.protocol.codes import Kind, Status
 from cerise.protocol.control import ReadEvents, ScanShifts, ShiftFilter
 from cerise.protocol.records import SHIFT_DTYPE, view_records
-from cerise.reservations.leader import early_responses
 from cerise.reservations.node.control_service import handle_call
 from cerise.reservations.queries.jobs import create_job
 from cerise.reservations.state import streams
@@ -21,7 +20,7 @@ _TRAFFIC_SECONDS = 1.5
 
 
 class _Faults:
-    """Reacts to each early answer, and to requests whose votes are about to arrive."""
+    """Reacts to each last vote, and to requests whose votes are about to arrive."""
 
     def __init__(self, grid):
         self._grid = grid
@@ -31,9 +30,9 @@ class _Faults:
         self.end_seconds = grid.simulation.now + _TRAFFIC_SECONDS
         self.counts = Counter()
 
-    def handle_early_response(self, machine, shift):
+    def handle_last_vote(self, machine, shift):
         grid, generator = self._grid, self._grid.generator
-        self.counts["early_responses"] += 1
+        self.counts["last_votes"] += 1
         if grid.simulation.now > self.end_seconds:
             return
         for delay_seconds in (0.001, generator.uniform(0, 0.3)):
@@ -72,6 +71,8 @@ class _Faults:
 
     def _check_export(self, shift):
         """Ask every replica of the source for an export, which must show the acceptance."""
+        if not shift.response_time_ms:
+            return
 
         def check_page(page):
             if isinstance(page, UnavailableError):
@@ -138,12 +139,11 @@ def _recover_region(grid, faults):
     grid.control_room.confirm_lines(region)
 
 
-def run_random_scenario(seed):
+def run_random_scenario(seed, has_early_responses=True):
     """Raise AssertionError on a violation, and otherwise return counts of what happened."""
     with (
         patch.object(shift_store, "MIN_TABLE_CAPACITY", 8),
         patch.object(streams, "MIN_OUTBOX_CAPACITY", 4),
-        patch.object(early_responses, "TALLY_COUNT", (2, 1024, 1024)[seed // 5 % 3]),
         shrink_store(max_carried_row_count=(100, 2, 0)[seed // 3 % 3]),
     ):
         grid = SimulatedGrid(
@@ -151,13 +151,14 @@ def run_random_scenario(seed):
             start_seconds=299.0 * (seed % 2),
             limit_kw=_LIMIT_KW,
             has_attestations=seed % 7 == 6,
+            has_early_responses=has_early_responses,
             lines=TRIANGLE if seed % 3 == 0 else CHAIN,
             snapshot_interval_seconds=0.4,
         )
         # Slow commits keep several entries unapplied.
         grid.simulation.network.local_latency_seconds = (0.0005, 0.002)[seed // 2 % 2]
         faults = _Faults(grid)
-        grid.handle_early_response = faults.handle_early_response
+        grid.handle_last_vote = faults.handle_last_vote
         generate_requests(grid, faults.end_seconds, is_flexible=seed % 4 >= 2)
         faults.cancel_undecided_shifts()
         # A forced recovery repeats events.

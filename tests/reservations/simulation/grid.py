@@ -38,8 +38,13 @@ class SimulatedGrid:
         limit_kw=400_000,
         is_started=True,
         has_attestations=False,
+        has_early_responses=False,
         **options,
     ):
+        """With `has_early_responses`, leaders answer as in release 0.3.0, at cluster version 4."""
+        if has_early_responses:
+            options["active_version"] = 4
+        self.has_early_responses = has_early_responses
         self.simulation = Simulation(seed)
         self.simulation.now = start_seconds
         self.generator = self.simulation.random
@@ -59,7 +64,8 @@ class SimulatedGrid:
         self.acknowledges_revocations = True
         # With it, each new shift has its own site, which acknowledges late.
         self.attesting_room = ControlRoom(self, "attesting-room") if has_attestations else None
-        self.handle_early_response = lambda _machine, _shift: None
+        # Called with the source's state and a shift, as a leader appends the shift's last vote.
+        self.handle_last_vote = (lambda _machine, _shift: None) if has_early_responses else None
         self._recovered_regions = set()
         self._digests = {}
         self._settlement = SettlementChecker()
@@ -127,12 +133,10 @@ class SimulatedGrid:
         return self.submit(self.create_shift(*arguments, **options))
 
     def record_sent_responses(self, replica, responses):
-        """Note the log time of each first `accepted`, and report those that precede a commit."""
+        """Note the log time of each first `accepted`."""
         for id_low in responses["id_low"][responses["status"] == Status.ACCEPTED].tolist():
             shift = self.history.shifts[id_low]
             shift.response_time_ms = shift.response_time_ms or replica.leader.get_time_ms()
-            if replica.is_proposing:
-                self.handle_early_response(replica.machine, shift)
 
     def check_agreement(self, replica):
         """Compare the replica's state with that of the first replica to apply the same entry."""
@@ -155,7 +159,7 @@ class SimulatedGrid:
         for id_low in self._settlement.record_exports(machines, region):
             self.history.shifts[id_low].is_acceptance_lost = True
         for id_low, shift in self.history.shifts.items():
-            if not self._settlement.has_acceptance(id_low):
+            if self.has_early_responses and not self._settlement.has_acceptance(id_low):
                 shift.lost_vote_directions.update(machines[region].lines.initial_limits_kw)
         self._recovered_regions.add(region)
         group = self.groups[region]

@@ -7,7 +7,9 @@ from cerise.protocol.replica_wire import FrameKind
 from cerise.reservations.leader.leader import TICK_SECONDS
 from cerise.reservations.node.control_service import handle_call
 from cerise.reservations.node.replica import Replica
+from cerise.reservations.state.batch import decode_batch
 from cerise.reservations.state.repair import serve_fetch
+from tests.reservations.simulation.last_votes import predict_acceptances
 from tests.reservations.support import MemoryStorage
 
 
@@ -90,13 +92,26 @@ class SimulatedReplica(Replica):
         node.raft.snapshot_store.request_repair = host.files.corrupt_names.add
         self._grid = grid
         self._node = node
-        self.is_proposing = False
+        # The term and the batches that this replica has proposed in it, but not applied.
+        self._proposal_term, self._unapplied_batches = 0, []
 
     def take_proposal(self):
-        self.is_proposing = True
         payload = super().take_proposal()
-        self.is_proposing = False
+        if payload is not None and self._grid.handle_last_vote is not None:
+            self._report_last_votes(decode_batch(payload))
         return payload
+
+    def _report_last_votes(self, batch):
+        if self._proposal_term != self.leader.term:
+            self._proposal_term, self._unapplied_batches = self.leader.term, []
+        self._unapplied_batches.append(batch)
+        del self._unapplied_batches[: -(self.raft.state.log.last_index + 1 - self.applied_index)]
+        for response in predict_acceptances(self.machine, self._unapplied_batches):
+            if self._grid.has_early_responses and batch.format_version == 4:
+                gateway_index = response["gateway_index"].item()
+                self.host.send_to_gateway(gateway_index, FrameKind.ANSWERS, response.tobytes())
+            shift = self._grid.history.shifts[response["id_low"].item()]
+            self._grid.handle_last_vote(self.machine, shift)
 
     def handle_message(self, source_name, message):
         kind, *arguments = message

@@ -135,7 +135,7 @@ def _run_with_faults(grid):
     return faults.counts
 
 
-def run_random_scenario(seed, is_flexible=False, has_attestations=False):
+def run_random_scenario(seed, is_flexible=False, has_attestations=False, **options):
     """Raise AssertionError on a violation, and otherwise return counts of what happened."""
     has_forced_recovery = seed % 10 == 9
     # Sizes so small that a short run fills tables, grows outboxes, merges files and reads pages.
@@ -154,6 +154,7 @@ def run_random_scenario(seed, is_flexible=False, has_attestations=False):
             replica_count=5 if seed % 7 == 0 else 3,
             snapshot_interval_seconds=0.4,
             sharing=_SHARING if is_flexible and seed % 4 == 3 else None,
+            **options,
         )
         first_disks = [group.nodes[0].copy_disk() for group in grid.groups]
         duration_seconds = _RECOVERY_SECONDS if has_forced_recovery else _FAULT_SECONDS

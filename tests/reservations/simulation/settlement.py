@@ -54,8 +54,8 @@ class SettlementChecker:
 def check_acceptances(shifts_by_id, machines):
     """Check that each shift is settled from the time at which its site could start it.
 
-    If a transit region's forced recovery has lost a reduced grant before any other region had the
-    acceptance, only the site knows that power. The shift has then ended, at most at its request.
+    If a transit region's forced recovery has lost a reduced grant that release 0.3.0 answered
+    early, only the site knows that power. The shift has then ended, at most at its request.
     """
     exports = list(map(read_export, machines))
     for id_low, shift in shifts_by_id.items():

@@ -1,6 +1,7 @@
-"""An `accepted` that precedes the outcome's commit stays true. Each case also runs with a bug."""
+"""`accepted` follows the outcome's commit, and the early answers of release 0.3.0 stay true."""
 
 import pytest
+from msgspec.structs import replace
 
 from cerise.errors import UnavailableError
 from cerise.protocol.codes import Kind, Reason, Status
@@ -26,6 +27,13 @@ def cut_off_followers(grid, leader):
 
 def accept_and_lose_votes(grid, power_kw=300_000, **options):
     """Return a shift that its site runs, and for which the new leader lacks the vote of SOUTH."""
+    shift = lose_votes(grid, power_kw, **options)
+    assert shift.is_running
+    return shift
+
+
+def lose_votes(grid, power_kw=300_000, **options):
+    """Return a shift whose last vote only a deposed leader has appended."""
     leader = grid.groups[NORTH].get_leader()
     shift = grid.request_shift(NORTH, SOUTH, power_kw, **options)
     grid.simulation.run_for(0.02)
@@ -40,7 +48,7 @@ def accept_and_lose_votes(grid, power_kw=300_000, **options):
     grid.simulation.network.should_hold = None
     grid.simulation.network.deliver_packets(grid.simulation.network.held_packets)
     grid.simulation.run_for(0.6)
-    assert shift.is_running and grid.groups[NORTH].get_leader() is not leader
+    assert grid.groups[NORTH].get_leader() is not leader
     return shift
 
 
@@ -58,6 +66,16 @@ def export_shifts(grid):
 
 def check_inherited_hold_awaits_its_votes(grid):
     shift = accept_and_lose_votes(grid)
+    heal_and_check(grid)
+    assert shift.last_status == Status.ACCEPTED
+
+
+def check_hold_is_inherited_by_a_leader_of_version_5(grid):
+    for node in grid.groups[NORTH].nodes:
+        if node.application.leader is None:
+            node.application.alliance = replace(grid.alliance, active_version=5)
+    shift = accept_and_lose_votes(grid)
+    assert grid.get_machine(NORTH).log_version == 5
     heal_and_check(grid)
     assert shift.last_status == Status.ACCEPTED
 
@@ -108,26 +126,14 @@ def check_export_awaits_inherited_holds(grid):
     assert len(export_shifts(grid).rows) == SHIFT_DTYPE.itemsize
 
 
-def check_export_awaits_the_answered_entry(grid):
+def check_acceptance_is_applied_before_its_answer(grid):
     for node in grid.groups[NORTH].nodes:
         node.sync_seconds = 0.01
     shift = grid.request_shift(NORTH, SOUTH, 1)
     grid.simulation.run_until(lambda: shift.is_running)
-    assert len(grid.get_machine(NORTH).select_pending_shifts()) == 1
+    assert len(grid.get_machine(NORTH).select_pending_shifts()) == 0
     statuses = view_records(export_shifts(grid).rows, SHIFT_DTYPE)["status"]
     assert statuses.tolist() == [Status.ACCEPTED], "an export lacks a shift"
-
-
-def check_replacement_is_answered_on_apply(grid):
-    base = grid.request_shift(NORTH, SOUTH, 1)
-    grid.simulation.run_for(0.1)
-    early_shifts = []
-    grid.handle_early_response = lambda _machine, shift: early_shifts.append(shift)
-    replacement = grid.create_shift(NORTH, SOUTH, 2, replaces=base.request)
-    replacement.base = base
-    grid.submit(replacement)
-    grid.check_final_state()
-    assert replacement.is_running and not early_shifts, "answered before its base has ended"
 
 
 def check_replacement_of_an_inherited_hold_waits(grid):
@@ -196,21 +202,42 @@ CASES = [
     (check_recovered_participant_books_an_inherited_hold, bugs.plant_repeated_prepare, "two deci"),
     (check_recovered_participant_books_an_inherited_hold, bugs.plant_unrestored_hold, "overloaded"),
     (check_export_awaits_inherited_holds, bugs.plant_export_before_votes, "export lacks"),
-    (check_export_awaits_the_answered_entry, bugs.plant_export_before_apply, "export lacks"),
-    (check_replacement_is_answered_on_apply, bugs.plant_early_replacement, "before its base"),
-    (check_replacement_of_an_inherited_hold_waits, bugs.plant_refused_replacement, "its base"),
     (
-        check_deposed_leader_responses_no_later_request,
-        bugs.plant_response_to_uncommitted_request,
-        "after its ending",
+        check_hold_is_inherited_by_a_leader_of_version_5,
+        bugs.plant_inheritance_by_own_version,
+        "two decisions",
     ),
-    (check_cancellations_around_the_last_vote, bugs.plant_ignored_cancellation, "export lacks"),
+    (check_replacement_of_an_inherited_hold_waits, bugs.plant_refused_replacement, "its base"),
 ]
 
 
 @pytest.mark.parametrize("check_case", dict.fromkeys(case[0] for case in CASES))
 def test_early_answer_stays_true(check_case):
-    check_case(SimulatedGrid(0))
+    check_case(SimulatedGrid(0, has_early_responses=True))
+
+
+@pytest.mark.parametrize("active_version", [4, 5])
+@pytest.mark.parametrize(
+    "check_case",
+    [
+        check_acceptance_is_applied_before_its_answer,
+        check_deposed_leader_responses_no_later_request,
+        check_cancellations_around_the_last_vote,
+    ],
+)
+def test_answer_follows_the_commit(check_case, active_version):
+    check_case(SimulatedGrid(0, active_version=active_version))
+
+
+def test_new_leader_refuses_a_shift_whose_participant_is_cut_off():
+    grid = SimulatedGrid(0)
+    shift = lose_votes(grid)
+    grid.submit(shift, Kind.LOOKUP)
+    grid.simulation.run_for(0.2)
+
+    assert shift.statuses == {Status.REFUSED}
+    assert len(export_shifts(grid).rows) == 0
+    heal_and_check(grid)
 
 
 @pytest.mark.parametrize(("check_case", "plant_bug", "expected_message"), CASES)
@@ -218,7 +245,7 @@ def test_planted_bug_is_caught(check_case, plant_bug, expected_message, monkeypa
     plant_bug(monkeypatch)
 
     with pytest.raises(AssertionError, match=expected_message):
-        check_case(SimulatedGrid(0))
+        check_case(SimulatedGrid(0, has_early_responses=True))
 
 
 def recover_source_after_replacement(grid, is_cut_off):
@@ -257,12 +284,13 @@ def test_forced_recovery_loses_only_a_replacement_that_no_peer_has_heard_of(
     assert (replacement.base.last_status, replacement.last_status) == expected_statuses
 
 
+@pytest.mark.parametrize("has_early_responses", [False, True])
 @pytest.mark.parametrize("seed", [0, 3, 4, 6])
-def test_promises_hold_when_answered_entries_are_lost(seed):
-    assert run_random_scenario(seed)["early_responses"] > 0
+def test_promises_hold_when_last_votes_are_lost(seed, has_early_responses):
+    assert run_random_scenario(seed, has_early_responses)["last_votes"] > 0
 
 
 def test_promises_hold_when_votes_are_deferred(monkeypatch):
     force_deferrals(monkeypatch)
 
-    assert run_random_scenario(2)["early_responses"] > 0
+    assert run_random_scenario(2)["last_votes"] > 0

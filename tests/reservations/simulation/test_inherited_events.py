@@ -27,7 +27,7 @@ def read_statuses(grid, cursor, region=NORTH):
 @pytest.mark.parametrize("ending", [Status.CANCELLED, Status.REVOKED])
 @pytest.mark.parametrize("region", [NORTH, CENTRAL])
 def test_ending_before_the_last_vote_is_reported_once(ending, region):
-    grid = SimulatedGrid(0)
+    grid = SimulatedGrid(0, has_early_responses=True)
     shift = accept_and_lose_votes(grid)
     if ending == Status.CANCELLED:
         grid.submit(shift, Kind.CANCEL)
@@ -43,7 +43,7 @@ def test_ending_before_the_last_vote_is_reported_once(ending, region):
 
 
 def test_ending_is_reported_when_a_forced_recovery_loses_the_last_vote():
-    grid = SimulatedGrid(0)
+    grid = SimulatedGrid(0, has_early_responses=True)
     survivor = grid.groups[SOUTH].nodes[0]
     old_disk = survivor.copy_disk()
     accept_and_lose_votes(grid)
@@ -84,7 +84,7 @@ def test_transit_feed_reports_an_ending_that_a_no_vote_follows():
 
 @pytest.mark.parametrize("is_cancelled", [False, True])
 def test_accepted_shift_is_settled_when_a_forced_recovery_loses_its_vote(is_cancelled):
-    grid = SimulatedGrid(0)
+    grid = SimulatedGrid(0, has_early_responses=True)
     survivor = grid.groups[SOUTH].nodes[0]
     old_disk = survivor.copy_disk()
     shift = accept_and_lose_votes(grid)
@@ -117,4 +117,4 @@ def test_recovered_participant_repeats_the_power_that_it_granted():
 
 def test_ending_of_a_restored_inherited_hold_is_settled_once():
     # In this seed, a report ends an inherited hold, and its votes stop counting after a snapshot.
-    assert run_random_scenario(34700059)["forced_recovery"] == 1
+    assert run_random_scenario(34700059, has_early_responses=True)["forced_recovery"] == 1

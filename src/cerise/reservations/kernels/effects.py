@@ -2,11 +2,8 @@
 
 from typing import Any
 
-import numpy as np
-
 from cerise.jit import compile_cold_subroutine, compile_subroutine
 from cerise.protocol.codes import Kind, Reason, Status
-from cerise.protocol.records import Records
 from cerise.reservations.kernels.capacity import CheckResult
 from cerise.reservations.kernels.layout import State
 from cerise.reservations.kernels.memory import (
@@ -28,7 +25,7 @@ from cerise.reservations.kernels.shifts import (
     view_as_revoked,
 )
 from cerise.reservations.kernels.source_times import attach_times
-from cerise.reservations.kernels.table import hash_key, initialize_shift
+from cerise.reservations.kernels.table import initialize_shift
 from cerise.reservations.kernels.terms import copy_terms
 from cerise.reservations.records import (
     INHERITED_OUTCOME_FLAG,
@@ -210,35 +207,6 @@ def respond_with_shift(
 def respond_to_waiter(state: State, shift: Record) -> None:
     """Answer the request that last asked about the shift."""
     respond_with_shift(state, shift, shift, shift.reason, 0)
-
-
-@compile_subroutine
-def get_tally(state: State, key: Record) -> Record:
-    """Return the slot of `key`, which may hold another shift's tally."""
-    tallies = state.outputs.tallies
-    return tallies[np.int64(hash_key(0, key)) & (len(tallies) - 1)]
-
-
-@compile_subroutine
-def prefetch_tally(state: State, messages: Records, message_index: int) -> None:
-    """Call before each of `messages` in turn. It prefetches the tally of a later vote."""
-    message = messages[min(message_index + _PREFETCH_DISTANCE, len(messages) - 1)]
-    if message.kind == Kind.VOTE:
-        prefetch_record(get_tally(state, message))
-
-
-@compile_subroutine
-def has_tally_key(tally: Record, key: Record) -> Any:
-    is_same_id = tally.id_high == key.id_high and tally.id_low == key.id_low
-    return is_same_id and tally.site_key == key.site_key
-
-
-@compile_subroutine
-def has_early_response(state: State, shift: Record) -> Any:
-    """Return whether this replica has told the shift's waiter that it is accepted."""
-    tally = get_tally(state, shift)
-    is_same_waiter = tally.tag == shift.tag and tally.gateway_index == shift.gateway_index
-    return tally.is_answered != 0 and is_same_waiter and has_tally_key(tally, shift)
 
 
 @compile_subroutine

@@ -1,7 +1,7 @@
-"""Holds that were undecided when a term started.
+"""Holds that were undecided when a term started after an entry of cluster version 4.
 
-An earlier leader may have answered `accepted` from votes that its log has since lost
-(`early_responses.py`). So only a no vote refuses such an inherited hold. Its votes are still
+A leader of release 0.3.0 answers `accepted` as it appends the last vote, which its log may
+then lose. So only a no vote refuses such an inherited hold. Its votes are still
 counted after it has been cancelled or revoked, so that the export shows it if all of them are yes.
 Until then, the event feeds of the source and of the participants omit that ending.
 """

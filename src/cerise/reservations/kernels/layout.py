@@ -5,7 +5,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from cerise.protocol.records import KEY_FIELDS, Records
+from cerise.protocol.records import Records
 from cerise.reservations.kernels.reference import create_reference
 
 # Each line direction has a ring of cells: PAST_INTERVAL_COUNT past intervals, then future ones.
@@ -121,22 +121,6 @@ SLOT_DTYPE = np.dtype([("row_number", "<u4"), ("fingerprint", "<u4")])
 BACKOFF_DTYPE = np.dtype([("level", "<i8"), ("collision_time_ms", "<i8")])
 OUTPUT_COUNTS_DTYPE = np.dtype([("revocation_count", "<i8"), ("hold_count", "<i8")])
 
-# What the leader's unapplied entries hold for one shift (`early_responses.py`).
-TALLY_DTYPE = np.dtype(
-    [
-        *KEY_FIELDS,
-        ("power_kw", "<u4"),
-        # The last entry with a vote for this key, and the last that may end any shift of the slot.
-        ("voting_entry_number", "<i8"),
-        ("blocking_entry_number", "<i8"),
-        ("yes_mask", "<u2"),
-        # If this is 1, the request that the next two fields name has its answer.
-        ("is_answered", "u1"),
-        ("gateway_index", "u1"),
-        ("tag", "<u4"),
-    ]
-)
-
 
 class Key(NamedTuple):
     """The fields of KEY_DTYPE, for a shift that no record starts with."""
@@ -216,8 +200,6 @@ class Outputs(NamedTuple):
     new_holds: Records
     response_counts: NDArray[np.int64]  # [gateway index]
     counts: Records
-    # Indexed by a hash of the key. The length is a power of 2.
-    tallies: Records
 
 
 class State(NamedTuple):

@@ -14,7 +14,6 @@ from cerise.reservations.kernels.capacity import (
 )
 from cerise.reservations.kernels.effects import (
     hash_message,
-    prefetch_tally,
     respond_to_waiter,
     send_message,
     send_reply,
@@ -77,7 +76,6 @@ def apply_messages(state: State, peer: int, messages: Records) -> None:
     terms = state.outboxes.received_terms[peer]
     for message_index, message in enumerate(messages):
         prefetch_lookups(state.table, messages, message_index)
-        prefetch_tally(state, messages, message_index)
         if message.kind == Kind.TERMS:
             copy_prefix(terms, message)
             continue

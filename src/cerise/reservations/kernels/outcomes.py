@@ -8,7 +8,6 @@ from cerise.reservations.kernels.backoff import record_collision, record_success
 from cerise.reservations.kernels.choices import has_other_choice
 from cerise.reservations.kernels.effects import (
     announce_revocation,
-    has_early_response,
     respond_to_waiter,
     send_to_participants,
 )
@@ -44,8 +43,7 @@ def accept_shift(state: State, shift: Record) -> None:
     set_status(state, shift, Status.ACCEPTED.value, 0)
     state.registers[0].accepted_count += 1
     send_to_participants(state, shift, Kind.COMMIT.value)
-    if not has_early_response(state, shift):
-        respond_to_waiter(state, shift)
+    respond_to_waiter(state, shift)
     if is_replacement(shift):
         _end_replaced_shift(state, shift)
 

@@ -59,10 +59,7 @@ class ColdMessages:
         peer: int,
         reader: RowReader,
         wake: Callable[[], None],
-        report_unit: Callable[[bytes], None],
     ) -> None:
-        """`report_unit` gets each unit that the next entry defers or resumes."""
-        self._report_unit = report_unit
         self._peer = peer
         self._reader = reader
         self._wake = wake
@@ -107,8 +104,7 @@ class ColdMessages:
                 or (kind == _RESEND_FINISHED and self._deferred_count > 0)
             ):
                 sequences.append(first_sequence + index)
-                self._add_unit(first_sequence + index, unit := get_unit(content, index))
-                self._report_unit(unit)
+                self._add_unit(first_sequence + index, get_unit(content, index))
             is_replaced_deferred = is_deferred and kind == _TERMS
         self._start_reads()
         return sequences
@@ -124,7 +120,6 @@ class ColdMessages:
             for unit in units:
                 sequences.append(unit.sequence)
                 self._remove_unit(unit)
-                self._report_unit(unit.data)
         while self._barriers and not any(
             queue[0].sequence < self._barriers[0].sequence for queue in self._queues.values()
         ):

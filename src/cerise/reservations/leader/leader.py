@@ -25,7 +25,6 @@ from cerise.reservations.kernels.reference import create_reference
 from cerise.reservations.leader.bulk_work import BulkWork, create_directives
 from cerise.reservations.leader.cold_messages import ColdMessages
 from cerise.reservations.leader.cold_requests import ColdRequests
-from cerise.reservations.leader.early_responses import EarlyResponses
 from cerise.reservations.leader.inbox import Inbox
 from cerise.reservations.leader.intake import Intake
 from cerise.reservations.leader.peer_channel import FULL_CHUNK_BYTE_COUNT, PeerChannel, is_awaited
@@ -84,7 +83,7 @@ class RegionLeader:
         self._timeouts = Timeouts(
             machine, settings.prepare_timeout_ms / 1000, host.get_monotonic_seconds()
         )
-        self.early_responses = EarlyResponses(machine)
+        self._has_proposed = self._has_applied = False
         self._bulk_work = BulkWork(machine, host)
         self._revocations = Revocations(machine, host)
         self._reader = reader = RowReader(machine, host)
@@ -134,10 +133,17 @@ class RegionLeader:
         time_ms = self._raft.clock.get_time_ms(self._host.get_monotonic_seconds())
         return max(time_ms, self._machine.get_register("log_time_ms"))
 
+    def has_inherited_holds(self) -> bool:
+        """Return whether an earlier leader may have answered for a shift that is not accepted."""
+        machine = self._machine
+        will_inherit = machine.permits_early_responses and not self._has_applied
+        if will_inherit and len(machine.select_pending_shifts()) > 0:
+            return True
+        return machine.get_register("inherited_count") > 0
+
     def close(self) -> None:
         self._machine.set_gateway_count(0)
         self._cold_requests.close()
-        self.early_responses.close()
         self.queries.close()
         for _, callback in self._change_callbacks:
             callback(None)
@@ -231,11 +237,10 @@ class RegionLeader:
             memoryview(self._reader.take_rows()),
             deferred_sequences,
             resumptions,
-            not self.early_responses.has_proposed,
+            not self._has_proposed,
         )
         self._changes = []
-        if self.early_responses.add_batch(batch):
-            self._send_responses()
+        self._has_proposed = True
         return encode_batch(batch)
 
     def deliver_results(self, batch: Batch, change_results: list[ChangeResult]) -> None:
@@ -255,7 +260,7 @@ class RegionLeader:
                 self._timeouts.add_holds(outputs.new_holds[:hold_count], arrival_seconds)
         for result in change_results:
             self._change_callbacks.popleft()[1](result)
-        self.early_responses.finish_batch()
+        self._has_applied = True
 
     def send_stream_messages(self) -> None:
         """Send what the entries that were just applied have put in the outboxes."""
@@ -361,11 +366,7 @@ class RegionLeader:
                 channel is None or channel.epochs != machine.streams.get_epochs(peer)
             ):
                 self._cold_messages[peer] = ColdMessages(
-                    machine.streams,
-                    peer,
-                    self._reader,
-                    self._raft.request_proposal,
-                    self.early_responses.block_unit,
+                    machine.streams, peer, self._reader, self._raft.request_proposal
                 )
                 self.channels[peer] = PeerChannel(
                     machine,

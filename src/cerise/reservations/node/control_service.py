@@ -35,13 +35,7 @@ def handle_call(replica: Replica, call: control.ControlCall, reply: Reply) -> No
         except (InputError, UnavailableError) as error:
             reply(error)
 
-    def handle_read_index(is_current: bool) -> None:
-        if is_current and replica.leader is not None:
-            replica.leader.early_responses.wait_until_applied(serve_call)
-        else:
-            serve_call(False)
-
-    replica.raft.request_read(handle_read_index)
+    replica.raft.request_read(serve_call)
 
 
 def _find_rejection_cause(replica: Replica) -> str:
@@ -95,7 +89,7 @@ def _serve_call(
         _check_rebuilt(machine, "call" if isinstance(call, control.ReadEvents) else "export")
         # A listing shows an undecided shift as such, and the event feed reports it later.
         is_export = not isinstance(call, control.ListShifts | control.ReadEvents)
-        if is_export and leader.early_responses.has_inherited_holds():
+        if is_export and leader.has_inherited_holds():
             raise UnavailableError(
                 "the region's new leader awaits votes on shifts that may have been accepted; "
                 "repeat the export once the other regions are reachable"

@@ -5,7 +5,7 @@ Applying reads nothing but the batch and its log time, so every replica reaches 
 
 import numpy as np
 
-from cerise.config.cluster_version import MIN_CLUSTER_VERSION
+from cerise.config.cluster_version import CLUSTER_VERSION_5, MIN_CLUSTER_VERSION
 from cerise.config.routes import MAX_ROUTE_LENGTH
 from cerise.config.sharing import UNLIMITED_PERCENT
 from cerise.protocol.codes import (
@@ -32,7 +32,6 @@ from cerise.reservations.kernels.layout import (
     OUTPUT_COUNTS_DTYPE,
     REGISTERS_DTYPE,
     RING_LENGTH,
-    TALLY_DTYPE,
     Outputs,
     Routing,
     SearchCache,
@@ -76,14 +75,13 @@ from cerise.reservations.store.view import select_rows, sort_current_rows
 _REGISTER_INDEXES = {name: field[1] // 8 for name, field in (REGISTERS_DTYPE.fields or {}).items()}
 
 
-def _create_outputs(gateway_count: int, capacity: int, tallies: Records) -> Outputs:
+def _create_outputs(gateway_count: int, capacity: int) -> Outputs:
     return Outputs(
         np.empty((gateway_count, capacity), RESPONSE_DTYPE),
         np.empty(capacity, RESPONSE_DTYPE),
         np.empty(capacity, KEY_DTYPE),
         np.zeros(gateway_count, np.int64),
         np.zeros(1, OUTPUT_COUNTS_DTYPE),
-        tallies,
     )
 
 
@@ -125,7 +123,7 @@ class StateMachine:
         self.lines = OwnedLines(region, self.streams.get_own_epoch)
         self.store = ShiftStore(np.empty(0, ROW_DTYPE), FileSet())
         self.routing = _create_routing(self.configuration)
-        self.outputs = _create_outputs(0, 0, np.zeros(1, TALLY_DTYPE))
+        self.outputs = _create_outputs(0, 0)
         self.refresh_arrays()
 
     def refresh_arrays(self) -> None:
@@ -141,20 +139,14 @@ class StateMachine:
 
     def set_gateway_count(self, gateway_count: int) -> None:
         """Record answers for this many gateways in `outputs`, which the caller must empty."""
-        self.outputs = _create_outputs(gateway_count, 0, self.outputs.tallies)
-        self.refresh_arrays()
-
-    def reset_tallies(self, slot_count: int) -> None:
-        self.outputs = self.outputs._replace(tallies=np.zeros(slot_count, TALLY_DTYPE))
+        self.outputs = _create_outputs(gateway_count, 0)
         self.refresh_arrays()
 
     def reserve_outputs(self, record_count: int) -> None:
         """Make room for `record_count` records in `outputs`, which must be empty."""
         outputs = self.outputs
         if record_count > len(outputs.new_holds):
-            self.outputs = _create_outputs(
-                len(outputs.responses), 2 * record_count, outputs.tallies
-            )
+            self.outputs = _create_outputs(len(outputs.responses), 2 * record_count)
             self.refresh_arrays()
 
     def get_register(self, name: str) -> int:
@@ -167,6 +159,11 @@ class StateMachine:
     def log_version(self) -> int:
         """The cluster version of what this state writes and sends: that of the last entry."""
         return max(self.get_register("entry_version"), MIN_CLUSTER_VERSION)
+
+    @property
+    def permits_early_responses(self) -> bool:
+        """Whether the last entry may be by release 0.3.0, which answers before the commit."""
+        return self.log_version < CLUSTER_VERSION_5
 
     def select_retained(self) -> Selection:
         """Return the selection of all shifts that are not forgotten."""
@@ -200,7 +197,7 @@ class StateMachine:
         """Return the answers to `requests`, which change nothing, from their current `rows`."""
         table = create_table(len(rows))
         load_stored_rows(table, view_records(view_bytes(rows), ROW_DTYPE), 0)
-        outputs = _create_outputs(len(self.outputs.responses), len(requests), self.outputs.tallies)
+        outputs = _create_outputs(len(self.outputs.responses), len(requests))
         arrays, _ = create_references(self._arrays._replace(table=table, outputs=outputs))
         apply_requests(arrays, view_records(view_bytes(requests), REQUEST_DTYPE))
         counts = enumerate(outputs.response_counts.tolist())
@@ -220,10 +217,12 @@ class StateMachine:
 
     def apply_batch(self, batch: Batch, time_ms: int) -> list[ChangeResult]:
         """Apply `batch`, for which the live table has room. Return the results of its changes."""
+        # The batch's own version does not tell which release the previous leader ran.
+        inherits_holds = batch.starts_term and self.permits_early_responses
         self._set_register("entry_version", batch.format_version)
         if batch.configuration is not None:
             self.apply_configuration(batch.configuration)
-        if batch.starts_term:
+        if inherits_holds:
             inherit_holds(self.arrays)
         previous_interval = self.lines.current_interval
         self._advance_time(time_ms)
