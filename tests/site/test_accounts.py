@@ -291,3 +291,19 @@ async def test_state_of_version_1_keeps_its_progress_and_running_interval(
     harness.site.replace_jobs([job], harness.now)
 
     assert harness.site.list_jobs()[0].delivered_kwh == pytest.approx(4.5)
+
+
+@pytest.mark.parametrize(("prices", "stored_kwh"), [([50, 400], 0), ([400, -100], 1000)])
+@run_in_loop
+async def test_late_revision_keeps_a_bank_within_its_capacity(stopped_cluster, prices, stored_kwh):
+    settings = msgspec.structs.replace(BANK, interval_minutes=60)
+    harness = Harness(stopped_cluster, settings, prices + [200] * 46)
+    await harness.decide_intervals(2)
+    harness.now = START + 3592
+    harness.site.record_stored_energy(stored_kwh)
+
+    await harness.revise_setpoints(3592)
+
+    for start, end, power_kw in harness.list_applied():
+        stored_kwh += (end - start) / 3600 * power_kw * (0.95 if power_kw > 0 else 1 / 0.95)
+        assert -0.01 <= stored_kwh <= 1000.01

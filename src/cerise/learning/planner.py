@@ -76,6 +76,7 @@ def plan_site(
     count, cap_kw = len(outlook.prices), site.power_cap_kw
     if isinstance(site, BatteryBank):
         hours = np.full(count, outlook.interval_hours)
+        hours[0] *= 1 - site.elapsed_share
         supply = create_supply(site.tariff, outlook.prices, loads_kw - cap_kw, hours, 2 * cap_kw)
         power_kw = solve_battery(site, supply)
         no_jobs = np.empty((0, count))

@@ -131,7 +131,10 @@ class ChargingDepot:
 
 @dataclass(frozen=True)
 class BatteryBank:
-    """Holds `stored_kwh` now and at least `final_kwh` at the end. `efficiency` is one way."""
+    """Holds `stored_kwh` now and at least `final_kwh` at the end. `efficiency` is one way.
+
+    `elapsed_share` of the first interval has passed, and the plan's power is for the rest of it.
+    """
 
     capacity_kwh: float
     power_cap_kw: float
@@ -139,11 +142,13 @@ class BatteryBank:
     final_kwh: float
     tariff: Tariff = Tariff()
     efficiency: float = 0.95
+    elapsed_share: float = 0.0
 
     def __post_init__(self) -> None:
         _check_range(self, "capacity_kwh power_cap_kw")
         _check_range(self, "stored_kwh final_kwh", high=self.capacity_kwh)
         _check_range(self, "efficiency", low=0.01, high=1)
+        _check_range(self, "elapsed_share", high=1 - 1e-6)
 
     def compute_stored_change(self, power_kw: float, hours: float) -> float:
         """Return the change in stored energy when the bank draws `power_kw` from the grid."""

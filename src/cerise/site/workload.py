@@ -3,7 +3,7 @@
 import itertools
 import math
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -20,13 +20,19 @@ from cerise.site.state import Commitment, Progress, SiteState
 HORIZON_SECONDS = 3600 * HORIZON_HOURS
 MAX_JOB_COUNT = 1000
 # Bounds the solver calls of one admission, so that an overloaded site still decides in time.
-_ADMISSION_PASS_COUNT = 4
+_MIN_ADMISSION_PASS_COUNT = 4
+# The passes of one admission times its jobs. It tests each of up to 60 jobs.
+_ADMISSION_BUDGET = 3600
 # The solver's rounding can leave this share of a job's energy undelivered.
 ENERGY_TOLERANCE = 1e-6
 # Without slack, rounding could make a plan with no spare time infeasible one step later.
 _SLACK = ENERGY_TOLERANCE / 1000
 # A lower power is the solver's rounding.
 _MIN_POWER_KW = 1e-9
+_EMPTY_JOB = sites.Job(0, 0, 0, 0)
+
+# A plan, and its jobs with the energy that it gives them.
+_PlannedJobs = tuple[Plan, list[sites.Job]]
 
 
 @dataclass(frozen=True)
@@ -93,6 +99,33 @@ def _is_complete(job: Job, delivered_kwh: float) -> bool:
     return delivered_kwh >= job.energy_kwh * (1 - ENERGY_TOLERANCE)
 
 
+def _is_relaxed(job: Job, previous: Job, start: int) -> bool:
+    """Return whether every schedule from `start` that completes `previous` also fits `job`."""
+    return (
+        job.energy_kwh <= previous.energy_kwh
+        and job.max_power_kw >= previous.max_power_kw
+        and job.release.timestamp() <= max(previous.release.timestamp(), start)
+        and job.deadline >= previous.deadline
+    )
+
+
+def _plan_solvable_jobs(
+    plan_jobs: Callable[[list[sites.Job]], _PlannedJobs], jobs: list[sites.Job]
+) -> _PlannedJobs:
+    """Plan `jobs`, without energy for those whose values exceed the solver's numeric range."""
+    included, ranges = [_EMPTY_JOB] * len(jobs), [(0, len(jobs))]
+    result = None
+    while ranges:
+        first, end = ranges.pop()
+        tried = included[:first] + jobs[first:end] + included[end:]
+        try:
+            result, included = plan_jobs(tried), tried
+        except InputError:
+            if end - first > 1:
+                ranges += [((first + end) // 2, end), (first, (first + end) // 2)]
+    return result or plan_jobs(included)
+
+
 class Workload:
     """Changes the jobs in `state`. A plan from `start` replaces the commitments after it."""
 
@@ -100,6 +133,8 @@ class Workload:
         self._settings = settings
         self._state = state
         self.accounts = Accounts(settings, state)
+        # By job ID, the number of the last admission pass that tested the job first and refused it.
+        self._refusal_numbers: dict[int, int] = {}
 
     def replace_jobs(self, jobs: Sequence[Job], start: int) -> dict[str, str]:
         """Make `jobs` the workload, and return by name why a job was not admitted.
@@ -108,13 +143,18 @@ class Workload:
         as far as they allow.
         """
         state, open_jobs = self._state, self.select_open_jobs(jobs, start)
-        listed_jobs = set(open_jobs)
         # A listed job that is past or deferred keeps its own record.
-        closed_jobs = set(jobs) - listed_jobs
+        closed_jobs = set(jobs) - set(open_jobs)
         records = [progress for progress in state.jobs if progress.job not in closed_jobs]
         matches = match_jobs(open_jobs, records, start, self._is_finished)
+        admitted_ids = {progress.job_id for progress in state.jobs if progress.is_admitted}
+        relaxed_ids = {
+            progress.job_id
+            for job, progress in matches.items()
+            if _is_relaxed(job, progress.job, start)
+        }
         for progress in state.jobs:
-            progress.is_admitted &= progress.is_active and progress.job in listed_jobs
+            progress.is_admitted &= progress.is_active and progress.job_id in relaxed_ids
             # An expired job stays until `remove_expired_jobs` has reported it.
             progress.is_active &= _is_expired(progress, start)
         candidates = []
@@ -128,6 +168,7 @@ class Workload:
             progress.is_active |= not _is_expired(progress, start)
             if progress.is_active and not progress.is_admitted:
                 candidates.append(progress)
+        candidates.sort(key=lambda progress: progress.job_id not in admitted_ids)
         return self._admit_jobs(candidates, start)
 
     def remove_expired_jobs(self, start: int) -> list[tuple[Job, float]]:
@@ -161,40 +202,63 @@ class Workload:
         records = [progress for progress in self._state.jobs if progress.job_id in remaining]
         records.sort(key=lambda progress: (not progress.is_admitted, progress.job.deadline))
         job_ids = [progress.job_id for progress in records]
-        jobs, shortfalls_kwh = [remaining[job_id] for job_id in job_ids], [0.0] * len(records)
+        jobs = [remaining[job_id] for job_id in job_ids]
 
-        def create_site() -> sites.Site:
+        def create_site(jobs: list[sites.Job]) -> sites.Site:
             stored_kwh = self.accounts.compute_stored_kwh(start)
             site = replace(self._settings.create_planner_site(jobs, stored_kwh), tariff=tariff)
             if isinstance(site, sites.DataCenterPark):
                 return replace(site, unusable_shifts=unusable)
+            if isinstance(site, sites.BatteryBank):
+                step = self._settings.interval_seconds
+                return replace(site, elapsed_share=start % step / step)
             return site
 
-        site = create_site()
-        try:
-            plan = plan_site(site, outlook, accepted, refused)
-        except InputError:
-            if isinstance(site, sites.BatteryBank):
-                raise
-            for index, share in enumerate(compute_feasible_shares(site, outlook).tolist()):
-                job = jobs[index]
-                shortfalls_kwh[index] = job.energy_kwh * (1 - share)
-                jobs[index] = replace(job, energy_kwh=job.energy_kwh * share * (1 - _SLACK))
-            plan = plan_site(create_site(), outlook, accepted, refused)
+        def plan_jobs(jobs: list[sites.Job]) -> _PlannedJobs:
+            site = create_site(jobs)
+            try:
+                return plan_site(site, outlook, accepted, refused), jobs
+            except InputError:
+                if isinstance(site, sites.BatteryBank):
+                    raise
+                shares = compute_feasible_shares(site, outlook).clip(0, 1).tolist()
+            jobs = [
+                replace(job, energy_kwh=job.energy_kwh * share * (1 - _SLACK))
+                for job, share in zip(jobs, shares, strict=True)
+            ]
+            return plan_site(create_site(jobs), outlook, accepted, refused), jobs
+
+        plan, planned = _plan_solvable_jobs(plan_jobs, jobs)
+        shortfalls_kwh = [
+            job.energy_kwh - part.energy_kwh for job, part in zip(jobs, planned, strict=True)
+        ]
         listed_jobs = [progress.job for progress in records]
         return Schedule(start, self._settings, plan, listed_jobs, job_ids, shortfalls_kwh)
 
     def record_progress(self, name: str, delivered_kwh: float, now: float) -> None:
-        """Correct the energy that the next job of `name` has received until `now`."""
-        records = [each for each in self._state.jobs if each.is_active and each.job.name == name]
+        """Correct the energy that the running, or else the next, job of `name` has until `now`."""
+        records = [
+            each
+            for each in self._state.jobs
+            # A decision ends a job shortly before its deadline.
+            if each.job.name == name
+            and (each.is_active or (each.is_admitted and not _is_expired(each, int(now))))
+        ]
         if not records:
             raise InputError(f"no open job is named {name!r}")
-        progress = min(records, key=lambda each: each.job.deadline)
+        running = [
+            each
+            for each in records
+            if each.job.release.timestamp() <= now < each.job.deadline.timestamp()
+        ]
+        progress = min(running or records, key=lambda each: each.job.deadline)
         self.accounts.settle_energy(now)
-        pending_kwh = self.accounts.compute_pending_kwh(int(now))
-        progress.delivered_kwh = delivered_kwh + pending_kwh[progress.job_id]
-        # A job that is behind may no longer fit beside the others.
-        progress.is_admitted = False
+        delivered_kwh += self.accounts.compute_pending_kwh(int(now))[progress.job_id]
+        is_behind, progress.delivered_kwh = delivered_kwh < progress.delivered_kwh, delivered_kwh
+        if is_behind and progress.is_admitted:
+            # The job may no longer fit beside the other admitted ones.
+            progress.is_admitted = False
+            self._admit_jobs([progress], int(now))
 
     def select_open_jobs(self, jobs: Sequence[Job], start: int) -> list[Job]:
         """Drop the jobs that were due by the last decision, and the least urgent of too many."""
@@ -243,29 +307,52 @@ class Workload:
         reasons, pending = {}, []
         for progress in candidates:
             if progress.job_id not in unfinished:
+                progress.is_admitted = True
                 continue
             try:
                 plan_site(self._create_home_site([unfinished[progress.job_id]]), outlook)
                 pending.append(progress)
             except InputError as error:
                 reasons[progress.job.name] = str(error)
-        for pass_index in range(_ADMISSION_PASS_COUNT):
-            # Each pass leaves out one more job that does not fit, which frees its capacity.
-            if not (tried := pending[pass_index:]):
+        untested = list(pending)
+        numbers = self._refusal_numbers = {
+            each.job_id: self._refusal_numbers.get(each.job_id, 0) for each in pending
+        }
+        pass_count = max(_MIN_ADMISSION_PASS_COUNT, _ADMISSION_BUDGET // max(len(unfinished), 1))
+        for pass_index in range(pass_count):
+            if not untested:
                 break
-            admitted = [
-                each for each in self._state.jobs if each.is_admitted and each.job_id in unfinished
-            ]
-            jobs = [unfinished[each.job_id] for each in admitted + tried]
-            shares = compute_feasible_shares(self._create_home_site(jobs), outlook)
-            for progress, share in zip(tried, shares[len(admitted) :].tolist(), strict=True):
-                progress.is_admitted = share >= 1 - _SLACK
-            pending = [each for each in pending if not each.is_admitted]
+            if pass_index == 1 and len(untested) >= pass_count:
+                # Successive admissions continue where the budget ended.
+                untested.sort(key=lambda each: numbers[each.job_id])
+            self._admit_fitting_jobs(untested, unfinished, outlook)
+            # Only the first refusal is certain, since that job took capacity from the later ones.
+            if untested := [each for each in untested if not each.is_admitted]:
+                numbers[untested.pop(0).job_id] = max(numbers.values()) + 1
+        pending = [each for each in pending if not each.is_admitted]
         reason = (
             f"the jobs cannot all meet their deadlines within "
             f"power_cap_kw={self._settings.power_cap_kw:g}; extend a deadline or raise the cap"
         )
         return reasons | {progress.job.name: reason for progress in pending}
+
+    def _admit_fitting_jobs(
+        self, tried: list[Progress], unfinished: dict[int, sites.Job], outlook: sites.Outlook
+    ) -> None:
+        """Admit each of `tried` that fits beside the admitted jobs and all before it."""
+        admitted = [
+            each for each in self._state.jobs if each.is_admitted and each.job_id in unfinished
+        ]
+        jobs = [unfinished[each.job_id] for each in admitted + tried]
+        try:
+            shares = compute_feasible_shares(self._create_home_site(jobs), outlook)
+        except InputError:
+            # The values of some job exceed the solver's numeric range.
+            if len(tried) > 1:
+                self._admit_fitting_jobs(tried[: len(tried) // 2], unfinished, outlook)
+            return
+        for progress, share in zip(tried, shares[len(admitted) :].tolist(), strict=True):
+            progress.is_admitted = share >= 1 - _SLACK
 
     def _create_home_site(self, jobs: Sequence[sites.Job]) -> sites.ChargingDepot:
         """Return the constraints of running `jobs` at home, which a depot's can express."""

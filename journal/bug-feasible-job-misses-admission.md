@@ -1,0 +1,8 @@
+# A feasible job missed its admission
+
+KT33, recorded in `planner.md`. Behind more than three conflicting jobs, it ran without the deadline guarantee.
+
+- **Cause.** Each pass refuses one job for certain, and there were four passes.
+- **Fix.** The passes have a budget of 3,600 jobs in all, which is exact for up to 60 jobs. At a larger site, each admission continues with the jobs that the previous ones did not reach.
+- **Cost and limits.** An overloaded site makes up to 60 solver calls in each plan instead of 4. With over 60 jobs, a feasible one may be admitted only by a later plan.
+- **Test.** `tests/site/test_admission.py::test_feasible_job_is_admitted_behind_many_conflicting_ones`

@@ -1,0 +1,96 @@
+"""Which jobs are admitted, which keep their admission, and which gets a progress report."""
+
+from datetime import UTC, datetime
+
+import pytest
+from msgspec.structs import replace
+
+from tests.site.test_workload import FALLING_PRICES, START, HourlyWorkload, create_job, decide_hour
+
+BUS, TRUCK = create_job("bus", 150, 100, 0, 2), create_job("truck", 150, 100, 0, 2)
+
+
+def list_admitted(workload):
+    return [each.job.name for each in workload.state.jobs if each.is_active and each.is_admitted]
+
+
+@pytest.fixture
+def workload():
+    """The bus is admitted. The truck is listed first, and does not fit beside it."""
+    workload = HourlyWorkload()
+    workload.replace_jobs([BUS], START)
+    assert list(workload.replace_jobs([TRUCK, BUS], START)) == ["truck"]
+    return workload
+
+
+@pytest.mark.parametrize("reports_kwh", [[0], [10], [10, 5]])
+def test_progress_report_keeps_the_admission(workload, reports_kwh):
+    for delivered_kwh in reports_kwh:
+        workload.record_progress("bus", delivered_kwh, START)
+        workload.replace_jobs([TRUCK, BUS], START)
+
+    assert list_admitted(workload) == ["bus"]
+
+
+def test_job_that_is_too_far_behind_loses_only_its_own_admission():
+    workload, jobs = HourlyWorkload(), [BUS, create_job("van", 100, 100, 0, 2)]
+    workload.replace_jobs(jobs[:1], START)
+    workload.record_progress("bus", 100, START)
+    workload.replace_jobs(jobs, START)
+
+    workload.record_progress("bus", 0, START)
+    workload.replace_jobs(jobs, START)
+
+    assert list_admitted(workload) == ["van"]
+
+
+@pytest.mark.parametrize("job", [(140, 100, 0, 2), (150, 120, 0, 2.5), (160, 100, 0, 2)])
+def test_changed_job_that_still_fits_keeps_the_admission(workload, job):
+    workload.replace_jobs([TRUCK, create_job("bus", *job)], START)
+
+    assert list_admitted(workload) == ["bus"]
+
+
+def test_relaxed_job_has_priority_over_a_tightened_one():
+    workload = HourlyWorkload()
+    workload.replace_jobs([create_job("truck", 50, 100, 0, 2), BUS], START)
+
+    workload.replace_jobs([TRUCK, replace(BUS, energy_kwh=140)], START)
+
+    assert list_admitted(workload) == ["bus"]
+
+
+@pytest.mark.parametrize(("hour", "expected_kwh"), [(0.5, [7, 0]), (1.1, [7, 0]), (1.3, [0, 7])])
+def test_progress_goes_to_the_running_job_of_its_name(hour, expected_kwh):
+    workload = HourlyWorkload()
+    workload.replace_jobs([create_job("a", 50, 100, 0, 1), create_job("a", 50, 100, 1.2, 3)], START)
+
+    workload.record_progress("a", 7, START + 3600 * hour)
+
+    assert [each.delivered_kwh for each in workload.state.jobs] == expected_kwh
+
+
+@pytest.mark.parametrize(("conflict_count", "call_count"), [(12, 1), (90, 3)])
+def test_feasible_job_is_admitted_behind_many_conflicting_ones(conflict_count, call_count):
+    workload = HourlyWorkload()
+    conflicting = [create_job(str(index), 60, 100, 0, 2) for index in range(conflict_count)]
+    jobs = [BUS, *conflicting, create_job("van", 50, 100, 0, 2)]
+
+    for _ in range(call_count):
+        workload.replace_jobs(jobs, START)
+
+    assert list_admitted(workload) == ["bus", "van"]
+
+
+@pytest.mark.parametrize("energy_kwh", [1e-9, 1, 1e12])
+@pytest.mark.parametrize("power_kw", [1e-12, 1e-7, 1e12])
+def test_extreme_job_does_not_keep_another_from_running(energy_kwh, power_kw):
+    workload = HourlyWorkload()
+    extreme = create_job("extreme", energy_kwh, power_kw, 0, 1)
+    extreme = replace(extreme, deadline=datetime(9999, 12, 1, tzinfo=UTC))
+
+    assert "van" not in workload.replace_jobs([extreme, create_job("van", 60, 100, 0, 1)], START)
+    commitments, missed_kwh = decide_hour(workload, 0, FALLING_PRICES)
+
+    assert commitments[0].job_power_kw["van"] == pytest.approx(60)
+    assert "van" not in missed_kwh
