@@ -170,12 +170,9 @@ def _join_slices(region: ScriptedRegion, snapshots: list[Snapshot]) -> None:
 
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as executor:
         while groups := list(plan_merges(create_file_set(), times)):
-            merges = []
-            # One plan has only one merge for each size of file.
-            while groups:
-                merges += [executor.submit(merge_group, create_file_set(), x) for x in groups]
-                files = [file for file in files if not any(file in group for group in groups)]
-                groups = list(plan_merges(create_file_set(), times))
+            merges = [executor.submit(merge_group, create_file_set(), x) for x in groups]
+            merged_files = set().union(*groups)
+            files = [file for file in files if file not in merged_files]
             files += [file for merge in merges for file in merge.result()]
     machine.store = ShiftStore(machine.store.live_rows.copy(), create_file_set())
     machine.refresh_arrays()

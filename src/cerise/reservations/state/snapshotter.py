@@ -69,7 +69,7 @@ class Snapshotter:
         self._changes: list[FileChange] = []
         self._maintenance = Maintenance(host.files, machine.region)
         self._repairer = Repairer(machine, host, self._adopt_repair)
-        # The log index and times of the first snapshot that no maintenance has followed.
+        # The log index of the save that the next maintenance awaits, and its times.
         self._due_maintenance: tuple[int, StoreTimes] | None = None
         self._is_sealing = self._is_maintaining = self._is_closed = False
         self._record_start()
@@ -104,7 +104,7 @@ class Snapshotter:
             self._seal_oldest()
 
     def start_maintenance_if_due(self) -> None:
-        """Merge files once a sealed snapshot is saved.
+        """Merge files once a sealed snapshot is saved, or else once the next is sealed.
 
         Two threads that both await the GIL can starve the event loop (journal/stalls.md).
         """
@@ -176,7 +176,8 @@ class Snapshotter:
             # It takes the memory of the table that the store has just dropped.
             job = machine.store.plan_spare_table()
             self._host.run_job("tables", job, machine.store.set_spare_table)
-        self._due_maintenance = self._due_maintenance or (snapshot.log_index, times)
+        # A follower's download can delay saves for minutes.
+        self._due_maintenance = (0 if self._due_maintenance else snapshot.log_index, times)
 
     def _finish_maintenance(self, changes: list[FileChange]) -> None:
         self._is_maintaining = False

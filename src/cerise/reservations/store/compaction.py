@@ -2,9 +2,8 @@
 
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
-from itertools import accumulate
 
-from cerise.protocol.codes import INTERVAL_MS, TIMESTAMP_COUNTER_BITS
+from cerise.protocol.codes import HORIZON_INTERVAL_COUNT, INTERVAL_MS, TIMESTAMP_COUNTER_BITS
 from cerise.reservations.kernels.scanning import Selection
 from cerise.reservations.store.file_set import Catalog, FileSet
 from cerise.reservations.store.kernels.groups import MAX_SHORT_LEAD_INTERVAL_COUNT
@@ -24,7 +23,7 @@ MERGE_LIMITS = {
 }
 # The `open` files are rewritten without their settled shifts at least this often.
 OPEN_REWRITE_MS = 600_000
-# Only files from the same such part of the retention period are merged, so that they can expire.
+# Only files from the same such part of their lifetime are merged, so that they can expire.
 _PERIOD_COUNT = 8
 
 
@@ -34,25 +33,37 @@ def _has_long_leads(info: FileInfo) -> bool:
     return info.category in ("accepted", "overlay") and lead_count > MAX_SHORT_LEAD_INTERVAL_COUNT
 
 
+def _compute_period(info: FileInfo, times: StoreTimes) -> int:
+    """A file expires only when the retention of its last shift's end has passed."""
+    if info.category == "totals":
+        return 0
+    lead_count = HORIZON_INTERVAL_COUNT if _has_long_leads(info) else MAX_SHORT_LEAD_INTERVAL_COUNT
+    lead_ms = 0 if info.category == "refused" else lead_count * INTERVAL_MS
+    floor_ms = min(times.retention_floor_interval * INTERVAL_MS - lead_ms, times.refusal_floor_ms)
+    period_ms = (times.log_time_ms - floor_ms) // _PERIOD_COUNT
+    return info.sealed_timestamp >> TIMESTAMP_COUNTER_BITS + period_ms.bit_length()
+
+
 def plan_merges(file_set: FileSet, times: StoreTimes) -> Iterator[Sequence[SealedFile]]:
     """Yield disjoint lists of files, each of one category."""
-    retention_ms = times.log_time_ms - times.retention_floor_interval * INTERVAL_MS
-    period_bits = TIMESTAMP_COUNTER_BITS + (retention_ms // _PERIOD_COUNT).bit_length()
     tiers: dict[tuple[str, bool, int, int], list[SealedFile]] = defaultdict(list)
     for file in file_set.list_files(*MERGE_LIMITS):
         info = file.info
         file_count, record_count = MERGE_LIMITS[info.category]
         if 2 * info.record_count < record_count and file not in file_set.filters:
-            period = 0 if info.category == "totals" else info.sealed_timestamp >> period_bits
             tier = max(info.record_count.bit_length() - 8, 0) // (file_count.bit_length() - 1)
-            tiers[info.category, _has_long_leads(info), period, tier].append(file)
+            tiers[info.category, _has_long_leads(info), _compute_period(info, times), tier].append(
+                file
+            )
     for (category, *_), files in tiers.items():
         file_count, record_count = MERGE_LIMITS[category]
         files.sort(key=lambda file: file.info.sealed_timestamp)
-        for count, total in enumerate(accumulate(file.info.record_count for file in files), 1):
-            if count == file_count or total >= record_count:
-                yield files[:count]
-                break
+        start = total = 0
+        for end, file in enumerate(files, 1):
+            total += file.info.record_count
+            if end - start == file_count or total >= record_count:
+                yield files[start:end]
+                start, total = end, 0
     if files := [file for file in file_set.list_files("open") if file not in file_set.filters]:
         counts = sorted(file.info.record_count for file in files)
         age_ms = (
