@@ -88,7 +88,13 @@ class Snapshotter:
             self._host.get_monotonic_seconds() - self._start_seconds
         ) / interval_seconds
         start_share = self._start_log_seconds / interval_seconds + _MIN_INTERVAL_SHARE
-        if elapsed_share > _MIN_INTERVAL_SHARE + (self._phase - start_share) % 1:
+        if elapsed_share <= _MIN_INTERVAL_SHARE + (self._phase - start_share) % 1:
+            return
+        if self._queue and not self._is_sealing:
+            # Its seal has failed, as on a full disk. Another frozen table would only add to memory.
+            self._record_start()
+            self._seal_oldest()
+        else:
             self.start_snapshot(log_index, 0)
 
     def start_snapshot(self, log_index: int, next_operation_count: int) -> None:
@@ -156,7 +162,7 @@ class Snapshotter:
     def _finish_seal(self, result: tuple[Snapshot, FileSet] | None) -> None:
         self._is_sealing = False
         if result is None:
-            # The next snapshot tries again. Meanwhile the frozen tables answer lookups.
+            # The next interval tries again. Meanwhile the frozen tables answer lookups.
             return
         machine, (snapshot, file_set) = self._machine, result
         if self._is_closed:
