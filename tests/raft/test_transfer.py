@@ -2,7 +2,7 @@
 
 import pytest
 
-from cerise.raft.core.messages import CHUNK_BYTES, encode_message
+from cerise.raft.core.messages import CHUNK_BYTES, ChunkResponse, encode_message
 from tests.raft.scenario import Scenario
 
 
@@ -44,6 +44,43 @@ def test_no_message_grows_with_the_number_of_files() -> None:
 
     assert set(names) <= set(wiped.files)
     assert CHUNK_BYTES < max(sizes) < CHUNK_BYTES + 1000 < len(wiped.files["raft-manifest"])
+
+
+@pytest.mark.parametrize("retry_count", [1.7, 5])
+def test_download_on_a_slow_link_repeats_few_chunks(retry_count: float) -> None:
+    scenario = create_idle_scenario()
+    leader, wiped, _ = scenario.list_nodes_leader_first()
+    chunk_seconds = retry_count * leader.raft.state.options.transfer_retry_seconds
+    leader.files["large"], chunk_count = bytes(30 * CHUNK_BYTES), 30
+    save_snapshot, send_message = leader.raft.save_snapshot, leader.send_message
+    arrival_times = [0.0]
+
+    def send_slowly(slot, message):
+        if isinstance(message, ChunkResponse) and message.file_name == "large":
+            now = leader.get_monotonic_seconds()
+            arrival_times.append(max(arrival_times[-1], now) + chunk_seconds)
+            leader.call_later(arrival_times[-1] - now, send_message, slot, message)
+        else:
+            send_message(slot, message)
+
+    leader.send_message = send_slowly
+    leader.raft.save_snapshot = lambda snapshot: save_snapshot(
+        snapshot._replace(file_names=(*snapshot.file_names, "large"))
+    )
+    for index in range(12):
+        scenario.commit_payload(b"entry %d;" % index)
+    scenario.run_for(0.1)
+    wiped.wipe_disk()
+    wiped.start()
+    restore_snapshot = wiped.application.restore_snapshot
+    wiped.application.restore_snapshot = lambda snapshot: restore_snapshot(
+        snapshot._replace(file_names=snapshot.file_names[:-1])
+    )
+
+    scenario.run_for(1.5 * chunk_count * chunk_seconds)
+
+    assert wiped.raft.applied_index > 0
+    assert chunk_count < len(arrival_times) < 1.4 * chunk_count
 
 
 def test_leader_asks_its_application_to_replace_a_damaged_file() -> None:

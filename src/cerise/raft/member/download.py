@@ -29,6 +29,11 @@ _MAX_CHUNKS_PER_WRITE = 8
 # ever did. A queue delays every chunk, whereas a busy event loop or disk delays only some.
 _MAX_QUEUEING_SHARE = 0.3
 _ROUND_CHUNK_COUNT = 8
+# The leader answers every copy of a request. So the timeout must exceed a chunk's time on the link:
+# it is a multiple of the last measured one, and doubles at each retry, up to a multiple of
+# `transfer_retry_seconds`.
+_TIMEOUT_FACTOR = 3
+_MAX_TIMEOUT_FACTOR = 32
 
 _logger = structlog.get_logger(__name__)
 
@@ -39,6 +44,7 @@ class _Chunk:
     index: int
     request_time: float
     data: bytes | None = None
+    is_repeated: bool = False
 
 
 class Download:
@@ -61,6 +67,7 @@ class Download:
         self._next_chunk_index = 0
         self._window_chunk_count = 1
         self._progress_time = state.now
+        self._leader_slot: int | None = None
         self._start_offer(offer)
 
     @property
@@ -78,9 +85,11 @@ class Download:
         for chunk in self._chunks:
             if (chunk.file.name, chunk.index) != (message.file_name, message.chunk_index):
                 continue
-            chunk.data, self._progress_time = message.data, now
             if chunk.index + 1 < chunk.file.chunk_count:
                 self._adjust_window(chunk.request_time)
+                if not chunk.is_repeated:
+                    self._set_timeout(_TIMEOUT_FACTOR * (now - chunk.request_time))
+            chunk.data, self._progress_time = message.data, now
             return
 
     def advance(self, leader_slot: int) -> None:
@@ -89,9 +98,16 @@ class Download:
         if self._has_failed:
             return
         requested = [chunk for chunk in self._chunks if chunk.data is None]
-        if state.now - self._progress_time > state.options.transfer_retry_seconds:
+        if leader_slot != self._leader_slot:
+            self._leader_slot = leader_slot
+            self._set_timeout(0)
+        if not requested:
             self._progress_time = state.now
+        elif state.now - self._progress_time > self._timeout_seconds:
+            self._progress_time = state.now
+            self._set_timeout(2 * self._timeout_seconds)
             for chunk in requested:
+                chunk.is_repeated = True
                 self._request_chunk(leader_slot, chunk)
         free_count = min(
             self._window_chunk_count - len(requested),
@@ -119,7 +135,12 @@ class Download:
         self._next_chunk_index = self._checksum = 0
         self._has_failed = False
         self._min_response_seconds = float("inf")
+        self._set_timeout(0)
         self._start_round()
+
+    def _set_timeout(self, seconds: float) -> None:
+        min_seconds = self._state.options.transfer_retry_seconds
+        self._timeout_seconds = min(max(seconds, min_seconds), _MAX_TIMEOUT_FACTOR * min_seconds)
 
     def _start_round(self) -> None:
         self._round_start_time = self._state.now
