@@ -82,7 +82,7 @@ def show_budget(directory: NodeDirectory) -> None:
     from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
     from cerise.learning.privacy.budget import compute_budget, estimate_site_epsilon
     from cerise.learning.privacy.eligibility import PrivacySchedule
-    from cerise.learning.privacy.ledger import load_ledger
+    from cerise.learning.privacy.ledger import is_ledger_outdated, load_ledger
     from cerise.rounds.schedule import create_schedule
 
     alliance = load_alliance(directory.path)
@@ -102,9 +102,12 @@ def show_budget(directory: NodeDirectory) -> None:
         [*store.list_training_meters().values()],
         store.list_unconfirmed_names(),
     )
-    cohorts = compute_budget(meters, schedule, round_number)
-    is_private = settings.unit != "none"
-    epsilon_spent = max((c.epsilon_spent for c in cohorts), default=0.0) if is_private else None
+    has_ledger_copy = settings.has_site_ledger and alliance.topology.training.trainer == "policy"
+    is_outdated = has_ledger_copy and is_ledger_outdated(directory.data_directory)
+    cohorts = [] if is_outdated else compute_budget(meters, schedule, round_number)
+    is_private, epsilon_spent = settings.unit != "none", None
+    if is_private and not is_outdated:
+        epsilon_spent = max((cohort.epsilon_spent for cohort in cohorts), default=0.0)
     site_epsilon, note = epsilon_spent, ""
     if settings.unit == "block" and cohorts:
         site_epsilon = estimate_site_epsilon(meters, schedule, round_number)
@@ -119,6 +122,11 @@ def show_budget(directory: NodeDirectory) -> None:
         )
 
     def render_text() -> str:
+        if is_outdated:
+            return (
+                "The spent budget is unknown until the running operator has obtained its current "
+                "ledger from the aggregators."
+            )
         if epsilon_spent is None:
             return 'Differential privacy is off (unit = "none"): no budget limits the updates.'
         rows = [
@@ -148,6 +156,7 @@ def show_budget(directory: NodeDirectory) -> None:
         "delta": settings.delta if is_private else None,
         "epsilon_spent": epsilon_spent,
         "site_epsilon_spent": site_epsilon,
+        "is_ledger_outdated": is_outdated,
         "round": round_number,
         "last_charged_round": last_round,
         "site_count": len(meters),

@@ -9,9 +9,11 @@ from pathlib import Path
 
 import msgspec
 
+from cerise.config.alliance import Role
 from cerise.config.layout import NodeDirectory
 from cerise.errors import InputError, StorageError
 from cerise.files import write_file_atomically
+from cerise.learning.privacy.ledger import set_ledger_outdated
 from cerise.raft.storage import backup as raft_backup
 from cerise.runtime.copying import copy_file, create_directory_atomically
 from cerise.runtime.lock import check_data_owner, lock_node_directory
@@ -19,8 +21,10 @@ from cerise.versioning import decode_versioned_json
 
 FORMAT_VERSION = 1
 INDEX_FILE_NAME = "backup.json"
-# The part of data/rounds that cannot be fetched or computed again.
+# The parts of data/rounds that cannot be fetched or computed again.
 _CHECKPOINT_PREFIX = "data/rounds/checkpoints/"
+# It has the receipts for the other operators' privacy ledgers.
+_SIGNING_RECORD_NAME = "data/rounds/signed.json"
 _EXCLUDED_PATTERNS = (
     "node.lock",
     "node.log*",
@@ -64,6 +68,8 @@ def create_backup(directory: NodeDirectory, output_path: Path) -> BackupIndex:
         for prefix in ("", _CHECKPOINT_PREFIX):
             for name in _list_files(directory.path, _EXCLUDED_PATTERNS, prefix):
                 _copy_live_file(directory.path / name, path / name)
+        if (directory.path / _SIGNING_RECORD_NAME).exists():
+            _copy_live_file(directory.path / _SIGNING_RECORD_NAME, path / _SIGNING_RECORD_NAME)
         digests = {name: _hash_file(path / name) for name in _list_files(path)}
         index = BackupIndex(
             FORMAT_VERSION, settings.cluster_id, settings.name, int(time.time()), digests
@@ -118,6 +124,8 @@ def _restore_subdirectory(backup_path: Path, index: BackupIndex, prefix: str, ta
                 copy_path = path / name.removeprefix(prefix)
                 copy_path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
                 copy_file(backup_path / name, copy_path)
+        if index.node_name.startswith(f"{Role.OPERATOR}-"):
+            set_ledger_outdated(path / "data/".removeprefix(prefix), True)
         if (backup_path / raft_name).exists():
             group = _format_group(index.cluster_id, index.node_name)
             raft_backup.restore_backup(

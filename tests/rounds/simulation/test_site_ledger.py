@@ -9,6 +9,7 @@ from cerise.config.privacy import PrivacySettings
 from cerise.config.topology_file import load_topology
 from cerise.learning.history.store import HistoryStore
 from cerise.learning.privacy import sampling
+from cerise.learning.privacy.ledger import get_ledger_path, is_ledger_outdated, load_ledger
 from cerise.learning.synthetic import generate_history
 from cerise.rounds import protocol
 from cerise.rounds.aggregator.server import CallDispatcher
@@ -136,3 +137,33 @@ def test_restoring_every_operator_refunds_nothing(alliance, rounds_by_site) -> N
     run_rounds(alliance, 4)
 
     assert len(rounds_by_site["a"]) == ROUND_COUNT
+
+
+def test_corrupt_ledger_is_replaced_by_the_aggregators_copy(alliance, rounds_by_site) -> None:
+    operator = alliance.operators[0]
+    import_sites(alliance, "a")
+    run_rounds(alliance, 5)
+    operator.crash()
+    path = get_ledger_path(operator.directory)
+    (site_id,) = load_ledger(operator.directory).schedule.first_round_by_site
+    path.write_text(path.read_text().replace(site_id, "0" * len(site_id)))
+
+    operator.start()
+    run_rounds(alliance, 5)
+
+    assert len(rounds_by_site["a"]) == ROUND_COUNT
+    assert load_ledger(operator.directory).schedule.first_round_by_site.keys() == {site_id}
+
+
+def test_ledger_is_restored_without_a_quorum(alliance) -> None:
+    operator = alliance.operators[0]
+    import_sites(alliance, "a")
+    run_rounds(alliance, 4)
+    alliance.operators[1].crash()
+
+    operator.restore_disk({})
+    operator.start()
+    run_rounds(alliance, 1)
+
+    assert len(load_ledger(operator.directory).schedule.first_round_by_site) == 1
+    assert not is_ledger_outdated(operator.directory)

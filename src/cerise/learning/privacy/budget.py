@@ -15,8 +15,14 @@ from cerise.learning.privacy.accounting import (
     compute_epsilon,
     compute_group_epsilon,
 )
-from cerise.learning.privacy.eligibility import Charges, Cohort, PrivacySchedule, compute_site_id
-from cerise.learning.privacy.sampling import Span
+from cerise.learning.privacy.eligibility import (
+    Charges,
+    Cohort,
+    PrivacySchedule,
+    SiteHours,
+    compute_site_id,
+)
+from cerise.learning.privacy.ledger import record_site_hours
 
 
 class CohortBudget(msgspec.Struct, frozen=True):
@@ -45,25 +51,30 @@ def compute_budget(
         return []
     if settings.has_site_ledger:
         return _compute_site_budgets(meters, schedule, round_number)
+    hours_by_site = record_site_hours(schedule, meters).hours_by_site
+    stored_ids = {compute_site_id(meter.name) for meter in meters}
     budgets = []
     for charges in schedule.list_charges(round_number):
-        parts = [_count_block_rounds(meter, settings, charges) for meter in meters]
+        parts = [_count_block_rounds(hours, settings, charges) for hours in hours_by_site.values()]
         counts = np.concatenate([[], *parts])
-        budgets += _group_by_state(settings, charges.origin, counts, charges.round_count)
+        is_stored = np.array([site_id in stored_ids for site_id in hours_by_site], np.bool_)
+        is_stored = np.repeat(is_stored, list(map(len, parts)))
+        budgets += _group_by_state(settings, charges, counts, is_stored)
     return budgets
 
 
 def estimate_site_epsilon(
     meters: Sequence[SeriesSummary], schedule: PrivacySchedule, round_number: int
 ) -> float:
-    """Return the epsilon of all blocks of the longest of `meters` together, under unit="block".
+    """Return the epsilon of all blocks of the longest site together, under unit="block".
 
     It assumes that live blocks train one after another, which a late import changes.
     """
     settings, phases = schedule.settings, []
-    meter = max(meters, key=lambda meter: meter.end - meter.first_start)
+    hours_by_site = record_site_hours(schedule, meters).hours_by_site
+    hours = max(hours_by_site.values(), key=lambda hours: hours.end_hour - hours.start_hour)
     for charges in schedule.list_charges(round_number):
-        counts = _count_block_rounds(meter, settings, charges)
+        counts = _count_block_rounds(hours, settings, charges)
         if counts.any():
             rate = calibrate_sampling_rate(settings, charges.round_count)
             if charges.origin == "backlog":
@@ -123,23 +134,27 @@ def _compute_site_budgets(
 
 
 def _count_block_rounds(
-    meter: SeriesSummary, settings: PrivacySettings, charges: Charges
+    hours: SiteHours, settings: PrivacySettings, charges: Charges
 ) -> NDArray[np.int64]:
-    """Return the charged rounds of each of the meter's units within the hours of `charges`."""
+    """Return the charged rounds of each of the site's units within the hours of `charges`."""
     cohort = Cohort(int(charges.hours[0]), int(charges.hours[-1]), charges.round_count)
-    end_hours = cohort.list_block_ends(*Span.from_summary(meter))
+    end_hours = cohort.list_ends_at_offset(*hours)
     counts = np.sort(charges.counts[np.searchsorted(charges.hours[1:], end_hours)])
     return counts[-1:] if settings.unit == "site" else counts
 
 
 def _group_by_state(
-    settings: PrivacySettings, origin: str, counts: NDArray[np.int64], round_count: int
+    settings: PrivacySettings,
+    charges: Charges,
+    counts: NDArray[np.int64],
+    is_stored: NDArray[np.bool_],
 ) -> list[CohortBudget]:
-    budgets = []
+    origin, round_count, budgets = charges.origin, charges.round_count, []
     for state, mask in (
-        ("retired", counts == round_count),
-        ("eligible", (counts > 0) & (counts < round_count)),
-        ("waiting", counts == 0),
+        ("retired", is_stored & (counts == round_count)),
+        ("eligible", is_stored & (counts > 0) & (counts < round_count)),
+        ("waiting", is_stored & (counts == 0)),
+        ("removed", ~is_stored & (counts > 0)),
     ):
         if mask.any():
             charged_count = int(counts[mask].max())

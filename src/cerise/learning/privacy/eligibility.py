@@ -9,6 +9,7 @@ eligible.
 import hashlib
 import math
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -42,14 +43,26 @@ class Cohort:
 
     def list_block_ends(self, site_name: str, start_hour: int, end_hour: int) -> range:
         """Return the end hours of the site's blocks that lie within [start_hour, end_hour)."""
+        return self.list_ends_at_offset(get_block_offset(site_name), start_hour, end_hour)
+
+    def list_ends_at_offset(self, block_offset: int, start_hour: int, end_hour: int) -> range:
+        """Return `list_block_ends` of a site with `block_offset`."""
         first = max(self.after_hour + 1, start_hour + BLOCK_HOURS)
-        first += (get_block_offset(site_name) - first) % BLOCK_HOURS
+        first += (block_offset - first) % BLOCK_HOURS
         return range(first, min(self.last_hour, end_hour) + 1, BLOCK_HOURS)
 
 
 def get_block_offset(site_name: str) -> int:
     """Return the hour, modulo 192, at which the site's blocks end. Sites are staggered."""
     return int.from_bytes(hashlib.sha256(site_name.encode()).digest()[:8], "little") % BLOCK_HOURS
+
+
+class SiteHours(NamedTuple):
+    """The hours [start_hour, end_hour) include every reading that the site has had in a round."""
+
+    block_offset: int
+    start_hour: int
+    end_hour: int
 
 
 class Exemption(msgspec.Struct, frozen=True):
@@ -95,6 +108,8 @@ class PrivacySchedule(msgspec.Struct, frozen=True):
     confirmed_round: int = -1
     # Under a lifetime budget: the round from which this operator's sites join the common rounds.
     opt_in_round: int | None = None
+    # By site ID, without a site ledger. It keeps removed readings in the reported budget.
+    hours_by_site: dict[str, SiteHours] = {}
 
     @property
     def site_rounds(self) -> SiteRounds:

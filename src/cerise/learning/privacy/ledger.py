@@ -5,12 +5,18 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
+from blake3 import blake3
 from msgspec.structs import replace
 
-from cerise.errors import InputError
+from cerise.errors import InputError, StorageError
 from cerise.files import sync_directory, write_file_atomically
 from cerise.learning.history.store import SeriesSummary
-from cerise.learning.privacy.eligibility import PrivacySchedule, compute_site_id
+from cerise.learning.privacy.eligibility import (
+    PrivacySchedule,
+    SiteHours,
+    compute_site_id,
+    get_block_offset,
+)
 from cerise.learning.privacy.exemptions import exempt_absent_hours
 from cerise.learning.privacy.sampling import Span
 from cerise.versioning import decode_versioned_json
@@ -29,6 +35,22 @@ class Ledger(msgspec.Struct, frozen=True, kw_only=True):
     format_version: int = FORMAT_VERSION
     schedule: PrivacySchedule
     last_round: int
+
+
+class _LedgerFile(msgspec.Struct, frozen=True):
+    """A Ledger with the bytes of its schedule. Release 0.3.0 ignores and omits `checksum`."""
+
+    format_version: int
+    schedule: msgspec.Raw
+    last_round: int
+    checksum: str | None = None
+
+    def compute_checksum(self) -> str:
+        return blake3(msgspec.json.encode(replace(self, checksum=None))).hexdigest()
+
+
+class LedgerChecksumError(StorageError):
+    """The ledger differs from what was written."""
 
 
 @dataclass
@@ -50,14 +72,38 @@ def get_opt_in_path(data_directory: Path) -> Path:
     return data_directory / "privacy" / "opt-in"
 
 
+def _get_outdated_path(data_directory: Path) -> Path:
+    return data_directory / "privacy" / "outdated"
+
+
+def is_ledger_outdated(data_directory: Path) -> bool:
+    """Return whether the site ledger on disk may lack sites that have trained."""
+    return _get_outdated_path(data_directory).exists()
+
+
+def set_ledger_outdated(data_directory: Path, is_outdated: bool) -> None:
+    """Store the result of `is_ledger_outdated`."""
+    path = _get_outdated_path(data_directory)
+    if not is_outdated:
+        path.unlink(missing_ok=True)
+    elif not path.exists():
+        path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+        sync_directory(data_directory)
+        write_file_atomically(path, b"")
+
+
 def load_ledger(data_directory: Path) -> Ledger | None:
     """Return the ledger, or None if no round has been charged."""
     path = get_ledger_path(data_directory)
     if not path.exists():
         return None
-    ledger = decode_versioned_json(
-        path.read_bytes(), path, Ledger, FORMAT_VERSION, earlier_versions=(2, 3)
-    )
+    content, earlier_versions = path.read_bytes(), (2, 3)
+    stored = decode_versioned_json(content, path, _LedgerFile, FORMAT_VERSION, earlier_versions)
+    if stored.checksum not in (None, stored.compute_checksum()):
+        raise LedgerChecksumError(
+            f"{path}: the content does not match its checksum; delete it and restart the operator"
+        )
+    ledger = decode_versioned_json(content, path, Ledger, FORMAT_VERSION, earlier_versions)
     if ledger.format_version < FORMAT_VERSION:
         settings = replace(ledger.schedule.settings, budget_period="lifetime")
         if ledger.format_version == 2:
@@ -80,6 +126,19 @@ def register_sites(
                 first_rounds.setdefault(compute_site_id(site.name), start_round)
     confirmed_round = max(confirmed_round, schedule.confirmed_round)
     return replace(schedule, first_round_by_site=first_rounds, confirmed_round=confirmed_round)
+
+
+def record_site_hours(
+    schedule: PrivacySchedule, meters: Iterable[SeriesSummary]
+) -> PrivacySchedule:
+    """Extend `schedule.hours_by_site` to the readings of `meters`."""
+    hours_by_site = dict(schedule.hours_by_site)
+    for name, start_hour, end_hour in map(Span.from_summary, meters):
+        site_id = compute_site_id(name)
+        if (known := hours_by_site.get(site_id)) is not None:
+            start_hour, end_hour = min(start_hour, known.start_hour), max(end_hour, known.end_hour)
+        hours_by_site[site_id] = SiteHours(get_block_offset(name), start_hour, end_hour)
+    return replace(schedule, hours_by_site=hours_by_site)
 
 
 def charge_round(
@@ -115,6 +174,7 @@ def charge_round(
             schedule = replace(schedule, opt_in_round=round_number)
     else:
         schedule = exempt_absent_hours(ledger.schedule, round_number, meters)
+        schedule = record_site_hours(schedule, meters)
     save_ledger(data_directory, Ledger(schedule=schedule, last_round=round_number))
     return schedule
 
@@ -125,4 +185,7 @@ def save_ledger(data_directory: Path, ledger: Ledger) -> None:
     if not path.exists():
         path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
         sync_directory(data_directory)
-    write_file_atomically(path, msgspec.json.encode(ledger), b"\n")
+    schedule = msgspec.Raw(msgspec.json.encode(ledger.schedule))
+    stored = _LedgerFile(ledger.format_version, schedule, ledger.last_round)
+    stored = replace(stored, checksum=stored.compute_checksum())
+    write_file_atomically(path, msgspec.json.encode(stored), b"\n")

@@ -44,7 +44,8 @@ class UpdateProducer:
         self.has_history = False
         self.eligible_count = self.unconfirmed_count = 0
         self.has_lifetime_limit = schedule.common_start_round is None
-        self.budgets: list[CohortBudget] = []
+        # None until a round has been charged in a current ledger.
+        self.budgets: list[CohortBudget] | None = None
 
     def compute_update(self, state: ModelState, round_number: int) -> Update | None:
         """Return the update for `round_number`. Its charge is on disk before this returns.

@@ -6,14 +6,23 @@ attestations of the restart rule return the recorded rounds, and an honest endor
 """
 
 import asyncio
+import contextlib
 from pathlib import Path
 
 import structlog
 from blake3 import blake3
 
+from cerise.errors import CeriseError
 from cerise.learning.privacy.eligibility import PrivacySchedule
 from cerise.learning.privacy.encrypted_ledger import decrypt_ledger, encrypt_ledger
-from cerise.learning.privacy.ledger import LedgerConfirmation, load_ledger, save_ledger
+from cerise.learning.privacy.ledger import (
+    LedgerChecksumError,
+    LedgerConfirmation,
+    get_ledger_path,
+    load_ledger,
+    save_ledger,
+    set_ledger_outdated,
+)
 from cerise.rounds import protocol
 from cerise.rounds.links import AggregatorLinks
 from cerise.rounds.log.commands import StoreLedger
@@ -21,6 +30,7 @@ from cerise.rounds.signing import Signer
 from cerise.rounds.statements import LedgerRound
 
 _KEY_CONTEXT = "cerise site ledger 1"
+_RETRY_SECONDS = 1.0
 _logger = structlog.get_logger(__name__)
 
 
@@ -43,12 +53,37 @@ class LedgerBackup:
         self._signed_round = -1
         # Whether neither the disk nor the round log had a current ledger at the latest attempt.
         self.is_missing = False
+        self._lock = asyncio.Lock()
+        if not get_ledger_path(data_directory).exists():
+            set_ledger_outdated(data_directory, True)
+
+    async def restore_at_start(self, links: AggregatorLinks) -> None:
+        """Obtain the aggregators' copy even if no round opens, so that reports are current.
+
+        It runs until cancelled.
+        """
+        while True:
+            async with self._lock:
+                # Once a round has restored the ledger, the trainer may be writing it.
+                if self._confirmation.is_current or self.is_missing:
+                    break
+                with contextlib.suppress(CeriseError, OSError):
+                    await self._restore_copy(links, -1)
+            await asyncio.sleep(_RETRY_SECONDS)
+        await asyncio.Event().wait()
 
     async def restore_ledger(self, links: AggregatorLinks, attested_round: int) -> None:
         """Obtain a ledger of `attested_round` or later. Without one, no site trains."""
         # This runs in every round, because the file can also be replaced under a running process.
-        attested_round = max(attested_round, self._signed_round)
-        ledger = await asyncio.to_thread(load_ledger, self._data_directory)
+        async with self._lock:
+            await self._restore_copy(links, max(attested_round, self._signed_round))
+
+    async def _restore_copy(self, links: AggregatorLinks, attested_round: int) -> None:
+        try:
+            ledger = await asyncio.to_thread(load_ledger, self._data_directory)
+        except LedgerChecksumError:
+            _logger.error("the privacy ledger is corrupt, so the aggregators' copy replaces it")
+            ledger, attested_round = None, max(attested_round, 0)
         last_round = -1 if ledger is None else ledger.last_round
         # Honest aggregators have a later copy than any receipt if the peers were restored too.
         if last_round < attested_round or not self._confirmation.is_current:
@@ -59,6 +94,7 @@ class LedgerBackup:
                 last_round = ledger.last_round
         self.is_missing = last_round < attested_round
         self._confirmation.is_current = not self.is_missing
+        await asyncio.to_thread(set_ledger_outdated, self._data_directory, self.is_missing)
         if self.is_missing:
             _logger.error(
                 "no current privacy ledger, so every site counts as spent",

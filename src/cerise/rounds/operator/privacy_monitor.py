@@ -37,6 +37,8 @@ class MonitoredTrainer:
         self._epsilon = create_gauge(
             "cerise_privacy_epsilon_spent", "The largest epsilon that a site or block has spent."
         )
+        if isinstance(trainer, UpdateProducer):
+            self._epsilon.set(math.nan)
         self._withheld = create_gauge(
             "cerise_gradient_withheld",
             "Whether the latest round with eligible sites had too few active operators.",
@@ -73,10 +75,11 @@ class MonitoredTrainer:
             _logger.warning("no training data", round=round_number, correction=correction)
         self.networks_without_data = [] if producer.has_history else ["meter"]
         self._has_data.labels("meter").set(producer.has_history)
-        budgets = producer.budgets
-        self._epsilon.set(max((budget.epsilon_spent for budget in budgets), default=0))
         self._limit.set(self._budget if producer.has_lifetime_limit else math.inf)
         self._units.labels("unconfirmed").set(producer.unconfirmed_count)
+        if (budgets := producer.budgets) is None:
+            return
+        self._epsilon.set(max((budget.epsilon_spent for budget in budgets), default=0))
         for state in ("waiting", "eligible", "retired", "removed"):
             count = sum(budget.unit_count for budget in budgets if budget.state == state)
             self._units.labels(state).set(count)

@@ -99,9 +99,10 @@ class Operator:
 
     async def run_tasks(self) -> None:
         """Run until the node's stop event is set."""
-        services = self._services
+        services, backup = self._services, self._services.ledger_backup
         try:
             await run_until_first(
+                *([] if backup is None else [backup.restore_at_start(services.links)]),
                 self._context.stop_event.wait(),
                 self._model_server.run(),
                 services.mirror.follow_log(),
