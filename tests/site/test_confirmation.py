@@ -1,8 +1,10 @@
 """Load runs only under confirmed shifts, and holds its shift until it has stopped."""
 
 import asyncio
+import time
 
 import pytest
+from msgspec.structs import replace
 
 from cerise.client import AsyncClient, Shift
 from cerise.errors import UnavailableError
@@ -107,3 +109,36 @@ async def test_replacement_during_a_call_inherits_its_load():
     await equipment.publish_setpoints()
 
     assert may_run == [True]
+
+
+@pytest.mark.parametrize(
+    ("reduced_name", "expected"),
+    [
+        ("job", [(100, 0, 2700), (1900, 2700, 3000), (100, 2700, 3000)]),
+        ("second", [(2000, 0, 2700), (100, 2700, 3000)]),
+    ],
+)
+@run_in_loop
+async def test_partly_used_shift_follows_the_load(harness, reduced_name, expected):
+    def create_jobs(reduced_name):
+        return [
+            replace(harness.create_job(*window, 100 if name == reduced_name else 2000), name=name)
+            for name, window in (("job", (0, 2700)), ("second", (2700, 3000)))
+        ]
+
+    def sum_by_interval(bookings):
+        return [
+            sum(power_kw for power_kw, start, end in bookings if start <= seconds < end)
+            for seconds in range(0, 3300, 300)
+        ]
+
+    async with harness.run_daemon(jobs=create_jobs(None)):
+        await harness.daemon.site.start_synchronization()
+        assert await harness.list_bookings() == [(2000, 0, 3000)]
+
+        harness.daemon.replace_posted_jobs({"job", "second"}, create_jobs(reduced_name))
+
+        deadline = time.monotonic() + 15
+        while sum_by_interval(actual := await harness.list_bookings()) != sum_by_interval(expected):
+            assert time.monotonic() < deadline, actual
+            await asyncio.sleep(0.05)

@@ -14,6 +14,7 @@ from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
 from cerise.site.billing import get_billing_period
 from cerise.site.daemon import SiteDaemon
 from cerise.site.directory import DaemonSettings, SiteDirectory
+from cerise.site.state import load_state
 from tests.site.support import AdjustableClocks
 from tests.support.clusters import issue_test_token
 
@@ -46,7 +47,8 @@ def import_series(directory: SiteDirectory, series: Series) -> None:
 def restart_and_decide(directory: SiteDirectory, inputs: str | None = None):
     if inputs is not None:
         directory.inputs_path.write_text(inputs)
-    decisions, clocks = [], AdjustableClocks(START - 600 - time.time()).create_clocks()
+    start = load_state(directory.data_directory / "state.json").decided_until or START
+    decisions, clocks = [], AdjustableClocks(start - 600 - time.time()).create_clocks()
     asyncio.run(SiteDaemon(directory, clocks).run(decisions.append, is_single=True))
     return decisions[0]
 

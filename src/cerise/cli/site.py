@@ -171,7 +171,9 @@ def run_site(directory: Path, once: bool) -> None:
     def report_decision(decision: Decision) -> None:
         nonlocal last_decision
         last_decision = decision
-        click.echo(_format_decision(decision), err=is_json_selected())
+        # The output may be a file on a full disk.
+        with contextlib.nullcontext() if once else contextlib.suppress(OSError):
+            click.echo(_format_decision(decision), err=is_json_selected())
 
     async def run_daemon() -> None:
         daemon = SiteDaemon(site_directory)

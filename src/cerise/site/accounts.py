@@ -41,6 +41,14 @@ def _have_equal_power(first: Commitment, second: Commitment) -> bool:
     )
 
 
+def _truncate_commitments(commitments: list[Commitment], end: int) -> list[Commitment]:
+    return [
+        msgspec.structs.replace(each, end=min(each.end, end))
+        for each in commitments
+        if each.start < end
+    ]
+
+
 class Accounts:
     """Changes the commitments in `state`, and the energies that follow from them."""
 
@@ -92,11 +100,7 @@ class Accounts:
         # The commitments that leave the setpoints can no longer be applied.
         oldest_start = end - 2 * step if start >= state.decided_until else start
         self.settle_energy(oldest_start)
-        merged = [
-            msgspec.structs.replace(each, end=min(each.end, start))
-            for each in state.commitments
-            if each.start < start
-        ]
+        merged = _truncate_commitments(state.commitments, start)
         for each in commitments:
             is_continuation = merged and merged[-1].end == each.start and each.start % step
             if is_continuation and _have_equal_power(merged[-1], each):
@@ -106,6 +110,19 @@ class Accounts:
         self._add_credit(state.commitments, -1)
         state.commitments = [each for each in merged if each.end > oldest_start]
         self._add_credit(state.commitments, 1)
+
+    def withdraw_commitments(self, start: int) -> None:
+        """Remove the commitments after `start`, and their credit unless it is settled."""
+        state = self._state
+        self._add_credit(state.commitments, -1)
+        state.commitments = _truncate_commitments(state.commitments, start)
+        self._add_credit(state.commitments, 1)
+
+    def restart_timeline(self, previous_time: int, now: int) -> None:
+        """Continue at `now` after a clock step at `previous_time`, which ends all setpoints."""
+        self.settle_energy(previous_time)
+        self.withdraw_commitments(min(previous_time, now))
+        self._state.applied, self._state.accounted_until = [], now
 
     def record_application(self, applied: list[Commitment], now: float) -> None:
         """Record that the equipment follows `applied` from `now`."""

@@ -128,6 +128,7 @@ class _Endpoints:
         async with self._store_lock:
             result = await asyncio.to_thread(write_readings)
         self._daemon.forwarder.has_new_readings.set()
+        self._daemon.check_history()
         return _create_response(result)
 
     async def add_prices(self, request: Request[None]) -> Response:
@@ -142,7 +143,7 @@ class _Endpoints:
             raise InputError(f"start={body.start} is not a multiple of 5 minutes in this century")
 
         def write_prices() -> AppendResult:
-            stored = [each for each in self._store.list_series(SeriesKind.PRICE) if each.region]
+            stored = list(self._daemon.directory.list_prices(self._daemon.site.region).values())
             name = next((each.name for each in stored if each.region == region), f"{region} price")
             grid = int(start), 60 * body.interval_minutes
             series = convert_to_rate(
@@ -154,6 +155,7 @@ class _Endpoints:
 
         async with self._store_lock:
             result = await asyncio.to_thread(write_prices)
+        self._daemon.check_history()
         self._daemon.request_plan()
         return _create_response(result)
 

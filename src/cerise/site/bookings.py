@@ -1,6 +1,7 @@
 """The shifts that a site holds, and the load that they carry. This module performs no I/O."""
 
 import math
+from collections import defaultdict
 from collections.abc import Iterable
 
 from cerise.client import Shift, create_shift_id
@@ -13,6 +14,8 @@ _ID_MARK = "ce415e5d"
 _ID_MARK_OFFSET = 24
 # A lower power is the solver's rounding, and keeps no shift booked.
 _ROUNDING_KW = 1e-3
+# A shift with this share of its energy in use is not split, which could lose capacity.
+_MIN_USED_SHARE = 0.98
 
 
 def create_marked_id() -> str:
@@ -40,7 +43,10 @@ class Bookings:
         self.has_listing_failed = False
         # The shifts of other programs with the site's token. None until the first listing.
         self._unmarked: list[Booking] | None = None
+        # Whether `compute_used_parts` has left out planned load. The caller resets it.
+        self.is_request_due = False
         self._settings = settings
+        self._state = state
 
     @property
     def is_reconciled(self) -> bool:
@@ -121,21 +127,41 @@ class Bookings:
     def compute_used_parts(
         self, commitments: Iterable[Commitment], now: float
     ) -> dict[str, Booking]:
-        """Return by shift ID the smallest booking of whole intervals that carries its load.
+        """Return by shift ID the booking of whole intervals to keep for its load.
 
         `commitments` are in order and end after `now`. A shift without load has no entry.
         """
         step = self._settings.interval_seconds
-        parts: dict[str, Booking] = {}
+        powers_by_id: defaultdict[str, dict[int, int]] = defaultdict(dict)
         for commitment in commitments:
             start = commitment.start - commitment.start % step
             for shift_id, power_kw in self.assign_remote_power(commitment, now).items():
-                booking = self.by_id[shift_id]
-                first = booking.start if start <= now else max(start, booking.start)
-                part = parts.setdefault(shift_id, Booking(booking.region, first, first, 0))
-                part.end = min(start + step, booking.end)
-                part.power_kw = max(part.power_kw, math.ceil(power_kw - _ROUNDING_KW))
+                powers_kw = powers_by_id[shift_id]
+                powers_kw[start] = max(powers_kw.get(start, 0), math.ceil(power_kw - _ROUNDING_KW))
+        parts = {}
+        for shift_id, powers_kw in powers_by_id.items():
+            booking, start = self.by_id[shift_id], min(powers_kw)
+            end, power_kw = self._select_kept_load(powers_kw)
+            first = booking.start if start <= now else max(start, booking.start)
+            parts[shift_id] = Booking(booking.region, first, min(end, booking.end), power_kw)
         return parts
+
+    def _select_kept_load(self, powers_kw: dict[int, int]) -> tuple[int, int]:
+        """Return the end and power of the shift to keep, from its load by interval start.
+
+        A shift has one power. If the load varies, it keeps the decided load for as long as that
+        power is used, and the rest is requested again.
+        """
+        step = self._settings.interval_seconds
+        start, end, peak_kw = min(powers_kw), max(powers_kw) + step, max(powers_kw.values())
+        if sum(powers_kw.values()) >= _MIN_USED_SHARE * peak_kw * (end - start) / step:
+            return end, peak_kw
+        kept = [each for each in powers_kw if each < self._state.decided_until] or [start]
+        kept_end, kept_kw = max(kept) + step, max(powers_kw[each] for each in kept)
+        while powers_kw.get(kept_end, 0) >= kept_kw:
+            kept_end += step
+        self.is_request_due |= (kept_end, kept_kw) != (end, peak_kw)
+        return kept_end, kept_kw
 
     def _select_usable(self) -> dict[str, Booking]:
         return {

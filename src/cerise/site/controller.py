@@ -10,12 +10,15 @@ from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any, Self
 
+import structlog
+
 from cerise.client import AsyncClient, Shift
 from cerise.concurrency import ChangeSignal
 from cerise.config.alliance import Alliance
 from cerise.errors import AuthorizationError, InputError
 from cerise.identity.principal import TokenRole, read_unverified_principal
 from cerise.site.bookings import Bookings
+from cerise.site.clock import CLOCK_TOLERANCE_SECONDS, SchedulingClock
 from cerise.site.follower import ModelFollower
 from cerise.site.forecasts import ForecastSource
 from cerise.site.freshness import Clocks, Selection
@@ -40,6 +43,7 @@ SHIFT_TIMEOUT_SECONDS = 2.0
 DECISION_LEAD_SECONDS = 15.0
 # Equipment that has failed for this long suspends the site's shifts.
 MAX_FAILURE_SECONDS = 60
+_logger = structlog.get_logger(__name__)
 
 
 def get_home_region(alliance: Alliance, token: str) -> str:
@@ -91,7 +95,8 @@ class Site:
         self.follower = ModelFollower(
             view, token, model_path=data_directory and data_directory / "model", clocks=clocks
         )
-        self._get_time = self.follower.guard.get_time_seconds
+        self.clock = SchedulingClock(clocks or Clocks(), self.follower.guard.get_operator_offset)
+        self._get_time = self.clock.get_time_seconds
         self._workload = Workload(settings, state)
         self._accounts = self._workload.accounts
         self._bookings = Bookings(settings, state, self.region)
@@ -113,6 +118,7 @@ class Site:
             settings=settings,
             state=state,
             guard=self.follower.guard,
+            clock=self.clock,
             prices=prices,
             meter=meter,
             workload=self._workload,
@@ -121,7 +127,7 @@ class Site:
         )
         # Notified when the plan or the setpoints may have changed.
         self.changes = ChangeSignal()
-        # Whether setpoints were applied after their start, which `revise_setpoints` makes up for.
+        # Whether setpoints were applied late or a shift was split, so `revise_setpoints` is due.
         self.is_behind_plan = False
         self._is_listing_due = True
         self._schedule: Schedule | None = None
@@ -199,14 +205,18 @@ class Site:
             self._connect_client()
             await previous.close()
 
-    def replace_jobs(self, jobs: Sequence[Job], start: int) -> dict[str, str]:
+    def replace_jobs(
+        self, jobs: Sequence[Job], start: int, delay_seconds: float = 0
+    ) -> dict[str, str]:
         """Make `jobs` the workload from `start`. Returns why any is not admitted.
 
         An admitted job meets its deadline if every interval is decided and applied in time. Any
-        other job gets the capacity that is left.
+        other job gets the capacity that is left. A new job must fit although the equipment takes
+        `delay_seconds` to follow.
         """
         self._accounts.settle_energy(min(self._get_time(), start))
-        return self._workload.replace_jobs(jobs, start)
+        earliest_start = self._get_time() + delay_seconds if delay_seconds else 0
+        return self._workload.replace_jobs(jobs, start, earliest_start)
 
     def check_jobs(self, jobs: Sequence[Job], start: int) -> None:
         """Raise the InputError that `replace_jobs` would."""
@@ -219,12 +229,12 @@ class Site:
     def record_progress(self, name: str, delivered_kwh: float) -> None:
         """Durably correct the energy that the job `name` has received until now."""
         self._workload.record_progress(name, delivered_kwh, self._get_time())
-        self._save_state()
+        save_state(self._state_path, self._state)
 
     def record_stored_energy(self, stored_kwh: float) -> None:
         """Durably correct the energy that a battery bank holds now."""
         self.set_stored_energy(stored_kwh, self.measurement_id or "", int(self._get_time()))
-        self._save_state()
+        save_state(self._state_path, self._state)
 
     def set_stored_energy(self, stored_kwh: float | None, measurement_id: str, start: int) -> None:
         """Correct a battery bank's energy at `start`, unless it is None."""
@@ -257,6 +267,7 @@ class Site:
         step = self.settings.interval_seconds
         self._raise_task_errors()
         async with self._planning_lock:
+            self._adopt_clock_step()
             if start % step or start < self.decided_until:
                 raise InputError(
                     f"start={start} must be a multiple of {step} and not before the end of the "
@@ -279,6 +290,23 @@ class Site:
             sum_by_name(shortfalls + schedule.list_shortfalls()),
             None if version is None else self.follower.last_learned_round,
         )
+
+    async def align_with_clock(self) -> None:
+        """Follow a clock step, and withdraw setpoints that reach beyond the next interval.
+
+        They are from another clock or a longer interval. `revise_setpoints` replaces them.
+        """
+        async with self._planning_lock:
+            self._adopt_clock_step()
+            now, step = int(self._get_time()), self.settings.interval_seconds
+            if self._state.accounted_until > now + CLOCK_TOLERANCE_SECONDS:
+                self._accounts.restart_timeline(now, now)
+            elif self.decided_until > (now // step + 2) * step:
+                self.withdraw_setpoints(now)
+
+    def withdraw_setpoints(self, start: int) -> None:
+        """Undo the decisions from `start` on, which is not in the past, to make them again."""
+        self._accounts.withdraw_commitments(start)
 
     def get_revision_start(self) -> int:
         """Return the time from which the setpoints can still change: normally the present."""
@@ -317,6 +345,13 @@ class Site:
                     booking.status = "abandoned"
             await self._publish_setpoints()
             await self._requester.cancel_abandoned(self._get_time())
+
+    def _adopt_clock_step(self) -> None:
+        previous_time = int(self._get_time())
+        if self.clock.adopt_step():
+            _logger.warning("clock_stepped", seconds=int(self._get_time()) - previous_time)
+            self._accounts.restart_timeline(previous_time, int(self._get_time()))
+            self._equipment.record_clock_step()
 
     async def _commit_plan(
         self, start: int, end: int
@@ -367,6 +402,8 @@ class Site:
             timeline = decided + [each for each in planned if each.start >= self.decided_until]
             remaining = [each for each in timeline if each.end > since]
             await self._requester.release_unused(remaining, since, now)
+            self.is_behind_plan |= self._bookings.is_request_due
+            self._bookings.is_request_due = False
         await self._requester.cancel_abandoned(now)
 
     async def _publish_setpoints(self) -> None:
@@ -384,9 +421,7 @@ class Site:
     def _record_failure(self) -> None:
         if self._state.failing_since is None:
             self._state.failing_since = int(self._get_time())
-            # A full disk may be the cause of the failure, and must not end the retries.
-            with contextlib.suppress(OSError):
-                self._save_state()
+            self._save_state()
         elif self._is_failure_persistent() and not self._bookings.is_suspended:
             self._bookings.is_suspended = True
             self._start_task(self._suspend_shifts())
@@ -458,7 +493,11 @@ class Site:
             self._requester.client.subscribe([self.region])
 
     def _save_state(self) -> None:
-        save_state(self._state_path, self._state)
+        """Log a failure, such as a full disk. The site can also recover from an older state."""
+        try:
+            save_state(self._state_path, self._state)
+        except OSError as error:
+            _logger.error("state_not_saved", reason=str(error))
 
     def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         task = asyncio.create_task(coroutine)

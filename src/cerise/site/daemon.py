@@ -2,10 +2,13 @@
 
 import asyncio
 import functools
+import hashlib
 import math
 import random
 import time
+from collections import deque
 from collections.abc import Callable, Collection, Mapping
+from pathlib import Path
 
 import msgspec
 import structlog
@@ -17,7 +20,7 @@ from cerise.errors import CeriseError, InputError
 from cerise.files import write_file_atomically
 from cerise.identity.manifests import install_manifest
 from cerise.learning.history.series import Series, SeriesKind
-from cerise.site.apply_command import ApplyCommand
+from cerise.site.apply_command import APPLY_TIMEOUT_SECONDS, ApplyCommand
 from cerise.site.controller import DECISION_LEAD_SECONDS, Site
 from cerise.site.directory import Inputs, SiteDirectory
 from cerise.site.forecasts import ForecastSource
@@ -38,7 +41,18 @@ _WARM_UP_SECONDS = 2.0
 # Bounds the revisions that make up for a late `apply_command`, since each of them is late too.
 _MAX_CATCH_UP_COUNT = 2
 _LISTING_RETRY_SECONDS = 10.0
+# DECISION_LEAD_SECONDS covers an `apply_command` of this duration.
+_FAST_APPLY_SECONDS = 5.0
+# The successful calls whose durations count. Their number covers about a day.
+_APPLY_DURATION_COUNT = 500
 _logger = structlog.get_logger(__name__)
+
+
+def _get_file_time_ns(path: Path) -> int:
+    try:
+        return path.stat().st_mtime_ns
+    except FileNotFoundError:
+        return 0
 
 
 class SiteDaemon:
@@ -47,19 +61,20 @@ class SiteDaemon:
     def __init__(self, directory: SiteDirectory, clocks: Clocks | None = None) -> None:
         self.directory = directory
         self.settings = directory.load_site_settings()
-        self._file_jobs = directory.load_inputs().jobs
+        self._file_jobs = directory.load_file_jobs()
+        self._saved_file_jobs: list[Job] | None = None
         self._posted_jobs = directory.load_posted_jobs()
         # The plan is current while these counts of input changes are equal.
         self._change_count, self._planned_change_count = 1, 0
-        directory.read_history(SeriesKind.PRICE, 0)
+        # A history of an unknown format prevents the start.
+        directory.history.list_series()
+        self._history_digest = b""
+        self._apply_durations: deque[float] = deque(maxlen=_APPLY_DURATION_COUNT)
         directory.data_directory.mkdir(mode=0o700, exist_ok=True)
         self._command = ApplyCommand(
             self.settings.apply_command, directory.data_directory / "apply.lock"
         )
-        self.view = view = AllianceView(
-            load_alliance(directory.path),
-            lambda manifest: install_manifest(directory.path, manifest, "the served manifest"),
-        )
+        self.view = view = AllianceView(load_alliance(directory.path), self._store_manifest)
         self._sources = prices, meter = tuple(
             ForecastSource(
                 functools.partial(self._read_history, kind),
@@ -108,6 +123,19 @@ class SiteDaemon:
         """Plan again soon, because an input has changed."""
         self._change_count += 1
 
+    def check_history(self) -> None:
+        """Request a plan if the prices, or readings that affect the cost, have changed."""
+        kinds, digest = [SeriesKind.PRICE], hashlib.sha256()
+        if self.settings.overrun_price or self.settings.demand_price:
+            kinds.append(SeriesKind.LOAD)
+        for kind in kinds:
+            for key, series in self._read_history(kind, self._get_next_start()).items():
+                trimmed = series.trim_missing()
+                digest.update(f"{key} {trimmed.first_start}".encode() + trimmed.values.tobytes())
+        if digest.digest() != self._history_digest:
+            self._history_digest = digest.digest()
+            self.request_plan()
+
     async def wait_for_plan(self) -> SitePlan | None:
         """Return a plan that reflects every change so far."""
         change_count = self._change_count
@@ -139,9 +167,23 @@ class SiteDaemon:
         # The previous token may have been refused, which brought all load home.
         self.request_plan()
 
+    def _store_manifest(self, content: bytes) -> None:
+        try:
+            install_manifest(self.directory.path, content, "the served manifest")
+        except OSError as error:
+            _logger.error("manifest_not_stored", reason=str(error))
+
+    def _get_apply_delay(self) -> float:
+        """Return how long a slow `apply_command` may take to follow a change, or 0 if it is fast.
+
+        One call may be in progress, so it is twice the longest recent duration.
+        """
+        duration_seconds = max(self._apply_durations, default=0)
+        return 2 * duration_seconds if duration_seconds > _FAST_APPLY_SECONDS else 0
+
     def _get_next_start(self) -> int:
         now, interval_seconds = (
-            self.site.follower.guard.get_time_seconds(),
+            self.site.clock.get_time_seconds(),
             self.settings.interval_seconds,
         )
         return math.ceil(max(now, self.site.decided_until) / interval_seconds) * interval_seconds
@@ -153,15 +195,15 @@ class SiteDaemon:
         warm_up_end = time.monotonic() + _WARM_UP_SECONDS
         async with site:
             while True:
-                now = site.follower.guard.get_time_seconds()
+                await site.align_with_clock()
+                now = site.clock.get_time_seconds()
+                if is_single:
+                    step = self.settings.interval_seconds
+                    site.withdraw_setpoints(math.ceil(now / step) * step)
                 start, change_count = self._get_next_start(), self._change_count
-                if start - now > HORIZON_SECONDS:
-                    raise InputError(
-                        f"the site has decided until {format_time(start)}, but the time is "
-                        f"{format_time(now)}; correct the clock, or delete data/state.json"
-                    )
-                has_setpoint = is_single or now < site.decided_until
-                if has_setpoint and (is_single or now >= start - DECISION_LEAD_SECONDS):
+                has_setpoint = is_single or int(now) < site.decided_until
+                lead_seconds = DECISION_LEAD_SECONDS + self._get_apply_delay()
+                if has_setpoint and (is_single or now >= start - lead_seconds):
                     if not is_warm:
                         timeout_seconds = min(warm_up_end - time.monotonic(), start - now)
                         await site.follower.wait_for_first_poll(timeout_seconds)
@@ -171,6 +213,9 @@ class SiteDaemon:
                     self._update_inputs(start)
                     on_decision(await site.decide_interval(start))
                     if is_single:
+                        if not site.is_equipment_failing:
+                            synchronization = site.start_synchronization()
+                            await asyncio.wait([synchronization], timeout=APPLY_TIMEOUT_SECONDS)
                         # After the decision, which an unreachable operator must not delay.
                         await self.renewer.renew_if_due()
                         return
@@ -189,7 +234,12 @@ class SiteDaemon:
                 site.changes.notify_waiters()
 
     async def _watch_inputs(self) -> None:
-        """Request a plan once a changed `jobs.toml` has stayed the same for one poll."""
+        """Request a plan once a changed `jobs.toml` has stayed the same for one poll.
+
+        An import changes the history's file when it closes its connection.
+        """
+        history_path = self.directory.history.path
+        history_time_ns = _get_file_time_ns(history_path)
         planned_time_ns = previous_time_ns = self._get_inputs_time_ns()
         while True:
             await asyncio.sleep(_POLL_SECONDS)
@@ -198,6 +248,10 @@ class SiteDaemon:
                 planned_time_ns = time_ns
                 self.request_plan()
             previous_time_ns = time_ns
+            if (time_ns := _get_file_time_ns(history_path)) != history_time_ns:
+                history_time_ns = time_ns
+                self.check_history()
+                self.forwarder.has_new_readings.set()
 
     async def _maintain_shifts(self) -> None:
         """Release capacity whenever a setpoint ends, and list the shifts once in each interval.
@@ -207,11 +261,11 @@ class SiteDaemon:
         """
         site, step = self.site, self.settings.interval_seconds
         phase_seconds = random.uniform(0.1, 0.8) * step
-        previous = site.follower.guard.get_time_seconds()
+        previous = site.clock.get_time_seconds()
         was_connected, retry_time = True, math.inf
         while True:
             await asyncio.sleep(_POLL_SECONDS)
-            now = site.follower.guard.get_time_seconds()
+            now = site.clock.get_time_seconds()
             is_connected = site.is_gateway_connected
             if is_connected and site.has_unconfirmed_shifts and retry_time == math.inf:
                 retry_time = time.monotonic() + _LISTING_RETRY_SECONDS * random.uniform(0.5, 1)
@@ -226,10 +280,7 @@ class SiteDaemon:
             previous = now
 
     def _get_inputs_time_ns(self) -> int:
-        try:
-            return self.directory.inputs_path.stat().st_mtime_ns
-        except FileNotFoundError:
-            return 0
+        return _get_file_time_ns(self.directory.inputs_path)
 
     def _load_inputs(self) -> tuple[Inputs, str]:
         """Return `jobs.toml`, and a measurement ID that changes whenever the file is written."""
@@ -246,18 +297,25 @@ class SiteDaemon:
                 self.site.set_stored_energy(inputs.stored_kwh, measurement_id, start)
             self.site.check_jobs(inputs.jobs + self._posted_jobs, start)
             self._file_jobs = inputs.jobs
+            if inputs.jobs != self._saved_file_jobs:
+                self.directory.save_file_jobs(inputs.jobs)
+                self._saved_file_jobs = inputs.jobs
         except InputError as error:
             _logger.error("jobs_not_updated", reason=str(error))
+        except OSError as error:
+            _logger.error("jobs_not_saved", reason=str(error))
         try:
             jobs = self._file_jobs + self._posted_jobs
-            for name, reason in self.site.replace_jobs(jobs, start).items():
+            for name, reason in self.site.replace_jobs(
+                jobs, start, self._get_apply_delay()
+            ).items():
                 _logger.error("job_not_admitted", job=name, reason=reason)
         except InputError as error:
             _logger.error("jobs_not_updated", reason=str(error))
 
     def _read_history(self, kind: SeriesKind, start: int) -> Mapping[str, Series]:
         try:
-            return self.directory.read_history(kind, start)
+            return self.directory.read_history(kind, start, self.site.region)
         except CeriseError as error:
             _logger.error("history_not_read", reason=str(error))
             return {}
@@ -267,4 +325,7 @@ class SiteDaemon:
         document = {"format_version": SETPOINTS_FORMAT_VERSION, "setpoints": setpoints}
         write_file_atomically(path, msgspec.json.encode(document))
         if self.settings.apply_command:
+            start_seconds = time.monotonic()
             await self._command.run_command(path)
+            duration_seconds = time.monotonic() - start_seconds
+            self._apply_durations.append(min(duration_seconds, APPLY_TIMEOUT_SECONDS))

@@ -2,12 +2,14 @@
 
 import secrets
 import tomllib
+from collections import defaultdict
 from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Annotated, TypeVar
 
 import msgspec
+import structlog
 
 from cerise.config.alliance import MANIFEST_FILE_NAME, read_manifest
 from cerise.config.layout import NodeDirectory
@@ -15,7 +17,7 @@ from cerise.errors import InputError
 from cerise.files import write_file_atomically
 from cerise.identity.renewal import get_secret_path
 from cerise.learning.history.series import Series, SeriesKind
-from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
+from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore, SeriesSummary
 from cerise.site.forecasts import HISTORY_SECONDS
 from cerise.site.settings import Job, SiteSettings
 from cerise.site.workload import HORIZON_SECONDS
@@ -25,6 +27,7 @@ FORMAT_VERSION = 1
 MAX_FILE_BYTES = 4 << 20
 
 _Document = TypeVar("_Document")
+_logger = structlog.get_logger(__name__)
 
 
 class Inputs(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -98,16 +101,25 @@ class SiteDirectory(NodeDirectory):
             write_file_atomically(path, f"{secrets.token_urlsafe()}\n".encode())
         return _read_text(path).strip()
 
+    @property
+    def file_jobs_path(self) -> Path:
+        return self.data_directory / "file_jobs.json"
+
     def load_posted_jobs(self) -> list[Job]:
         """Read the jobs that the API received."""
         path = self.data_directory / "jobs.json"
-        if not path.exists():
-            return []
-        return decode_versioned_json(path.read_bytes(), path, _PostedJobs, FORMAT_VERSION).jobs
+        return _load_jobs(path) if path.exists() else []
 
     def save_posted_jobs(self, jobs: list[Job]) -> None:
-        content = msgspec.json.encode(_PostedJobs(FORMAT_VERSION, jobs))
-        write_file_atomically(self.data_directory / "jobs.json", content)
+        _save_jobs(self.data_directory / "jobs.json", jobs)
+
+    def load_file_jobs(self) -> list[Job]:
+        """Read the jobs of the last valid `jobs.toml`, or of the present one at the first start."""
+        path = self.file_jobs_path
+        return _load_jobs(path) if path.exists() else self.load_inputs().jobs
+
+    def save_file_jobs(self, jobs: list[Job]) -> None:
+        _save_jobs(self.file_jobs_path, jobs)
 
     def create_files(
         self,
@@ -156,25 +168,57 @@ class SiteDirectory(NodeDirectory):
         """Read `jobs.toml`. A missing file means no jobs."""
         return _decode_toml(self.inputs_path, Inputs) if self.inputs_path.exists() else Inputs()
 
-    def read_history(self, kind: SeriesKind, start: int) -> Mapping[str, Series]:
+    def list_prices(self, home_region: str) -> dict[str, SeriesSummary]:
+        """Return by region the stored prices that the site uses."""
+        return _select_prices(self.history.list_series(SeriesKind.PRICE), home_region)
+
+    def read_history(
+        self, kind: SeriesKind, start: int, home_region: str = ""
+    ) -> Mapping[str, Series]:
         """Return the stored loads by name, or the prices by region, around Unix time `start`."""
         store = self.history
-        summaries = store.list_series(kind)
-        keys = [summary.name for summary in summaries]
         if kind is SeriesKind.PRICE:
-            summaries = [summary for summary in summaries if summary.region]
-            keys = [summary.region for summary in summaries]
-            if len(set(keys)) < len(keys) or len({summary.unit for summary in summaries}) > 1:
-                raise InputError(
-                    f"{store.path} must hold one price per region, all in one currency; "
-                    "erase the others with `cerise data remove`"
-                )
+            summaries = self.list_prices(home_region)
+        else:
+            summaries = {summary.name: summary for summary in store.list_series(kind)}
         return {
             key: store.read_series(
                 summary.name, start=start - HISTORY_SECONDS, end=start + HORIZON_SECONDS
             )
-            for key, summary in zip(keys, summaries, strict=True)
+            for key, summary in summaries.items()
         }
+
+
+def _select_prices(summaries: list[SeriesSummary], home_region: str) -> dict[str, SeriesSummary]:
+    """Return one price by region, all in the home price's currency, and log the others.
+
+    The currency of the most regions has priority, and then the series that ends last.
+    """
+    summaries = sorted((each for each in summaries if each.region), key=lambda each: each.end)
+    by_unit: defaultdict[str, dict[str, SeriesSummary]] = defaultdict(dict)
+    for summary in summaries:
+        by_unit[summary.unit][summary.region] = summary
+
+    def compute_priority(prices: dict[str, SeriesSummary]) -> tuple[bool, int, int]:
+        return home_region in prices, len(prices), max(each.end for each in prices.values())
+
+    selected = max(by_unit.values(), key=compute_priority) if by_unit else {}
+    if ignored_names := [each.name for each in summaries if each not in selected.values()]:
+        _logger.error(
+            "prices_ignored",
+            names=ignored_names,
+            reason="a site uses one price per region, all in one currency; "
+            "erase the others with `cerise data remove`",
+        )
+    return selected
+
+
+def _load_jobs(path: Path) -> list[Job]:
+    return decode_versioned_json(path.read_bytes(), path, _PostedJobs, FORMAT_VERSION).jobs
+
+
+def _save_jobs(path: Path, jobs: list[Job]) -> None:
+    write_file_atomically(path, msgspec.json.encode(_PostedJobs(FORMAT_VERSION, jobs)))
 
 
 def _read_text(path: Path) -> str:

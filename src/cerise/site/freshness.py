@@ -19,6 +19,8 @@ from cerise.rounds.signing import Roster, Signed, VerificationError
 # An exchange that spent longer in transit says too little about the operator's clock.
 MAX_TRANSIT_PERIODS = 0.25
 MIN_TRANSIT_LIMIT_SECONDS = 0.5
+# An operator answers every 30 s, so an older announcement may predate a correction of its clock.
+_MAX_ANNOUNCEMENT_AGE_SECONDS = 120.0
 
 FallbackReason = Literal["unconfirmed", "no_model", "stale"]
 
@@ -75,7 +77,7 @@ class FreshnessGuard:
         # was installed, and in the period before that. Older values are dropped, so that a clock
         # that was once far ahead costs two models instead of all of them.
         self._offset_seconds = self._previous_offset_seconds = -math.inf
-        self._announced_offset_seconds = -math.inf
+        self._announced_offset_seconds = self._announcement_boot_seconds = -math.inf
 
     @property
     def highest_version(self) -> int | None:
@@ -86,6 +88,12 @@ class FreshnessGuard:
         """Return the Unix time by the wall clock or the last announcement, whichever is later."""
         announced_seconds = self._clocks.get_boot_seconds() + self._announced_offset_seconds
         return max(self._clocks.get_wall_seconds(), announced_seconds)
+
+    def get_operator_offset(self) -> float | None:
+        """Return the operator's Unix time less boot time, if it has announced that recently."""
+        age_seconds = self._clocks.get_boot_seconds() - self._announcement_boot_seconds
+        is_recent = age_seconds <= _MAX_ANNOUNCEMENT_AGE_SECONDS
+        return self._announced_offset_seconds if is_recent else None
 
     def create_challenge(self) -> Challenge:
         """Return a challenge for one request. Call it just before sending."""
@@ -111,6 +119,7 @@ class FreshnessGuard:
             self._schedule.get_start_seconds(announcement.current_round) - boot_seconds,
         )
         self._offset_seconds = max(self._offset_seconds, self._announced_offset_seconds)
+        self._announcement_boot_seconds = boot_seconds
         if self._min_version is None:
             self._min_version = announcement.latest_version
         return announcement

@@ -12,6 +12,7 @@ from cerise.learning.outlook import create_outlook
 from cerise.protocol.codes import HORIZON_INTERVAL_COUNT, INTERVAL_SECONDS
 from cerise.site.billing import compute_current_tariff
 from cerise.site.bookings import Bookings
+from cerise.site.clock import SchedulingClock
 from cerise.site.forecasts import ForecastSource
 from cerise.site.freshness import FreshnessGuard, Selection
 from cerise.site.settings import SiteSettings
@@ -34,6 +35,7 @@ class Negotiator:
     settings: SiteSettings
     state: SiteState
     guard: FreshnessGuard
+    clock: SchedulingClock
     prices: ForecastSource
     meter: ForecastSource
     workload: Workload
@@ -111,7 +113,7 @@ class Negotiator:
             return create_outlook(step, np.zeros(len(starts)), base_load_kw)
         has_price = ~np.isnan(prices[home_region])
         home_prices = np.where(has_price, prices[home_region], np.nanmean(prices[home_region]))
-        now = self.guard.get_time_seconds()
+        now = self.clock.get_time_seconds()
         first_start = max(now - now % INTERVAL_SECONDS, origin + home_count * step)
         last_start = now + HORIZON_INTERVAL_COUNT * INTERVAL_SECONDS - step
         is_bookable = has_price & (first_start <= starts) & (starts <= last_start)

@@ -1,6 +1,7 @@
 """What a site tells its equipment, and what it knows of the equipment's state."""
 
 import asyncio
+import sys
 from collections import defaultdict
 from collections.abc import Awaitable, Callable
 from datetime import datetime
@@ -79,6 +80,8 @@ class Equipment:
         self._on_failed = on_failed
         self._unknown_until = unknown_until
         self._lock = asyncio.Lock()
+        # The clock steps so far, and those before the start of the last successful attempt.
+        self._step_count = self._applied_step_count = 0
         self._applied: tuple[list[Commitment], list[Setpoint]] | None = None
         # By shift ID, the end of its load in the last success and in any attempt since then.
         self._load_ends: dict[str, int] = {}
@@ -92,12 +95,21 @@ class Equipment:
 
     def may_run_shift(self, shift_id: str, booking: Booking, now: float) -> bool:
         """Return whether the equipment may run load under this shift at or after `now`."""
+        if self._step_count > self._applied_step_count:
+            return True
         is_unknown = max(booking.start, now) < min(booking.end, self._unknown_until)
         return is_unknown or self._load_ends.get(shift_id, 0) > now
 
     def get_load_end(self, shift_id: str) -> int:
         """Return the time after which the equipment certainly runs no load under this shift."""
+        if self._step_count > self._applied_step_count:
+            return sys.maxsize
         return max(self._unknown_until, self._load_ends.get(shift_id, 0))
+
+    def record_clock_step(self) -> None:
+        """Count every shift as running until the next success, since its end is uncertain."""
+        self._step_count += 1
+        self._applied = None
 
     def record_replacement(self, replaced_id: str, shift_id: str) -> None:
         """Record that the load of `replaced_id` now runs under `shift_id`."""
@@ -117,14 +129,16 @@ class Equipment:
                 }
                 for shift_id, end in load_ends.items():
                     self._load_ends[shift_id] = max(end, self._load_ends.get(shift_id, 0))
-                self._applied = None
+                self._applied, step_count = None, self._step_count
                 try:
                     await self._apply_setpoints(setpoints)
                 except Exception as error:
                     _logger.error("setpoints_not_applied", reason=repr(error))
                     self._on_failed()
                     await asyncio.sleep(_RETRY_SECONDS)
-                else:
+                    continue
+                if step_count == self._step_count:
+                    self._applied_step_count = step_count
                     self._applied, self._load_ends, self._unknown_until = update, load_ends, 0
                     self._on_applied(list(map(record_remote_power, commitments, setpoints)))
 

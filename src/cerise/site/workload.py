@@ -136,11 +136,13 @@ class Workload:
         # By job ID, the number of the last admission pass that tested the job first and refused it.
         self._refusal_numbers: dict[int, int] = {}
 
-    def replace_jobs(self, jobs: Sequence[Job], start: int) -> dict[str, str]:
+    def replace_jobs(
+        self, jobs: Sequence[Job], start: int, earliest_start: float = 0
+    ) -> dict[str, str]:
         """Make `jobs` the workload, and return by name why a job was not admitted.
 
         A job is admitted only if every admitted job can still finish at home. Any other job runs
-        as far as they allow.
+        as far as they allow. A job without an admission must fit from `earliest_start` on.
         """
         state, open_jobs = self._state, self.select_open_jobs(jobs, start)
         # A listed job that is past or deferred keeps its own record.
@@ -169,7 +171,8 @@ class Workload:
             if progress.is_active and not progress.is_admitted:
                 candidates.append(progress)
         candidates.sort(key=lambda progress: progress.job_id not in admitted_ids)
-        return self._admit_jobs(candidates, start)
+        delayed_ids = {progress.job_id for progress in candidates} - admitted_ids
+        return self._admit_jobs(candidates, start, dict.fromkeys(delayed_ids, earliest_start))
 
     def remove_expired_jobs(self, start: int) -> list[tuple[Job, float]]:
         """End the jobs that are due by `start`. Returns the energy that unfinished ones lack."""
@@ -198,7 +201,7 @@ class Workload:
         unusable: Sequence[sites.Shift] = (),
     ) -> Schedule:
         """Return the cheapest plan among those that deliver the most, to admitted jobs first."""
-        remaining = self._convert_unfinished_jobs(start)
+        remaining = self._convert_unfinished_jobs(start, {})
         records = [progress for progress in self._state.jobs if progress.job_id in remaining]
         records.sort(key=lambda progress: (not progress.is_admitted, progress.job.deadline))
         job_ids = [progress.job_id for progress in records]
@@ -258,7 +261,7 @@ class Workload:
         if is_behind and progress.is_admitted:
             # The job may no longer fit beside the other admitted ones.
             progress.is_admitted = False
-            self._admit_jobs([progress], int(now))
+            self._admit_jobs([progress], int(now), {})
 
     def select_open_jobs(self, jobs: Sequence[Job], start: int) -> list[Job]:
         """Drop the jobs that were due by the last decision, and the least urgent of too many."""
@@ -279,7 +282,9 @@ class Workload:
         pending_kwh = self.accounts.compute_pending_kwh(time)[progress.job_id]
         return _is_complete(progress.job, progress.delivered_kwh - pending_kwh)
 
-    def _convert_unfinished_jobs(self, start: int) -> dict[int, sites.Job]:
+    def _convert_unfinished_jobs(
+        self, start: int, earliest_starts: dict[int, float]
+    ) -> dict[int, sites.Job]:
         """Return by job ID the work that remains at `start`, with windows of whole seconds."""
         step, pending_kwh = (
             self._settings.interval_seconds,
@@ -289,7 +294,8 @@ class Workload:
         for progress in self._state.jobs:
             job, delivered_kwh = progress.job, progress.delivered_kwh - pending_kwh[progress.job_id]
             if progress.is_active and not _is_complete(job, delivered_kwh):
-                release = max(math.ceil(job.release.timestamp()), start)
+                earliest_start = max(earliest_starts.get(progress.job_id, 0), start)
+                release = math.ceil(max(job.release.timestamp(), earliest_start))
                 deadline = max(math.floor(job.deadline.timestamp()), release)
                 jobs[progress.job_id] = sites.Job(
                     job.energy_kwh * (1 - _SLACK) - delivered_kwh,
@@ -299,11 +305,13 @@ class Workload:
                 )
         return jobs
 
-    def _admit_jobs(self, candidates: Sequence[Progress], start: int) -> dict[str, str]:
+    def _admit_jobs(
+        self, candidates: Sequence[Progress], start: int, earliest_starts: dict[int, float]
+    ) -> dict[str, str]:
         """Admit, in order, the `candidates` that fit. Returns why the others do not."""
         zeros = np.zeros(HORIZON_SECONDS // self._settings.interval_seconds)
         outlook = sites.Outlook(self._settings.interval_seconds, zeros, zeros)
-        unfinished = self._convert_unfinished_jobs(start)
+        unfinished = self._convert_unfinished_jobs(start, earliest_starts)
         reasons, pending = {}, []
         for progress in candidates:
             if progress.job_id not in unfinished:

@@ -1,0 +1,43 @@
+"""The time by which a site schedules. This module performs no I/O."""
+
+from collections.abc import Callable
+
+from cerise.site.freshness import Clocks
+
+# The error that a correct clock may have.
+CLOCK_TOLERANCE_SECONDS = 10.0
+
+
+class SchedulingClock:
+    """Follows the wall clock, but after a step of it runs on the boot clock until `adopt_step`.
+
+    `get_operator_offset` returns the operator's time less boot time, or None if it is unknown.
+    """
+
+    def __init__(self, clocks: Clocks, get_operator_offset: Callable[[], float | None]) -> None:
+        self._clocks = clocks
+        self._get_operator_offset = get_operator_offset
+        self._offset_seconds = self._read_wall_offset()
+
+    def get_time_seconds(self) -> float:
+        """Return the Unix time."""
+        wall_seconds = self._clocks.get_wall_seconds()
+        boot_seconds = self._clocks.get_boot_seconds()
+        if abs(wall_seconds - boot_seconds - self._offset_seconds) > CLOCK_TOLERANCE_SECONDS:
+            return boot_seconds + self._offset_seconds
+        self._offset_seconds = wall_seconds - boot_seconds
+        return wall_seconds
+
+    def adopt_step(self) -> bool:
+        """Follow a step of the wall clock, unless the operator contradicts it. Return if so."""
+        wall_offset, operator_offset = self._read_wall_offset(), self._get_operator_offset()
+        if abs(wall_offset - self._offset_seconds) <= CLOCK_TOLERANCE_SECONDS or (
+            operator_offset is not None
+            and abs(operator_offset - self._offset_seconds) < abs(operator_offset - wall_offset)
+        ):
+            return False
+        self._offset_seconds = wall_offset
+        return True
+
+    def _read_wall_offset(self) -> float:
+        return self._clocks.get_wall_seconds() - self._clocks.get_boot_seconds()

@@ -1,0 +1,239 @@
+"""The daemon under clock steps, restarts, bad files and slow equipment. No server runs."""
+
+import asyncio
+import contextlib
+import errno
+import time
+from unittest import mock
+
+import numpy as np
+import pytest
+
+from cerise.concurrency import cancel_tasks
+from cerise.learning.history.series import Series, SeriesKind
+from cerise.site.daemon import SiteDaemon
+from cerise.site.directory import DaemonSettings, SiteDirectory
+from cerise.site.freshness import Clocks
+from tests.site.test_accounts import START, create_job, stopped_cluster
+from tests.support.clusters import issue_test_token
+from tests.support.event_loop import run_in_loop, wait_until_true
+
+__all__ = ["stopped_cluster"]
+
+
+class Depot:
+    """A 600 kW depot whose clock the test sets. Times are seconds after START."""
+
+    def __init__(self, cluster, path):
+        self.cluster, self.directory = cluster, SiteDirectory(path / "site")
+        self.seconds, self.wall_error_seconds = 10, 0
+        self.clocks = Clocks(
+            lambda: START + self.seconds + self.wall_error_seconds, lambda: self.seconds
+        )
+
+    def create_files(self, **fields):
+        settings = DaemonSettings(kind="charging_depot", power_cap_kw=600, efficiency=1, **fields)
+        self.directory.create_files(self.cluster.path, issue_test_token(self.cluster), settings)
+
+    @contextlib.asynccontextmanager
+    async def run_daemon(self):
+        self.daemon = SiteDaemon(self.directory, self.clocks)
+        self.task = asyncio.create_task(self.daemon.run(lambda _: None))
+        try:
+            await self.wait_until(self.daemon.site.get_plan)
+            yield self.daemon.site
+        finally:
+            await cancel_tasks([self.task])
+
+    async def wait_until(self, predicate):
+        deadline = time.monotonic() + 15
+        while not predicate():
+            assert not self.task.done(), self.task.exception()
+            assert time.monotonic() < deadline, self.daemon.site.get_setpoints()
+            await asyncio.sleep(0.01)
+
+    async def post_job(self, job):
+        self.daemon.replace_posted_jobs({job.name}, [job])
+        await self.daemon.wait_for_plan()
+        await self.daemon.site.start_synchronization()
+
+    async def wait_for_power(self, seconds, power_kw):
+        await self.wait_until(lambda: self.get_power_kw(seconds) == pytest.approx(power_kw, abs=1))
+
+    def get_power_kw(self, seconds):
+        applied = self.daemon.site._state.applied
+        return next((x.power_kw for x in applied if x.start <= START + seconds < x.end), None)
+
+    def import_series(self, name, kind, unit, values, region="", first_seconds=0):
+        values = np.array(values, float)
+        series = Series(name, kind, unit, START + first_seconds, 300, values, region)
+        self.directory.history.append_series([series])
+
+    def write_job(self, job):
+        self.directory.inputs_path.write_text(
+            f'[[job]]\nname = "{job.name}"\nenergy_kwh = {job.energy_kwh}\n'
+            f"max_power_kw = {job.max_power_kw}\n"
+            f"release = {job.release}\ndeadline = {job.deadline}\n"
+        )
+
+
+@pytest.fixture
+def depot(stopped_cluster, tmp_path, monkeypatch):
+    monkeypatch.setattr("cerise.site.daemon._WARM_UP_SECONDS", 0)
+    monkeypatch.setattr("cerise.site.daemon._POLL_SECONDS", 0.01)
+    return Depot(stopped_cluster, tmp_path)
+
+
+def announce_time(depot, error_seconds):
+    """Deliver an announcement of an operator whose clock is `error_seconds` ahead."""
+    guard, roster = depot.daemon.site.follower.guard, mock.Mock()
+    challenge = guard.create_challenge()
+    roster.verify_signed.return_value = mock.Mock(
+        nonce=challenge.nonce,
+        held_ms=0,
+        request_time_ms=1000 * (START + depot.seconds + error_seconds),
+        current_round=0,
+    )
+    guard.accept_announcement(challenge, mock.Mock(operator_index=0), roster)
+
+
+@pytest.mark.parametrize("error_seconds", [7200, 2 * 86_400])
+@pytest.mark.parametrize("machine", ["operator", "site"])
+@run_in_loop
+async def test_step_of_one_of_two_clocks_changes_no_setpoint(depot, machine, error_seconds):
+    depot.create_files()
+    async with depot.run_daemon() as site:
+        await depot.post_job(create_job(10, 600, 0, 110))
+        setpoints = site.get_setpoints()
+
+        announce_time(depot, error_seconds * (machine == "operator"))
+        depot.wall_error_seconds = error_seconds * (machine == "site")
+        await asyncio.sleep(0.3)
+
+        assert site.get_setpoints() == setpoints and not depot.task.done()
+
+
+@run_in_loop
+async def test_site_without_an_operator_follows_its_clock_there_and_back(depot):
+    depot.create_files()
+    async with depot.run_daemon():
+        await depot.post_job(create_job(10, 600, 0, 110))
+        depot.seconds, depot.wall_error_seconds = 20, 7200
+        await depot.wait_for_power(7220, 0)
+        depot.seconds, depot.wall_error_seconds = 40, 0
+
+        # The job had 360 kW for 10 s, so it needs 9 kWh in the remaining 70 s.
+        await depot.wait_for_power(50, 9 * 3600 / 70)
+
+
+@pytest.mark.parametrize("error_seconds", [7200, 2 * 86_400])
+@run_in_loop
+async def test_restart_after_a_clock_correction_decides_the_present(depot, error_seconds):
+    depot.create_files()
+    depot.wall_error_seconds = error_seconds
+    async with depot.run_daemon():
+        await depot.wait_for_power(error_seconds + 20, 0)
+    depot.wall_error_seconds = 0
+
+    async with depot.run_daemon():
+        await depot.post_job(create_job(10, 600, 0, 110))
+        await depot.wait_for_power(20, 360)
+
+
+@run_in_loop
+async def test_shorter_interval_keeps_the_running_job(depot):
+    depot.create_files(interval_minutes=60)
+    async with depot.run_daemon():
+        await depot.post_job(create_job(10, 600, 0, 110))
+    path = depot.directory.settings_path
+    path.write_text(path.read_text().replace("interval_minutes = 60", "interval_minutes = 5"))
+    depot.seconds = 20
+
+    async with depot.run_daemon() as site:
+        await site.start_synchronization()
+        assert depot.get_power_kw(30) == pytest.approx(360)
+
+
+@run_in_loop
+async def test_repeated_single_run_decides_the_same_interval(depot):
+    depot.create_files()
+    depot.write_job(create_job(500, 600, 0, 7200))
+    decisions = []
+
+    for _ in range(4):
+        daemon = SiteDaemon(depot.directory, depot.clocks)
+        await daemon.run(decisions.append, is_single=True)
+
+    assert {each.setpoint.start.timestamp() for each in decisions} == {START + 300}
+    assert daemon.site.list_jobs()[0].delivered_kwh == pytest.approx(50)
+
+
+@run_in_loop
+async def test_slow_command_starts_early_and_counts_in_admission(depot, monkeypatch):
+    async def apply_setpoints(_command, _path):
+        depot.seconds += 45
+
+    monkeypatch.setattr("cerise.site.apply_command.ApplyCommand.run_command", apply_setpoints)
+    monkeypatch.setattr("cerise.site.daemon.time", mock.Mock(monotonic=lambda: depot.seconds))
+    depot.create_files(apply_command=("true",))
+    async with depot.run_daemon() as site:
+        await site.start_synchronization()
+        await depot.post_job(create_job(50, 600, 300, 600))
+        await depot.post_job(create_job(10, 600, 0, depot.seconds + 70, "bus"))
+        assert [each.is_admitted for each in site.list_jobs()] == [True, False]
+        depot.seconds = 300 - 46
+
+        await depot.wait_for_power(300, 600)
+
+
+@pytest.mark.parametrize("content", ["[[job", "duplicate"])
+@run_in_loop
+async def test_earlier_jobs_outlast_a_bad_file_and_a_restart(depot, content):
+    depot.create_files()
+    depot.write_job(create_job(500, 600, 0, 7200))
+    async with depot.run_daemon():
+        await depot.wait_for_power(20, 600)
+    path = depot.directory.inputs_path
+    path.write_text(2 * path.read_text() if content == "duplicate" else content)
+    depot.seconds = 310
+
+    async with depot.run_daemon() as site:
+        await depot.post_job(create_job(1, 600, 0, 7200, "bus"))
+        await depot.wait_for_power(320, 600)
+        assert [each.job.name for each in site.list_jobs()] == ["van", "bus"]
+
+
+@pytest.mark.parametrize("region", ["north", "central"])
+@run_in_loop
+async def test_second_currency_leaves_the_home_prices_in_use(depot, region):
+    depot.create_files()
+    depot.import_series("home", SeriesKind.PRICE, "EUR/MWh", [100, 10, 100], "north")
+    depot.import_series("abroad", SeriesKind.PRICE, "USD/MWh", [1, 90], region)
+
+    async with depot.run_daemon():
+        await depot.post_job(create_job(40, 600, 0, 900))
+        assert depot.get_power_kw(20) == 0
+
+
+@run_in_loop
+async def test_imported_readings_revise_the_plan(depot):
+    depot.create_files(subscribed_kw=1000, overrun_price=10_000)
+    async with depot.run_daemon():
+        await depot.post_job(create_job(100, 600, 0, 7200))
+        await depot.wait_for_power(20, 600)
+
+        depot.import_series("main", SeriesKind.LOAD, "kW", [900] * 4032, "", -14 * 86_400)
+
+        await depot.wait_until(lambda: depot.get_power_kw(20) < 110)
+
+
+@run_in_loop
+async def test_interval_is_applied_after_the_disk_was_full(depot):
+    depot.create_files()
+    async with depot.run_daemon() as site:
+        await depot.post_job(create_job(500, 600, 0, 7200))
+        with mock.patch("os.fsync", side_effect=OSError(errno.ENOSPC, "full")):
+            depot.seconds = 290
+            await wait_until_true(lambda: site.is_equipment_failing or depot.task.done())
+
+        await depot.wait_for_power(300, 600)
