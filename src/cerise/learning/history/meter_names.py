@@ -18,6 +18,9 @@ SCHEMA = (
     # It also holds the two markers below.
     "CREATE TABLE IF NOT EXISTS unconfirmed (name TEXT PRIMARY KEY)",
     "CREATE TABLE IF NOT EXISTS ledger_names (name TEXT PRIMARY KEY, ledger_name TEXT NOT NULL)",
+    # Forwarded names that share no day with another meter, and names that `data confirm` settled.
+    "CREATE TABLE IF NOT EXISTS disjoint (name TEXT PRIMARY KEY)",
+    "CREATE TABLE IF NOT EXISTS confirmed (name TEXT PRIMARY KEY)",
     # Has one row once an operator has trained on the store.
     "CREATE TABLE IF NOT EXISTS trained_by (operator_id TEXT NOT NULL)",
 )
@@ -53,8 +56,7 @@ class MeterNames:
         )
 
     def list_unconfirmed(self) -> set[str]:
-        rows = self._connection.execute("SELECT name FROM unconfirmed JOIN series USING (name)")
-        return {name for (name,) in rows}
+        return self._list_stored("unconfirmed") | self._list_stored("disjoint")
 
     def get_trained_by(self) -> str | None:
         """Return the ID of the operator that has trained on the store, if one has."""
@@ -69,7 +71,26 @@ class MeterNames:
         self._connection.executemany("INSERT OR IGNORE INTO unconfirmed VALUES (?)", zip(names))
 
     def mark_confirmed(self, names: Iterable[str]) -> None:
-        self._connection.executemany("DELETE FROM unconfirmed WHERE name = ?", zip(names))
+        self._delete_names(list(names), "unconfirmed", "disjoint")
+
+    def record_confirmation(self, names: Collection[str]) -> None:
+        """Record the administrator's statement that `names` are new meters."""
+        self.mark_confirmed(names)
+        self._connection.executemany("INSERT OR IGNORE INTO confirmed VALUES (?)", zip(names))
+
+    def review_overlap(self, new_names: set[str], known_names: set[str]) -> None:
+        """Make `new_names` unconfirmed while they share no day with some other meter.
+
+        A meter that is given another site number stops under the old one. Writes only a change.
+        """
+        new_names = new_names - self._list_stored("unconfirmed")
+        confirmed = new_names & self._list_stored("confirmed")
+        names = set(
+            list_disjoint_names(self._connection, new_names - confirmed, known_names | confirmed)
+        )
+        previous = self._list_stored("disjoint")
+        self._delete_names(previous - names, "disjoint")
+        self._connection.executemany("INSERT INTO disjoint VALUES (?)", zip(names - previous))
 
     def has_lost_meter(self) -> bool:
         return self._has_marker(_LOST_METER) or self._has_marker(_MISSING_METER)
@@ -91,6 +112,7 @@ class MeterNames:
         forwarded_flags = set(map(is_forwarded_name, previous))
         if is_forwarded:
             # Site tokens are distinct, so only an imported or lost meter can be the same one.
+            # `review_overlap` finds a renumbered site, once it has enough readings to compare.
             is_uncertain = False in forwarded_flags or self.has_lost_meter()
         else:
             is_uncertain = self.get_trained_by() is not None
@@ -151,5 +173,12 @@ class MeterNames:
         return self._connection.execute(query, (marker,)).fetchone() is not None
 
     def _forget_names(self, names: Collection[str]) -> None:
-        self.mark_confirmed(names)
-        self._connection.executemany("DELETE FROM ledger_names WHERE name = ?", zip(names))
+        self._delete_names(names, "unconfirmed", "disjoint", "confirmed", "ledger_names")
+
+    def _list_stored(self, table: str) -> set[str]:
+        rows = self._connection.execute(f"SELECT name FROM {table} JOIN series USING (name)")
+        return {name for (name,) in rows}
+
+    def _delete_names(self, names: Collection[str], *tables: str) -> None:
+        for table in tables:
+            self._connection.executemany(f"DELETE FROM {table} WHERE name = ?", zip(names))

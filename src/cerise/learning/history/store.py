@@ -113,7 +113,7 @@ class HistoryStore:
         """Record that none of the meters `names` was ever stored under another name."""
         self._check_names(names)
         with self.open_meter_names() as stored_names:
-            stored_names.mark_confirmed(names)
+            stored_names.record_confirmation(names)
 
     def read_series(
         self,

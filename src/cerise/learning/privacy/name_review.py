@@ -4,8 +4,10 @@ from dataclasses import dataclass
 
 from cerise.errors import StorageError
 from cerise.learning.history.meter_names import MeterNames, is_forwarded_name
+from cerise.learning.history.series import SeriesKind
 from cerise.learning.history.store import HistoryStore
 from cerise.learning.privacy.eligibility import compute_site_id
+from cerise.learning.privacy.sampling import Span
 
 
 @dataclass(frozen=True)
@@ -26,15 +28,23 @@ class NameReview:
         self._store = store
         self._membership = membership
 
-    def review_names(self, first_round_by_site: dict[str, int], round_number: int) -> None:
-        """Update the unconfirmed names. Call it before `round_number` adds ledger entries."""
+    def review_names(self, first_round_by_site: dict[str, int], round_number: int) -> set[str]:
+        """Update the unconfirmed names. Call it before `round_number` adds ledger entries.
+
+        Returns the stored names that had enough history to be reviewed. No other may enter it.
+        """
+        sites = map(Span.from_summary, self._store.list_series(SeriesKind.LOAD))
+        ready_names = {site.name for site in sites if site.has_start_history}
         try:
             # Nearly every round changes nothing, and must not wait for a long import.
             with self._store.open_meter_names("DEFERRED") as names:
                 self._update_names(names, first_round_by_site, round_number)
+                _review_forwarded_names(names, first_round_by_site, ready_names)
         except StorageError:
             with self._store.open_meter_names("IMMEDIATE") as names:
                 self._update_names(names, first_round_by_site, round_number)
+                _review_forwarded_names(names, first_round_by_site, ready_names)
+        return ready_names
 
     def _update_names(
         self, names: MeterNames, first_rounds: dict[str, int], round_number: int
@@ -74,3 +84,14 @@ class NameReview:
                 name for name in unknown_names if is_meter_missing or not is_forwarded_name(name)
             )
         names.set_trained_by(operator_id)
+
+
+def _review_forwarded_names(
+    names: MeterNames, first_rounds: dict[str, int], ready_names: set[str]
+) -> None:
+    ledger_names = names.get_ledger_names()
+    known_names = {
+        key for key, name in ledger_names.items() if compute_site_id(name) in first_rounds
+    }
+    new_names = set(filter(is_forwarded_name, ready_names & ledger_names.keys())) - known_names
+    names.review_overlap(new_names, known_names)

@@ -55,11 +55,19 @@ class UpdateProducer:
         """
         self._calibrate_rates()
         has_site_ledger = self._schedule.settings.has_site_ledger
+        reviewed_names = None
         if self._confirmation.is_current and has_site_ledger:
             ledger = load_ledger(self._data_directory)
             first_rounds = ledger.schedule.first_round_by_site if ledger else {}
-            self._review.review_names(first_rounds, round_number)
-        meter_by_stored_name = self._store.list_training_meters()
+            reviewed_names = self._review.review_names(first_rounds, round_number)
+        meter_by_stored_name = {
+            name: meter
+            for name, meter in self._store.list_training_meters().items()
+            # Readings that arrived during the review wait for the next round.
+            if reviewed_names is None
+            or name in reviewed_names
+            or not Span.from_summary(meter).has_start_history
+        }
         meters = list(meter_by_stored_name.values())
         sites = list(map(Span.from_summary, meters))
         schedule, sample, random = None, Sample([], 0), SecureRandom()
