@@ -79,6 +79,7 @@ class SimulatedNode:
             get_reading=lambda _now: ClockReading(),
             confirm_by_readings=lambda _now, _readings: None,
         )
+        self.snapshot_store = SimpleNamespace()
         self.replica = Replica(alliance, region, self, self)
         loop.call_later(0, self.replica.handle_leadership_change)
         loop.call_later(entry_seconds * region / 6, self._propose_entry)

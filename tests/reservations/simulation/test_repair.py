@@ -190,3 +190,62 @@ def test_different_corrupt_pages_of_totals_are_repaired(page_indexes):
 def read_totals(node):
     totals = node.application.machine.store.create_totals_view(Selection()).read_totals()
     return sorted(total.tobytes() for total in totals)
+
+
+def corrupt_replayed_shift(grid, nodes):
+    """Restart the region, after corrupting the page of `nodes` that their replay needs."""
+    shift = grid.request_shift(NORTH, SOUTH, 1)
+    grid.simulation.run_for(0.3)
+    for node in grid.groups[NORTH].nodes:
+        node.application._snapshotter.start_snapshot(node.application.applied_index, 0)
+    grid.simulation.run_for(0.3)
+    grid.submit(shift, Kind.CANCEL)
+    grid.simulation.run_for(0.3)
+    for node in nodes:
+        # A timed snapshot would cover the cancellation, which the replay must apply.
+        assert node.application.machine.store.file_set.list_files("overlay") == []
+        (file,) = node.application.machine.store.file_set.list_files("accepted")
+        node.application.host.files.flip_bit(file.name, PAGE_SIZE)
+        node.is_corrupted = True
+    for node in grid.groups[NORTH].nodes:
+        node.crash(is_power_loss=True)
+    for node in grid.groups[NORTH].nodes:
+        node.start()
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_majority_whose_replay_needs_a_corrupt_page_keeps_its_log(seed):
+    grid = SimulatedGrid(seed, snapshot_interval_seconds=1000)
+    *corrupt, intact = grid.generator.sample(grid.groups[NORTH].nodes, 3)
+
+    corrupt_replayed_shift(grid, corrupt)
+    grid.simulation.run_until(lambda: all(node.failure for node in corrupt))
+    grid.simulation.run_until(lambda: intact.raft.is_leader)
+    shift = grid.request_shift(NORTH, SOUTH, 1)
+    grid.simulation.run_until(lambda: shift.last_status == Status.ACCEPTED)
+    intact.application._snapshotter.start_snapshot(intact.application.applied_index, 0)
+    grid.simulation.run_for(2)
+
+    assert [node.raft.get_status().installed_snapshot_count for node in corrupt] == [1, 1]
+    for node in corrupt:
+        names = {file.name for file in node.raft.snapshot_store.read_metadata().files}
+        assert set(node.files) == {"raft-manifest", *names}
+    grid.check_final_state()
+
+
+@pytest.mark.parametrize("active_version", [4, 5])
+def test_missing_file_is_replaced_by_a_snapshot_at_each_cluster_version(active_version):
+    grid = SimulatedGrid(0, snapshot_interval_seconds=0.4, active_version=active_version)
+    grid.request_shift(NORTH, SOUTH, 1)
+    grid.simulation.run_for(2)
+    follower = next(node for node in grid.groups[NORTH].nodes if not node.raft.is_leader)
+    (file,) = follower.application.machine.store.file_set.list_files("accepted")
+    follower.crash()
+    del follower.files[file.name]
+
+    follower.start()
+
+    # A leader of version 4 offers a snapshot only to a member that lacks entries.
+    assert (follower.raft.state.log.last_index > 0) == (active_version == 5)
+    grid.simulation.run_until(lambda: follower.raft.get_status().installed_snapshot_count == 1)
+    grid.check_final_state()

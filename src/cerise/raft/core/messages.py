@@ -171,6 +171,8 @@ class SnapshotOffer(BaseMessage, tag=7, frozen=True):
 
 
 class ChunkRequest(BaseMessage, tag=8, frozen=True):
+    """With `file_name="raft-manifest"`, asks for a SnapshotOffer from log index `chunk_index`."""
+
     file_name: FileName
     chunk_index: Count
     # The file has failed its checksum after a download, so its owner should verify it.

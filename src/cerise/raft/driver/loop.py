@@ -10,6 +10,8 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any
 
+import structlog
+
 from cerise.errors import StorageError
 from cerise.raft.core.clock import LogClock
 from cerise.raft.core.messages import Append, AppendResponse, Message
@@ -26,6 +28,8 @@ from cerise.raft.storage.startup import discard_state, load_state
 _TIMER_HORIZON_HEARTBEATS = 1.25
 # Slewing corrects a shorter one.
 _MIN_SUSPENSION_SECONDS = 1.0
+
+_logger = structlog.get_logger(__name__)
 
 
 class RaftLoop:
@@ -56,7 +60,7 @@ class RaftLoop:
             slot, member_count, options, snapshot_store, random_source, self._request_step
         )
         stored = load_state(log_store, snapshot_store, options.max_cached_bytes)
-        self._metadata = stored.metadata
+        self._metadata, self._snapshot_error = stored.metadata, stored.snapshot_error
         now, _, self._suspended_seconds = host.read_clocks()
         self.member.load_state(stored, LogClock(member_count, now), now)
 
@@ -64,15 +68,26 @@ class RaftLoop:
         """Restore the stored snapshot into `application` and begin to take part in the group."""
         member, store = self.member, self.member.snapshot_store
         self._application = application
-        if self._metadata is not None:
+        if self._snapshot_error is not None and store.can_request_offer:
+            reason = str(self._snapshot_error)
+            _logger.error("snapshot damaged; it will be fetched from the leader", reason=reason)
+        elif self._snapshot_error is not None:
+            self._discard_state(self._snapshot_error)
+        elif self._metadata is not None:
             try:
                 application.restore_snapshot(store.read_snapshot(self._metadata))
             except StorageError as error:
-                stored = discard_state(self._log_store, store, member.state.hard_state, error)
-                member.load_state(stored, member.clock, member.state.now)
+                self._discard_state(error)
         self._read_clocks()
         member.core.step_down()
         self._host.schedule_step()
+
+    def _discard_state(self, error: StorageError) -> None:
+        member = self.member
+        stored = discard_state(
+            self._log_store, member.snapshot_store, member.state.hard_state, error
+        )
+        member.load_state(stored, member.clock, member.state.now)
 
     def handle_message(self, message: Message) -> None:
         """Process a message whose `slot` the caller has authenticated."""

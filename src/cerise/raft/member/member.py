@@ -91,6 +91,8 @@ class RaftMember:
         self._snapshots = SnapshotManager(
             self.core, self.snapshot_store, stored.metadata, self._storage_effects
         )
+        if stored.snapshot_error is not None:
+            self._snapshots.require_replacement(stored.retained_names)
         self.applied_index = self._snapshots.snapshot_index
 
     # What the application may call, also from within its callbacks.
@@ -214,6 +216,7 @@ class RaftMember:
         state.is_eligible = (
             core.may_campaign
             and has_free_disk
+            and not self._snapshots.is_incomplete
             and state.commit_index - self.applied_index <= _MAX_UNAPPLIED_ENTRY_COUNT
         )
         leader = core.leader
@@ -370,7 +373,7 @@ class RaftMember:
         for the end of its write, so that applying does not delay the acknowledgement.
         """
         state, options = self.state, self._options
-        if self._snapshots.is_installing:
+        if self._snapshots.is_installing or self._snapshots.is_incomplete:
             return False
         if self.is_input_paused and self.core.follower and options.entry_interval_seconds:
             is_writing = state.log.durable_index < state.log.last_index

@@ -19,7 +19,12 @@ from cerise.raft.host import ResultT, is_disk_full_error
 from cerise.raft.interface import Snapshot
 from cerise.raft.member.download import Download
 from cerise.raft.member.ready import FileJob, LogCompaction, StorageEffect
-from cerise.raft.storage.snapshots import SnapshotStore, StoredSnapshot, prepare_snapshot
+from cerise.raft.storage.snapshots import (
+    METADATA_NAME,
+    SnapshotStore,
+    StoredSnapshot,
+    prepare_snapshot,
+)
 
 SNAPSHOT_MESSAGE_TYPES = (SnapshotOffer, ChunkRequest, ChunkResponse)
 # A peer that has been silent for this many retry intervals holds back neither saves nor compaction.
@@ -61,6 +66,8 @@ class SnapshotManager:
         self._pending_time = 0.0
         self._is_saving = False
         self.is_installing = False
+        # The stored snapshot lacks a file. The member replicates and votes, but applies nothing.
+        self.is_incomplete = False
         self.installed_count = 0
         self._download: Download | None = None
         self._offer_time = 0.0
@@ -68,6 +75,11 @@ class SnapshotManager:
         self.snapshot_index = 0
         if metadata is not None:
             self._adopt_snapshot(prepare_snapshot(metadata))
+
+    def require_replacement(self, retained_names: Iterable[str]) -> None:
+        """Download a later snapshot although the log has its entries. Then delete those files."""
+        self.is_incomplete = self.has_work = True
+        self._unsaved_name_lists.append(retained_names)
 
     def request_save(self, snapshot: Snapshot) -> None:
         if self._pending is None:
@@ -78,12 +90,15 @@ class SnapshotManager:
         self._pending, self.has_work = snapshot, True
 
     def handle_message(self, message: SnapshotOffer | ChunkRequest | ChunkResponse) -> None:
-        if isinstance(message, ChunkRequest):
+        if isinstance(message, ChunkRequest) and message.file_name == METADATA_NAME:
+            if self._core.leader is not None and self.snapshot_index >= message.chunk_index:
+                self._send_offer(message.slot)
+        elif isinstance(message, ChunkRequest):
             self._serve_chunk(message)
         elif isinstance(message, ChunkResponse):
             if self._download is not None:
                 self._download.handle_chunk(message)
-        elif not (self._is_saving or self.is_installing or self._holds_entries(message.position)):
+        elif not (self._is_saving or self.is_installing) and self._needs_snapshot(message.position):
             if self._download is None:
                 self._download = Download(self._state, self._store, self._effects, message)
                 self.has_work = True
@@ -94,31 +109,49 @@ class SnapshotManager:
             self._advance_download(self._download)
         elif self._pending is not None and not (self._is_saving or self.is_installing):
             self._start_save(self._pending)
-        self.has_work = self._download is not None or self._pending is not None
+        if self.is_incomplete:
+            self._request_offer()
+        self.has_work = (
+            self._download is not None or self._pending is not None or self.is_incomplete
+        )
 
     def offer_snapshot(self) -> None:
         """On the leader: offer the stored snapshot to each follower whose entries are compacted."""
         leader, state = self._core.leader, self._state
-        if leader is None or self._stored is None:
+        if leader is None:
             return
         if state.now - self._offer_time >= state.options.transfer_retry_seconds:
             for progress in leader.progress_by_slot.values():
                 if progress.needs_snapshot and self._is_recent(progress.contact_time):
-                    self._offer_time = self._transfer_time = state.now
-                    stored = self._stored
-                    offer = SnapshotOffer(
-                        *state.get_header(), stored.metadata.position, stored.metadata_file
-                    )
-                    state.outbox.append((progress.slot, offer))
+                    self._offer_time = state.now
+                    self._send_offer(progress.slot)
+
+    def _send_offer(self, slot: int) -> None:
+        state, stored = self._state, self._stored
+        if stored is not None and not self.is_incomplete:
+            self._transfer_time = state.now
+            offer = SnapshotOffer(
+                *state.get_header(), stored.metadata.position, stored.metadata_file
+            )
+            state.outbox.append((slot, offer))
+
+    def _request_offer(self) -> None:
+        state, follower = self._state, self._core.follower
+        if follower and state.now - self._offer_time >= state.options.transfer_retry_seconds:
+            self._offer_time = state.now
+            request = ChunkRequest(*state.get_header(), METADATA_NAME, self.snapshot_index + 1)
+            state.outbox.append((follower.leader_slot, request))
 
     def _is_recent(self, time_seconds: float) -> bool:
         limit_seconds = _ACTIVE_RETRY_COUNT * self._state.options.transfer_retry_seconds
         return self._state.now - time_seconds < limit_seconds
 
-    def _holds_entries(self, position: LogPosition) -> bool:
+    def _needs_snapshot(self, position: LogPosition) -> bool:
+        if self.is_incomplete:
+            return position.log_index > self.snapshot_index
         return (
-            position.log_index <= self._state.commit_index
-            or self._state.log.get_term(position.log_index) == position.term
+            position.log_index > self._state.commit_index
+            and self._state.log.get_term(position.log_index) != position.term
         )
 
     def _start_save(self, snapshot: Snapshot) -> None:
@@ -181,7 +214,7 @@ class SnapshotManager:
 
     def _serve_chunk(self, request: ChunkRequest) -> None:
         stored = self._stored
-        if stored is None or self.is_installing:
+        if stored is None or self.is_installing or self.is_incomplete:
             return
         file = stored.file_by_name.get(request.file_name)
         if file is None or request.chunk_index >= file.chunk_count:
@@ -219,7 +252,7 @@ class SnapshotManager:
             self._core.leader.resign()
 
     def _advance_download(self, download: Download) -> None:
-        if self._holds_entries(download.offer.position):
+        if not self._needs_snapshot(download.offer.position):
             self._download = None
             self._run_cleanup(self._store.delete_downloads)
             return
@@ -242,6 +275,7 @@ class SnapshotManager:
             return
         stored, snapshot = result
         self.installed_count += 1
+        self.is_incomplete = False
         self._pending = None
         self._state.log.attach_snapshot(metadata.position)
         self._state.advance_commit_index(snapshot.log_index)

@@ -9,12 +9,12 @@ from cerise.raft.core.log import HardState, RaftLog
 from cerise.raft.core.messages import LogPosition
 from cerise.raft.storage.directory import MemberDirectory
 from cerise.raft.storage.segments import list_segment_paths, replay_segments
-from cerise.raft.storage.snapshots import SnapshotStore
+from cerise.raft.storage.snapshots import IncompleteSnapshotError, SnapshotStore
 from cerise.raft.storage.startup import check_continuity
 
 
 class CorruptFileError(StorageError):
-    """One of the application's files is corrupt, which a start would not notice."""
+    """One of the application's files is corrupt or missing, which a start does not repair."""
 
 
 class StorageReport(msgspec.Struct, frozen=True):
@@ -37,7 +37,7 @@ def check_log_exists(directory: MemberDirectory) -> None:
 def inspect_storage(path: Path, *, verify_contents: bool = True) -> tuple[StorageReport, HardState]:
     """Verify every checksum under `path`, which no member may be writing, or raise StorageError.
 
-    Without `verify_contents`, the application's files are checked only as a start checks them.
+    Without `verify_contents`, the application's files may be corrupt or missing.
     """
     directory = MemberDirectory(path)
     hard_state = HardState()
@@ -52,8 +52,12 @@ def inspect_storage(path: Path, *, verify_contents: bool = True) -> tuple[Storag
     except OSError as error:
         raise StorageError(f"cannot read {directory.files_directory}: {error}") from error
     files = metadata.files if metadata else ()
-    if metadata is not None:
-        store.verify_files(metadata)
+    try:
+        if metadata is not None:
+            store.verify_files(metadata)
+    except IncompleteSnapshotError as error:
+        if verify_contents:
+            raise CorruptFileError(str(error)) from error
     for file in files if verify_contents else ():
         try:
             store.verify_file(file)

@@ -7,6 +7,7 @@ import zlib
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from itertools import count
+from operator import attrgetter
 from typing import NamedTuple
 
 import msgspec
@@ -41,6 +42,10 @@ _CHUNKS_PER_READ = 8
 
 class UnsupportedVersionError(StorageError):
     """An intact file is from a newer release. Unlike corruption, this is never repaired."""
+
+
+class IncompleteSnapshotError(StorageError):
+    """The metadata and the data file are intact, but an application file is missing or resized."""
 
 
 class StoredSnapshot(NamedTuple):
@@ -131,6 +136,9 @@ class SnapshotStore:
         self.files = files
         # Set by an application that replaces its own corrupt files. It gets the file's name.
         self.request_repair: Callable[[str], None] | None = None
+        # Set by an application that saves snapshots even when idle, once every member answers a
+        # request for an offer. A member with an incomplete snapshot then keeps its log.
+        self.can_request_offer = False
 
     def read_metadata(self) -> SnapshotMetadata | None:
         if METADATA_NAME not in self.files.list_names():
@@ -142,13 +150,20 @@ class SnapshotStore:
 
         The application's files can be too large to read at every start. It checks what it reads.
         """
-        missing_names = {file.name for file in metadata.files} - set(self.files.list_names())
-        if missing_names:
-            raise StorageError(f"snapshot file {min(missing_names)} is missing")
-        for file in metadata.files:
-            if self.files.get_file_size(file.name) != file.size:
-                raise StorageError(f"snapshot file {file.name} does not have size={file.size}")
         self.verify_file(metadata.files[0])
+        if missing_files := set(metadata.files) - self._find_present_files(metadata):
+            file = min(missing_files, key=attrgetter("name"))
+            raise IncompleteSnapshotError(
+                f"snapshot file {file.name} is missing or does not have size={file.size}"
+            )
+
+    def _find_present_files(self, metadata: SnapshotMetadata) -> set[FileInfo]:
+        names = set(self.files.list_names())
+        return {
+            file
+            for file in metadata.files
+            if file.name in names and self.files.get_file_size(file.name) == file.size
+        }
 
     def verify_file(self, file: FileInfo) -> None:
         """Read the whole file, and raise StorageError unless it is intact."""
@@ -215,7 +230,7 @@ class SnapshotStore:
         metadata, stored = decode_metadata(data), self.read_metadata()
         kept_files = downloaded_files.intersection(metadata.files)
         self.delete_downloads(kept_files)
-        present_files = kept_files.union(stored.files if stored else ())
+        present_files = kept_files.union(self._find_present_files(stored) if stored else ())
         return metadata, kept_files, deque(x for x in metadata.files if x not in present_files)
 
     def install_download(

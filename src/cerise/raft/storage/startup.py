@@ -1,5 +1,6 @@
 """Loads a member's storage, and sets corrupt parts aside so that a peer can replace them."""
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import structlog
@@ -9,7 +10,12 @@ from cerise.errors import StorageError
 from cerise.raft.core.log import HardState, RaftLog
 from cerise.raft.core.messages import DiskState, LogPosition, SnapshotMetadata
 from cerise.raft.host import LogStore
-from cerise.raft.storage.snapshots import SnapshotStore, UnsupportedVersionError
+from cerise.raft.storage.snapshots import (
+    METADATA_NAME,
+    IncompleteSnapshotError,
+    SnapshotStore,
+    UnsupportedVersionError,
+)
 
 _logger = structlog.get_logger(__name__)
 
@@ -20,6 +26,10 @@ class StoredState(NamedTuple):
     metadata: SnapshotMetadata | None
     # Whether the log's last write has this `hard_state`.
     is_hard_state_durable: bool
+    # Why the snapshot cannot be restored, although the log is intact and continues it.
+    snapshot_error: IncompleteSnapshotError | None = None
+    # With a `snapshot_error`, the files that stay until another snapshot is installed.
+    retained_names: Sequence[str] = ()
 
 
 def load_state(
@@ -28,11 +38,18 @@ def load_state(
     """Read and verify the log and the snapshot. Raise only if their version is unsupported."""
     logged_state, log, corruption = log_store.load_log(max_cached_bytes)
     hard_state = logged_state
+    snapshot_error = None
     try:
         metadata = snapshot_store.read_metadata()
-        if metadata is not None:
-            snapshot_store.verify_files(metadata)
         position = metadata.position if metadata else LogPosition()
+        try:
+            if metadata is not None:
+                snapshot_store.verify_files(metadata)
+        except IncompleteSnapshotError as error:
+            # Otherwise the member may have acknowledged entries that only the snapshot covered.
+            if corruption is not None or log.get_term(position.log_index) != position.term:
+                raise
+            snapshot_error = error
         check_continuity(log, position)
     except UnsupportedVersionError:
         raise
@@ -44,6 +61,11 @@ def load_state(
     if metadata is not None and hard_state.epoch < metadata.epoch:
         hard_state = replace(hard_state, epoch=metadata.epoch)
     log.attach_snapshot(position)
+    if snapshot_error is not None:
+        names = [name for name in snapshot_store.files.list_names() if name != METADATA_NAME]
+        return StoredState(
+            hard_state, log, metadata, hard_state is logged_state, snapshot_error, names
+        )
     snapshot_store.delete_unnamed_files(metadata)
     if corruption is not None:
         _logger.error("log damaged; the rest will be fetched from a peer", reason=corruption)

@@ -12,6 +12,7 @@ from collections.abc import Sequence
 import msgspec
 
 from cerise.config.alliance import Alliance, Role
+from cerise.config.cluster_version import CLUSTER_VERSION_5
 from cerise.protocol.records import (
     REQUEST_DTYPE,
 )
@@ -49,6 +50,7 @@ class Replica:
         self.machine = StateMachine(region)
         self.leader: RegionLeader | None = None
         self.applied_index = 0
+        raft.snapshot_store.can_request_offer = alliance.active_version >= CLUSTER_VERSION_5
         regions = alliance.topology.regions
         # The replicas of a region take turns, and so do regions, which may share machines.
         self._snapshot_phase = (slot + region / len(regions)) / regions[region].replica_count
