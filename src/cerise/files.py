@@ -18,6 +18,14 @@ def sync_directory(directory: Path) -> None:
         os.close(descriptor)
 
 
+def create_private_directory(directory: Path) -> None:
+    """Durably create `directory` and its missing parents, unless it exists."""
+    if not directory.is_dir():
+        create_private_directory(directory.parent)
+        directory.mkdir(mode=0o700, exist_ok=True)
+        sync_directory(directory.parent)
+
+
 def write_file_atomically(
     path: Path, *parts: bytes | memoryview, mode: int = 0o600, is_durable: bool = True
 ) -> None:

@@ -1,5 +1,7 @@
 """The rule, the network's forecasts, and the blend at a site."""
 
+from unittest import mock
+
 import numpy as np
 import pytest
 
@@ -108,10 +110,29 @@ def test_fit_that_knows_the_delay_of_its_readings_forecasts_better() -> None:
 
 
 @pytest.mark.parametrize("values", [[], [1.0] * 100, [np.nan] * 500])
-def test_tuning_without_usable_history_keeps_the_model(values: list[float]) -> None:
+def test_tuning_without_usable_history_uses_the_rule(values: list[float]) -> None:
     history = HourlySeries("a", 0, np.array(values, np.float32))
 
-    assert tune_policy(RUINED, history).meter is RUINED.meter
+    loss = compute_later_loss(tune_policy(RUINED, history).meter)
+
+    assert loss == pytest.approx(compute_later_loss(RULE))
+
+
+@pytest.mark.parametrize("day_count", [1, 2, 3, 7])
+def test_site_under_8_days_old_rejects_a_ruined_model(day_count: int) -> None:
+    fit = SiteFit(METER.select_hours(START_HOUR - 24 * day_count, START_HOUR))
+
+    assert compute_later_loss(fit.create_blend(RUINED.meter)) < 1.02 * compute_later_loss(RULE)
+
+
+def test_site_under_8_days_old_follows_a_better_model() -> None:
+    class ExactForecaster:
+        def compute_quantiles(self, _windows, start_hours):
+            return np.repeat(METER.get_windows(start_hours, 24)[..., None], 10, axis=-1)
+
+    fit = SiteFit(METER.select_hours(START_HOUR - 72, START_HOUR))
+
+    assert compute_later_loss(fit.create_blend(ExactForecaster())) < 0.01 * compute_later_loss(RULE)
 
 
 def test_site_forecast_follows_a_late_import_and_forgets_an_expired_model() -> None:
@@ -126,7 +147,8 @@ def test_site_forecast_follows_a_late_import_and_forgets_an_expired_model() -> N
         np.testing.assert_array_equal(source.compute_forecasts(None, start)["a"], expected["a"])
         return expected["a"]
 
-    with_model = source.compute_forecasts(Model(7, RUINED), START_SECONDS)["a"]
+    with mock.patch.object(SiteFit, "create_blend", lambda _, parent: parent):
+        with_model = source.compute_forecasts(Model(7, RUINED), START_SECONDS)["a"]
     assert not np.allclose(with_model, check_against_new_source(START_SECONDS))
     history["a"] = past
     check_against_new_source(START_SECONDS + 300)

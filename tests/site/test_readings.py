@@ -1,9 +1,11 @@
 """Raw readings become interval means once, and reach the operator's history."""
 
 import asyncio
+import os
 import random
 import time
 from datetime import UTC, datetime
+from pathlib import Path
 from unittest import mock
 
 import msgspec
@@ -119,3 +121,17 @@ def test_forwarded_meter_trains_only_if_it_cannot_be_an_imported_one(tmp_path):
     assert add_meter("site-3") == ["site-1"]
     store.confirm_meters(["site-2"])
     assert add_meter("site-2") == ["site-1", "site-2"]
+
+
+def test_first_readings_sync_every_new_directory_entry(tmp_path):
+    synced_paths, fsync = set(), os.fsync
+
+    def record_fsync(descriptor):
+        synced_paths.add(Path(f"/proc/self/fd/{descriptor}").readlink())
+        fsync(descriptor)
+
+    store = HistoryStore(tmp_path / "data" / "history")
+    with mock.patch("os.fsync", record_fsync):
+        store_readings(store, "main", [create_reading(0, 5, duration_seconds=300)], False)
+
+    assert synced_paths >= {tmp_path, tmp_path / "data"}

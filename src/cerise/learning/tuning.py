@@ -1,5 +1,6 @@
 """Tuning at a site: its own quantile regression, blended with the rule and the shared model."""
 
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -77,6 +78,8 @@ class SiteFit:
         self.rule_loss = self.compute_loss(RuleForecaster())
         self.regression: Forecaster = RuleForecaster()
         self.regression_loss = self.rule_loss
+        self._short_history = None if count else history
+        self._delay_hours = delay_hours
         if count < 2:
             return
         # Each of two fits leaves out every other scored window, so the loss is out of sample.
@@ -104,9 +107,9 @@ class SiteFit:
         return compute_pinball_loss(quantiles, self._actual[rows])
 
     def create_blend(self, parent: Forecaster) -> Forecaster:
-        """Blend the rule, the regression and `parent`. Without a window it returns `parent`."""
-        if len(self._hours) == 0:
-            return parent
+        """Blend the rule, the regression and `parent`."""
+        if self._short_history is not None:
+            return _blend_on_short_history(parent, self._short_history, self._delay_hours)
         members, losses = (
             [RuleForecaster(), self.regression],
             [self.rule_loss, self.regression_loss],
@@ -114,8 +117,34 @@ class SiteFit:
         if not isinstance(parent, RuleForecaster):
             members.append(parent)
             losses.append(self.compute_loss(parent))
-        ratios = [min(losses) / loss if loss > 0 else 1 for loss in losses]
-        return BlendedForecaster(members, np.array(ratios, np.float32) ** _WEIGHT_EXPONENT)
+        return _blend_by_loss(members, losses)
+
+
+def _blend_by_loss(members: list[Forecaster], losses: list[float]) -> Forecaster:
+    ratios = [min(losses) / loss if loss > 0 else 1 for loss in losses]
+    return BlendedForecaster(members, np.array(ratios, np.float32) ** _WEIGHT_EXPONENT)
+
+
+def _blend_on_short_history(
+    parent: Forecaster, history: HourlySeries, delay_hours: int
+) -> Forecaster:
+    """Compare `parent` with the rule on partial windows in the later half of the readings."""
+    rule = RuleForecaster()
+    hours = history.start_hour + np.flatnonzero(np.isfinite(history.values))
+    # The rule needs a day of context to be a meaningful baseline.
+    if len(hours) < 2 * HORIZON_HOURS or isinstance(parent, RuleForecaster):
+        return rule
+    hours = hours[len(hours) // 2 :]
+    hours = hours[:: math.ceil(len(hours) / _SCORED_WINDOW_COUNT)]
+    windows = history.get_windows(hours - CONTEXT_HOURS, CONTEXT_HOURS)
+    windows[:, max(CONTEXT_HOURS - delay_hours, 0) :] = np.nan
+    actual = history.get_windows(hours, HORIZON_HOURS)
+    members = [rule, parent]
+    losses = [
+        compute_pinball_loss(member.compute_quantiles(windows, hours), actual) for member in members
+    ]
+    # Equal losses are no evidence for `parent`, as with constant or wholly hidden readings.
+    return _blend_by_loss(members, losses) if losses[1] < losses[0] else rule
 
 
 def tune_policy(policy: Policy, meter: HourlySeries, prices: HourlySeries | None = None) -> Policy:

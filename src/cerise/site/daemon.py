@@ -17,7 +17,7 @@ from cerise.concurrency import run_until_first
 from cerise.config.alliance import Role, load_alliance
 from cerise.config.units import format_time
 from cerise.errors import CeriseError, InputError
-from cerise.files import write_file_atomically
+from cerise.files import create_private_directory, write_file_atomically
 from cerise.identity.manifests import install_manifest
 from cerise.learning.history.series import Series, SeriesKind
 from cerise.site.apply_command import APPLY_TIMEOUT_SECONDS, ApplyCommand
@@ -70,7 +70,7 @@ class SiteDaemon:
         directory.history.list_series()
         self._history_digest = b""
         self._apply_durations: deque[float] = deque(maxlen=_APPLY_DURATION_COUNT)
-        directory.data_directory.mkdir(mode=0o700, exist_ok=True)
+        create_private_directory(directory.data_directory)
         self._command = ApplyCommand(
             self.settings.apply_command, directory.data_directory / "apply.lock"
         )

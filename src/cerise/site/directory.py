@@ -14,7 +14,7 @@ import structlog
 from cerise.config.alliance import MANIFEST_FILE_NAME, read_manifest
 from cerise.config.layout import NodeDirectory
 from cerise.errors import InputError
-from cerise.files import write_file_atomically
+from cerise.files import create_private_directory, write_file_atomically
 from cerise.identity.renewal import get_secret_path
 from cerise.learning.history.series import Series, SeriesKind
 from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore, SeriesSummary
@@ -132,7 +132,8 @@ class SiteDirectory(NodeDirectory):
         if self.path.exists() and any(self.path.iterdir()):
             raise InputError(f"{self.path} is not empty; choose a new directory")
         manifest = read_manifest(cluster_directory)
-        self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
+        self.path.parent.mkdir(parents=True, exist_ok=True)
+        create_private_directory(self.path)
         fields = {"format_version": FORMAT_VERSION, **msgspec.structs.asdict(settings)}
         command = msgspec.json.encode(fields.pop("apply_command")).decode()
         lines = [

@@ -11,6 +11,7 @@ import msgspec
 import numpy as np
 
 from cerise.errors import InputError, StorageError
+from cerise.files import create_private_directory
 from cerise.learning.history.series import Series, SeriesKind, Values
 from cerise.learning.history.store import AppendResult, HistoryStore
 from cerise.rounds.distribution.readings import MAX_POWER_KW, STEP_SECONDS
@@ -92,7 +93,7 @@ def store_readings(
     now = time.time()
     rows = [_convert_reading(reading, now) for reading in readings]
     path = store.path.with_name("readings.sqlite3")
-    path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+    create_private_directory(path.parent)
     try:
         with closing(sqlite3.connect(path, isolation_level=None)) as connection:
             prepare_database(connection, path, _SCHEMA, FORMAT_VERSION)
