@@ -17,6 +17,7 @@ from cerise.identity.principal import TokenRole
 from cerise.learning.history.series import Series, SeriesKind
 from cerise.learning.history.store import HistoryStore
 from cerise.rounds.distribution.readings import ReadingReceiver, split_periods
+from cerise.site.forwarding import ReadingForwarder
 from cerise.site.readings import Reading, store_readings
 from cerise.transport.http.messages import Request
 from tests.support.event_loop import run_in_loop
@@ -135,3 +136,35 @@ def test_first_readings_sync_every_new_directory_entry(tmp_path):
         store_readings(store, "main", [create_reading(0, 5, duration_seconds=300)], False)
 
     assert synced_paths >= {tmp_path, tmp_path / "data"}
+
+
+@run_in_loop
+async def test_operator_erases_a_partial_total_but_not_what_the_site_lacks(tmp_path):
+    site_store, store = HistoryStore(tmp_path / "site"), HistoryStore(tmp_path / "operator")
+    receiver = ReadingReceiver(store)
+    task = asyncio.create_task(receiver.run())
+    with mock.patch("cerise.site.forwarding.read_unverified_principal"):
+        forwarder = ReadingForwarder(mock.Mock(), "", site_store)
+
+    async def forward_meters(**meters):
+        site_store.append_series(
+            Series(name, SeriesKind.LOAD, "kW", START, 900, np.array(values, float))
+            for name, values in meters.items()
+        )
+        periods = forwarder._read_periods()
+        request = Request(
+            *({}, {}, b"", mock.Mock(role=TokenRole.SITE, site_index=1), None),
+            msgspec.json.encode(list(periods.values())),
+        )
+        await receiver.handle_upload(request)
+        return store.read_series("site-1").values
+
+    assert (await forward_meters(office=[1, 2, 3], hall=[90])).tolist() == [91, 2, 3]
+    totals = await forward_meters(hall=[90, np.nan, 80, np.nan], office=[1, 2, 3, 4, 5])
+    np.testing.assert_equal(totals, [91, np.nan, 83, 4, 5])
+    totals = await forward_meters(hall=[np.nan] * 6 + [70], office=[np.nan] * 7 + [6])
+    np.testing.assert_equal(totals, [91, np.nan, 83] + [np.nan] * 4 + [6])
+
+    site_store.remove_series(["office", "hall"])
+    assert (await forward_meters(office=[91, np.nan, np.nan, 9]))[2:4].tolist() == [83, 9]
+    task.cancel()

@@ -7,6 +7,7 @@ import random
 from dataclasses import replace
 
 import msgspec
+import numpy as np
 import structlog
 
 from cerise.errors import CeriseError, UnavailableError
@@ -93,6 +94,7 @@ class ReadingForwarder:
             return {}
         total = sum_channels("", meters)
         step_seconds = math.gcd(total.interval_seconds, total.first_start)
-        return split_periods(
-            total.resample(STEP_SECONDS if step_seconds % STEP_SECONDS else step_seconds)
-        )
+        total = total.resample(STEP_SECONDS if step_seconds % STEP_SECONDS else step_seconds)
+        presences = [replace(each, values=np.isfinite(each.values) * 1.0) for each in meters]
+        counts = sum_channels("", presences).resample(total.interval_seconds).values
+        return split_periods(total, replace(total, values=np.where(counts > 0, counts, np.nan)))

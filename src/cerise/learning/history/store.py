@@ -184,6 +184,26 @@ class HistoryStore:
             names.record_additions(previous_names, is_forwarded)
             return results
 
+    def erase_values(self, masks: Iterable[Series]) -> None:
+        """Durably erase, from the series of each mask's name, the intervals where it is not NaN."""
+        with self._open_transaction("IMMEDIATE") as connection:
+            for mask in masks:
+                for chunk_start, data in connection.execute(
+                    'SELECT start, "values" FROM chunks WHERE name = ? AND start > ? AND start < ?',
+                    (mask.name, mask.first_start - CHUNK_SECONDS, mask.end),
+                ).fetchall():
+                    stored = _decode_chunk(mask, chunk_start, data)
+                    step_seconds = math.gcd(
+                        stored.interval_seconds, mask.interval_seconds, mask.first_start
+                    )
+                    part = mask.resample(step_seconds).select_range(chunk_start, stored.end)
+                    values = stored.resample(step_seconds).values
+                    values = np.where(np.isnan(part.values), values, np.nan).astype("<f8")
+                    connection.execute(
+                        'UPDATE chunks SET "values" = ? WHERE name = ? AND start = ?',
+                        (values.tobytes(), mask.name, chunk_start),
+                    )
+
     def rename_meter(self, old_name: str, new_name: str, get_first_round: FirstRoundLookup) -> None:
         """Move a load and its ledger entry to `new_name`, whose own readings take precedence.
 

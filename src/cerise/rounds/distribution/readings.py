@@ -8,6 +8,7 @@ import asyncio
 import base64
 import hashlib
 import time
+from dataclasses import replace
 from typing import Annotated, Literal
 
 import msgspec
@@ -29,10 +30,15 @@ MAX_UPLOAD_BYTES = 3 << 20
 MAX_POWER_KW = 1e8
 # The uploads of this period share a transaction, whose check for copies reads every site's hashes.
 _BATCH_SECONDS = 1.0
+# The bits of a NaN that no arithmetic yields. Release 0.3.0 reads it as any missing value.
+_INCOMPLETE_BITS = 0x7FF8_0000_0000_0001
 
 
 class Period(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """Mean power in kW from Unix time `start`, as little-endian float64. NaN is missing."""
+    """Mean power in kW from Unix time `start`, as little-endian float64. NaN is missing.
+
+    The NaN of _INCOMPLETE_BITS erases a stored value, since only some of the meters have one.
+    """
 
     start: Annotated[int, msgspec.Meta(multiple_of=STEP_SECONDS)]
     interval_seconds: Literal[300, 600, 900, 1200, 1800, 3600]
@@ -51,22 +57,37 @@ def get_forwarded_range() -> tuple[int, int]:
     return end - PERIOD_COUNT * CHUNK_SECONDS, end
 
 
-def split_periods(series: Series) -> dict[str, Period]:
-    """Return, by a digest of its times and values, each forwarded period that has readings."""
+def split_periods(series: Series, coverage: Series | None = None) -> dict[str, Period]:
+    """Return, by a digest of its times and values, each forwarded period that has readings.
+
+    `coverage` has the grid of `series`, and is not NaN wherever any meter has a value.
+    """
     periods = {}
     first_start, end = get_forwarded_range()
     first_start = max(first_start, series.first_start - series.first_start % CHUNK_SECONDS)
     for start in range(first_start, min(end, series.end), CHUNK_SECONDS):
-        part = series.select_range(start, start + CHUNK_SECONDS).trim_missing()
-        if len(part.values):
-            canonical = np.nan_to_num(part.resample(STEP_SECONDS).values.astype("<f4"), nan=np.inf)
-            digest = hashlib.sha256(b"%d %b" % (part.first_start, canonical.tobytes())).digest()
+        covered = (coverage or series).select_range(start, start + CHUNK_SECONDS).trim_missing()
+        if len(covered.values):
+            part = series.select_range(covered.first_start, covered.end)
+            known = part.trim_missing()
+            canonical = np.nan_to_num(known.resample(STEP_SECONDS).values.astype("<f4"), nan=np.inf)
+            digest = hashlib.sha256(b"%d %b" % (known.first_start, canonical.tobytes())).digest()
+            values = part.values.astype("<f8")
+            values.view("<u8")[np.isnan(values) & ~np.isnan(covered.values)] = _INCOMPLETE_BITS
             periods[base64.b64encode(digest[:12]).decode()] = Period(
                 part.first_start,
                 part.interval_seconds,  # type: ignore[arg-type]
-                part.values.astype("<f8").tobytes(),
+                values.tobytes(),
             )
     return periods
+
+
+def _list_incomplete_masks(parts: list[Series]) -> list[Series]:
+    return [
+        replace(part, values=np.where(is_incomplete, 1.0, np.nan))
+        for part in parts
+        if (is_incomplete := part.values.view("<u8") == _INCOMPLETE_BITS).any()
+    ]
 
 
 def _format_series_name(principal: Principal) -> str:
@@ -129,8 +150,10 @@ class ReadingReceiver:
     def _store_uploads(self, uploads: list[list[Series]]) -> list[CeriseError | None]:
         """Store `uploads` together, or else each half, so that one refusal affects no other."""
         try:
-            parts = (part for upload in uploads for part in upload)
+            parts = [part for upload in uploads for part in upload]
             self._store.append_series(parts, replace_values=True, is_forwarded=True)
+            if masks := _list_incomplete_masks(parts):
+                self._store.erase_values(masks)
         except InputError:
             if len(uploads) > 1:
                 middle = len(uploads) // 2

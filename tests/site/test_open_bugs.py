@@ -1,0 +1,71 @@
+"""Expected failures of the site daemon. README.md lists them under its known issues."""
+
+import asyncio
+
+import pytest
+
+from tests.site.test_accounts import create_job, stopped_cluster
+from tests.site.test_bookings import harness
+from tests.site.test_daemon_faults import depot
+from tests.site.test_freshness import Machine
+from tests.support.event_loop import run_in_loop, wait_until_true
+
+__all__ = ["depot", "harness", "stopped_cluster"]
+
+
+@pytest.mark.xfail(reason="a high time is kept for two models", raises=AssertionError, strict=True)
+def test_fresh_model_is_used_after_a_clock_correction():
+    machine = Machine()
+    machine.confirm(99, error_seconds=7200)
+    machine.receive_model(100)
+
+    assert machine.select_version() == 100
+
+
+@pytest.mark.xfail(reason="a failed call may have started the load", raises=AssertionError)
+@run_in_loop
+async def test_interval_that_was_never_applied_is_not_booked(harness):
+    async with harness.run_daemon(jobs=[harness.create_job(0, 3600)]):
+        await harness.daemon.site.start_synchronization()
+        harness.failure_path.touch()
+        harness.set_time(-14)
+        await wait_until_true(lambda: harness.daemon.site.is_equipment_failing)
+        harness.set_time(50)
+        for _ in range(100):
+            if (bookings := await harness.list_bookings()) != [(2000, 0, 3600)]:
+                break
+            await asyncio.sleep(0.05)
+
+        assert bookings == []
+
+
+@pytest.mark.xfail(reason="a site lists its shifts once in each interval", raises=AssertionError)
+@run_in_loop
+async def test_decision_counts_a_shift_that_was_booked_after_the_listing(harness):
+    async with harness.run_daemon(jobs=[harness.create_job(0, 600)]):
+        site = harness.daemon.site
+        harness.set_time(-40)
+        await asyncio.sleep(0.2)
+        await site.reconcile_shifts()
+        await harness.request_unmarked_shift(1500)
+        harness.set_time(-14)
+        await wait_until_true(lambda: site.decided_until > harness.start)
+
+        assert site.get_setpoints()[-1].home_kw == pytest.approx(1500, abs=1)
+
+
+@pytest.mark.xfail(reason="only earlier slow calls lengthen the lead", raises=AssertionError)
+@run_in_loop
+async def test_first_slow_command_makes_no_job_late(depot, monkeypatch):
+    async def run_command(_command, _path):
+        if depot.seconds == 285:
+            depot.seconds += 45
+
+    monkeypatch.setattr("cerise.site.apply_command.ApplyCommand.run_command", run_command)
+    depot.create_files(apply_command=("true",))
+    async with depot.run_daemon() as site:
+        await depot.post_job(create_job(50, 600, 300, 600))
+        depot.seconds = 285
+        await depot.wait_for_power(400, 600)
+
+        assert site.list_jobs()[0].delivered_kwh == pytest.approx(50)
