@@ -13,6 +13,10 @@ class InputError(CeriseError, ValueError):
     exit_code = 2
 
 
+class UnknownNameError(InputError):
+    """The manifest has no such region, line or operator. A later revision may have it."""
+
+
 class UnavailableError(CeriseError):
     """The cluster did not give a final answer before the timeout."""
 

@@ -64,3 +64,27 @@ def test_invalid_value_names_the_cause(
 ) -> None:
     with pytest.raises(InputError, match=expected_message):
         parse(text)
+
+
+@pytest.mark.parametrize(
+    "suffix",
+    [
+        "T14.30Z",
+        " 16.30+02:00",
+        "T20:00:00+05.30",
+        "T14:30.5Z",
+        "T14,5Z",
+        "114:30Z",
+        "T14:30+01:75",
+    ],
+)
+def test_time_that_would_be_misread_is_refused(suffix):
+    with pytest.raises(InputError, match="RFC 3339"):
+        parse_time_seconds(f"2030-01-31{suffix}")
+
+
+@pytest.mark.parametrize(
+    "text", ["2030-01-31T14:30Z", "2030-01-31 16:30:00.000+0200", "20300131t143000z"]
+)
+def test_other_unambiguous_times_are_accepted(text):
+    assert parse_time_seconds(text) == parse_time_seconds("2030-01-31T14:30:00Z")

@@ -190,3 +190,9 @@ def test_size_limits_apply_before_the_request_ends(cluster: LocalCluster) -> Non
     assert list_statuses(exchange_bytes(cluster, b"GET / HTTP/1.1\r\nX: " + b"x" * 30_000)) == [431]
     assert list_statuses(exchange_bytes(cluster, endless_chunk.encode())) == [413]
     assert list_statuses(exchange_bytes(cluster, expectation.encode())) == [413]
+
+
+@pytest.mark.parametrize(("body", "expected_status"), [({}, 200), (b"null", 200), ({"a": 1}, 400)])
+def test_cancellation_takes_an_empty_object(cluster, body, expected_status):
+    path = f"/v1/shifts/{create_shift_id()}/cancellation"
+    assert call_api(cluster, issue_test_token(cluster), "POST", path, body)[0] == expected_status

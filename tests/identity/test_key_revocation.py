@@ -2,10 +2,13 @@
 
 import asyncio
 import contextlib
+import itertools
 import shutil
+import time
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
+from unittest import mock
 
 import msgspec
 import pytest
@@ -164,6 +167,37 @@ async def test_client_of_a_replaced_gateway_asks_another_and_disconnects(
             await asyncio.wait_for(gateway.closed.wait(), TIMEOUT_SECONDS)
 
     assert gateway.received.count(replacement.token.encode()) == 1
+    assert read_manifest(stale_directory) == read_manifest(replacement.cluster.path)
+
+
+@run_in_loop
+async def test_one_poll_asks_gateways_until_one_replies(
+    replacement: Replacement, stale_directory: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    poll_manifest = channel.RegionChannel._poll_manifest
+
+    async def poll_once(region_channel: channel.RegionChannel) -> None:
+        region_channel.connect()
+        await region_channel._wait_for_link(time.monotonic() + TIMEOUT_SECONDS)
+        # OldGateway reads one frame at a time.
+        await asyncio.sleep(0.2)
+        region_channel._random.uniform = mock.Mock(
+            side_effect=itertools.chain([0], itertools.repeat(1))
+        )
+        await poll_manifest(region_channel)
+
+    # The only running gateway comes last.
+    monkeypatch.setattr(
+        "random.shuffle", lambda nodes: nodes.sort(key=lambda node: node.name == RUNNING_NAME)
+    )
+    monkeypatch.setattr("random.Random.choice", lambda _random, nodes: nodes[-1])
+    monkeypatch.setattr(channel.RegionChannel, "_poll_manifest", poll_once)
+    monkeypatch.setattr(pool, "_MAX_SILENCE_SECONDS", 2 * TIMEOUT_SECONDS)
+
+    with contextlib.closing(OldGateway(replacement.old_cluster)) as gateway:
+        async with AsyncClient(stale_directory, replacement.token, on_revocation=print):
+            await asyncio.wait_for(gateway.closed.wait(), 20)
+
     assert read_manifest(stale_directory) == read_manifest(replacement.cluster.path)
 
 

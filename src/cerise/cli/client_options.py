@@ -13,15 +13,16 @@ import click
 
 from cerise.cli.common import cluster_option, format_option
 from cerise.client import AsyncClient
-from cerise.config.alliance import load_alliance
+from cerise.config.alliance import Alliance, load_alliance
 from cerise.config.units import format_time, parse_duration_seconds, parse_time_seconds
-from cerise.errors import AuthorizationError, InputError
+from cerise.errors import AuthorizationError, InputError, UnknownNameError
 from cerise.identity.credentials import load_default_token
 from cerise.identity.principal import MAX_TOKEN_LENGTH, TokenRole
 from cerise.protocol.codes import INTERVAL_SECONDS
 from cerise.protocol.shifts import MAX_INTERVAL, parse_start_seconds
 
 REFUSED_EXIT_CODE = 3
+_MANIFEST_ROLES = (TokenRole.VIEWER, TokenRole.CONTROL, TokenRole.OPERATOR, TokenRole.SITE)
 
 _Result = TypeVar("_Result")
 
@@ -34,6 +35,7 @@ class ClusterAccess:
     ) -> None:
         self.alliance = load_alliance(directory)
         self.topology = self.alliance.topology
+        self.has_sent_request = False
         self._directory = directory
         self._token = token
         self._operator_index = (
@@ -62,10 +64,25 @@ class ClusterAccess:
         return tokens or [self.find_token(role)]
 
     def create_client(self, token: str) -> AsyncClient:
-        return AsyncClient(self._directory, token, timeout_seconds=self._timeout_seconds)
+        client = AsyncClient(self._directory, token, timeout_seconds=self._timeout_seconds)
+        client.adopt_alliance(self.alliance)
+        return client
+
+    def adopt_alliance(self, alliance: Alliance) -> None:
+        """Switch to a client's manifest if its revision is higher."""
+        if alliance.revision > self.alliance.revision:
+            self.alliance, self.topology = alliance, alliance.topology
+
+    def refresh_manifest(self) -> None:
+        """Adopt a gateway's manifest, if there is a token and a gateway responds."""
+        with contextlib.suppress(AuthorizationError, InputError):
+            client = self.create_client(self.find_token(*_MANIFEST_ROLES))
+            asyncio.run(client.refresh_manifest())
+            self.adopt_alliance(client.alliance)
 
     def run_client(self, token: str, use: Callable[[AsyncClient], Awaitable[_Result]]) -> _Result:
         """Return `await use(client)` for a new client."""
+        self.has_sent_request = True
         # Not the task's result, whose repr Python 3.11 builds when it restores the SIGINT handler.
         results: list[_Result] = []
 
@@ -105,7 +122,15 @@ def access_options(function: Callable[..., None]) -> Callable[..., None]:
         if token is not None and operator is not None:
             raise InputError("--operator selects a stored token; omit it, or omit the token")
         timeout_seconds = parse_duration_seconds(timeout)
-        function(ClusterAccess(cluster_directory, token, operator, timeout_seconds), **options)
+        access = ClusterAccess(cluster_directory, token, operator, timeout_seconds)
+        try:
+            function(access, **options)
+        except UnknownNameError:
+            # A client has looked for a newer manifest itself, and may have changed something.
+            if access.has_sent_request:
+                raise
+            access.refresh_manifest()
+            function(access, **options)
 
     return run_command
 

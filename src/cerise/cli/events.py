@@ -90,6 +90,9 @@ def command(
     **selection: Any,
 ) -> None:
     """Show the acceptances, cancellations, revocations and attestations of an operator's shifts."""
+    if follow and since is not None:
+        # The cursor needs a position for every region.
+        access.refresh_manifest()
     start_cursor = format_cursor(get_start_timestamps(len(access.topology.regions), cursor, since))
     if selection["line"] is None:
         token = access.find_token(TokenRole.OPERATOR)
@@ -101,7 +104,7 @@ def command(
         access.run_client(token, lambda client: _follow_events(client, start_cursor, selection))
         return
     batch = access.run_client(
-        token, lambda client: client.read_events(start_cursor, limit=limit, **selection)
+        token, lambda client: client.read_events(cursor, since=since, limit=limit, **selection)
     )
     print_result(batch, lambda: _format_batch(batch))
     if batch.unavailable_regions:

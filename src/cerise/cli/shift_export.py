@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import functools
 import os
 import sys
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -53,24 +55,33 @@ def _plan_scans(access: ClusterAccess, line: str | None, source: str | None) -> 
 
 async def _run_scans(
     access: ClusterAccess,
-    scans: list[_Scan],
+    plan_scans: Callable[[], list[_Scan]],
     run_scan: Callable[[AsyncClient, str, int | None], Awaitable[None]],
 ) -> None:
-    """Call `run_scan(client, region, direction)` for each scan, a few at a time in each region."""
-    semaphores = {scan.region_index: asyncio.Semaphore(_SCANS_PER_REGION) for scan in scans}
+    """Call `run_scan(client, region, direction)` for each scan, a few at a time in each region.
+
+    A gateway may send a manifest with further regions, so the plan is repeated afterwards.
+    """
+    semaphores: dict[int, asyncio.Semaphore] = defaultdict(
+        lambda: asyncio.Semaphore(_SCANS_PER_REGION)
+    )
 
     async def start_scan(scan: _Scan) -> None:
         async with semaphores[scan.region_index], access.create_client(scan.token) as client:
             await run_scan(client, access.topology.regions[scan.region_index].name, scan.direction)
+            access.adopt_alliance(client.alliance)
 
-    await asyncio.gather(*map(start_scan, scans))
+    finished_scans: set[_Scan] = set()
+    while scans := [scan for scan in plan_scans() if scan not in finished_scans]:
+        await asyncio.gather(*map(start_scan, scans))
+        finished_scans.update(scans)
 
 
 async def _scan_pages(
     access: ClusterAccess,
     query: ExportQuery,
-    scans: list[_Scan],
-    consume: Callable[[ShiftPage], None],
+    plan_scans: Callable[[], list[_Scan]],
+    consume: Callable[[ShiftCodec, ShiftPage], None],
 ) -> None:
     """Pass each page to `consume` on one thread, while the next ones arrive."""
     loop = asyncio.get_running_loop()
@@ -80,12 +91,13 @@ async def _scan_pages(
         async for page in client.scan_pages(region, query.create_filter(direction)):
             if previous is not None:
                 await previous
-            previous = loop.run_in_executor(executor, consume, page)
+            codec = ShiftCodec(client.alliance.topology)
+            previous = loop.run_in_executor(executor, consume, codec, page)
         if previous is not None:
             await previous
 
     with ThreadPoolExecutor(1) as executor:
-        await _run_scans(access, scans, run_scan)
+        await _run_scans(access, plan_scans, run_scan)
 
 
 @contextlib.contextmanager
@@ -152,19 +164,20 @@ def run_export(
         raise InputError(
             "--summary excludes --at, --since and --include-refused; pass --start and --end"
         )
-    scans = _plan_scans(access, line, source)
-    codec = ShiftCodec(access.topology)
+    plan_scans = functools.partial(_plan_scans, access, line, source)
+    # An unknown name or a missing token fails before anything is written.
+    plan_scans()
     with _open_writer(
         output_path, SUMMARY_SCHEMA if is_summary else export.SHIFT_SCHEMA
     ) as write_table:
 
-        def consume_page(page: ShiftPage) -> None:
+        def consume_page(codec: ShiftCodec, page: ShiftPage) -> None:
             if len(table := query.create_table(codec, page)) > 0:
                 write_table(table)
 
         if is_summary:
             summary = EnergySummary(query)
-            asyncio.run(_run_scans(access, scans, summary.add_region))
+            asyncio.run(_run_scans(access, plan_scans, summary.add_region))
             write_table(summary.create_table(access.topology))
         else:
-            asyncio.run(_scan_pages(access, query, scans, consume_page))
+            asyncio.run(_scan_pages(access, query, plan_scans, consume_page))

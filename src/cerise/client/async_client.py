@@ -1,20 +1,22 @@
 """The asyncio client."""
 
 import asyncio
+import contextlib
+import functools
 import itertools
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable, Sequence
 from datetime import datetime
 from pathlib import Path
-from typing import Self, TypeVar
+from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 import msgspec
 
-from cerise.client.channel import RegionChannel
+from cerise.client.channel import RegionChannel, fetch_manifest
 from cerise.client.manifest import ManifestTracker
 from cerise.client.revocations import RevocationCallback, RevocationHandler, ShiftKey
 from cerise.concurrency import cancel_tasks
 from cerise.config.alliance import Alliance, Role
-from cerise.errors import AuthorizationError, InputError, UnavailableError
+from cerise.errors import AuthorizationError, InputError, UnavailableError, UnknownNameError
 from cerise.identity.principal import TokenRole, read_unverified_principal
 from cerise.protocol import control, events, lines
 from cerise.protocol.changes import LineChange, convert_to_interval, encode_change
@@ -35,8 +37,48 @@ DEFAULT_TIMEOUT_SECONDS = 5.0
 _BATCH_SIZE = 500
 # As many requests as one of two idle gateways admits.
 _CONCURRENT_BATCH_COUNT = 8
+_RELEASE_KINDS = frozenset((Kind.CANCEL, Kind.ACKNOWLEDGE_REVOCATION))
 
+_Parameters = ParamSpec("_Parameters")
 _Result = TypeVar("_Result")
+_Method = Callable[Concatenate["AsyncClient", _Parameters], Coroutine[Any, Any, _Result]]
+
+
+def _repeat_for_new_names(method: _Method[_Parameters, _Result]) -> _Method[_Parameters, _Result]:
+    """Look for a newer manifest before a name is refused. `method` checks names before it sends."""
+
+    @functools.wraps(method)
+    async def call_method(
+        client: "AsyncClient", /, *args: _Parameters.args, **kwargs: _Parameters.kwargs
+    ) -> _Result:
+        try:
+            return await method(client, *args, **kwargs)
+        except UnknownNameError:
+            await client.refresh_manifest()
+        return await method(client, *args, **kwargs)
+
+    return call_method
+
+
+def _repeat_for_new_regions(method: _Method[_Parameters, _Result]) -> _Method[_Parameters, _Result]:
+    """Repeat the idempotent `method` if the client learned of a region while it ran."""
+
+    @functools.wraps(method)
+    async def call_method(
+        client: "AsyncClient", /, *args: _Parameters.args, **kwargs: _Parameters.kwargs
+    ) -> _Result:
+        while True:
+            region_count = len(client.alliance.topology.regions)
+            try:
+                result = await method(client, *args, **kwargs)
+            except UnavailableError:
+                if len(client.alliance.topology.regions) == region_count:
+                    raise
+            else:
+                if len(client.alliance.topology.regions) == region_count:
+                    return result
+
+    return call_method
 
 
 def _raise_for_caller_error(shift: Shift) -> Shift:
@@ -104,7 +146,14 @@ class AsyncClient:
     async def __aenter__(self) -> Self:
         self._revocations.callback = self._on_revocation
         self.subscribe(self._list_subscriptions())
-        self.subscribe([self.alliance.topology.regions[self._principal.region_index].name])
+        home_index = self._principal.region_index
+        if home_index >= len(self.alliance.topology.regions):
+            await self.refresh_manifest()
+        if home_index >= len(self.alliance.topology.regions):
+            raise InputError(
+                f"the manifest lacks the token's region_index={home_index}; get a new alliance.json"
+            )
+        self._subscribe_region(home_index)
         return self
 
     async def __aexit__(self, *_exception: object) -> None:
@@ -119,6 +168,12 @@ class AsyncClient:
     def adopt_alliance(self, alliance: Alliance) -> None:
         """Switch to `alliance`, which the caller has verified, if its revision is higher."""
         self._tracker.adopt_alliance(alliance)
+
+    async def refresh_manifest(self) -> None:
+        """Adopt the manifest of the first gateway that responds, if any does and it is newer."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(self.timeout_seconds):
+                await fetch_manifest(self._tracker, self._token, self.timeout_seconds / 4)
 
     def subscribe(self, regions: Iterable[str]) -> None:
         """With `on_revocation`, stay connected to the source `regions`.
@@ -135,12 +190,17 @@ class AsyncClient:
 
     async def request_shift(self, request: ShiftRequest) -> Shift:
         """Return the decision on `request`, or raise InputError if it is invalid."""
-        if request.replaces is not None:
-            return _raise_for_caller_error((await self.request_shifts([request]))[0])
-        codec = self._tracker.codec
-        encoded = codec.get_region_index(request.source), codec.encode_request(request)
-        return _raise_for_caller_error((await self._resolve_requests((encoded,)))[0])
+        if request.replaces is None:
+            codec = self._tracker.codec
+            try:
+                encoded = codec.get_region_index(request.source), codec.encode_request(request)
+            except UnknownNameError:
+                pass
+            else:
+                return _raise_for_caller_error((await self._resolve_requests((encoded,)))[0])
+        return _raise_for_caller_error((await self.request_shifts([request]))[0])
 
+    @_repeat_for_new_names
     async def request_shifts(self, requests: Sequence[ShiftRequest]) -> list[Shift]:
         """Return each request's own decision, in order.
 
@@ -171,6 +231,8 @@ class AsyncClient:
                     self._revocations.confirm_replacement(key, shifts[index])
         return shifts
 
+    @_repeat_for_new_names
+    @_repeat_for_new_regions
     async def list_shifts(self, source: str | None = None) -> ShiftListing:
         """Return the token's unfinished shifts that hold capacity, from `source` or any region."""
 
@@ -209,6 +271,8 @@ class AsyncClient:
         """Confirm that a revoked shift's load has stopped, which frees its capacity."""
         return await self._resolve_reference(Kind.ACKNOWLEDGE_REVOCATION, shift_id, source)
 
+    @_repeat_for_new_names
+    @_repeat_for_new_regions
     async def list_lines(
         self, start: datetime | None = None, interval_count: int = 12, source: str | None = None
     ) -> lines.LineListing:
@@ -224,6 +288,7 @@ class AsyncClient:
         ]
         return lines.LineListing(sorted(statuses, key=lambda status: status.line), errors)
 
+    @_repeat_for_new_names
     async def change_line(
         self, line: str, source: str, change: LineChange
     ) -> lines.LineChangeResult:
@@ -241,6 +306,8 @@ class AsyncClient:
             ) from None
         return lines.describe_result(topology, call, result)
 
+    @_repeat_for_new_names
+    @_repeat_for_new_regions
     async def read_events(
         self,
         cursor: str | None = None,
@@ -291,6 +358,7 @@ class AsyncClient:
             if page.rows:
                 yield page
 
+    @_repeat_for_new_names
     async def read_totals(
         self, region: str, shift_filter: control.ShiftFilter
     ) -> list[control.RouteTotal]:
@@ -304,15 +372,20 @@ class AsyncClient:
                 return totals
             call = control.ReadTotals(filter=shift_filter, cursor=page.next_interval)
 
+    @_repeat_for_new_names
     async def get_health(self, region: str) -> RegionHealth:
         """Return the state of the region's replicas, and the counters of one of its gateways."""
         channel = self._get_channel(self._tracker.codec.get_region_index(region))
         return await channel.call(control.GetStatus(), RegionHealth, self.timeout_seconds)
 
     def _select_regions(self, source: str | None) -> Sequence[int]:
-        if source is None:
-            return range(len(self.alliance.topology.regions))
-        return [self._tracker.codec.get_region_index(source)]
+        """Also ask their gateways for the manifest, which then arrives before any response."""
+        indexes: Sequence[int] = range(len(self.alliance.topology.regions))
+        if source is not None:
+            indexes = [self._tracker.codec.get_region_index(source)]
+        for index in indexes:
+            self._get_channel(index).request_manifest()
+        return indexes
 
     def _handle_revision(self) -> None:
         for channel in self._channels.values():
@@ -363,7 +436,9 @@ class AsyncClient:
             else:
                 shifts += await self._resolve_in_batches(requests)
         finally:
-            self._revocations.endings.finish_call(call_number, shifts)
+            # A pushed revocation does not show that a cancellation or acknowledgement arrived.
+            is_release = bool(requests) and requests[0][1][5] in _RELEASE_KINDS
+            self._revocations.endings.finish_call(call_number, shifts, keeps_responses=is_release)
         return shifts
 
     def _open_channel(self, region_index: int, fields: RequestFields) -> RegionChannel:
@@ -409,6 +484,8 @@ class AsyncClient:
             ]
         )
 
+    @_repeat_for_new_names
+    @_repeat_for_new_regions
     async def _resolve_reference(self, kind: Kind, shift_id: str, source: str | None) -> Shift:
         request = encode_reference(kind, shift_id)
         if source is None and kind is Kind.CANCEL:
@@ -437,6 +514,13 @@ class AsyncClient:
             return msgspec.structs.replace(shift, source=None)
         # The region that did not answer may hold the shift.
         detail = f"region {shift.source}: {shift.detail}"
+        if (
+            kind is Kind.CANCEL
+            and shift.status == "rejected"
+            and any(each.status != "rejected" for each in results)
+        ):
+            # The other regions have recorded the cancellation.
+            return Shift(shift.id, "unknown", detail=detail)
         return msgspec.structs.replace(shift, source=None, detail=detail)
 
     async def _call_regions(

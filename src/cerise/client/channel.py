@@ -1,6 +1,7 @@
 """A client's access to one region: the asyncio driver of a SiteSession, and calls."""
 
 import asyncio
+import contextlib
 import random
 import time
 from collections.abc import Callable, Sequence
@@ -71,6 +72,8 @@ class RegionChannel:
         self._exchanges_by_tag: dict[int, _Exchange] = {}
         self._call_results: dict[int, bytes | CeriseError | None] = {}
         self._call_slots = asyncio.Semaphore(_MAX_CONCURRENT_CALL_COUNT)
+        # The links on which a request for the manifest has no reply yet.
+        self._manifest_links: set[Link] = set()
         self._manifest_task = asyncio.create_task(self._poll_manifest())
 
     @property
@@ -98,6 +101,12 @@ class RegionChannel:
         self._pool.set_gateways(gateways, time.monotonic())
         for link in list(self._pool.links):
             cast(GatewayConnection, link.transport).close_if_revoked()
+
+    def request_manifest(self) -> None:
+        """Ask on each open connection. A new connection asks by itself, before any request."""
+        for link in list(self._pool.links):
+            if link.is_open:
+                self._request_manifest(link)
 
     async def maintain_connection(self) -> None:
         """Stay connected until cancelled. Raise AuthorizationError if the token is refused."""
@@ -196,7 +205,8 @@ class RegionChannel:
             if welcome.manifest_revision > self._tracker.alliance.revision:
                 self._request_manifest(link)
         elif kind == SiteFrame.MANIFEST:
-            link.call_count -= 1
+            link.call_count -= link in self._manifest_links
+            self._manifest_links.discard(link)
             self._adopt_manifest(link, payload)
         elif kind in (SiteFrame.RESULT, SiteFrame.CALL_ERROR):
             (number,) = wire.CALL_HEADER.unpack_from(payload)
@@ -241,6 +251,9 @@ class RegionChannel:
         return result
 
     def _request_manifest(self, link: Link) -> None:
+        if link in self._manifest_links:
+            return
+        self._manifest_links = {link, *(each for each in self._manifest_links if each.is_open)}
         link.call_count += 1
         request = wire.MANIFEST_REQUEST.pack(self._tracker.alliance.revision)
         link.transport.write(encode_frame(SiteFrame.MANIFEST, request))
@@ -258,28 +271,42 @@ class RegionChannel:
         while True:
             await asyncio.sleep(MANIFEST_CHECK_SECONDS * self._random.uniform(0.5, 1.0))
             links = [link for link in self._pool.links if link.is_open]
-            for link in links:
-                self._request_manifest(link)
+            self.request_manifest()
             if len(links) == 1:
                 # It goes first, because it may know that the other must not get the token.
                 await self._wait_for_replies(links[0])
-                await self._ask_other_gateway(links[0].gateway.name)
+                await fetch_manifest(
+                    self._tracker, self._token, CONNECT_TIMEOUT_SECONDS, links[0].gateway.name
+                )
 
     async def _wait_for_replies(self, link: Link) -> None:
         await self._signal.wait_until(
             lambda: not (link.call_count and link.is_open), CONNECT_TIMEOUT_SECONDS
         )
 
-    async def _ask_other_gateway(self, excluded_name: str) -> None:
-        gateways = self._tracker.alliance.list_nodes(Role.GATEWAY)
-        gateway = self._random.choice([each for each in gateways if each.name != excluded_name])
-        channel = RegionChannel([gateway], self._tracker, self._token, lambda _shift: None)
-        channel._manifest_task.cancel()
-        try:
-            channel.connect()
-            link = await channel._wait_for_link(time.monotonic() + self._session.attempt_seconds)
-            await channel._wait_for_replies(link)
-        except CeriseError:
-            pass
-        finally:
-            channel.close()
+    async def _check_manifest(self, timeout_seconds: float) -> bool:
+        """Connect once, and return whether the gateway welcomed and sent any newer manifest."""
+        self._manifest_task.cancel()
+        self.connect()
+        (link,) = self._pool.links
+        await self._signal.wait_until(
+            lambda: (
+                link.state is not LinkState.CONNECTING and not (link.is_open and link.call_count)
+            ),
+            timeout_seconds,
+        )
+        return link.is_open and not link.call_count
+
+
+async def fetch_manifest(
+    tracker: ManifestTracker, token: str, attempt_seconds: float, excluded_name: str | None = None
+) -> None:
+    """Ask the gateways of all regions for a newer manifest, in random order, until one replies."""
+    gateways = list(tracker.alliance.list_nodes(Role.GATEWAY))
+    random.shuffle(gateways)
+    for gateway in gateways:
+        if gateway.name != excluded_name:
+            channel = RegionChannel([gateway], tracker, token, lambda _shift: None)
+            with contextlib.closing(channel):
+                if await channel._check_manifest(attempt_seconds):
+                    return

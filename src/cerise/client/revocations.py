@@ -66,13 +66,13 @@ class EndingTracker:
         self._call_numbers[number] = None
         return number
 
-    def finish_call(self, number: int, shifts: list[Shift]) -> None:
-        """Replace the outdated ones of the call's `shifts`, and record the ended ones."""
+    def finish_call(self, number: int, shifts: list[Shift], keeps_responses: bool = False) -> None:
+        """Record the ended `shifts`, and replace the outdated ones unless `keeps_responses`."""
         del self._call_numbers[number]
         for index, shift in enumerate(shifts):
             if shift.status in _ENDED_STATUSES:
                 self.record_ending(shift)
-            elif self._endings and shift.status in ("accepted", "unknown"):
+            elif self._endings and not keeps_responses and shift.status in ("accepted", "unknown"):
                 _, ending = self._endings.get((shift.source, shift.id), (0, shift))
                 if not _lacks_grant(ending):
                     shifts[index] = ending

@@ -14,7 +14,7 @@ from cerise.config.raft import RaftSettings
 from cerise.config.reservations import ReservationSettings
 from cerise.config.sharing import SharingSettings
 from cerise.config.training import TrainingSettings
-from cerise.errors import InputError
+from cerise.errors import UnknownNameError
 
 MAX_REGION_COUNT = 32
 MAX_LINE_COUNT = 127
@@ -119,5 +119,7 @@ def find_name_index(field: str, name: str, known_names: Sequence[str]) -> int:
     """Return the index of `name` in the lower-case `known_names`, or raise InputError."""
     normalized = name.strip().lower()
     if normalized not in known_names:
-        raise InputError(f"{field}={name[:64]!r} is unknown; use one of {', '.join(known_names)}")
+        raise UnknownNameError(
+            f"{field}={name[:64]!r} is unknown; use one of {', '.join(known_names)}"
+        )
     return known_names.index(normalized)

@@ -13,6 +13,11 @@ _NUMBER = r"(?:\d{1,30}(?:\.\d{0,30})?|\.\d{1,30})"
 _KW_BY_UNIT = {"w": Decimal("0.001"), "kw": Decimal(1), "mw": Decimal(1000), "gw": Decimal(10**6)}
 _SECONDS_BY_UNIT = {"ms": 0.001, "s": 1, "min": 60, "m": 60, "h": 3600, "d": 86_400}
 _DURATION_TERM = rf"({_NUMBER})\s*({'|'.join(_SECONDS_BY_UNIT)})\s*"
+# `datetime.fromisoformat` alone reads 14.30 as 0.3 s after 14:00, and takes any separator.
+_TIME_PATTERN = re.compile(
+    r"(\d{4}-\d\d-\d\d|\d{8})"
+    r"([T ]\d\d((:?)\d\d(\4\d\d([.,]\d+)?)?)?( ?(Z|[+-]\d\d(:?[0-5]\d)?))?)?"
+)
 
 
 def convert_to_kw(power_kw: Decimal, description: str, *, allow_zero: bool) -> int:
@@ -69,6 +74,8 @@ def parse_time_seconds(text: str, now_seconds: float | None = None) -> float:
         offset_seconds = parse_duration_seconds(text.strip()[1:])
         return now_seconds + (offset_seconds if normalized[0] == "+" else -offset_seconds)
     try:
+        if _TIME_PATTERN.fullmatch(normalized) is None:
+            raise ValueError(text)
         moment = datetime.fromisoformat(normalized)
     except ValueError:
         raise InputError(

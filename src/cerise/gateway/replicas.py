@@ -40,6 +40,10 @@ class ReplicaGroup:
         self._revocations = revocations
         self._leader: Connection | None = None
         self._leader_term = (-1, -1)
+        # The latest leader, also while it is silent. Only its frames change the revocations.
+        self._revocation_source: Connection | None = None
+        # The last term in which each connection announced itself as the leader.
+        self._announced_terms: dict[Connection, tuple[int, int]] = {}
         self.clock = RegionClock()
         self._call_deadlines: set[asyncio.Timeout] = set()
         self._leadership_decoder = msgspec.msgpack.Decoder(Leadership)
@@ -49,7 +53,7 @@ class ReplicaGroup:
         router.add_frame_handler(
             (FrameKind.REVOCATIONS, FrameKind.RESET_REVOCATIONS), self._handle_revocations
         )
-        router.add_close_handler(self._drop_leader)
+        router.add_close_handler(self._handle_close)
         self._nodes = context.alliance.list_nodes(Role.REPLICA, context.node.region_index)
         self._links = [
             Link(
@@ -144,8 +148,17 @@ class ReplicaGroup:
         term = (leadership.epoch, leadership.term)
         if not leadership.is_leader:
             self._drop_leader(connection)
+            return
+        # A leader sends its revocations once, after its first announcement on a connection.
+        is_first = self._announced_terms.get(connection) != term
+        self._announced_terms[connection] = term
         # Without a leader a lower term is accepted too, since a restore from backups lowers it.
-        elif term >= self._leader_term or self._leader is None:
+        if term >= self._leader_term or self._leader is None:
+            if is_first:
+                self._revocation_source, self._revocations.is_complete = connection, False
+            elif connection is not self._revocation_source:
+                connection.close("its revocations were ignored; reconnecting for all of them")
+                return
             self._dispatcher.leader_time = time.monotonic()
             if connection is not self._leader or term != self._leader_term:
                 self._leader_term = term
@@ -155,10 +168,16 @@ class ReplicaGroup:
                 )
 
     def _handle_revocations(self, connection: Connection, kind: int, payload: bytes) -> None:
+        if connection is not self._revocation_source:
+            return
         if kind == FrameKind.REVOCATIONS:
             self._revocations.apply_revocations(payload)
-        elif self._leader is None or connection is self._leader:
+        else:
             self._revocations.clear_revocations()
+
+    def _handle_close(self, connection: Connection) -> None:
+        self._announced_terms.pop(connection, None)
+        self._drop_leader(connection)
 
     def _drop_leader(self, connection: Connection) -> None:
         if connection is self._leader:

@@ -43,12 +43,12 @@ class RevocationEndpoints:
         site_key = get_site_key(request.principal)
         cursor: bytes | None = bytes.fromhex(request.parse_query(PageQuery).cursor)
         self._require_leader()
+        if not services.revocations.is_complete:
+            raise UnavailableError("the revocations are being loaded from the leader; retry later")
         shifts: list[Shift] = []
         while cursor is not None and len(shifts) < MAX_BATCH_SIZE:
             records, cursor = services.revocations.read_page(site_key, cursor)
             shifts += services.codec.decode_responses(records)
-        if not shifts and not services.revocations.is_complete:
-            raise UnavailableError("the revocations are being loaded from the leader; retry later")
         return Response(msgspec.json.encode(ShiftList(shifts, cursor.hex() if cursor else None)))
 
     async def stream_revocations(self, request: ApiRequest) -> StreamingResponse:

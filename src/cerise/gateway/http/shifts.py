@@ -129,12 +129,19 @@ class PageQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     cursor: Annotated[str, msgspec.Meta(pattern="^([0-9a-f]{2}){0,64}$")] = ""
 
 
+class _EmptyBody(msgspec.Struct, forbid_unknown_fields=True):
+    """Many HTTP libraries send `{}` or `null` if there is nothing to send."""
+
+
 class ShiftEndpoints:
     """Requests, lookups, cancellations and acknowledgements of the token's site."""
 
     def __init__(self, services: GatewayServices) -> None:
         self._services = services
         self._shift_decoder = msgspec.json.Decoder(NewShift)
+        self._empty_decoder: msgspec.json.Decoder[_EmptyBody | None] = msgspec.json.Decoder(
+            _EmptyBody | None
+        )
         self._batch_decoder = msgspec.json.Decoder(NewShiftBatch)
 
     def list_endpoints(self) -> list[Endpoint]:
@@ -164,7 +171,13 @@ class ShiftEndpoints:
                 extra_statuses=(421,),
             ),
             *(
-                Endpoint(*reference, Shift, path_types={"id": _ShiftId}, extra_statuses=statuses)
+                Endpoint(
+                    *reference,
+                    Shift,
+                    max_body_bytes=_MAX_SHIFT_BYTES,
+                    path_types={"id": _ShiftId},
+                    extra_statuses=statuses,
+                )
                 for reference in references
             ),
             Endpoint("GET", "/v1/shifts", self.list_shifts, ShiftList, query_type=PageQuery),
@@ -262,6 +275,8 @@ class ShiftEndpoints:
 
     def _submit_reference(self, request: ApiRequest, kind: Kind) -> None:
         site_key = get_site_key(request.principal)
+        if request.body.strip():
+            request.parse_body(self._empty_decoder)
         fields = encode_reference(kind, request.path_parameters["id"])
         self._submit_request(site_key, fields, request.respond)
 

@@ -1,0 +1,85 @@
+"""Commands and clients that start from the previous manifest see an added region."""
+
+import shutil
+
+import pytest
+
+from cerise.client import Client
+from cerise.cluster.local import LocalCluster
+from cerise.config.alliance import load_alliance
+from cerise.identity.principal import TokenRole
+from tests.gateway.support import TIMEOUT_SECONDS, allocate_start, create_request
+from tests.support.clusters import (
+    format_topology,
+    issue_test_token,
+    run_cerise_json,
+    run_cluster,
+    wait_until,
+)
+
+ADDITION = """
+[[region]]
+name = "east"
+[[line]]
+name = "south-east"
+regions = ["south", "east"]
+limit_mw = 400
+"""
+START = allocate_start()
+
+
+@pytest.fixture(scope="module")
+def grid(tmp_path_factory):
+    """Yield the cluster, the old manifest's directory, an older client, and a shift from east."""
+    old_path = tmp_path_factory.mktemp("old")
+    with run_cluster(tmp_path_factory.mktemp("grid")) as cluster:
+        shutil.copy(cluster.path / "alliance.json", old_path)
+        token = issue_test_token(cluster)
+        with Client(cluster.alliance, token, timeout_seconds=TIMEOUT_SECONDS) as connected_client:
+            connected_client.list_shifts()
+            (cluster.path / "topology.toml").write_text(format_topology() + ADDITION)
+            run_cerise_json("member", "apply", "--cluster", cluster.path)
+            with LocalCluster(cluster.path) as extended:
+                extended.start()
+                with Client(cluster.path, token, timeout_seconds=TIMEOUT_SECONDS) as client:
+
+                    def book_shift():
+                        shift = client.request_shift(create_request(START, 4000, "east"))
+                        return shift.status == "accepted" and shift
+
+                    shift = wait_until(book_shift)
+                yield cluster, old_path, connected_client, shift
+
+
+@pytest.fixture
+def run_command(grid, tmp_path):
+    cluster, old_path, *_ = grid
+    shutil.copy(old_path / "alliance.json", tmp_path)
+
+    def run_with_old_manifest(role, *arguments):
+        token = issue_test_token(cluster, role)
+        options = "--cluster", tmp_path, "--token", token, "--timeout", f"{TIMEOUT_SECONDS}s"
+        return run_cerise_json(*arguments, *options)
+
+    return run_with_old_manifest
+
+
+def test_connected_client_lists_the_new_region(grid):
+    *_, client, shift = grid
+    assert [each.id for each in client.list_shifts().shifts] == [shift.id]
+
+
+def test_client_accepts_the_new_name(grid):
+    cluster, old_path, _, shift = grid
+    with Client(load_alliance(old_path), issue_test_token(cluster)) as client:
+        assert client.get_shift(shift.id, "east").status == "accepted"
+
+
+def test_lookup_finds_the_shift(grid, run_command):
+    assert run_command(TokenRole.SITE, "shift", "get", grid[-1].id)["status"] == "accepted"
+
+
+@pytest.mark.parametrize("options", [["--summary"], [], ["--from", "east"]])
+def test_export_has_the_new_region(run_command, options):
+    rows = run_command(TokenRole.OPERATOR, "shift", "export", *options)["rows"]
+    assert [(row["source"], row["energy_mwh"]) for row in rows] == [("east", 1.0)]

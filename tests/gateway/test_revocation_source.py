@@ -1,0 +1,83 @@
+"""The gateway lists the revocations of its latest leader, whole or not at all."""
+
+from unittest import mock
+
+import msgspec
+import pytest
+
+from cerise.errors import UnavailableError
+from cerise.gateway.authorization import get_site_key
+from cerise.gateway.http.revocations import RevocationEndpoints
+from cerise.gateway.services import GatewayServices
+from cerise.protocol.replica_wire import FrameKind, Leadership
+from cerise.runtime.context import NodeContext
+from cerise.transport.http.messages import Request
+from tests.gateway.test_revocations import create_records
+from tests.support.clusters import create_cluster, issue_test_token
+from tests.support.event_loop import run_in_loop
+
+
+class Gateway:
+    def __init__(self, path):
+        cluster = create_cluster(path)
+        context = NodeContext(cluster.get_node_directory("north-gateway-0"))
+        with mock.patch("cerise.gateway.replicas.Link"):
+            self.services = GatewayServices(context, lambda: None, lambda: None)
+        self.services.codec = mock.Mock(decode_responses=lambda records: [0] * bool(records))
+        self.principal = self.services.verifier.verify_signature(issue_test_token(cluster))
+        self.records = create_records([1], get_site_key(self.principal))
+
+    def announce_leader(self, connection, term):
+        payload = msgspec.msgpack.encode(Leadership(0, term, True, 0))
+        self.services.replicas._handle_leadership(connection, FrameKind.LEADERSHIP, payload)
+
+    def send_revocations(self, connection, *payloads):
+        """None stands for RESET_REVOCATIONS."""
+        for payload in payloads:
+            kind = FrameKind.RESET_REVOCATIONS if payload is None else FrameKind.REVOCATIONS
+            self.services.replicas._handle_revocations(connection, kind, payload or b"")
+
+    async def count_revocations(self):
+        request = Request({}, {}, b"", self.principal, print)
+        response = RevocationEndpoints(self.services).list_revocations(request)
+        return len(msgspec.json.decode(response.body)["shifts"])
+
+
+@pytest.mark.parametrize("has_reset", [False, True])
+@run_in_loop
+async def test_list_is_unavailable_until_the_new_leader_has_sent_all(tmp_path, has_reset):
+    gateway, old, new = Gateway(tmp_path), mock.Mock(), mock.Mock()
+    gateway.announce_leader(old, 1)
+    gateway.send_revocations(old, None, b"")
+    gateway.announce_leader(new, 2)
+    gateway.send_revocations(new, *[None, gateway.records] * has_reset)
+
+    with pytest.raises(UnavailableError, match="being loaded"):
+        await gateway.count_revocations()
+    gateway.send_revocations(new, None, gateway.records, b"")
+    assert await gateway.count_revocations() == 1
+
+
+@run_in_loop
+async def test_deposed_leader_does_not_restore_a_revocation(tmp_path):
+    gateway, old, new = Gateway(tmp_path), mock.Mock(), mock.Mock()
+    gateway.announce_leader(old, 1)
+    gateway.announce_leader(new, 2)
+    gateway.send_revocations(new, None, b"")
+    gateway.send_revocations(old, gateway.records)
+
+    assert await gateway.count_revocations() == 0
+
+
+@run_in_loop
+async def test_leader_whose_frames_were_ignored_must_send_them_again(tmp_path):
+    gateway, old, new = Gateway(tmp_path), mock.Mock(), mock.Mock()
+    gateway.announce_leader(new, 2)
+    gateway.services.replicas._drop_leader(new)
+    gateway.announce_leader(new, 2)
+    new.close.assert_not_called()
+
+    gateway.services.replicas._drop_leader(new)
+    gateway.announce_leader(old, 1)
+    gateway.announce_leader(new, 2)
+    new.close.assert_called_once()
