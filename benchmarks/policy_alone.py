@@ -71,8 +71,9 @@ def main() -> None:
         for number in range(first_round, first_round + max(days) * ROUNDS_PER_DAY):
             if has_eligible_sites(members[0], number):
                 updates = [*filter(None, (each.compute_update(state, number) for each in members))]
+                activities = {index: update.activity for index, update in enumerate(updates)}
                 for member in members:
-                    member.quorum.record_activities(number, [each.activity for each in updates])
+                    member.quorum.record_activities(number, activities)
                 if not has_eligible_sites(members[1], number):
                     update_sum = np.sum([update.values for update in updates], axis=0)
                     total += update_sum

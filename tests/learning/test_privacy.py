@@ -153,7 +153,7 @@ def test_one_unit_moves_the_update_by_at_most_the_clip_norm(unit: str, replaceme
         values[span] = factor * np.random.default_rng(0).random(len(values[span]))
         changed = [replace(meters[0], values=values), *meters[1:]]
         operator = SimulatedOperator(changed, schedule, compute_gradient_sum, "")
-        operator.quorum.record_activities(0, [1.0] * 10)
+        operator.quorum.record_activities(0, dict.fromkeys(range(10), 1.0))
         update = operator.compute_update(STATE, 0)
         return update.values * 2 / bounds.get_noise_scale(LAYOUT)
 

@@ -112,7 +112,7 @@ class Simulation:
             total += values
             activities.append(activity)
         for member in members:
-            member.quorum.record_activities(round_number, activities)
+            member.quorum.record_activities(round_number, dict(enumerate(activities)))
         if len(members) == 1:
             # An operator that trains its own model is not limited by the solo allowance.
             activities *= 2

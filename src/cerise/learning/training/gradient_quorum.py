@@ -5,7 +5,8 @@ its gradient only if 10 operators were active in the previous round of the same 
 noised and already released, so the decision spends no budget and reveals no site.
 """
 
-from collections.abc import Sequence
+import statistics
+from collections.abc import Mapping, Sequence
 
 from cerise.config.training import THRESHOLD
 from cerise.learning.privacy.eligibility import PrivacySchedule
@@ -15,6 +16,8 @@ _QUORUM_ACTIVITY = 0.1
 # What a sum needs is lower, so that neither noise nor four absent operators abort its round.
 MIN_GRADIENT_COUNT = THRESHOLD - 4
 _SUM_ACTIVITY = _QUORUM_ACTIVITY / 2
+# Without sites an activity loses a tenth in each round. Half of that counts as a stop.
+_MIN_ACTIVITY_RATIO = 0.95
 # The activity of an update without a gradient is multiplied by this power of two. That loses no
 # bits, and the step size of every release then counts the update as noise.
 _WITHHELD_SCALE = 2.0**-60
@@ -49,11 +52,27 @@ class GradientQuorum:
     def __init__(self, schedule: PrivacySchedule) -> None:
         self._schedule = schedule
         self._active_count_by_round_kind: dict[int, int] = {}
+        self._latest_by_round_kind: dict[int, tuple[int, dict[int, float]]] = {}
 
-    def record_activities(self, round_number: int, reported_activities: Sequence[float]) -> None:
-        """Record the activities in the verified manifest of `round_number`."""
-        count = sum(decode_activity(each) > _QUORUM_ACTIVITY for each in reported_activities)
-        self._active_count_by_round_kind[self._schedule.get_round_kind(round_number)] = count
+    def record_activities(
+        self, round_number: int, reported_activities: Mapping[int, float]
+    ) -> None:
+        """Record the activities, by operator index, in the verified manifest of `round_number`."""
+        kind = self._schedule.get_round_kind(round_number)
+        previous_round, previous = self._latest_by_round_kind.get(kind, (-1, {}))
+        if round_number == previous_round:
+            return
+        current = {index: decode_activity(each) for index, each in reported_activities.items()}
+        self._latest_by_round_kind[kind] = round_number, current
+        # Activities are smoothed, so they stay high for ten rounds after the sites have stopped.
+        ratios = [
+            current[index] / activity
+            for index, activity in previous.items()
+            if activity > _QUORUM_ACTIVITY and index in current
+        ]
+        has_stopped = bool(ratios) and statistics.median(ratios) < _MIN_ACTIVITY_RATIO
+        count = sum(activity > _QUORUM_ACTIVITY for activity in current.values())
+        self._active_count_by_round_kind[kind] = 0 if has_stopped else count
 
     def get_active_count(self, round_number: int) -> int:
         """Return the active operators of the latest recorded round of `round_number`'s kind."""

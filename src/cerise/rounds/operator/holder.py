@@ -88,7 +88,8 @@ async def check_manifest(
         sealed.headers, roster, cipher, session.round_number, session.parent_digest
     )
     if (quorum := session.services.gradient_quorum) is not None:
-        quorum.record_activities(session.round_number, [header.activity for header in headers])
+        activities = {header.operator_index: header.activity for header in headers}
+        quorum.record_activities(session.round_number, activities)
 
     async def add_chunks(chunk_index: int) -> bytes:
         async def get_chunk(header: Header) -> bytes:
