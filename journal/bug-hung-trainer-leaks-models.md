@@ -10,6 +10,6 @@ its parent model.
 **Fix.** A round waits for a lock that the previous call holds until it returns, and logs an error. Nothing is
 queued.
 
-**Cost.** None. That operator contributes nothing until its trainer returns or it restarts.
+**Cost.** None. That operator contributes [only noise](bug-long-training-shows-in-upload-time.md) until its trainer returns or it restarts.
 
 **Test.** `tests/rounds/simulation/test_round_liveness.py::test_no_call_is_queued_behind_a_hung_trainer`.

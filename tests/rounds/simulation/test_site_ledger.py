@@ -167,3 +167,24 @@ def test_ledger_is_restored_without_a_quorum(alliance) -> None:
 
     assert len(load_ledger(operator.directory).schedule.first_round_by_site) == 1
     assert not is_ledger_outdated(operator.directory)
+
+
+@pytest.mark.xfail(reason="only a current ledger ends the stop", raises=AssertionError, strict=True)
+def test_confirmed_site_trains_after_the_loss_of_every_ledger(
+    alliance, rounds_by_site, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    operator, dispatch_call = alliance.operators[0], CallDispatcher._dispatch_call
+    run_rounds(alliance, 3)
+
+    async def return_no_ledger(dispatcher, index, call):
+        is_ledger = isinstance(call, protocol.GetLedger)
+        return b"" if is_ledger else await dispatch_call(dispatcher, index, call)
+
+    monkeypatch.setattr(CallDispatcher, "_dispatch_call", return_no_ledger)
+    operator.restore_disk({})
+    import_sites(alliance, "b")
+    HistoryStore(operator.directory / "history").confirm_meters(["b site 0"])
+    operator.start()
+    run_rounds(alliance, 6)
+
+    assert rounds_by_site["b"]

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass
+from functools import partial
 
 import numpy as np
 import structlog
@@ -22,6 +23,7 @@ from cerise.learning.training import bounds
 from cerise.learning.training.gradient_quorum import encode_withheld_activity
 from cerise.learning.training.optimizer import ModelState
 from cerise.learning.training.step_size import update_activity
+from cerise.learning.training.timed_runner import TimedRunner
 
 # A unit adds at most CLIP_NORM to the gradient and COUNT_WEIGHT to the count, which is an L2 norm
 # of 1 together. Both are therefore one Gaussian mechanism under one budget.
@@ -45,6 +47,7 @@ class UpdateMechanism:
     def __init__(self, settings: PrivacySettings, trainer: Trainer = compute_gradient_sum) -> None:
         self._settings = settings
         self._trainer = trainer
+        self._runner = TimedRunner()
         self._activity_by_round_kind: dict[int, float] = {}
 
     def compute_update(
@@ -54,25 +57,33 @@ class UpdateMechanism:
         random: SecureRandom,
         round_kind: int = 0,
         is_gradient_permitted: bool = True,
+        timeout_seconds: float | None = None,
     ) -> Update | None:
         """Return the update, or None if there is neither noise nor an example.
 
         An update of zeros would count toward the quorum, and leave fewer updates in the sum.
         The activity is smoothed over the rounds of one `round_kind`. Without
         `is_gradient_permitted` a noised update is only noise. The trainer still runs, so that its
-        failures are logged before the alliance learns.
+        failures are logged before the alliance learns. After `timeout_seconds` it is the update
+        of an empty sample.
         """
         if self._settings.unit == "none":
             return _normalize_gradient(self._compute_gradient(state, units, random), state)
-        gradient = self._try_gradient(state, units, random)
-        if not is_gradient_permitted:
+        # A call that outlasts its timeout must not share the stream of the noise.
+        window_random = random if timeout_seconds is None else SecureRandom()
+        gradient = self._runner.run_call(
+            partial(self._sum_gradients, state, units, window_random), timeout_seconds
+        )
+        if gradient is None:
+            _logger.error(
+                "the trainer has not returned in time, so the update is only noise",
+                timeout_seconds=timeout_seconds,
+                correction="give the operator more processor time, or restart a hung trainer",
+            )
+            # Counting the units would add this operator to the gradient quorum.
+            units = ()
+        if gradient is None or not is_gradient_permitted:
             gradient = np.zeros_like(state.parameters)
-        elif gradient is None:
-            # A missing update would reveal that the unit which causes the failure was sampled.
-            gradient = np.zeros_like(state.parameters)
-            for unit in units:
-                if (term := self._try_gradient(state, [unit], random)) is not None:
-                    gradient += term
         norm = math.sqrt(gradient @ gradient)
         deviation = self._settings.noise_multiplier
         # A projection onto a ball brings no two sums further apart, so the sensitivity stays 1.
@@ -87,6 +98,18 @@ class UpdateMechanism:
         if not is_gradient_permitted:
             activity = encode_withheld_activity(activity)
         return Update(noised[:-1], activity)
+
+    def _sum_gradients(
+        self, state: ModelState, units: Sequence[HourlySeries], random: SecureRandom
+    ) -> FloatArray:
+        gradient = self._try_gradient(state, units, random)
+        if gradient is None:
+            # A missing update would reveal that the unit which causes the failure was sampled.
+            gradient = np.zeros_like(state.parameters)
+            for unit in units:
+                if (term := self._try_gradient(state, [unit], random)) is not None:
+                    gradient += term
+        return gradient
 
     def _try_gradient(
         self, state: ModelState, units: Sequence[HourlySeries], random: SecureRandom

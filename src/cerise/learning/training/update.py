@@ -1,5 +1,6 @@
 """The operator's side of training: its private history, its ledger and its trainer."""
 
+import time
 from pathlib import Path
 
 import numpy as np
@@ -16,10 +17,16 @@ from cerise.learning.privacy.name_review import Membership, NameReview
 from cerise.learning.privacy.noise import SecureRandom
 from cerise.learning.privacy.sampling import Sample, Span, sample_units
 from cerise.learning.series import HourlySeries, convert_to_hourly
+from cerise.learning.trainer import compute_gradient_sum
 from cerise.learning.training.gradient import Update, UpdateMechanism
 from cerise.learning.training.gradient_quorum import GradientQuorum
 from cerise.learning.training.optimizer import ModelState
 
+# The rest of the release interval is for the noise and the encryption.
+_TRAINING_FRACTION = 0.75
+# Under a shorter release interval, as in the demonstration, the default trainer has no timeout,
+# because it would rarely finish.
+_MIN_INTERVAL_SECONDS = 3.0
 _logger = structlog.get_logger(__name__)
 
 
@@ -36,7 +43,9 @@ class UpdateProducer:
         self._data_directory = data_directory
         self._schedule = schedule
         self._confirmation = confirmation
-        self._mechanism = UpdateMechanism(schedule.settings, load_trainer(data_directory))
+        self._trainer = load_trainer(data_directory)
+        self._mechanism = UpdateMechanism(schedule.settings, self._trainer)
+        self._timeout_seconds: float | None = None
         self._store = HistoryStore(data_directory / DIRECTORY_NAME)
         self.quorum = GradientQuorum(schedule)
         self._review = NameReview(self._store, membership or Membership())
@@ -47,6 +56,13 @@ class UpdateProducer:
         # None until a round has been charged in a current ledger.
         self.budgets: list[CohortBudget] | None = None
 
+    def set_release_interval(self, interval_seconds: float) -> None:
+        """Limit the training, so that an upload is ready `interval_seconds` after it began."""
+        is_exempt = (
+            self._trainer is compute_gradient_sum and interval_seconds < _MIN_INTERVAL_SECONDS
+        )
+        self._timeout_seconds = None if is_exempt else _TRAINING_FRACTION * interval_seconds
+
     def compute_update(self, state: ModelState, round_number: int) -> Update | None:
         """Return the update for `round_number`. Its charge is on disk before this returns.
 
@@ -54,6 +70,7 @@ class UpdateProducer:
         caller must pass only rounds to which this operator has never contributed.
         """
         self._calibrate_rates()
+        start_seconds = time.monotonic()
         has_site_ledger = self._schedule.settings.has_site_ledger
         reviewed_names = None
         if self._confirmation.is_current and has_site_ledger:
@@ -91,7 +108,11 @@ class UpdateProducer:
         ]
         round_kind = self._schedule.get_round_kind(round_number)
         is_permitted = self.quorum.is_gradient_permitted(round_number)
-        return self._mechanism.compute_update(state, units, random, round_kind, is_permitted)
+        if (timeout_seconds := self._timeout_seconds) is not None:
+            timeout_seconds = max(start_seconds + timeout_seconds - time.monotonic(), 0)
+        return self._mechanism.compute_update(
+            state, units, random, round_kind, is_permitted, timeout_seconds
+        )
 
     def _calibrate_rates(self) -> None:
         """Fill the cache in the first round. Later, the delay would show when data arrived."""

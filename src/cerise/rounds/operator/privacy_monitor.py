@@ -50,6 +50,11 @@ class MonitoredTrainer:
         )
         self._limit.set(self._budget)
 
+    def set_release_interval(self, interval_seconds: float) -> None:
+        """Tell a trainer on private data how long after its start the upload begins."""
+        if isinstance(self._trainer, UpdateProducer):
+            self._trainer.set_release_interval(interval_seconds)
+
     def compute_update(self, state: ModelState, round_number: int) -> Update | None:
         update = self._trainer.compute_update(state, round_number)
         if isinstance(self._trainer, UpdateProducer):

@@ -92,6 +92,7 @@ class Operator:
             gradient_quorum=trainer.quorum if isinstance(trainer, UpdateProducer) else None,
             active_version=context.alliance.active_version,
         )
+        self._trainer.set_release_interval(self._services.release_interval_seconds)
         self._keys = self._create_key_manager()
         context.on_alliance_change(self._adopt_alliance)
         context.set_readiness(lambda: mirror.view.version >= 0)
@@ -164,6 +165,7 @@ class Operator:
         self._services.links.update_alliance(alliance)
         self._services.mirror.roster = create_roster(alliance)
         seconds = _compute_release_interval(alliance, self._services.has_noise)
+        self._trainer.set_release_interval(seconds)
         self._services = dataclasses.replace(
             self._services, release_interval_seconds=seconds, active_version=alliance.active_version
         )
