@@ -142,3 +142,15 @@ async def test_partly_used_shift_follows_the_load(harness, reduced_name, expecte
         while sum_by_interval(actual := await harness.list_bookings()) != sum_by_interval(expected):
             assert time.monotonic() < deadline, actual
             await asyncio.sleep(0.05)
+
+
+@run_in_loop
+async def test_disconnected_daemon_withdraws_remote_load_that_has_not_started(harness, monkeypatch):
+    async with harness.run_daemon(jobs=[harness.create_job(0, 600)]):
+        harness.set_time(-14)
+        await harness.wait_for_load(0, 0, 2000)
+        await asyncio.sleep(0.2)
+
+        disconnect_client(monkeypatch, harness.daemon.site._requester.client)
+
+        await asyncio.wait_for(harness.wait_for_load(0, 2000, 0), 8)

@@ -258,6 +258,7 @@ class SiteDaemon:
 
         The listing has a random phase, so that the sites of a region do not all list at once.
         It is repeated after a reconnection, because an acknowledged revocation is not pushed.
+        After a disconnection it fails, which keeps decided remote load from starting.
         """
         site, step = self.site, self.settings.interval_seconds
         phase_seconds = random.uniform(0.1, 0.8) * step
@@ -269,15 +270,21 @@ class SiteDaemon:
             is_connected = site.is_gateway_connected
             if is_connected and site.has_unconfirmed_shifts and retry_time == math.inf:
                 retry_time = time.monotonic() + _LISTING_RETRY_SECONDS * random.uniform(0.5, 1)
-            is_reconnected = is_connected and not was_connected and site.has_shifts
+            is_link_changed = is_connected != was_connected and (
+                site.has_shifts if is_connected else self._has_future_remote_load(now)
+            )
             was_connected = is_connected
             is_periodic = (now - phase_seconds) // step > (previous - phase_seconds) // step
-            if is_periodic or is_reconnected or time.monotonic() >= retry_time:
+            if is_periodic or is_link_changed or time.monotonic() >= retry_time:
                 await site.reconcile_shifts()
                 retry_time = math.inf
             elif any(previous < each.end.timestamp() <= now for each in site.get_setpoints()):
                 site.start_synchronization()
             previous = now
+
+    def _has_future_remote_load(self, now: float) -> bool:
+        setpoints = self.site.get_setpoints()
+        return any(each.remote_loads and each.start.timestamp() > now for each in setpoints)
 
     def _get_inputs_time_ns(self) -> int:
         return _get_file_time_ns(self.directory.inputs_path)
