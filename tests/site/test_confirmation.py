@@ -16,6 +16,11 @@ from tests.support.event_loop import run_in_loop, wait_until_true
 __all__ = ["harness"]
 
 
+def create_flexible_job(harness):
+    """It runs from 0 to 600, and has the spare time to be decided only 15 s ahead."""
+    return replace(harness.create_job(0, 600), deadline=convert_time(harness.start + 1800))
+
+
 async def end_shift_without_push(harness):
     """Like a revocation that the operator acknowledges, a cancellation is never pushed."""
     (shift,) = await harness.list_shifts()
@@ -38,7 +43,7 @@ def disconnect_client(patch, client):
 @pytest.mark.parametrize("is_disconnected", [False, True])
 @run_in_loop
 async def test_no_load_starts_under_an_unconfirmed_shift(harness, monkeypatch, is_disconnected):
-    async with harness.run_daemon(jobs=[harness.create_job(0, 600)]):
+    async with harness.run_daemon(jobs=[create_flexible_job(harness)]):
         site = harness.daemon.site
         harness.set_time(-40)
         await asyncio.sleep(0.2)

@@ -237,3 +237,19 @@ async def test_interval_is_applied_after_the_disk_was_full(depot):
             await wait_until_true(lambda: site.is_equipment_failing or depot.task.done())
 
         await depot.wait_for_power(300, 600)
+
+
+@pytest.mark.parametrize(("deadline_seconds", "expected_kw"), [(600, 600), (1200, None)])
+@run_in_loop
+async def test_job_without_spare_time_is_decided_a_command_timeout_earlier(
+    depot, deadline_seconds, expected_kw
+):
+    depot.create_files(apply_command=("true",))
+    async with depot.run_daemon() as site:
+        await depot.post_job(create_job(50, 600, 300, deadline_seconds))
+        depot.seconds = 300 - 75
+        await asyncio.sleep(0.2)
+
+        await depot.wait_until(lambda: site.decided_until == START + (600 if expected_kw else 300))
+        await site.start_synchronization()
+        assert depot.get_power_kw(300) == pytest.approx(expected_kw)

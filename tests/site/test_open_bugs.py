@@ -6,6 +6,7 @@ import pytest
 
 from tests.site.test_accounts import create_job, stopped_cluster
 from tests.site.test_bookings import harness
+from tests.site.test_confirmation import create_flexible_job
 from tests.site.test_daemon_faults import depot
 from tests.site.test_freshness import Machine
 from tests.support.event_loop import run_in_loop, wait_until_true
@@ -42,7 +43,7 @@ async def test_interval_that_was_never_applied_is_not_booked(harness):
 @pytest.mark.xfail(reason="a site lists its shifts once in each interval", raises=AssertionError)
 @run_in_loop
 async def test_decision_counts_a_shift_that_was_booked_after_the_listing(harness):
-    async with harness.run_daemon(jobs=[harness.create_job(0, 600)]):
+    async with harness.run_daemon(jobs=[create_flexible_job(harness)]):
         site = harness.daemon.site
         harness.set_time(-40)
         await asyncio.sleep(0.2)
@@ -54,18 +55,19 @@ async def test_decision_counts_a_shift_that_was_booked_after_the_listing(harness
         assert site.get_setpoints()[-1].home_kw == pytest.approx(1500, abs=1)
 
 
-@pytest.mark.xfail(reason="only earlier slow calls lengthen the lead", raises=AssertionError)
+@pytest.mark.xfail(reason="only earlier slow calls count in admission", raises=AssertionError)
 @run_in_loop
 async def test_first_slow_command_makes_no_job_late(depot, monkeypatch):
     async def run_command(_command, _path):
-        if depot.seconds == 285:
+        if depot.seconds == 100:
             depot.seconds += 45
 
     monkeypatch.setattr("cerise.site.apply_command.ApplyCommand.run_command", run_command)
     depot.create_files(apply_command=("true",))
     async with depot.run_daemon() as site:
-        await depot.post_job(create_job(50, 600, 300, 600))
-        depot.seconds = 285
-        await depot.wait_for_power(400, 600)
+        await site.start_synchronization()
+        depot.seconds = 100
+        await depot.post_job(create_job(30, 600, 100, 300))
 
-        assert site.list_jobs()[0].delivered_kwh == pytest.approx(50)
+        (progress,) = site.list_jobs()
+        assert not progress.is_admitted or progress.delivered_kwh == pytest.approx(30)

@@ -259,6 +259,10 @@ class Site:
         ]
         return SitePlan(self._compute_means(planned), sum_by_name(schedule.list_shortfalls()))
 
+    def can_absorb_delay(self, start: int, delay_seconds: float) -> bool:
+        """Return whether the plan has room to make up for a late start of the interval `start`."""
+        return self._schedule is None or self._schedule.can_absorb_delay(start, delay_seconds)
+
     async def decide_interval(self, start: int) -> Decision:
         """Plan 24 hours from `start`, request shifts, and fix the first interval.
 

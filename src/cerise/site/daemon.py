@@ -181,6 +181,15 @@ class SiteDaemon:
         duration_seconds = max(self._apply_durations, default=0)
         return 2 * duration_seconds if duration_seconds > _FAST_APPLY_SECONDS else 0
 
+    def _is_decision_due(self, remaining_seconds: float, start: int) -> bool:
+        """An interval whose jobs have no spare time gets the whole timeout of `apply_command`."""
+        spare_seconds = remaining_seconds - DECISION_LEAD_SECONDS
+        return spare_seconds <= self._get_apply_delay() or (
+            bool(self.settings.apply_command)
+            and spare_seconds <= APPLY_TIMEOUT_SECONDS
+            and not self.site.can_absorb_delay(start, APPLY_TIMEOUT_SECONDS)
+        )
+
     def _get_next_start(self) -> int:
         now, interval_seconds = (
             self.site.clock.get_time_seconds(),
@@ -202,8 +211,7 @@ class SiteDaemon:
                     site.withdraw_setpoints(math.ceil(now / step) * step)
                 start, change_count = self._get_next_start(), self._change_count
                 has_setpoint = is_single or int(now) < site.decided_until
-                lead_seconds = DECISION_LEAD_SECONDS + self._get_apply_delay()
-                if has_setpoint and (is_single or now >= start - lead_seconds):
+                if has_setpoint and (is_single or self._is_decision_due(start - now, start)):
                     if not is_warm:
                         timeout_seconds = min(warm_up_end - time.monotonic(), start - now)
                         await site.follower.wait_for_first_poll(timeout_seconds)

@@ -10,6 +10,7 @@ import numpy as np
 
 from cerise.errors import InputError
 from cerise.learning import sites
+from cerise.learning.history.series import Values
 from cerise.learning.model.dimensions import HORIZON_HOURS
 from cerise.learning.planner import Plan, compute_feasible_shares, plan_site
 from cerise.site.accounts import Accounts
@@ -72,6 +73,24 @@ class Schedule:
                     )
                 )
         return commitments
+
+    def can_absorb_delay(self, start: int, delay_seconds: float) -> bool:
+        """Return whether later intervals can make up for a late start of the one at `start`."""
+        step, powers_kw = self.settings.interval_seconds, self.plan.period_job_power_kw
+        times = self.start - self.start % step + step * self.plan.period_bounds
+
+        def compute_overlaps(first: float, end: float) -> Values:
+            return np.asarray(np.diff(times.clip(first, max(first, end))))
+
+        losses = powers_kw @ compute_overlaps(start, start + delay_seconds)
+        free_kw = self.settings.power_cap_kw - powers_kw.sum(axis=0)
+        for index in np.flatnonzero(losses > _MIN_POWER_KW):
+            job = self.jobs[index]
+            seconds = compute_overlaps(start + step, job.deadline.timestamp())
+            spare_kw = np.minimum(job.max_power_kw - powers_kw[index], free_kw)
+            if spare_kw @ seconds < losses[index] or free_kw @ seconds < losses.sum():
+                return False
+        return True
 
     def list_shortfalls(self) -> list[tuple[Job, float]]:
         pairs = zip(self.jobs, self.shortfalls_kwh, strict=True)
