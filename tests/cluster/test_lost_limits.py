@@ -15,7 +15,6 @@ from tests.support.clusters import (
     run_cerise,
     run_cerise_json,
     run_cluster,
-    wait_until,
 )
 from tests.support.recovery import recover_north_from_backup
 
@@ -36,11 +35,6 @@ def export_shifts(cluster: LocalCluster) -> list[list[str]]:
         sorted(run_cerise(*command, *options).stdout.splitlines())
         for options in ((), ("--line", "north-south", "--from", "north"))
     ]
-
-
-def export_settled_shifts(cluster: LocalCluster) -> list[list[str]] | None:
-    exports = export_shifts(cluster)
-    return None if "cancelling" in str(exports) else exports
 
 
 def check_monitoring(cluster: LocalCluster, expected_lines: list[str]) -> None:
@@ -84,8 +78,7 @@ def test_lines_take_no_shifts_until_the_owner_confirms_the_limits(tmp_path: Path
 
         recover_north_from_backup(cluster, backup_path)
 
-        # The rebuilt region asks the others again to release its cancelled shifts.
-        assert wait_until(lambda: export_settled_shifts(cluster)) == expected_exports
+        assert export_shifts(cluster) == expected_exports
         for source in ("north", "west"):
             refusal = request_shift(client, source, power_kw=300_000)
             assert (refusal.reason, refusal.line) == ("line_unconfirmed", "north-south")

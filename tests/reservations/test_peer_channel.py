@@ -27,13 +27,20 @@ class RecordingHost:
         return True
 
 
-def create_channel(grid, host):
+def create_channel(grid, host, epoch=0):
     """Return north's channel to central, whose leader has slot 1."""
     north, inbox = grid.regions[NORTH], Inbox()
     inbox.add_frame(1, StreamFrame(1, grid.regions[CENTRAL].create_chunk(north), None), 0.0)
     settings = grid.alliance.topology.reservations
     return PeerChannel(
-        north.machine, host, inbox, peer=CENTRAL, replica_count=3, term=1, settings=settings
+        north.machine,
+        host,
+        inbox,
+        peer=CENTRAL,
+        replica_count=3,
+        epoch=epoch,
+        term=1,
+        settings=settings,
     )
 
 
@@ -52,6 +59,15 @@ def test_followers_get_a_frame_each_tick_only_if_their_leader_is_silent(
     channel.handle_tick(silence_seconds)
 
     assert host.frames == [(1, 0, 1), (1, 1, 2), (1, 2, 3), *expected_copies]
+
+
+def test_nothing_is_sent_until_the_log_has_the_epoch_of_a_forced_recovery():
+    grid, host = ScriptedGrid(), RecordingHost()
+    grid.regions[NORTH].submit(grid.create_request(CENTRAL, 1))
+
+    create_channel(grid, host, epoch=1).handle_tick(1.0)
+
+    assert host.frames == []
 
 
 def test_acknowledgement_that_only_the_log_has_seen_ends_the_backlog():

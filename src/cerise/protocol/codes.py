@@ -56,12 +56,14 @@ class Kind(IntEnum):
     REPORT_ATTESTATION = 53
     # The owner of the sender's line attests that the load of a revoked shift has stopped.
     REQUEST_ATTESTATION = 54
-    # In either direction, after a forced recovery: the sender has resent all of its records.
+    # In either direction, after a forced recovery: the sender has nothing more to restore.
     RESEND_FINISHED = 64
     # In either direction: the request and the release state of the shift of the next message.
     TERMS = 65
     # In either direction, after a forced recovery: a settlement total of a shared route.
     TOTAL = 66
+    # From version 5, before RESEND_FINISHED: the sender has resent the records that it had.
+    REPORTS_FINISHED = 67
 
 
 class Status(IntEnum):

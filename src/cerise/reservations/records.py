@@ -72,7 +72,7 @@ ATTESTATION_STATUS = 15
 
 # Every message between regions has 48 bytes, with `kind` at the same offset.
 _MESSAGE_TAIL: Fields = [("reason", "u1"), ("route", "u1", (MAX_ROUTE_LENGTH,))]
-# PREPARE, ABORT and RESEND_FINISHED. It is also the element type of arrays of mixed messages.
+# PREPARE, ABORT and the FINISHED kinds. It is also the element type of arrays of mixed messages.
 MESSAGE_DTYPE = np.dtype([*BOOKING_FIELDS, ("reserved", "u1", (5,)), *_MESSAGE_TAIL])
 # VOTE and REVOKE. They are about the line by which the route leaves the sender.
 REPLY_MESSAGE_DTYPE = np.dtype(

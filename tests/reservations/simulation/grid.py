@@ -189,7 +189,12 @@ class SimulatedGrid:
                 and not any(
                     machine.get_register(name)
                     for machine in machines
-                    for name in ("open_count", "rebuilding_mask", "resending_mask")
+                    for name in (
+                        "open_count",
+                        "rebuilding_mask",
+                        "resending_mask",
+                        "unfinished_mask",
+                    )
                 )
                 and not any(any(machine.streams.deferred_units) for machine in machines)
                 and all(

@@ -21,6 +21,7 @@ from cerise.reservations.kernels.ledger import find_owned_direction, set_status,
 from cerise.reservations.kernels.memory import Record
 from cerise.reservations.kernels.merging import copy_route_and_terms
 from cerise.reservations.kernels.releases import finish_hold, get_attested_flag, tracks_releases
+from cerise.reservations.kernels.resend_markers import get_restoring_mask
 from cerise.reservations.kernels.shifts import (
     count_hops,
     find_hop,
@@ -65,7 +66,7 @@ def apply_attestation_message(state: State, peer: int, message: Record) -> None:
             hop = find_hop(state.routing.importers, shift.route, peer) + 1
             if 0 < hop < count_hops(shift.route):
                 _attest_line(state, shift, hop)
-    elif row_index < 0 and (source == peer or registers.rebuilding_mask >> peer & 1):
+    elif row_index < 0 and (source == peer or get_restoring_mask(state) >> peer & 1):
         record = insert_row(state.table, message, source)
         copy_route_and_terms(state, record, peer, message)
         record.start_interval, end_interval = unpack_window(view_as_outcome(message))

@@ -9,17 +9,13 @@ from cerise.protocol.records import Records
 from cerise.reservations.kernels.attestation import apply_attestation_directive
 from cerise.reservations.kernels.capacity import CheckResult, find_excess_interval
 from cerise.reservations.kernels.clock import compute_first_unfinished_interval
-from cerise.reservations.kernels.effects import (
-    finish_message,
-    send_reply,
-    start_message,
-)
+from cerise.reservations.kernels.effects import send_reply
 from cerise.reservations.kernels.layout import State
 from cerise.reservations.kernels.ledger import (
     find_owned_direction,
     set_status,
 )
-from cerise.reservations.kernels.memory import Record, clear_record
+from cerise.reservations.kernels.memory import Record
 from cerise.reservations.kernels.outcomes import (
     complete_revocation,
     curtail_shift,
@@ -27,6 +23,7 @@ from cerise.reservations.kernels.outcomes import (
     refuse_shift,
 )
 from cerise.reservations.kernels.rebuilding import resend_as_participant, resend_as_source
+from cerise.reservations.kernels.resend_markers import finish_resend
 from cerise.reservations.kernels.shifts import (
     CURTAILING_FLAG,
     get_end_interval,
@@ -53,11 +50,7 @@ def apply_directives(state: State, kind: int, region: int, keys: Records) -> Non
         elif kind == Kind.RESEND_AS_PARTICIPANT:
             resend_as_participant(state, region, key)
         elif kind == Kind.FINISH_RESEND:
-            message = start_message(state, region)
-            clear_record(message)
-            message.kind = Kind.RESEND_FINISHED.value
-            finish_message(state, region, message)
-            state.registers[0].resending_mask &= ~(1 << region)
+            finish_resend(state, region)
 
 
 @compile_subroutine

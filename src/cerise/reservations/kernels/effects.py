@@ -180,8 +180,10 @@ def copy_to_response(response: Record, shift: Record) -> None:
 
 
 @compile_subroutine
-def _may_have_lost_ending(state: State, shift: Record) -> Any:
-    """Return whether the shift is accepted here, but a region on its route has yet to report."""
+def _may_be_outdated(state: State, shift: Record) -> Any:
+    """Return whether a report that the rebuild awaits may change the shift's decision."""
+    if shift.status == Status.REFUSED:
+        return True
     for hop in range(count_hops(shift.route)):
         if state.registers[0].rebuilding_mask >> state.routing.importers[shift.route[hop]] & 1:
             return shift.status == Status.ACCEPTED
@@ -193,7 +195,7 @@ def respond_with_shift(
     state: State, request: Record, shift: Record, reason: int, flags: int
 ) -> None:
     """Answer `request` with the shift's state. A shift can stand for the request it awaits."""
-    if state.registers[0].rebuilding_mask != 0 and _may_have_lost_ending(state, shift):
+    if state.registers[0].rebuilding_mask != 0 and _may_be_outdated(state, shift):
         respond_without_shift(state, request, Status.REJECTED.value, Reason.REBUILDING.value, 0)
     elif request.gateway_index < len(state.outputs.responses):
         response = append_response(state, request.gateway_index)

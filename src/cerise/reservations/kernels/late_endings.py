@@ -10,6 +10,7 @@ from cerise.protocol.codes import INTERVAL_MS, TIMESTAMP_COUNTER_BITS
 from cerise.reservations.kernels.layout import State
 from cerise.reservations.kernels.memory import Record
 from cerise.reservations.kernels.merging import Outcome
+from cerise.reservations.kernels.resend_markers import get_restoring_mask
 from cerise.reservations.kernels.shifts import get_last_timestamp, was_accepted
 from cerise.reservations.kernels.table import find_live_row
 
@@ -37,7 +38,7 @@ def count_late_ending(state: State, shift: Record, outcome: Outcome) -> None:
     """Have the totals count the new ending, but not the acceptance, of a reinserted `shift`."""
     registers = state.registers[0]
     # A region that is rebuilding gets the totals of forgotten shifts from the source.
-    is_rebuilding = registers.rebuilding_mask >> shift.source & 1 != 0
+    is_rebuilding = get_restoring_mask(state) >> shift.source & 1 != 0
     is_counted = shift.is_excluded_from_totals and outcome.acceptance_offset_ms != 0
     if is_counted and registers.entry_version >= 4 and not is_rebuilding:
         shift.is_excluded_from_totals = 0

@@ -1,11 +1,15 @@
 """Merges another region's record of a shift into this region's.
 
-The merged shift is accepted, with its grant, if either side is. It has the earlier ending and the
-earlier release, and the attestations of both. The order of merges therefore does not matter.
+The merged shift is accepted, with its grant, if either side is. It has the later acceptance, the
+earlier ending and the earlier release, and the attestations of both. The order of merges therefore
+does not matter.
 """
 
 from typing import Any, NamedTuple
 
+import numpy as np
+
+from cerise.config.cluster_version import CLUSTER_VERSION_5
 from cerise.config.routes import MAX_ROUTE_LENGTH
 from cerise.jit import compile_cold_subroutine, compile_subroutine
 from cerise.protocol.codes import NO_DIRECTION, Kind, Reason, Status
@@ -21,13 +25,17 @@ from cerise.reservations.kernels.releases import (
 from cerise.reservations.kernels.shifts import (
     REVOKING_FLAGS,
     get_attested_mask,
+    get_end_interval,
     get_id_time_ms,
     has_release_offset,
     is_flexible,
     is_holding,
+    set_limiting_line,
     view_as_revoked,
+    was_accepted,
 )
 from cerise.reservations.kernels.source_times import (
+    get_acceptance_offset,
     get_ending_offset,
     get_release_offset,
     unpack_window,
@@ -79,7 +87,16 @@ def copy_route_and_terms(state: State, shift: Record, peer: int, message: Record
 def insert_lost_shift(state: State, peer: int, message: Record, source: int) -> Any:
     """Hold, without a check, a shift that `load_row` has not found. Return its row's index."""
     shift = insert_row(state.table, message, source)
+    _copy_booking(state, shift, peer, message)
+    set_status(state, shift, Status.PENDING.value, 0)
+    return find_live_row(state.table, message, source)
+
+
+@compile_subroutine
+def _copy_booking(state: State, shift: Record, peer: int, message: Record) -> None:
+    """Give a shift that holds no capacity the booking in an outcome message."""
     copy_route_and_terms(state, shift, peer, message)
+    shift.power_kw, shift.destination = message.power_kw, message.destination
     shift.start_interval, end_interval = unpack_window(view_as_outcome(message))
     shift.interval_count = end_interval - shift.start_interval
     registers = state.registers[0]
@@ -87,8 +104,43 @@ def insert_lost_shift(state: State, peer: int, message: Record, source: int) -> 
         end_interval < registers.retention_floor_interval
         and get_id_time_ms(shift) < registers.refusal_floor_ms
     )
-    set_status(state, shift, Status.PENDING.value, 0)
-    return find_live_row(state.table, message, source)
+
+
+@compile_subroutine
+def _has_other_booking(shift: Record, message: Record) -> Any:
+    record = view_as_outcome(message)
+    is_other = unpack_window(record) != (np.int64(shift.start_interval), get_end_interval(shift))
+    for hop in range(MAX_ROUTE_LENGTH):
+        is_other |= shift.route[hop] != record.route[hop]
+    # Until the acceptance, the regions of a route hold different grants of a flexible shift.
+    is_power_final = record.acceptance_offset_ms != 0 or not is_flexible(shift)
+    return is_other or (is_power_final and trim_power(shift, record.power_kw) != record.power_kw)
+
+
+@compile_cold_subroutine
+def adopt_booking(state: State, shift: Record, peer: int, message: Record) -> bool:
+    """Replace a refusal, or a booking that was never accepted, by the one in `message`.
+
+    A forced recovery applies the survivor's uncommitted entries, and the lost log may have decided
+    the ID differently. The shift is booked without a check, and keeps its ending. Return whether it
+    has changed.
+    """
+    is_refused = shift.status == Status.REFUSED
+    if state.registers[0].entry_version < CLUSTER_VERSION_5 or was_accepted(shift):
+        return False
+    if not (is_refused or _has_other_booking(shift, message)):
+        return False
+    status = Status.PENDING.value if is_refused else shift.status + 0
+    flags, ended_timestamp = shift.flags & REVOKING_FLAGS, shift.ended_timestamp
+    set_status(state, shift, 0, 0)
+    _copy_booking(state, shift, peer, message)
+    shift.decided_timestamp, shift.ended_timestamp = 0, ended_timestamp
+    shift.awaited_mask = shift.counts_for_site = 0
+    if is_refused:
+        shift.reason = Reason.NONE.value
+        set_limiting_line(shift, NO_DIRECTION, 0, 0)
+    set_status(state, shift, status, flags)
+    return True
 
 
 @compile_subroutine
@@ -102,7 +154,14 @@ def merge_outcome(state: State, shift: Record, outcome: Outcome) -> bool:
     """Return whether `outcome` has changed the shift."""
     acceptance_offset, ending_offset, reason, granted_kw, is_release = outcome[:5]
     known_ending_offset = get_ending_offset(shift)
-    adds_acceptance = acceptance_offset != 0 and shift.decided_timestamp == 0
+    # Of two acceptances, the earlier is from an entry that a cut-off leader never committed.
+    replaces_acceptance = (
+        0 < get_acceptance_offset(shift) < acceptance_offset
+        and state.registers[0].entry_version >= CLUSTER_VERSION_5
+    )
+    adds_acceptance = replaces_acceptance or (
+        acceptance_offset != 0 and shift.decided_timestamp == 0
+    )
     adds_release = is_release and is_holding(shift)
     if known_ending_offset == 0:
         adds_ending = is_release or ending_offset != 0
@@ -120,7 +179,9 @@ def merge_outcome(state: State, shift: Record, outcome: Outcome) -> bool:
 
     # The totals replace a counted ending and its release together.
     replaces_release = adds_release_time and known_release_offset != NO_RELEASE_OFFSET
-    if replaces_release or (adds_ending and known_ending_offset != 0):
+    if replaces_acceptance:
+        call_store(state.table, StoreCall.RECORD_SUPERSEDED_ACCEPTANCE.value, get_address(shift))
+    elif replaces_release or (adds_ending and known_ending_offset != 0):
         call_store(state.table, StoreCall.RECORD_SUPERSEDED_ROW.value, get_address(shift))
     status, flags, power_kw = shift.status + 0, shift.flags & REVOKING_FLAGS, shift.power_kw + 0
     known_ended_timestamp = shift.ended_timestamp

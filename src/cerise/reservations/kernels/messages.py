@@ -2,6 +2,7 @@
 
 from typing import Any
 
+from cerise.config.cluster_version import CLUSTER_VERSION_5
 from cerise.config.routes import MAX_ROUTE_LENGTH
 from cerise.jit import compile_cold_subroutine, compile_loop_kernel, compile_subroutine
 from cerise.protocol.codes import NO_DIRECTION, Kind, Reason, Status
@@ -14,7 +15,6 @@ from cerise.reservations.kernels.capacity import (
 )
 from cerise.reservations.kernels.effects import (
     hash_message,
-    respond_to_waiter,
     send_message,
     send_reply,
     view_as_outcome,
@@ -26,13 +26,19 @@ from cerise.reservations.kernels.layout import State
 from cerise.reservations.kernels.ledger import find_owned_direction, set_booking, set_status
 from cerise.reservations.kernels.memory import Record, clear_record, copy_prefix
 from cerise.reservations.kernels.merging import (
+    adopt_booking,
     copy_route_and_terms,
     insert_lost_shift,
     merge_outcome,
     read_outcome,
     trim_power,
 )
-from cerise.reservations.kernels.outcomes import accept_shift, curtail_shift, refuse_for_line
+from cerise.reservations.kernels.outcomes import (
+    accept_shift,
+    count_release,
+    curtail_shift,
+    refuse_for_line,
+)
 from cerise.reservations.kernels.prefetching import prefetch_lookups
 from cerise.reservations.kernels.rebuilding import (
     apply_replaced,
@@ -40,8 +46,10 @@ from cerise.reservations.kernels.rebuilding import (
     checks_peers,
     import_total,
     repeat_lost_vote,
+    revoke_refused_shift,
 )
 from cerise.reservations.kernels.replacement import is_replaceable, load_base, pair_shifts
+from cerise.reservations.kernels.resend_markers import apply_marker, get_restoring_mask
 from cerise.reservations.kernels.shifts import (
     CURTAILING_FLAG,
     apply_grant,
@@ -51,6 +59,7 @@ from cerise.reservations.kernels.shifts import (
     is_inherited,
     is_replacement,
     set_limiting_line,
+    was_accepted,
 )
 from cerise.reservations.kernels.source_times import unpack_window
 from cerise.reservations.kernels.table import find_live_row, insert_row, load_row
@@ -100,8 +109,8 @@ def apply_messages(state: State, peer: int, messages: Records) -> None:
             apply_attestation_message(state, peer, message)
         elif message.kind == Kind.TOTAL:
             import_total(state, peer, message)
-        elif message.kind == Kind.RESEND_FINISHED:
-            state.registers[0].rebuilding_mask &= ~(1 << peer)
+        elif message.kind == Kind.RESEND_FINISHED or message.kind == Kind.REPORTS_FINISHED:
+            apply_marker(state, peer, message)
         clear_record(terms)
 
 
@@ -174,7 +183,11 @@ def _apply_decision(state: State, source: int, decision: Record) -> None:
     row_index = load_row(state, decision, source)
     if row_index >= 0 and is_holding(state.table.rows[row_index]):
         shift = state.table.rows[row_index]
-        if decision.kind == Kind.ABORT:
+        is_settled = was_accepted(shift) and state.registers[0].entry_version >= CLUSTER_VERSION_5
+        if decision.kind == Kind.ABORT and is_settled:
+            # The source has forgotten the shift, and so will not release a revoked one.
+            set_status(state, shift, shift.status, 0)
+        elif decision.kind == Kind.ABORT:
             shift.reason = decision.reason
             set_status(state, shift, Status.REFUSED.value, 0)
         elif shift.status == Status.PENDING:
@@ -199,7 +212,7 @@ def _apply_source_record(state: State, source: int, message: Record) -> None:
     is_lost_hold = (
         message.kind == Kind.RESTORE
         and state.registers[0].entry_version >= 4
-        and state.registers[0].rebuilding_mask >> source & 1 != 0
+        and get_restoring_mask(state) >> source & 1 != 0
     )
     if row_index < 0 and (outcome.acceptance_offset_ms != 0 or is_lost_hold):
         if message.kind == Kind.RESTORE and not _admit_restored_shift(state, source, message):
@@ -208,8 +221,14 @@ def _apply_source_record(state: State, source: int, message: Record) -> None:
         if outcome.ending_offset_ms != 0 and not outcome_flags & REPEATED_OUTCOME_FLAG:
             count_late_ending(state, state.table.rows[row_index], outcome)
     if row_index >= 0:
-        merge_outcome(state, state.table.rows[row_index], outcome)
-        follow_inheritance(state, state.table.rows[row_index], outcome_flags)
+        shift = state.table.rows[row_index]
+        was_refused = shift.status == Status.REFUSED
+        adds_acceptance = outcome.acceptance_offset_ms != 0 and not was_accepted(shift)
+        is_adopted = adds_acceptance and adopt_booking(state, shift, source, message)
+        merge_outcome(state, shift, outcome)
+        follow_inheritance(state, shift, outcome_flags)
+        if is_adopted and was_refused:
+            revoke_refused_shift(state, source, shift)
     if message.kind == Kind.RELEASE:
         send_message(state, source, message, Kind.RELEASED.value, Reason.NONE.value)
 
@@ -260,9 +279,4 @@ def _apply_reply(state: State, participant: int, message: Record) -> None:
         if shift.awaited_mask == 0:
             accept_shift(state, shift)
     elif reply.kind == Kind.RELEASED and shift.status == Status.CANCELLING:
-        shift.awaited_mask &= ~(1 << hop)
-        if shift.awaited_mask == 0:
-            set_status(state, shift, Status.CANCELLED.value, 0)
-            respond_to_waiter(state, shift)
-        else:
-            shift.revision += 1
+        count_release(state, shift, hop)

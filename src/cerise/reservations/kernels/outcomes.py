@@ -100,6 +100,17 @@ def start_cancellation(state: State, shift: Record) -> None:
 
 
 @compile_subroutine
+def count_release(state: State, shift: Record, hop: int) -> None:
+    """Record that the region at the end of `route[hop]` has released a CANCELLING shift."""
+    shift.awaited_mask &= ~(1 << hop)
+    if shift.awaited_mask == 0:
+        set_status(state, shift, Status.CANCELLED.value, 0)
+        respond_to_waiter(state, shift)
+    else:
+        shift.revision += 1
+
+
+@compile_subroutine
 def revoke_shift(state: State, shift: Record, reason: int) -> None:
     """Revoke a holding shift. Its site may still run the load, so every line stays booked."""
     shift.reason = reason

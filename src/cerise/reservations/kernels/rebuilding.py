@@ -7,6 +7,7 @@ the site may have been told that it was accepted.
 
 from typing import Any
 
+from cerise.config.cluster_version import CLUSTER_VERSION_5
 from cerise.jit import compile_cold_subroutine, compile_loop_kernel, compile_subroutine
 from cerise.protocol.codes import Kind, Reason, Status
 from cerise.protocol.records import Records
@@ -28,13 +29,15 @@ from cerise.reservations.kernels.ledger import set_status
 from cerise.reservations.kernels.memory import Record, clear_record, copy_prefix, get_address
 from cerise.reservations.kernels.merging import (
     Outcome,
+    adopt_booking,
     insert_lost_shift,
     merge_outcome,
     read_outcome,
 )
-from cerise.reservations.kernels.outcomes import await_participants, revoke_shift
+from cerise.reservations.kernels.outcomes import await_participants, count_release, revoke_shift
 from cerise.reservations.kernels.releases import tracks_releases
 from cerise.reservations.kernels.replacement import load_base
+from cerise.reservations.kernels.resend_markers import get_restoring_mask
 from cerise.reservations.kernels.shifts import (
     CURTAILING_FLAG,
     find_hop,
@@ -45,17 +48,18 @@ from cerise.reservations.kernels.shifts import (
     is_replacement,
     was_accepted,
 )
-from cerise.reservations.kernels.source_times import get_replacement_offset
+from cerise.reservations.kernels.source_times import get_acceptance_offset, get_replacement_offset
 from cerise.reservations.kernels.table import StoreCall, call_store, find_live_row, load_row
 from cerise.reservations.records import ATTESTATION_STATUS, NO_RELEASE_OFFSET
 
 
 @compile_loop_kernel
 def revoke_undecided_shifts(state: State, keys: Records) -> None:
-    """Revoke the shifts of `keys`, which are still in doubt after every peer has reported."""
+    """Revoke those shifts of `keys` that are still in doubt after every peer has reported."""
     for key in keys:
         shift = state.table.rows[find_live_row(state.table, key, key.source)]
-        revoke_shift(state, shift, Reason.REGION_RECOVERED.value)
+        if is_in_doubt(shift) or state.registers[0].entry_version < CLUSTER_VERSION_5:
+            revoke_shift(state, shift, Reason.REGION_RECOVERED.value)
 
 
 @compile_subroutine
@@ -130,8 +134,8 @@ def apply_report(state: State, participant: int, report: Record) -> None:
     row_index = load_row(state, report, region)
     had_waiter = row_index >= 0 and has_waiter(state.table.rows[row_index])
     if row_index < 0:
-        if not state.registers[0].rebuilding_mask >> participant & 1:
-            # This region lost nothing, so the shift is a refusal that it has since forgotten.
+        if not get_restoring_mask(state) >> participant & 1:
+            # This region lost nothing, so it has forgotten the shift. ABORT ends only its hold.
             send_message(state, participant, report, Kind.ABORT.value, Reason.EXPIRED.value)
             return
         row_index = insert_lost_shift(state, participant, report, region)
@@ -140,10 +144,23 @@ def apply_report(state: State, participant: int, report: Record) -> None:
         # Only the votes decide a shift that no forced recovery has interrupted.
         return
     outcome = read_outcome(state, participant, report)
+    # A participant's hold outranks a refusal only if that may have been uncommitted.
+    is_rebuilding = state.registers[0].rebuilding_mask >> participant & 1 != 0
+    is_adopted = (is_rebuilding or outcome.acceptance_offset_ms != 0) and adopt_booking(
+        state, shift, participant, report
+    )
     has_changed = _merge_at_source(state, shift, outcome, had_waiter)
+    if is_adopted and not has_changed and shift.ended_timestamp != 0:
+        _publish_outcome(state, shift, had_waiter, shift.status == Status.REVOKED)
+        has_changed = True
+    counts_release = state.registers[0].entry_version >= CLUSTER_VERSION_5
+    if counts_release and report.kind == Kind.REPORT_RELEASE and shift.status == Status.CANCELLING:
+        hop = find_hop(state.routing.importers, shift.route, participant)
+        if hop >= 0:
+            count_release(state, shift, hop)
     if not has_changed and report.kind == Kind.REPORT and not is_holding(shift):
         _send_outcome(state, participant, shift)
-    if is_replacement(shift) and was_accepted(shift) and state.registers[0].rebuilding_mask != 0:
+    if is_replacement(shift) and was_accepted(shift) and get_restoring_mask(state) != 0:
         _restore_replacement(state, shift)
 
 
@@ -159,6 +176,12 @@ def _merge_at_source(state: State, shift: Record, outcome: Outcome, had_waiter: 
     was_revoked = shift.status == Status.REVOKED
     if not merge_outcome(state, shift, outcome):
         return False
+    _publish_outcome(state, shift, had_waiter, was_revoked)
+    return True
+
+
+@compile_cold_subroutine
+def _publish_outcome(state: State, shift: Record, had_waiter: bool, was_revoked: bool) -> None:
     if shift.status == Status.CANCELLED or shift.status == Status.CANCELLING:
         set_status(state, shift, Status.CANCELLING.value, 0)
         await_participants(shift)
@@ -172,7 +195,6 @@ def _merge_at_source(state: State, shift: Record, outcome: Outcome, had_waiter: 
         # Only an accepted shift can be replaced, so this one had replaced its own base. The peers
         # report that ending, which bounds the work for one message in a chain of any length.
         _broadcast_replacement(state, shift)
-    return True
 
 
 @compile_subroutine
@@ -213,6 +235,19 @@ def apply_replaced(state: State, source: int, message: Record) -> None:
         resend_as_participant(state, source, message)
 
 
+@compile_cold_subroutine
+def revoke_refused_shift(state: State, source: int, shift: Record) -> None:
+    """End, at its acceptance, a shift whose refusal this region had received, and report that.
+
+    The source sends only what it has committed, so the acceptance is from an uncommitted entry that
+    its forced recovery has applied.
+    """
+    reason = Reason.REGION_RECOVERED.value
+    outcome = Outcome(0, get_acceptance_offset(shift), reason, 0, False, 0, NO_RELEASE_OFFSET)
+    merge_outcome(state, shift, outcome)
+    resend_as_participant(state, source, shift)
+
+
 @compile_loop_kernel
 def resend_totals(state: State, peer: int, messages: Records) -> None:
     for total in messages:
@@ -227,5 +262,5 @@ def import_total(state: State, peer: int, message: Record) -> None:
     importers = state.routing.importers
     is_source = importers[message.route[0] ^ 1] == peer
     is_on_route = is_source or find_hop(importers, message.route, peer) >= 0
-    if is_on_route and state.registers[0].rebuilding_mask >> peer & 1:
+    if is_on_route and get_restoring_mask(state) >> peer & 1:
         call_store(state.table, StoreCall.IMPORT_TOTAL.value, get_address(message))

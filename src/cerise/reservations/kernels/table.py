@@ -53,6 +53,7 @@ class StoreCall(IntEnum):
     # Keep the record at this address for the settlement totals.
     RECORD_SUPERSEDED_ROW = 1
     IMPORT_TOTAL = 2
+    RECORD_SUPERSEDED_ACCEPTANCE = 3
 
 
 @compile_subroutine

@@ -31,7 +31,8 @@ _MAX_JOB_COUNT = 4
 _RETRY_SECONDS = 0.1
 _KEY = slice(0, KEY_DTYPE.itemsize)
 _NO_KEY = bytes(16)
-_TERMS, _RESEND_FINISHED = Kind.TERMS.value, Kind.RESEND_FINISHED.value
+_TERMS = Kind.TERMS.value
+_BARRIER_KINDS = (Kind.REPORTS_FINISHED.value, Kind.RESEND_FINISHED.value)
 # A site awaits these. Other messages are read at the next tick, so that many share a job.
 _URGENT_KINDS = (Kind.PREPARE.value, Kind.VOTE.value)
 
@@ -67,7 +68,7 @@ class ColdMessages:
         self._deferred_count = 0
         # By key, the deferred units in order. A unit is read once it is the first of all its keys.
         self._queues: dict[bytes, deque[_Unit]] = {}
-        # A RESEND_FINISHED, which must follow every earlier message.
+        # The units of _BARRIER_KINDS, which must follow every earlier message.
         self._barriers: deque[_Unit] = deque()
         self._unread: deque[_Unit] = deque()
         self._failed: list[_Unit] = []
@@ -101,7 +102,7 @@ class ColdMessages:
                 is_deferred
                 or is_replaced_deferred
                 or index in cold_indexes
-                or (kind == _RESEND_FINISHED and self._deferred_count > 0)
+                or (kind in _BARRIER_KINDS and self._deferred_count > 0)
             ):
                 sequences.append(first_sequence + index)
                 self._add_unit(first_sequence + index, get_unit(content, index))
@@ -143,7 +144,7 @@ class ColdMessages:
     def _add_unit(self, sequence: int, data: bytes) -> None:
         self._deferred_count += 1
         unit = _Unit(sequence, data, _get_keys(data))
-        if get_last_kind(data) == Kind.RESEND_FINISHED:
+        if get_last_kind(data) in _BARRIER_KINDS:
             self._barriers.append(unit)
             return
         self._is_read_due |= get_last_kind(data) in _URGENT_KINDS

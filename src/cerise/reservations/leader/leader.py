@@ -374,6 +374,7 @@ class RegionLeader:
                     self._inboxes[peer],
                     peer=peer,
                     replica_count=region.replica_count,
+                    epoch=self._raft.epoch,
                     term=self.term,
                     settings=self._alliance.topology.reservations,
                 )

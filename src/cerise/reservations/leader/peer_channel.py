@@ -53,6 +53,7 @@ class PeerChannel:
         *,
         peer: int,
         replica_count: int,
+        epoch: int,
         term: int,
         settings: ReservationSettings,
     ) -> None:
@@ -63,6 +64,7 @@ class PeerChannel:
         self._inbox = inbox
         self._peer = peer
         self._slots = range(replica_count)
+        self._epoch = epoch
         self._term = term
         self._timeout_seconds = settings.prepare_timeout_ms / 1000
         self._failover_timeout_seconds = _FAILOVER_TIMEOUT_FACTOR * self._timeout_seconds
@@ -220,6 +222,9 @@ class PeerChannel:
         running_hash: int,
         hints: dict[int, bytes] | None = None,
     ) -> bool:
+        if self.epochs[1] < self._epoch:
+            # Until the recovery resets the stream, it has the messages of uncommitted entries.
+            return False
         chunk = Chunk(
             self._region,
             self.epochs[::-1],

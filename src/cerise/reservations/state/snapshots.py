@@ -5,10 +5,12 @@ import zlib
 import msgspec
 import numpy as np
 
+from cerise.config.cluster_version import CLUSTER_VERSION_5
 from cerise.protocol.control import ChangeRecord, Excess, LineChange
 from cerise.protocol.records import view_bytes
 from cerise.raft.interface import Snapshot
 from cerise.reservations.host import FileStorage
+from cerise.reservations.kernels.layout import VERSION_4_REGISTER_COUNT
 from cerise.reservations.kernels.site_usage import dump_site_rows, load_site_rows
 from cerise.reservations.records import ROW_DTYPE
 from cerise.reservations.state import version_2
@@ -55,11 +57,14 @@ class Image(msgspec.Struct, frozen=True, array_like=True):
 
 def create_image(machine: StateMachine) -> Image:
     """Copy all state but the files. The live table must just have been frozen."""
-    lines = machine.lines
+    lines, registers = machine.lines, machine.register_array.view(np.int64).tolist()
+    if machine.log_version < CLUSTER_VERSION_5:
+        # Release 0.3.0 fails on further registers.
+        del registers[VERSION_4_REGISTER_COUNT:]
     return Image(
         machine.log_version,
         machine.configuration,
-        tuple(machine.register_array.view(np.int64).tolist()),
+        tuple(registers),
         list(lines.initial_limits_kw.items()),
         list(lines.records.values()),
         bytes(view_bytes(lines.ledger.cells.reshape(-1))),

@@ -41,6 +41,7 @@ from cerise.reservations.kernels.layout import (
 from cerise.reservations.kernels.messages import apply_messages, receive_messages
 from cerise.reservations.kernels.rebuilding import resend_totals, revoke_undecided_shifts
 from cerise.reservations.kernels.requests import apply_requests
+from cerise.reservations.kernels.resend_markers import send_final_markers
 from cerise.reservations.kernels.residency import load_stored_rows
 from cerise.reservations.kernels.scanning import Selection
 from cerise.reservations.kernels.windows import Measure
@@ -219,9 +220,13 @@ class StateMachine:
         """Apply `batch`, for which the live table has room. Return the results of its changes."""
         # The batch's own version does not tell which release the previous leader ran.
         inherits_holds = batch.starts_term and self.permits_early_responses
+        if self.get_register("entry_version") < CLUSTER_VERSION_5 <= batch.format_version:
+            self._set_register("unreported_mask", self.get_register("rebuilding_mask"))
         self._set_register("entry_version", batch.format_version)
         if batch.configuration is not None:
+            known_region_count = len(self.streams.epochs)
             self.apply_configuration(batch.configuration)
+            self._restore_from_added_regions(known_region_count)
         if inherits_holds:
             inherit_holds(self.arrays)
         previous_interval = self.lines.current_interval
@@ -229,7 +234,8 @@ class StateMachine:
         operation_count = batch.count_operations()
         has_new_epoch = batch.epoch > self.streams.epochs[self.region]
         is_rebuilding = has_new_epoch or self.get_register("rebuilding_mask") != 0
-        if is_rebuilding:
+        is_restoring = is_rebuilding or self.get_register("added_mask") != 0
+        if is_restoring:
             # The end of the rebuild revokes undecided shifts, those of this batch included.
             operation_count += operation_count + min(
                 self.get_register("open_count"), len(self.store.live_rows)
@@ -244,16 +250,22 @@ class StateMachine:
             rows = view_records(batch.stored_rows[READ_TIMESTAMP_SIZE:], ROW_DTYPE)
             read_timestamp = int.from_bytes(batch.stored_rows[:READ_TIMESTAMP_SIZE], "little")
             load_stored_rows(self.store.table, rows, read_timestamp)
+        unreported_mask = self.get_register("unreported_mask")
         try:
             for resumption in batch.resumptions:
                 self._resume_messages(resumption)
             for chunk in batch.chunks:
                 self._apply_chunk(chunk, batch.deferred_sequences.get(chunk.sender))
             if is_rebuilding and self.get_register("rebuilding_mask") == 0:
-                self._finish_rebuilding()
+                close_loss(self.registers)
+                self._revoke_undecided_shifts()
+            elif is_restoring and self._has_final_report(unreported_mask):
+                self._revoke_undecided_shifts()
             for directive in batch.directives:
                 if directive.epochs in (None, self.streams.get_epochs(directive.region)):
                     self._apply_directive(directive)
+            if self.get_register("unfinished_mask") != 0:
+                send_final_markers(self.arrays)
             results = [
                 self.lines.apply_change(change, time_ms << TIMESTAMP_COUNTER_BITS)
                 for change in batch.changes
@@ -304,15 +316,30 @@ class StateMachine:
                 self.registers["rebuilding_mask"] |= 1 << peer
         put_holds_in_doubt(self.arrays)
 
-    def _finish_rebuilding(self) -> None:
-        close_loss(self.registers)
+    def _restore_from_added_regions(self, known_region_count: int) -> None:
+        """Have new peers resend their records. A forced recovery may have lost their addition."""
+        if self.streams.get_own_epoch() > 0 and self.log_version >= CLUSTER_VERSION_5:
+            mask_name = "rebuilding_mask" if self.get_register("rebuilding_mask") else "added_mask"
+            for peer in range(known_region_count, len(self.streams.epochs)):
+                self._restart_stream(peer)
+                self.registers[mask_name] |= 1 << peer
+
+    def _has_final_report(self, previous_unreported_mask: int) -> bool:
+        """Return whether this batch has brought the last report that could decide a shift."""
+        unreported_mask = self.get_register("unreported_mask")
+        restoring_mask = self.get_register("rebuilding_mask") | self.get_register("added_mask")
+        return unreported_mask != previous_unreported_mask and unreported_mask & restoring_mask == 0
+
+    def _revoke_undecided_shifts(self) -> None:
         # The order of the live rows differs between replicas, and would show in the timestamps.
-        undecided = sort_current_rows(self.select_pending_shifts())
-        revoke_undecided_shifts(self.arrays, undecided)
+        revoke_undecided_shifts(self.arrays, sort_current_rows(self.select_pending_shifts()))
 
     def _restart_stream(self, peer: int) -> None:
         self.streams.reset_stream(peer)
         self.registers["resending_mask"] |= 1 << peer
+        if self.log_version >= CLUSTER_VERSION_5:
+            self.registers["unreported_mask"] |= 1 << peer
+            self.registers["unfinished_mask"] &= ~(1 << peer)
 
     def _apply_directive(self, directive: Directive) -> None:
         if directive.page_key is not None:

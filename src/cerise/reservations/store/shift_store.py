@@ -238,11 +238,14 @@ class ShiftStore:
     def _collect_records(self, rows: Records) -> TableRecords:
         superseded_rows = np.frombuffer(self._superseded_rows.copy(), ROW_DTYPE)
         messages = np.frombuffer(self._total_messages.copy(), TOTAL_MESSAGE_DTYPE)
-        return TableRecords(self._start_timestamp, rows, superseded_rows, messages)
+        acceptances = np.frombuffer(self._superseded_acceptances.copy(), ROW_DTYPE)
+        return TableRecords(self._start_timestamp, rows, superseded_rows, messages, acceptances)
 
     def _handle_kernel_call(self, call: int, argument: int) -> bool:
         if call == kernels.StoreCall.RECORD_SUPERSEDED_ROW:
             self._superseded_rows += ctypes.string_at(argument, ROW_DTYPE.itemsize)
+        elif call == kernels.StoreCall.RECORD_SUPERSEDED_ACCEPTANCE:
+            self._superseded_acceptances += ctypes.string_at(argument, ROW_DTYPE.itemsize)
         elif call == kernels.StoreCall.IMPORT_TOTAL:
             self._total_messages += ctypes.string_at(argument, TOTAL_MESSAGE_DTYPE.itemsize)
         else:
@@ -261,6 +264,7 @@ class ShiftStore:
         self.table.header["callback_address"] = ctypes.c_void_p.from_buffer(self._callback).value
         self._start_timestamp = timestamp
         self._superseded_rows, self._total_messages = bytearray(), bytearray()
+        self._superseded_acceptances = bytearray()
         self._site_keys, self._site_key_count = np.empty(len(self.table.rows), np.uint32), 0
 
     def _index_segments(self) -> None:

@@ -32,6 +32,8 @@ class TableRecords(NamedTuple):
     superseded_rows: Records
     # The totals that other regions have sent after this region's forced recovery.
     total_messages: Records
+    # Copies of rows from before a forced recovery replaced their acceptance by a later one.
+    superseded_acceptances: Records
 
 
 def view_values(totals: Records) -> Words:
@@ -64,12 +66,18 @@ def convert_totals(records: Records, dtype: np.dtype[Any]) -> Records:
 def compute_table_totals(table: TableRecords) -> Records:
     timestamps = (table.after_timestamp, MAX_INTEGER)
     totals = compute_totals(table.rows, timestamps, timestamps)
-    if len(table.superseded_rows) == len(table.total_messages) == 0:
+    if not any(
+        map(len, (table.superseded_rows, table.superseded_acceptances, table.total_messages))
+    ):
         return totals
-    superseded = compute_totals(table.superseded_rows, (0, 0), (0, table.after_timestamp))
+    counted = (0, table.after_timestamp)
+    superseded = [
+        compute_totals(table.superseded_rows, (0, 0), counted),
+        compute_totals(table.superseded_acceptances, counted, counted),
+    ]
     imported = convert_totals(table.total_messages, TOTAL_DTYPE)
     imported["is_imported"] = True
-    return add_totals([totals, imported], [superseded])
+    return add_totals([totals, imported], superseded)
 
 
 def encode_totals(totals: Records) -> Iterator[Group]:

@@ -1,0 +1,70 @@
+"""The two messages that end the resend on a stream that a forced recovery has reset.
+
+REPORTS_FINISHED follows the records that the sender had. RESEND_FINISHED also follows those that it
+has restored since, and its replies to the receiver's records. Only the second waits for other
+regions, and only for their first, so regions that rebuild at once cannot block each other.
+"""
+
+from typing import Any
+
+from cerise.config.cluster_version import CLUSTER_VERSION_5
+from cerise.config.topology import MAX_REGION_COUNT
+from cerise.jit import compile_cold_subroutine, compile_loop_kernel, compile_subroutine
+from cerise.protocol.codes import Kind
+from cerise.reservations.kernels.effects import finish_message, start_message
+from cerise.reservations.kernels.layout import State
+from cerise.reservations.kernels.memory import Record, clear_record
+
+
+@compile_subroutine
+def get_restoring_mask(state: State) -> Any:
+    """Return the peers that may still send shifts which this region has lost."""
+    return state.registers[0].rebuilding_mask | state.registers[0].added_mask
+
+
+@compile_cold_subroutine
+def _send_marker(state: State, peer: int, kind: int, region_count: int) -> None:
+    message = start_message(state, peer)
+    clear_record(message)
+    message.kind = kind
+    message.destination = region_count
+    finish_message(state, peer, message)
+
+
+@compile_subroutine
+def finish_resend(state: State, peer: int) -> None:
+    """Tell `peer` that this region has resent its records, and how many regions it knows."""
+    registers = state.registers[0]
+    registers.resending_mask &= ~(1 << peer)
+    if registers.entry_version < CLUSTER_VERSION_5:
+        _send_marker(state, peer, Kind.RESEND_FINISHED.value, 0)
+    else:
+        _send_marker(state, peer, Kind.REPORTS_FINISHED.value, len(state.outboxes.streams))
+        registers.unfinished_mask |= 1 << peer
+
+
+@compile_loop_kernel
+def send_final_markers(state: State) -> None:
+    """Send each RESEND_FINISHED that is due. Undecided shifts must have been revoked by then."""
+    registers = state.registers[0]
+    if registers.unreported_mask & get_restoring_mask(state) == 0:
+        for peer in range(len(state.outboxes.streams)):
+            if (registers.unfinished_mask & ~registers.unreported_mask) >> peer & 1:
+                _send_marker(state, peer, Kind.RESEND_FINISHED.value, 0)
+                registers.unfinished_mask &= ~(1 << peer)
+
+
+@compile_cold_subroutine
+def apply_marker(state: State, peer: int, marker: Record) -> None:
+    registers = state.registers[0]
+    # A peer that finished its resend in version 4 sends only RESEND_FINISHED.
+    registers.unreported_mask &= ~(1 << peer)
+    if marker.kind == Kind.RESEND_FINISHED:
+        registers.rebuilding_mask &= ~(1 << peer)
+        registers.added_mask &= ~(1 << peer)
+    elif registers.rebuilding_mask >> peer & 1:
+        # The rebuild also needs the regions that were added after the surviving manifest.
+        region_count = min(marker.destination + 0, MAX_REGION_COUNT)
+        for region in range(len(state.outboxes.streams), region_count):
+            registers.rebuilding_mask |= 1 << region
+            registers.unreported_mask |= 1 << region
