@@ -74,3 +74,15 @@ def test_tick_serves_few_connections_and_a_backlog_delays_no_other_site():
     finish_delivery(registry)
     assert len(subscribers[0].list_ids()) < 1000
     assert (registry.revocation_count, registry.is_complete) == (0, False)
+
+
+def test_sites_many_connections_delay_no_other_site():
+    registry = RevocationRegistry(lambda: None)
+    for _ in range(1000):
+        Subscriber(registry, site_key=1).is_reading = False
+    other = Subscriber(registry, site_key=2)
+    registry.apply_revocations(create_records([1, 2], site_key=[1, 2]))
+
+    registry.handle_tick()
+
+    assert other.list_ids() == [2]

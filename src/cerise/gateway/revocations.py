@@ -3,8 +3,9 @@
 No call takes longer, and no frame or buffer grows, with the number of revocations.
 """
 
+import itertools
 from bisect import bisect_right
-from collections import deque
+from collections import OrderedDict, deque
 from collections.abc import Callable
 
 from cerise.protocol.codes import Flag
@@ -15,6 +16,7 @@ _ID_SIZE = 16
 _UNACKNOWLEDGED = Flag.UNACKNOWLEDGED.value
 _MAX_PAGE_BYTES = 128 * _RECORD_SIZE
 _MAX_DELIVERIES_PER_TICK = 32
+_MAX_SITE_DELIVERIES_PER_TICK = 4
 _MAX_FREED_PAGES_PER_TICK = 256
 
 
@@ -90,7 +92,8 @@ class RevocationRegistry:
         self._records_by_site: dict[int, _SiteRecords] = {}
         self._discarded_sites: list[_SiteRecords] = []
         self._subscriptions_by_site: dict[int, list[Subscription]] = {}
-        self._scheduled: deque[Subscription] = deque()
+        # Sites take turns, however many connections each has.
+        self._scheduled: OrderedDict[int, deque[Subscription]] = OrderedDict()
 
     @property
     def is_busy(self) -> bool:
@@ -128,6 +131,7 @@ class RevocationRegistry:
     def apply_revocations(self, payload: bytes) -> None:
         """Process a REVOCATIONS frame from the leader. An empty one ends its whole set."""
         self.is_complete |= not payload
+        new_records_by_site: dict[int, list[bytes]] = {}
         for index, (shift_id, site_key, flags) in enumerate(REVOCATION_KEY.iter_unpack(payload)):
             site = self._records_by_site.get(site_key)
             if site is None:
@@ -135,17 +139,30 @@ class RevocationRegistry:
             if flags & _UNACKNOWLEDGED:
                 record = payload[index * _RECORD_SIZE : (index + 1) * _RECORD_SIZE]
                 self.revocation_count += site.set_record(shift_id, record)
-                for subscription in self._subscriptions_by_site.get(site_key, ()):
-                    self._queue_record(subscription, record)
+                if site_key in self._subscriptions_by_site:
+                    new_records_by_site.setdefault(site_key, []).append(record)
             else:
                 self.revocation_count += site.set_record(shift_id, b"")
                 if not site.pages[0]:
                     del self._records_by_site[site_key]
+        for site_key, new_records in new_records_by_site.items():
+            records = b"".join(new_records)
+            for subscription in self._subscriptions_by_site[site_key]:
+                self._queue_records(subscription, records)
 
     def handle_tick(self) -> None:
         """Send one page to each of the next subscriptions, and free some discarded pages."""
-        for _ in range(min(len(self._scheduled), _MAX_DELIVERIES_PER_TICK)):
-            subscription = self._scheduled.popleft()
+        due: list[Subscription] = []
+        for site_key in list(itertools.islice(self._scheduled, _MAX_DELIVERIES_PER_TICK)):
+            subscriptions = self._scheduled[site_key]
+            free_count = _MAX_DELIVERIES_PER_TICK - len(due)
+            for _ in range(min(len(subscriptions), _MAX_SITE_DELIVERIES_PER_TICK, free_count)):
+                due.append(subscriptions.popleft())
+            if not subscriptions:
+                del self._scheduled[site_key]
+            elif free_count:
+                self._scheduled.move_to_end(site_key)
+        for subscription in due:
             subscription.is_scheduled = False
             self._deliver_page(subscription)
         for _ in range(_MAX_FREED_PAGES_PER_TICK):
@@ -156,9 +173,9 @@ class RevocationRegistry:
             if not site.pages:
                 self._discarded_sites.pop()
 
-    def _queue_record(self, subscription: Subscription, record: bytes) -> None:
-        if len(subscription.queue) < _MAX_PAGE_BYTES:
-            subscription.queue += record
+    def _queue_records(self, subscription: Subscription, records: bytes) -> None:
+        if len(subscription.queue) + len(records) <= _MAX_PAGE_BYTES:
+            subscription.queue += records
         else:
             subscription.needs_scan = True
         self._schedule_delivery(subscription)
@@ -166,7 +183,7 @@ class RevocationRegistry:
     def _schedule_delivery(self, subscription: Subscription) -> None:
         if not subscription.is_scheduled:
             subscription.is_scheduled = True
-            self._scheduled.append(subscription)
+            self._scheduled.setdefault(subscription.site_key, deque()).append(subscription)
             self._request_tick()
 
     def _deliver_page(self, subscription: Subscription) -> None:

@@ -4,11 +4,14 @@ Reads are linearizable. Changes go through the log and are idempotent by `change
 ranges are half-open. A region answers only for the line directions that it owns.
 """
 
+import struct
 from typing import Literal
 
 import msgspec
 
 MAX_PAGE_ROW_COUNT = 50_000
+# The first key of a page: both halves of the ID, the site key and the source.
+SCAN_CURSOR = struct.Struct(">QQIB")
 KW_MS_PER_MWH = 1000 * 3_600_000
 NOT_RELEASED_MS = 2**62
 

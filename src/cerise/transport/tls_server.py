@@ -30,6 +30,7 @@ MAX_OUTPUT_BYTES = 8 << 20
 MAX_UNAUTHENTICATED_OUTPUT_BYTES = 64 << 10
 
 _READ_BYTES = 65_536
+_MAX_WRITE_BYTES = 128 << 10
 _MAX_EVENTS_PER_POLL = 128
 _ACCEPTS_PER_EVENT = 8
 _SWEEP_SECONDS = 0.25
@@ -97,6 +98,11 @@ class AcceptedStream:
             self.abort()
             return
         try:
+            # The TLS output buffer keeps the size of the largest write until the stream closes.
+            while len(data) > _MAX_WRITE_BYTES:
+                data = memoryview(data)
+                tls.write(bytes(data[:_MAX_WRITE_BYTES]))
+                data = data[_MAX_WRITE_BYTES:]
             tls.write(data)
         except OSError:
             self.abort()

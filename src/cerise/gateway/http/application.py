@@ -1,5 +1,7 @@
 """Assembles the endpoints."""
 
+import operator
+
 from cerise.gateway.http.lines import LineEndpoints
 from cerise.gateway.http.revocations import RevocationEndpoints
 from cerise.gateway.http.rounds import RoundEndpoints
@@ -27,4 +29,8 @@ def create_application(
         "version": str(API_VERSION),
         "description": "Each gateway serves the shifts and lines that leave its own region.",
     }
-    return HttpApplication(create_routes(endpoints, info), services.authenticate_token)
+    return HttpApplication(
+        create_routes(endpoints, info),
+        services.authenticate_token,
+        identify_caller=operator.attrgetter("operator_index", "role", "site_index"),
+    )

@@ -1,6 +1,5 @@
 """The shift endpoints. Requests run without a task, on the dispatcher's callbacks."""
 
-import asyncio
 import functools
 import time
 from collections.abc import Callable
@@ -24,7 +23,7 @@ from cerise.protocol.codes import (
     Reason,
     Status,
 )
-from cerise.protocol.control import ListShifts, ShiftPage
+from cerise.protocol.control import SCAN_CURSOR, ListShifts, ShiftPage
 from cerise.protocol.shifts import (
     RequestFields,
     Shift,
@@ -34,11 +33,15 @@ from cerise.protocol.shifts import (
     parse_start_seconds,
 )
 from cerise.protocol.wire import REQUEST_SIZES, RESPONSE_RECORD, ROW_RECORD, ShiftResponse
-from cerise.transport.http.messages import HttpError, Response, create_problem_response
+from cerise.transport.http.messages import (
+    HttpError,
+    LazyResponse,
+    Response,
+    create_problem_response,
+)
 
 MAX_BATCH_SIZE = 1000
 _MAX_SHIFT_BYTES = 1024
-_DECODED_ROWS_PER_STEP = 256
 _ShiftId = Annotated[
     str,
     msgspec.Meta(
@@ -159,6 +162,7 @@ class ShiftEndpoints:
                 Shift,
                 NewShift,
                 max_body_bytes=4 * _MAX_SHIFT_BYTES,
+                is_concurrent=True,
                 extra_statuses=statuses,
             ),
             Endpoint(
@@ -169,6 +173,7 @@ class ShiftEndpoints:
                 NewShiftBatch,
                 max_body_bytes=MAX_BATCH_SIZE * _MAX_SHIFT_BYTES,
                 extra_statuses=(421,),
+                is_concurrent=True,
             ),
             *(
                 Endpoint(
@@ -176,6 +181,7 @@ class ShiftEndpoints:
                     Shift,
                     max_body_bytes=_MAX_SHIFT_BYTES,
                     path_types={"id": _ShiftId},
+                    is_concurrent=True,
                     extra_statuses=statuses,
                 )
                 for reference in references
@@ -206,15 +212,18 @@ class ShiftEndpoints:
                 requests.append(self._encode_shift(shift))
             except InputError as error:
                 raise InputError(f"shifts[{index}]: {error}") from None
-        shifts: dict[int, Shift] = {}
+        records, size = bytearray(), len(requests) * RESPONSE_RECORD.size
+
+        def create_response() -> Response:
+            responses = [ShiftResponse(*fields) for fields in RESPONSE_RECORD.iter_unpack(records)]
+            responses.sort(key=lambda response: response.tag)
+            shifts = list(map(self._services.codec.decode_response, responses))
+            return Response(_encode_json(ShiftList(shifts)))
 
         def receive_responses(payload: bytes) -> None:
-            for response_fields in RESPONSE_RECORD.iter_unpack(payload):
-                response = ShiftResponse(*response_fields)
-                shifts[response.tag] = self._services.codec.decode_response(response)
-            if len(shifts) == len(requests):
-                ordered = [shifts[index] for index in range(len(requests))]
-                request.respond(Response(_encode_json(ShiftList(ordered))))
+            records.extend(payload)
+            if len(records) == size:
+                request.respond(create_response)
 
         self._submit_requests(Sender(site_key, receive_responses), requests)
 
@@ -230,24 +239,26 @@ class ShiftEndpoints:
         """Confirm that the load of a revoked shift has stopped, which frees its capacity."""
         self._submit_reference(request, Kind.ACKNOWLEDGE_REVOCATION)
 
-    async def list_shifts(self, request: ApiRequest) -> Response:
+    async def list_shifts(self, request: ApiRequest) -> LazyResponse:
         """List the token's unfinished shifts from this region that hold capacity."""
         cursor = bytes.fromhex(request.parse_query(PageQuery).cursor)
-        page = ShiftPage(b"", cursor, has_more=True)
-        shifts: list[msgspec.Raw] = []
-        step = _DECODED_ROWS_PER_STEP * ROW_RECORD.size
-        while page.has_more and len(shifts) < MAX_BATCH_SIZE:
+        page, rows = ShiftPage(b"", cursor, has_more=True), b""
+        max_size = MAX_BATCH_SIZE * ROW_RECORD.size
+        while page.has_more and len(rows) < max_size:
             call = ListShifts(cursor=page.next_cursor)
             result = await self._services.execute_call(request.principal, call)
             page = msgspec.msgpack.decode(result, type=ShiftPage)
-            for start in range(0, len(page.rows), step):
-                decoded = self._services.codec.decode_responses(
-                    page.rows[start : start + step], ROW_RECORD
-                )
-                shifts += (msgspec.Raw(_encode_json(shift)) for shift in decoded)
-                await asyncio.sleep(0)
-        continuation = {"next_cursor": page.next_cursor.hex()} if page.has_more else {}
-        return Response(_encode_json({"shifts": shifts, **continuation}))
+            rows += page.rows[: max_size + ROW_RECORD.size - len(rows)]
+        next_cursor = page.next_cursor.hex() if page.has_more else None
+        if len(rows) > max_size:
+            row = ShiftResponse(*ROW_RECORD.unpack_from(rows, max_size))
+            next_cursor = SCAN_CURSOR.pack(row.id_high, row.id_low, row.site_key, 0).hex()
+
+        def create_response() -> Response:
+            shifts = self._services.codec.decode_responses(rows[:max_size], ROW_RECORD)
+            return Response(_encode_json(ShiftList(shifts, next_cursor)))
+
+        return create_response
 
     def _encode_shift(self, shift: NewShift) -> RequestFields:
         codec = self._services.codec

@@ -3,7 +3,6 @@
 A read that deleted data would match is refused, so that no result is silently incomplete.
 """
 
-import struct
 from collections.abc import Callable
 from datetime import UTC, datetime
 from functools import partial
@@ -23,8 +22,6 @@ from cerise.reservations.state.validation import check_range
 from cerise.reservations.store.sealed_file import MIN_KEY, Key
 
 Query = control.ScanShifts | control.ReadEvents | control.ReadTotals
-
-_CURSOR = struct.Struct(">QQIB")
 
 
 def create_job(machine: StateMachine, call: Query) -> Job:
@@ -73,11 +70,11 @@ def _format_time_after(timestamp: int) -> str:
 
 
 def _create_scan_job(machine: StateMachine, call: control.ScanShifts, selection: Selection) -> Job:
-    if len(call.cursor) not in (0, _CURSOR.size):
+    if len(call.cursor) not in (0, control.SCAN_CURSOR.size):
         raise InputError(
             f"cursor has {len(call.cursor)} bytes; pass the next_cursor of the last page"
         )
-    start_key: Key = _CURSOR.unpack(call.cursor) if call.cursor else MIN_KEY
+    start_key: Key = control.SCAN_CURSOR.unpack(call.cursor) if call.cursor else MIN_KEY
     selection = selection._replace(min_id_time_ms=start_key[0] >> 16)
     if isinstance(call, control.ListShifts):
         start_interval = max(selection.start_interval, machine.get_register("current_interval"))
@@ -101,7 +98,7 @@ def _read_shift_page(read_page: Callable[[], tuple[Records, Key | None]]) -> con
     if (is_record := rows["status"] == ATTESTATION_STATUS).any():
         rows = rows.compress(~is_record)
     move_times_to_timestamps(rows)
-    cursor = b"" if next_key is None else _CURSOR.pack(*next_key)
+    cursor = b"" if next_key is None else control.SCAN_CURSOR.pack(*next_key)
     shifts = bytes(view_bytes(convert_to_public(rows, SHIFT_DTYPE)))
     return control.ShiftPage(
         shifts, cursor, next_key is not None, encode_terms(rows), encode_release_times(rows)

@@ -60,6 +60,10 @@ class Response(msgspec.Struct, frozen=True, gc=False):
     headers: Headers = ()
 
 
+# Creates a response that takes long to encode. The server calls it in its caller's turn.
+LazyResponse = Callable[[], Response]
+
+
 class StreamingResponse(msgspec.Struct, frozen=True):
     """A response whose next chunk is requested once the client has taken the previous one.
 
@@ -84,7 +88,7 @@ class Request(msgspec.Struct, Generic[PrincipalT]):
     # None on a public route.
     principal: PrincipalT
     # Sends the response of a handler that returned None. Call it exactly once.
-    respond: Callable[[Response], None]
+    respond: Callable[[Response | LazyResponse], None]
     body: bytes = b""
 
     def parse_body(self, decoder: msgspec.json.Decoder[BodyT]) -> BodyT:
@@ -113,7 +117,7 @@ class Request(msgspec.Struct, Generic[PrincipalT]):
             raise InputError(f"invalid query string: {error}") from error
 
 
-PendingResponse = Coroutine[Any, Any, Response | StreamingResponse]
+PendingResponse = Coroutine[Any, Any, Response | LazyResponse | StreamingResponse]
 
 
 @dataclass(frozen=True)
@@ -122,6 +126,8 @@ class Route(Generic[PrincipalT]):
 
     `handle` is a coroutine function, or returns a Response, or returns None and later calls
     `request.respond`, which saves a task. A CeriseError that it raises becomes a problem document.
+    Pipelined requests to routes with `is_concurrent` start without waiting for each other's
+    responses. Their `handle` must not be a coroutine function.
     """
 
     method: str
@@ -130,6 +136,7 @@ class Route(Generic[PrincipalT]):
     max_body_bytes: int = 0
     is_public: bool = False
     accepts_query: bool = True
+    is_concurrent: bool = False
 
 
 def create_event_stream(events: AsyncIterator[bytes]) -> StreamingResponse:

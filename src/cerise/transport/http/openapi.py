@@ -39,6 +39,7 @@ class Endpoint(Generic[PrincipalT]):
     max_body_bytes: int = 0
     path_types: Mapping[str, Any] = field(default_factory=dict)
     extra_statuses: tuple[int, ...] = ()
+    is_concurrent: bool = False
 
 
 def create_routes(
@@ -54,6 +55,7 @@ def create_routes(
                 each.handle,
                 each.max_body_bytes,
                 accepts_query=bool(each.query_type),
+                is_concurrent=each.is_concurrent,
             )
             for each in endpoints
         ),

@@ -1,14 +1,16 @@
 """Parsing, routing and limits of the HTTP server.
 
 A request is routed and authenticated when its headers end, before any of its body is stored.
-Each connection serves one request at a time, in order.
+A connection starts its requests and sends their responses in order. Only those of concurrent
+routes overlap.
 """
 
 import asyncio
+import functools
 import re
 import time
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import AsyncIterator, Callable, Hashable, Iterable
 from typing import Any, Generic, cast
 from urllib.parse import unquote
 
@@ -17,6 +19,7 @@ import httptools
 from cerise.errors import AuthorizationError, CeriseError
 from cerise.transport.http.messages import (
     HttpError,
+    LazyResponse,
     PendingResponse,
     PrincipalT,
     Request,
@@ -26,6 +29,7 @@ from cerise.transport.http.messages import (
     create_problem_response,
     encode_head,
 )
+from cerise.transport.http.scheduler import CallerScheduler
 from cerise.transport.streams import Stream
 
 MAX_HEAD_BYTES = 16_384
@@ -39,11 +43,42 @@ _CHALLENGE = (("www-authenticate", "Bearer"),)
 _SCHEME_AND_AUTHORITY = re.compile(rb"\Ahttps?://[^/]*/?", re.IGNORECASE)
 
 
+class _Exchange(Generic[PrincipalT]):
+    """A parsed request or its error, and then its response."""
+
+    __slots__ = ("accepts_chunks", "is_concurrent", "item", "keeps_alive", "omits_body", "result")
+
+    def __init__(
+        self,
+        item: tuple[Route[PrincipalT], Request[PrincipalT]] | CeriseError,
+        keeps_alive: bool,
+        method: bytes,
+        version: str,
+    ) -> None:
+        # None once it has started.
+        self.item: tuple[Route[PrincipalT], Request[PrincipalT]] | CeriseError | None = item
+        self.is_concurrent = isinstance(item, tuple) and item[0].is_concurrent
+        self.keeps_alive = keeps_alive
+        self.omits_body = method == b"HEAD"
+        self.accepts_chunks = version == "1.1"
+        # None until the handler responds, and while a task sends the response.
+        self.result: Response | LazyResponse | None = None
+
+
+def _ignore_response(_response: Response | LazyResponse) -> None:
+    """The `respond` of a request that has not started."""
+
+
+async def _iterate_body(body: bytes) -> AsyncIterator[bytes]:
+    yield body
+
+
 class HttpApplication(Generic[PrincipalT]):
     """A set of routes. Pass `create_connection` to TlsServer as `create_handler`.
 
     `authenticate` gets the bearer token of every request to a route that is not public, and raises
     AuthorizationError if it is invalid. Without `keeps_alive`, a connection gets one response.
+    With `identify_caller`, principals with different results get equal shares of a busy server.
     """
 
     def __init__(
@@ -52,9 +87,12 @@ class HttpApplication(Generic[PrincipalT]):
         authenticate: Callable[[bytes], PrincipalT],
         *,
         keeps_alive: bool = True,
+        identify_caller: Callable[[PrincipalT], Hashable] = lambda _principal: None,
     ) -> None:
         self.authenticate = authenticate
         self.keeps_alive = keeps_alive
+        self.identify_caller = identify_caller
+        self.scheduler = CallerScheduler()
         routes_by_path: dict[str, dict[bytes, Route[PrincipalT]]] = {}
         for route in routes:
             routes_by_path.setdefault(route.path, {})[route.method.encode()] = route
@@ -104,28 +142,30 @@ class HttpConnection(Generic[PrincipalT]):
         # The bytes that may still be received before the current head or body must end.
         self._remaining_bytes = MAX_HEAD_BYTES
         self._current: tuple[Route[PrincipalT], Request[PrincipalT]] | CeriseError | None = None
-        # Parsed requests or their errors, each with whether the connection stays open after it,
-        # its method and its HTTP version.
-        self._queue: deque[
-            tuple[tuple[Route[PrincipalT], Request[PrincipalT]] | CeriseError, bool, bytes, str]
-        ] = deque()
+        self._unparsed = b""
+        # The requests that have not started, and those that have and await their response.
+        self._queue: deque[_Exchange[PrincipalT]] = deque()
+        self._started: deque[_Exchange[PrincipalT]] = deque()
         self._method = b""
         self._version = "1.1"
         # The head of the current request without its Upgrade header, until it is parsed again.
         self._plain_head = b""
-        self._keeps_alive = True
-        self._omits_body = False
-        self._accepts_chunks = True
-        self._is_busy = False
+        # True while steps are running or deferred.
         self._is_dispatching = False
+        # That of the latest token.
+        self._caller: Hashable = None
         self._is_paused = False
         self._is_authenticated = False
         self._task: asyncio.Task[None] | None = None
 
     def handle_data(self, data: bytes) -> None:
-        """Parse `data`, and start the first complete request."""
-        if self._parser is None:
-            return
+        """Parse `data` and start its requests, now or in the caller's turn."""
+        if self._parser is not None:
+            self._unparsed += data
+            self._dispatch_requests()
+
+    def _parse_received(self) -> None:
+        data, self._unparsed = self._unparsed, b""
         try:
             # httptools buffers an unfinished header, so the limit is checked between short feeds.
             for offset in range(0, len(data), _FEED_BYTES):
@@ -142,12 +182,13 @@ class HttpConnection(Generic[PrincipalT]):
             self._fail_connection(HttpError(400, f"malformed HTTP/1.1 request: {error}"))
         except CeriseError as error:
             self._fail_connection(error)
-        self._dispatch_requests()
 
     def handle_close(self) -> None:
         """Cancel the running handler."""
         self._parser = self._current = None
+        self._unparsed = b""
         self._queue.clear()
+        self._started.clear()
         if self._task is not None:
             self._task.cancel()
 
@@ -175,7 +216,7 @@ class HttpConnection(Generic[PrincipalT]):
         try:
             route, parameters = self._application.find_route(method, path)
             principal = cast(PrincipalT, None) if route.is_public else self._authenticate(headers)
-            request = Request(headers, parameters, query_string, principal, self._send_response)
+            request = Request(headers, parameters, query_string, principal, _ignore_response)
             self._current = (route, request)
             # The parser permits any number of leading zeros, and `int` at most 4,300 digits.
             if float(headers.get(b"content-length", 0)) > route.max_body_bytes:
@@ -187,7 +228,7 @@ class HttpConnection(Generic[PrincipalT]):
             self._remaining_bytes = _MAX_DISCARDED_BYTES
         else:
             self._remaining_bytes = route.max_body_bytes + MAX_HEAD_BYTES
-            if b"expect" in headers and not self._is_busy and not self._queue:
+            if b"expect" in headers and not self._started and not self._queue:
                 self._stream.write(b"HTTP/1.1 100 Continue\r\n\r\n")
 
     def on_body(self, body: bytes) -> None:
@@ -215,7 +256,7 @@ class HttpConnection(Generic[PrincipalT]):
             keeps_alive = False
         if len(self._queue) >= MAX_PIPELINED_COUNT:
             raise HttpError(429, f"more than {MAX_PIPELINED_COUNT} requests are pipelined")
-        self._queue.append((current, keeps_alive, self._method, self._version))
+        self._queue.append(_Exchange(current, keeps_alive, self._method, self._version))
         self._method = b""
         self._current = None
         self._remaining_bytes = MAX_HEAD_BYTES
@@ -246,6 +287,7 @@ class HttpConnection(Generic[PrincipalT]):
             principal = self._application.authenticate(token)
         except AuthorizationError as error:
             raise HttpError(401, str(error), _CHALLENGE) from error
+        self._caller = self._application.identify_caller(principal)
         if not self._is_authenticated:
             self._is_authenticated = True
             self._stream.mark_authenticated()
@@ -260,71 +302,139 @@ class HttpConnection(Generic[PrincipalT]):
 
     def _fail_connection(self, error: CeriseError) -> None:
         self._parser = None
-        self._queue.append((error, False, self._method, self._version))
+        self._queue.append(_Exchange(error, False, self._method, self._version))
 
     def _dispatch_requests(self) -> None:
-        if self._is_dispatching:
-            return
-        self._is_dispatching = True
-        while self._queue and not self._is_busy:
-            item, self._keeps_alive, method, version = self._queue.popleft()
-            self._omits_body, self._accepts_chunks = method == b"HEAD", version == "1.1"
-            self._is_busy = True
-            try:
-                if not isinstance(item, tuple):
-                    raise item
-                route, request = item
-                if not route.is_public:
-                    # The token may have been revoked or may have expired since the head arrived.
-                    self._authenticate(request.headers)
-                if request.query_string and not route.accepts_query:
-                    raise HttpError(400, f"invalid query string: {route.path} has no parameters")
-                result = route.handle(request)
-            except CeriseError as error:
-                result = create_problem_response(error)
-            if isinstance(result, Response):
-                self._send_response(result)
-            elif result is not None:
-                self._task = asyncio.create_task(self._await_response(result))
-                # A task that is cancelled before its first step never starts the coroutine.
-                self._task.add_done_callback(lambda _task, pending=result: pending.close())  # type: ignore[misc]
-        self._is_dispatching = False
-        if self._is_paused != bool(self._queue):
+        """Run steps until none is left, or until the caller has used its share of the time."""
+        if not self._is_dispatching:
+            self._is_dispatching = True
+            scheduler = self._application.scheduler
+            while step := self._select_step():
+                if self._caller is None:
+                    step()
+                elif scheduler.is_ready(self._caller):
+                    scheduler.run_step(self._caller, step)
+                else:
+                    scheduler.defer_call(self._caller, self._resume_dispatch)
+                    break
+            else:
+                self._is_dispatching = False
+        if self._is_paused != bool(self._queue or self._unparsed):
             self._is_paused = not self._is_paused
             self._stream.set_reading_paused(self._is_paused)
 
-    def _send_response(self, response: Response) -> None:
-        self._stream.write(
-            b"%b%bcontent-length: %d\r\n\r\n%b"
-            % (
-                encode_head(
-                    response.status, response.content_type, response.headers, int(time.time())
-                ),
-                b"" if self._keeps_alive else b"connection: close\r\n",
-                len(response.body),
-                b"" if self._omits_body else response.body,
-            )
-        )
-        self._finish_response()
-
-    def _finish_response(self) -> None:
-        self._is_busy = False
-        self._task = None
-        if not self._keeps_alive:
-            self._stream.close()
-        elif self._queue:
+    def _resume_dispatch(self) -> None:
+        try:
+            if step := self._select_step():
+                self._application.scheduler.run_step(self._caller, step)
+            self._is_dispatching = False
             self._dispatch_requests()
+        except Exception as error:
+            self._stream.abort()
+            context = {"message": "HTTP handler failed", "exception": error}
+            asyncio.get_running_loop().call_exception_handler(context)
 
-    async def _await_response(self, pending: PendingResponse) -> None:
+    def _select_step(self) -> Callable[[], None] | None:
+        started = self._started
+        if self._unparsed:
+            return self._parse_received
+        if started and callable(started[0].result):
+            return self._create_response
+        if self._queue and (
+            not started
+            or (
+                self._queue[0].is_concurrent
+                and started[-1].is_concurrent
+                and started[-1].keeps_alive
+                and len(started) < MAX_PIPELINED_COUNT
+            )
+        ):
+            return self._start_request
+        return None
+
+    def _create_response(self) -> None:
+        exchange = self._started[0]
+        self._set_result(exchange, cast(LazyResponse, exchange.result)())
+
+    def _start_request(self) -> None:
+        exchange = self._queue.popleft()
+        self._started.append(exchange)
+        item, exchange.item = exchange.item, None
+        try:
+            if not isinstance(item, tuple):
+                raise cast(CeriseError, item)
+            route, request = item
+            if not route.is_public:
+                # The token may have been revoked or may have expired since the head arrived.
+                self._authenticate(request.headers)
+            if request.query_string and not route.accepts_query:
+                raise HttpError(400, f"invalid query string: {route.path} has no parameters")
+            request.respond = functools.partial(self._set_result, exchange)
+            result = route.handle(request)
+        except CeriseError as error:
+            result = create_problem_response(error)
+        if isinstance(result, Response):
+            self._set_result(exchange, result)
+        elif result is not None:
+            self._task = asyncio.create_task(self._await_response(exchange, result))
+            # A task that is cancelled before its first step never starts the coroutine.
+            self._task.add_done_callback(lambda _task: result.close())
+
+    def _set_result(self, exchange: _Exchange[PrincipalT], result: Response | LazyResponse) -> None:
+        exchange.result = result
+        self._send_responses()
+
+    def _send_responses(self) -> None:
+        """Send the responses that no unfinished request precedes."""
+        while self._started and isinstance(response := self._started[0].result, Response):
+            exchange = self._started[0]
+            exchange.result = None
+            if len(response.body) > _WRITE_BYTES:
+                # The next response waits until the client has read this one.
+                streaming = StreamingResponse(
+                    _iterate_body(response.body),
+                    response.content_type,
+                    len(response.body),
+                    response.status,
+                    response.headers,
+                )
+                self._task = asyncio.create_task(self._await_response(exchange, streaming))
+                break
+            self._stream.write(
+                b"%b%bcontent-length: %d\r\n\r\n%b"
+                % (
+                    encode_head(
+                        response.status, response.content_type, response.headers, int(time.time())
+                    ),
+                    b"" if exchange.keeps_alive else b"connection: close\r\n",
+                    len(response.body),
+                    b"" if exchange.omits_body else response.body,
+                )
+            )
+            self._finish_exchange()
+        self._dispatch_requests()
+
+    def _finish_exchange(self) -> None:
+        # A failed write has closed the connection, and removed the exchange.
+        if self._started and not self._started.popleft().keeps_alive:
+            self.handle_close()
+            self._stream.close()
+
+    async def _await_response(
+        self, exchange: _Exchange[PrincipalT], pending: PendingResponse | StreamingResponse
+    ) -> None:
         try:
             try:
-                response = await pending
+                response = pending if isinstance(pending, StreamingResponse) else await pending
             except CeriseError as error:
                 response = create_problem_response(error)
-            if isinstance(response, Response):
-                self._send_response(response)
+            if isinstance(response, StreamingResponse):
+                await self._stream_response(exchange, response)
+                self._task = None
+                self._finish_exchange()
             else:
-                await self._stream_response(response)
+                self._task, exchange.result = None, response
+            self._send_responses()
         except CeriseError:
             self._stream.abort()
         except Exception:
@@ -332,10 +442,12 @@ class HttpConnection(Generic[PrincipalT]):
             self._stream.abort()
             raise
 
-    async def _stream_response(self, response: StreamingResponse) -> None:
+    async def _stream_response(
+        self, exchange: _Exchange[PrincipalT], response: StreamingResponse
+    ) -> None:
         # For HTTP/1.0, closing the connection ends a body of unknown length.
-        is_chunked = response.content_length is None and self._accepts_chunks
-        framing = b"" if self._keeps_alive else b"connection: close\r\n"
+        is_chunked = response.content_length is None and exchange.accepts_chunks
+        framing = b"" if exchange.keeps_alive else b"connection: close\r\n"
         if is_chunked:
             framing += b"transfer-encoding: chunked\r\n"
         elif response.content_length is not None:
@@ -344,8 +456,7 @@ class HttpConnection(Generic[PrincipalT]):
             response.status, response.content_type, response.headers, int(time.time())
         )
         self._stream.write(b"%b%b\r\n" % (head, framing))
-        if self._omits_body:
-            self._finish_response()
+        if exchange.omits_body:
             return
         async for chunk in response.chunks:
             for offset in range(0, len(chunk), _WRITE_BYTES):
@@ -356,4 +467,3 @@ class HttpConnection(Generic[PrincipalT]):
                 await asyncio.sleep(0)
         if is_chunked:
             self._stream.write(b"0\r\n\r\n")
-        self._finish_response()
