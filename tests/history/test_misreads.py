@@ -267,12 +267,6 @@ def test_mostly_empty_register_replaces_nothing(store):
     assert store.read_series("a").values.tolist() == [6] * 3
 
 
-@pytest.mark.xfail(
-    reason="A posted reading undoes imported corrections of nearby readings that were posted"
-    " in the last 7 days.",
-    raises=AssertionError,
-    strict=True,
-)
 def test_posted_reading_keeps_an_imported_correction(store):
     post_reading(store, 0, 9000, 600)
     import_lines(
@@ -283,35 +277,18 @@ def test_posted_reading_keeps_an_imported_correction(store):
     assert post_reading(store, 600, 70, 300) == [90, 80, 70]
 
 
-@pytest.mark.xfail(
-    reason="A posted period is lost from the time of a sample inside it that arrived first.",
-    raises=AssertionError,
-    strict=True,
-)
 def test_period_resumes_after_a_sample(store):
     post_reading(store, -300, 800, 300)
     post_reading(store, 60, 800, None)
     assert post_reading(store, 0, 800, 3600) == [800] * 13
 
 
-@pytest.mark.xfail(
-    reason="`data remove` leaves a site's recently posted readings on disk, and the next "
-    "reading restores those near it.",
-    raises=AssertionError,
-    strict=True,
-)
 def test_removed_readings_do_not_return(store):
     post_reading(store, 0, 9000, 300)
     store.remove_series(["a"])
     assert post_reading(store, 300, 70, 300) == [70]
 
 
-@pytest.mark.xfail(
-    reason="Replacing a posted reading with a shorter one leaves the old power in the "
-    "remaining intervals.",
-    raises=AssertionError,
-    strict=True,
-)
 def test_shorter_replacement_leaves_a_gap(store):
     post_reading(store, 0, 9000, 3600)
     assert post_reading(store, 0, 90, 900, replace_values=True) == [90] * 3

@@ -46,8 +46,8 @@ def iterate_fits(
         summaries = summaries[:: math.ceil(len(summaries) / max_site_count)]
     for summary in summaries:
         start = max(summary.first_start, summary.end - 3600 * (history_hours + CONTEXT_HOURS))
-        fit = SiteFit(convert_to_hourly(store.read_series(summary.name, start=start)))
-        if fit.rule_loss > 0:
+        series = store.find_series(summary.name, start=start)
+        if series is not None and (fit := SiteFit(convert_to_hourly(series))).rule_loss > 0:
             yield summary.name, fit
 
 

@@ -182,11 +182,11 @@ class SiteDirectory(NodeDirectory):
             summaries = self.list_prices(home_region)
         else:
             summaries = {summary.name: summary for summary in store.list_series(kind)}
+        bounds = {"start": start - HISTORY_SECONDS, "end": start + HORIZON_SECONDS}
         return {
-            key: store.read_series(
-                summary.name, start=start - HISTORY_SECONDS, end=start + HORIZON_SECONDS
-            )
+            key: series
             for key, summary in summaries.items()
+            if (series := store.find_series(summary.name, **bounds))
         }
 
 

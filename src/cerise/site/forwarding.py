@@ -86,9 +86,9 @@ class ReadingForwarder:
 
     def _read_periods(self) -> dict[str, Period]:
         meters: list[Series] = [
-            replace(self._store.read_series(summary.name), channel=summary.name)
+            replace(series, channel=summary.name)
             for summary in self._store.list_series(SeriesKind.LOAD)
-            if summary.unit == "kW"
+            if summary.unit == "kW" and (series := self._store.find_series(summary.name))
         ]
         if not meters:
             return {}

@@ -14,6 +14,7 @@ from cerise.config.units import format_time
 from cerise.errors import InputError, StorageError
 from cerise.learning.history import duplicates, meter_names, shapes
 from cerise.learning.history.meter_names import FirstRoundLookup, MeterNames
+from cerise.learning.history.posted_readings import delete_posted_readings, edit_posted_readings
 from cerise.learning.history.series import Series, SeriesKind, Values
 
 FORMAT_VERSION = 2
@@ -115,6 +116,13 @@ class HistoryStore:
         with self.open_meter_names() as stored_names:
             stored_names.record_confirmation(names)
 
+    def find_series(self, name: str, **arguments: int) -> Series | None:
+        """Like `read_series`, but return None if `name` is not stored, or no longer is."""
+        try:
+            return self.read_series(name, **arguments)
+        except KeyError:
+            return None
+
     def read_series(
         self,
         name: str,
@@ -209,11 +217,22 @@ class HistoryStore:
 
         One of the two names may exist only in the ledger.
         """
-        if get_first_round(old_name) is None or new_name not in self._list_names():
-            self._check_names([old_name])
         if old_name == new_name or not new_name.strip():
             raise InputError(f"new_name={new_name!r} must not be blank or equal the old name")
-        with self._open_transaction("IMMEDIATE") as connection:
+        if not self.path.exists():
+            self._check_names([old_name])
+        with (
+            edit_posted_readings(self.path.parent) as posted,
+            self._open_transaction("IMMEDIATE") as connection,
+        ):
+            # A ledger entry that has already moved belongs to another stored name.
+            is_moved = old_name in MeterNames(connection).get_ledger_names().values()
+            if is_moved or get_first_round(old_name) is None or new_name not in self._list_names():
+                self._check_names([old_name])
+            if posted is not None:
+                statement = "UPDATE OR IGNORE readings SET meter = ? WHERE meter = ?"
+                posted.execute(statement, (new_name, old_name))
+                delete_posted_readings(posted, [old_name])
             stored = [name for name in (old_name, new_name) if _find_summary(connection, name)]
             # The write lock keeps these other connections' view equal to this one's.
             parts = list(map(self.read_series, stored))
@@ -229,7 +248,13 @@ class HistoryStore:
 
     def remove_series(self, names: Collection[str]) -> None:
         """Erase the series in `names`, or raise InputError and erase none if one is not stored."""
-        self._check_names(names)
+        with edit_posted_readings(self.path.parent) as posted:
+            # A meter may have posted readings but no series yet, or none after a crash here.
+            posted_names = set() if posted is None else delete_posted_readings(posted, names)
+            self._check_names(set(names) - posted_names)
+            self._delete_series(names)
+
+    def _delete_series(self, names: Collection[str]) -> None:
         with self._open_transaction("IMMEDIATE") as connection:
             MeterNames(connection).record_removal(names)
             for table in ("series", "chunks"):
