@@ -146,9 +146,9 @@ def test_consumption_channels_of_a_meter_point_are_one_site(
     store: HistoryStore, tmp_path: Path
 ) -> None:
     text = format_nem12(
-        "200,NMI0000001,E1E2B1,1,E1,N1,M1,kWh,30,",
+        "200,NMI0000001,E1B1,1,E1,N1,M1,kWh,30,",
         format_nem12_day("20250101", 1),
-        "200,NMI0000001,E1E2B1,2,B1,N1,M1,kWh,30,",
+        "200,NMI0000001,E1B1,2,B1,N1,M1,kWh,30,",
         format_nem12_day("20250101", 9),
         "200,NMI0000001,E1E2B1,3,E2,N1,M1,Wh,15,",
         format_nem12_day("20250102", 250, 96),

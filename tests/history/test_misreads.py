@@ -66,8 +66,9 @@ def test_null_day_of_one_channel_is_a_gap(store, qualities):
 
 def test_null_channel_replaces_nothing(store):
     import_lines(store, create_nem12(E1="A", E2="A"))
-    series = import_lines(store, create_nem12(E1="N", E2="A"), replace_values=True)
-    assert series.values.tolist() == [4] * 48
+    with pytest.raises(InputError, match=r"NMI0000001 E1.*--series"):
+        import_lines(store, create_nem12(E1="N", E2="A"), replace_values=True)
+    assert store.read_series("a").values.tolist() == [4] * 48
 
 
 def test_empty_last_cell_of_a_register_replaces_nothing(store):
@@ -240,12 +241,6 @@ def test_unknown_production_header_is_not_a_site(store, tmp_path):
     assert len(store.list_series()) <= 1
 
 
-@pytest.mark.xfail(
-    reason="A NEM12 channel that has no record for a file's first or last days counts as 0 "
-    "there, also with `--replace`.",
-    raises=AssertionError,
-    strict=True,
-)
 def test_correction_with_a_shorter_channel_keeps_the_sum(store):
     import_lines(store, create_nem12(E1="AA", E2="AA"))
     with contextlib.suppress(InputError):
@@ -253,12 +248,6 @@ def test_correction_with_a_shorter_channel_keeps_the_sum(store):
     assert store.read_series("a").values.tolist() == [4] * 96
 
 
-@pytest.mark.xfail(
-    reason="A tariff register that is empty in at least half of a table's rows counts as 0 "
-    "there, also with `--replace`.",
-    raises=AssertionError,
-    strict=True,
-)
 def test_mostly_empty_register_replaces_nothing(store):
     header = "start_utc,import peak [kWh],import controlled [kWh]"
     import_lines(store, create_table(header, "5,1"))

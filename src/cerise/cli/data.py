@@ -42,6 +42,11 @@ _READ_OPTIONS = (
         help="Which of the two autumn hours is meant, if the file lists that hour once.",
     ),
     click.option(
+        "--empty-register",
+        type=click.Choice(["zero", "gap"]),
+        help="Whether a tariff register without a value is inactive, or makes the sum a gap.",
+    ),
+    click.option(
         "--time-column",
         "time_columns",
         multiple=True,
@@ -57,7 +62,8 @@ def add_read_options(function: Callable[..., None]) -> Callable[..., None]:
 
     @functools.wraps(function)
     def call_with_options(**arguments: Any) -> None:
-        fields = {name: arguments.pop(name) for name in ReadOptions.__dataclass_fields__}
+        names = ReadOptions.__dataclass_fields__.keys() & arguments.keys()
+        fields = {name: arguments.pop(name) for name in names}
         function(options=ReadOptions(**fields), **arguments)
 
     return functools.reduce(
@@ -184,7 +190,7 @@ def import_history(
     ]
     unconfirmed_names = sorted(imported_names & store.list_unconfirmed_names())
     notes = {
-        "Not imported (neither a site's load nor a price)": report.skipped_names,
+        "Not imported (incomplete, or neither a site's load nor a price)": report.skipped_names,
         "Stored, but not trained on until `cerise data confirm` (a new meter) or `cerise data "
         "rename` (a known one)": unconfirmed_names,
     }

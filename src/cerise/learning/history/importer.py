@@ -1,17 +1,17 @@
 """Imports files into an operator's store."""
 
 import contextlib
-import itertools
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from pathlib import Path
 
 from cerise.errors import InputError
+from cerise.learning.history.channels import sum_sites
 from cerise.learning.history.formats.buffer import validate_name
 from cerise.learning.history.options import ReadOptions
 from cerise.learning.history.readers import stream_file
 from cerise.learning.history.registers import RegisterDetector
-from cerise.learning.history.series import Series, SeriesKind, sum_channels
+from cerise.learning.history.series import Series, SeriesKind
 from cerise.learning.history.store import AppendResult, HistoryStore
 from cerise.learning.history.units import convert_to_rate
 from cerise.learning.history.zones import find_auction
@@ -19,7 +19,7 @@ from cerise.learning.history.zones import find_auction
 
 @dataclass(frozen=True)
 class ImportReport:
-    """What was stored, and the series that were left out as neither a load nor a price."""
+    """What was stored, and what was left out as incomplete, or as neither a load nor a price."""
 
     series: list[AppendResult]
     skipped_names: list[str]
@@ -42,6 +42,7 @@ def import_files(
     `name` renames the one series in each file. `region` applies to series that name none.
     `public_prices` declares every price a published market price, whatever the file's format.
     """
+    read_options = replace(options or ReadOptions(), is_correction=replace_values)
     skipped_names: list[str] = []
     price_names: dict[str, set[str]] = {}
     public_names: list[str] = []
@@ -55,11 +56,12 @@ def import_files(
             if summary.is_public:
                 public_names.append(summary.name)
         for path in paths:
-            series_list = stream_file(path, options, skipped_names)
+            series_list = stream_file(path, read_options, skipped_names)
             if not allow_rising:
-                series_list = _refuse_registers(series_list, path, options or ReadOptions())
+                series_list = _refuse_registers(series_list, path, read_options)
             rates = _merge_zone_names(_convert_series(series_list, skipped_names), public_names)
-            for series in _assign_names(path, _sum_channels(rates), name, region):
+            totals = sum_sites(path, rates, read_options.series_names, skipped_names)
+            for series in _assign_names(path, totals, name, region):
                 if series.kind is SeriesKind.PRICE and series.region:
                     _check_one_price(series, price_names.setdefault(series.region, {series.name}))
                 is_declared_public = public_prices and series.kind is SeriesKind.PRICE
@@ -112,19 +114,6 @@ def _merge_zone_names(series_list: Iterable[Series], public_names: list[str]) ->
             series = replace(series, name=next(names, series.name))
             public_names.append(series.name)
         yield series
-
-
-def _sum_channels(series_list: Iterable[Series]) -> Iterator[Series]:
-    """Add up a site's consumption channels, so that training and privacy see one site."""
-
-    def get_site_name(series: Series) -> str | None:
-        return series.name.removesuffix(f" {series.channel}") if series.channel else None
-
-    for site_name, group in itertools.groupby(series_list, get_site_name):
-        if site_name is None:
-            yield from group
-            continue
-        yield sum_channels(site_name, list(group))
 
 
 def _assign_names(

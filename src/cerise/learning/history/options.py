@@ -24,6 +24,7 @@ class ReadOptions:
 
     Each field is the command-line option of the same name. `series_names` restricts the result.
     `time_columns` is the header of a timestamp column, or those of a date and a time column.
+    `is_correction` is no option: the importer sets it if the values may replace stored ones.
     """
 
     unit: str | None = None
@@ -36,3 +37,5 @@ class ReadOptions:
     series_names: tuple[str, ...] = ()
     repeated_hour: Literal["first", "second"] | None = None
     time_columns: tuple[str, ...] = ()
+    empty_register: Literal["zero", "gap"] | None = None
+    is_correction: bool = False

@@ -1,7 +1,6 @@
 """A time series on a regular grid."""
 
 import enum
-import itertools
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
@@ -29,6 +28,7 @@ class Series:
     NaN marks a missing value. `unit` is empty if the source states none. `region` names the
     alliance region of a site or a price, and is empty if none was assigned. `channel` is set,
     and ends the name after a space, if the series is one of several channels of a site.
+    `required_channels` are the site's channels that have readings whenever this one has.
     `is_public` marks a published market price.
     """
 
@@ -41,6 +41,7 @@ class Series:
     region: str = ""
     channel: str = ""
     is_public: bool = False
+    required_channels: tuple[str, ...] = ()
 
     @property
     def end(self) -> int:
@@ -92,22 +93,18 @@ class Series:
 
 
 def sum_channels(site_name: str, channels: Sequence[Series]) -> Series:
-    """Return the total of a site's loads in kW. Parts of the same `channel` are adjacent."""
+    """Return the total of a site's loads in kW. Each counts from its first to its last interval."""
     step_seconds = math.gcd(*(channel.interval_seconds for channel in channels))
     start = min(channel.first_start for channel in channels)
     end = max(channel.end for channel in channels)
     total = np.zeros((end - start) // step_seconds)
     is_covered = np.zeros(len(total), bool)
-    for _, group in itertools.groupby(channels, lambda channel: channel.channel):
-        parts = list(group)
-        # One channel has one part per resolution, and they do not overlap.
-        values = np.fmax.reduce(
-            [part.resample(step_seconds).select_range(start, end).values for part in parts]
+    for channel in channels:
+        values = channel.resample(step_seconds).select_range(start, end).values
+        extent = slice(
+            (channel.first_start - start) // step_seconds, (channel.end - start) // step_seconds
         )
-        # A channel counts from its first to its last interval, with or without a value.
-        first_index = (min(part.first_start for part in parts) - start) // step_seconds
-        end_index = (max(part.end for part in parts) - start) // step_seconds
-        total[first_index:end_index] += values[first_index:end_index]
-        is_covered[first_index:end_index] = True
+        total[extent] += values[extent]
+        is_covered[extent] = True
     total[~is_covered] = np.nan
     return Series(site_name, SeriesKind.LOAD, "kW", start, step_seconds, total)

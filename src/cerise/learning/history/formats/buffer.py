@@ -25,6 +25,7 @@ class SeriesKey(NamedTuple):
     region: str = ""
     channel: str = ""
     is_public: bool = False
+    required_channels: tuple[str, ...] = ()
 
 
 class ReadingBuffer:

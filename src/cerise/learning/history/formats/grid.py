@@ -1,6 +1,6 @@
 """Places timestamped readings on a regular grid."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 
 import numpy as np
 
@@ -63,6 +63,7 @@ def build_series(key: SeriesKey, starts: Timestamps, values: Values) -> Iterator
         key.region,
         key.channel,
         key.is_public,
+        key.required_channels,
     )
 
 
@@ -96,22 +97,47 @@ def infer_series(
 
 
 def sum_readings(
-    name: str, parts: Iterable[tuple[Timestamps, Values]]
+    name: str, registers: Mapping[str, tuple[Timestamps, Values]], read_options: options.ReadOptions
 ) -> tuple[Timestamps, Values]:
-    """Add up the registers of one meter. A register may have no reading while another is active.
+    """Add up the tariff registers of one meter, of which an empty one is inactive or missing.
 
-    If the registers usually have a reading together, one that is missing makes the sum a gap.
+    It is missing if it usually has a value beside the others, and inactive if it never counts
+    while another does. Anything else raises InputError, unless `empty_register` settles it.
     """
-    parts = list(parts)
-    timestamps, values = zip(*(_sort_readings(name, *part) for part in parts), strict=True)
-    distinct, indices = np.unique(np.concatenate(timestamps), return_inverse=True)
-    sums = np.bincount(indices, np.concatenate(values)).astype(np.float64)
-    is_zero, is_shared = sums == 0, np.bincount(indices) > 1
-    for register_times, (row_times, _) in zip(timestamps, parts, strict=True):
-        is_present = np.isin(distinct, register_times)
-        if 2 * np.count_nonzero(is_present & is_shared) > len(distinct):
-            is_installed = (row_times.min() <= distinct) & (distinct <= row_times.max())
-            sums[~is_present & (is_installed | is_zero)] = np.nan
+    readings = [_sort_readings(name, *part) for part in registers.values()]
+    distinct = np.unique(np.concatenate([row_times for row_times, _ in registers.values()]))
+    table = np.full((len(readings), len(distinct)), np.nan)
+    for row, (timestamps, values) in zip(table, readings, strict=True):
+        row[np.searchsorted(distinct, timestamps)] = values
+    if read_options.empty_register == "gap":
+        return distinct, table.sum(axis=0)
+    is_present, is_active = ~np.isnan(table), np.nan_to_num(table) != 0
+    sums = np.where(is_present.any(axis=0), np.nansum(table, axis=0), np.nan)
+    if read_options.empty_register == "zero":
+        return distinct, sums
+    is_alternating = is_present.sum(axis=0).max() <= 1 and is_present.any(axis=1).all()
+    for index, (register, (row_times, _)) in enumerate(registers.items()):
+        has_other, has_active = (
+            np.delete(flags, index, axis=0).any(axis=0) for flags in (is_present, is_active)
+        )
+        has_row = (row_times.min() <= distinct) & (distinct <= row_times.max())
+        is_concurrent = (is_active[index] & has_active).any()
+        for is_selected in (has_active, has_other & ~has_active):
+            is_empty = is_selected & ~is_present[index]
+            if 2 * np.count_nonzero(is_empty) <= np.count_nonzero(is_selected):
+                sums[is_empty] = np.nan
+                # Before its first row or after its last, the register may not be installed.
+                is_unclear = is_empty & ~has_row
+            else:
+                # A partial sum must not replace a complete one.
+                is_unsafe = read_options.is_correction and not is_alternating
+                is_unclear = is_empty & (is_concurrent or is_unsafe)
+            if is_unclear.any():
+                raise InputError(
+                    f"register {register!r} of series {name!r} has no value at "
+                    f"{format_time(distinct[is_unclear.argmax()])}; pass --empty-register zero if "
+                    "it is inactive there, or --empty-register gap if its readings are missing"
+                )
     return distinct, sums
 
 

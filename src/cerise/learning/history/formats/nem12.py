@@ -4,7 +4,6 @@ import csv
 import functools
 import re
 from collections.abc import Iterable, Iterator
-from dataclasses import replace
 from datetime import datetime, timedelta, timezone
 
 import numpy as np
@@ -25,37 +24,34 @@ _QUALITY_FLAGS = ("A", "E", "F", "N", "S", "V")
 def read_nem12(lines: Iterable[str], separator: str, options: ReadOptions) -> Iterator[Series]:
     """Yield one series per meter point (NMI) and channel. `E` channels are loads."""
     with ReadingBuffer(options.series_names) as buffer:
-        for key, starts, values in _read_days(lines, separator, options):
+        for key, starts, values in _read_days(lines, separator):
             buffer.add_readings(key, starts, values)
-        load_channels: dict[str, set[str]] = {}
+        # Channels that the configuration omits count even if they are null throughout.
+        null_channels: dict[str, set[str]] = {}
         for key in buffer.get_keys():
-            if key.kind is SeriesKind.LOAD:
-                load_channels.setdefault(_get_meter_point(key), set()).add(key.channel)
+            if key.kind is SeriesKind.LOAD and np.isnan(buffer.read_readings(key)[1]).all():
+                null_channels.setdefault(_get_meter_point(key), set()).add(key.channel)
+        other_names = {key.name for key in buffer.get_keys() if key.kind is SeriesKind.OTHER}
         for key in sorted(buffer.get_keys()):
-            is_summed = (
-                key.kind is SeriesKind.LOAD and len(load_channels[_get_meter_point(key)]) > 1
+            meter_point = _get_meter_point(key)
+            required_channels = tuple(
+                channel
+                for channel in {*key.required_channels, *null_channels.get(meter_point, ())}
+                if f"{meter_point} {channel}" not in other_names
             )
-            build = _build_padded_series if is_summed else build_series
-            yield from build(key, *buffer.read_readings(key))
+            yield from build_series(
+                key._replace(required_channels=required_channels), *buffer.read_readings(key)
+            )
 
 
 def _get_meter_point(key: SeriesKey) -> str:
     return key.name.removesuffix(f" {key.channel}")
 
 
-def _build_padded_series(key: SeriesKey, starts: Timestamps, values: Values) -> Iterator[Series]:
-    """Yield the series with its leading and trailing null intervals, which are gaps in a sum."""
-    for extent in build_series(key, starts, np.zeros(len(starts))):
-        series = next(build_series(key, starts, values), replace(extent, values=np.empty(0)))
-        yield series.select_range(extent.first_start, extent.end)
-
-
 def _read_days(
-    lines: Iterable[str], separator: str, options: ReadOptions
+    lines: Iterable[str], separator: str
 ) -> Iterator[tuple[SeriesKey, Timestamps, Values]]:
     key = None
-    configured_names: set[str] = set()
-    present_names: set[str] = set()
     day: tuple[SeriesKey, Timestamps, Values] | None = None
     record_type, has_header = "", False
     reader = csv.reader(lines, delimiter=separator, skipinitialspace=True)
@@ -71,11 +67,8 @@ def _read_days(
         try:
             if record_type == "200":
                 key = _parse_channel(row)
-                for channel in re.findall(r"E\d", row[2].upper()):
-                    configured_names.add(f"{row[1].strip()} {channel}")
             elif record_type == "300" and key is not None:
                 day = (key, *_parse_day(row, key.interval_seconds))
-                present_names.add(key.name)
             elif record_type == "400" and day is not None:
                 first_number, last_number = int(row[1]), int(row[2])
                 if not 1 <= first_number <= last_number <= len(day[2]):
@@ -98,23 +91,26 @@ def _read_days(
     # Retailers' portals omit both the 100 and the 900 record.
     if has_header and record_type != "900":
         raise InputError("the file does not end with a 900 record, so it may be truncated")
-    if (missing_names := configured_names - present_names) and not options.series_names:
-        raise InputError(
-            f"the NMI configuration lists channel {min(missing_names)!r}, but the file has no "
-            "data for it; request all E channels, or select the channels to add up with --series"
-        )
     if day is not None:
         yield day
 
 
 def _parse_channel(row: list[str]) -> SeriesKey:
-    _, meter_point, _, _, suffix, _, _, unit_text, length_text = map(str.strip, row[:9])
+    _, meter_point, configuration, _, suffix, _, _, unit_text, length_text = map(str.strip, row[:9])
     interval_minutes = int(length_text)
     if interval_minutes <= 0 or 1440 % interval_minutes:
         raise InputError(f"interval length {interval_minutes} does not divide a day")
     channel, unit = suffix.upper(), parse_unit(unit_text) or unit_text
     kind = classify_unit(unit) if channel.startswith("E") else SeriesKind.OTHER
-    return SeriesKey(f"{meter_point} {channel}", kind, unit, 60 * interval_minutes, channel=channel)
+    suffixes = re.findall(r"[A-Z][A-Z\d]", configuration.upper()) if kind is SeriesKind.LOAD else []
+    return SeriesKey(
+        f"{meter_point} {channel}",
+        kind,
+        unit,
+        60 * interval_minutes,
+        channel=channel,
+        required_channels=tuple(sorted({each for each in suffixes if each.startswith("E")})),
+    )
 
 
 def _parse_day(row: list[str], interval_seconds: int) -> tuple[Timestamps, Values]:

@@ -67,25 +67,49 @@ def read_table(layout: Layout, batches: Iterable[Batch], options: ReadOptions) -
         for batch in batches:
             _add_batch(buffer, layout, batch, timestamp_table, number_parser, key_cache, options)
         parsed, is_interval_end = _parse_times(timestamp_table.line_numbers, layout, options)
-        keys_by_series: dict[SeriesKey, list[SeriesKey]] = {}
-        # A gas meter reports each interval as a volume and as energy.
-        gas_names = {key.name for key in buffer.get_keys() if is_volume_unit(key.unit.lower())}
-        gas_names -= set(options.series_names)
-        for key in buffer.get_keys():
-            kind = SeriesKind.OTHER if key.name in gas_names else key.kind
-            keys_by_series.setdefault(key._replace(channel="", kind=kind), []).append(key)
-        for key, register_keys in keys_by_series.items():
+        for key, register_keys in _group_registers(buffer, options).items():
             try:
                 registers = {}
                 for register_key in register_keys:
                     indices, values = buffer.read_readings(register_key)
                     times = parsed.resolve_rows(key.name, indices, values, options.repeated_hour)
                     registers[register_key.channel] = times, values
-                readings = _join_registers(key.name, registers)
+                readings = _join_registers(key.name, registers, options)
                 yield from infer_series(key, *readings, is_interval_end=is_interval_end)
             except InputError:
                 if key.kind is not SeriesKind.OTHER:
                     raise
+
+
+def _group_registers(
+    buffer: ReadingBuffer, options: ReadOptions
+) -> dict[SeriesKey, list[SeriesKey]]:
+    """Return the keys of each series' registers."""
+    # A gas meter reports each interval as a volume and as energy.
+    gas_names = {key.name for key in buffer.get_keys() if is_volume_unit(key.unit.lower())}
+    gas_names -= set(options.series_names)
+    keys_by_series: dict[SeriesKey, list[SeriesKey]] = {}
+    tariff_keys: dict[str, dict[str, SeriesKey]] = {}
+    for key in buffer.get_keys():
+        kind = SeriesKind.OTHER if key.name in gas_names else key.kind
+        keys_by_series.setdefault(key._replace(channel="", kind=kind), []).append(key)
+        if kind is not SeriesKind.OTHER and "tariff" in parse_register(key.channel).classes:
+            tariff_keys.setdefault(key.name, {})[key.channel] = key
+    # Rows without a value may lack the unit too, which must not hide their register.
+    for series_key, keys in keys_by_series.items():
+        registers = {key.channel for key in keys}
+        known_keys = tariff_keys.get(series_key.name, {})
+        if series_key.kind is not SeriesKind.LOAD or registers.isdisjoint(known_keys):
+            continue
+        for key in (known_keys[each] for each in known_keys if each not in registers):
+            if np.isnan(buffer.read_readings(key)[1]).all():
+                keys.append(key)
+            elif key.unit != series_key.unit:
+                raise InputError(
+                    f"the registers of series {key.name!r} have the units {series_key.unit!r} and "
+                    f"{key.unit!r}; give them one unit"
+                )
+    return keys_by_series
 
 
 def _parse_times(
@@ -128,7 +152,7 @@ def _list_needed(layout: Layout, options: ReadOptions) -> list[ValueColumn]:
 
 
 def _join_registers(
-    name: str, registers: dict[str, tuple[Timestamps, Values]]
+    name: str, registers: dict[str, tuple[Timestamps, Values]], options: ReadOptions
 ) -> tuple[Timestamps, Values]:
     """Return a meter's consumption from its registers. Only tariff registers may share a time."""
     if len(registers) == 1:
@@ -139,7 +163,7 @@ def _join_registers(
         if "total" not in parse_register(register).classes
     } or registers
     if all("tariff" in parse_register(register).classes for register in parts):
-        return sum_readings(name, parts.values())
+        return sum_readings(name, parts, options)
     timestamps, values = zip(*parts.values(), strict=True)
     return np.concatenate(timestamps), np.concatenate(values)
 
