@@ -57,3 +57,25 @@ def test_remaining_shifts_fit_and_no_revoked_one_would(seed, monkeypatch):
             revoked.append(Counter(load_kw))
     assert revoked and max(kept_kw.values()) <= limit_kw
     assert all(max((kept_kw + load_kw).values()) > limit_kw for load_kw in revoked)
+
+
+def test_curtailment_spares_a_shift_that_fits_beside_a_replacement():
+    grid = ScriptedGrid()
+    _, central, south = grid.regions
+    base = grid.book_shift(central, south, 300)
+    other = grid.book_shift(central, south, 100, operator_index=1)
+    central.submit(grid.create_request(south.index, 100, replaces=base))
+    curtail_line(central, 200)
+    assert central.get_status(other) == Status.ACCEPTED
+
+
+def test_curtailment_revokes_the_last_accepted_shift():
+    grid = ScriptedGrid()
+    _, central, south = grid.regions
+    second = grid.create_request(south.index, 400)
+    grid.time_ms += 10_000
+    first = grid.book_shift(central, south, 400)
+    grid.time_ms += 1000
+    grid.decide(central, second)
+    curtail_line(central, 500)
+    assert central.get_status(first) == Status.ACCEPTED

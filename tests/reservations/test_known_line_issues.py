@@ -13,7 +13,6 @@ from cerise.reservations.queries.jobs import create_job
 from cerise.reservations.state.batch import create_configuration
 from tests.reservations.scripted import START_INTERVAL, ScriptedGrid
 from tests.reservations.support import CENTRAL_TO_SOUTH, create_alliance
-from tests.reservations.test_curtailment import curtail_line
 
 DISTANT_INTERVAL = START_INTERVAL + 400
 
@@ -25,30 +24,6 @@ def mark_known_issue(reason):
 def list_event_ids(region, **fields):
     page = create_job(region.machine, ReadEvents(filter=ShiftFilter(**fields)))()
     return np.frombuffer(page.rows, SHIFT_DTYPE)["id_low"].tolist()
-
-
-@mark_known_issue("a paired shift is assumed to free its whole power")
-def test_curtailment_spares_a_shift_that_fits_beside_a_replacement():
-    grid = ScriptedGrid()
-    _, central, south = grid.regions
-    base = grid.book_shift(central, south, 300)
-    other = grid.book_shift(central, south, 100, operator_index=1)
-    central.submit(grid.create_request(south.index, 100, replaces=base))
-    curtail_line(central, 200)
-    assert central.get_status(other) == Status.ACCEPTED
-
-
-@mark_known_issue("candidates are grouped by the time in their IDs")
-def test_curtailment_revokes_the_last_accepted_shift():
-    grid = ScriptedGrid()
-    _, central, south = grid.regions
-    second = grid.create_request(south.index, 400)
-    grid.time_ms += 10_000
-    first = grid.book_shift(central, south, 400)
-    grid.time_ms += 1000
-    grid.decide(central, second)
-    curtail_line(central, 500)
-    assert central.get_status(first) == Status.ACCEPTED
 
 
 @mark_known_issue("the feed starts after the latest deleted event")

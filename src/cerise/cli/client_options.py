@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import sys
+import time
 from collections.abc import Awaitable, Callable
 from datetime import UTC, datetime
 from pathlib import Path
@@ -147,13 +148,17 @@ def window_options(function: Callable[..., None]) -> Callable[..., None]:
 
 
 def parse_window(
-    start: str | None, end: str | None, duration: str | None, now_seconds: float | None = None
+    start: str | None,
+    end: str | None,
+    duration: str | None,
+    now_seconds: float | None = None,
+    parse_seconds: Callable[[str, float | None], float] = parse_start_seconds,
 ) -> tuple[datetime | None, datetime | None]:
     """Return the start and the end that were given. A duration counts from `start` or from now."""
     if end is not None and duration is not None:
         raise InputError("--end and --duration exclude each other; pass one of them")
-    start_seconds = parse_start_seconds(start or "now", now_seconds)
-    end_seconds = None if end is None else parse_start_seconds(end, now_seconds)
+    start_seconds = parse_seconds(start or "now", now_seconds)
+    end_seconds = None if end is None else parse_seconds(end, now_seconds)
     if duration is not None:
         end_seconds = start_seconds + parse_duration_seconds(duration)
     if end_seconds is not None and end_seconds <= start_seconds and (start or duration):
@@ -162,6 +167,16 @@ def parse_window(
         None if start is None and duration is None else _convert_time(start_seconds),
         None if end_seconds is None else _convert_time(end_seconds),
     )
+
+
+def parse_change_window(
+    start: str | None, end: str | None, duration: str | None
+) -> tuple[datetime | None, datetime | None]:
+    """Return the exact bounds of a line change, which only its region can round safely."""
+    now_seconds = time.time()
+    start_time, end_time = parse_window(start, end, duration, now_seconds, parse_time_seconds)
+    # The caller's present may be the region's future.
+    return None if start_time == _convert_time(now_seconds) else start_time, end_time
 
 
 def parse_moment(text: str) -> datetime:

@@ -17,6 +17,7 @@ from cerise.cli.client_options import (
     ClusterAccess,
     access_options,
     format_moment,
+    parse_change_window,
     parse_window,
     report_unavailable_regions,
     window_options,
@@ -323,7 +324,7 @@ def set_limit(
     **fields: Any,
 ) -> None:
     """Set the limit of LINE, by default from now on and for ever."""
-    fields["start"], fields["end"] = parse_window(start, end, duration)
+    fields["start"], fields["end"] = parse_change_window(start, end, duration)
     change = LimitChange(limit_kw=parse_power_kw(limit, allow_zero=True), **fields)
     _apply_change(access, line, source, change)
 
@@ -342,7 +343,7 @@ def _add_closure_command(name: str, description: str, *, closed: bool) -> None:
         duration: str | None,
         **fields: Any,
     ) -> None:
-        fields["start"], fields["end"] = parse_window(start, end, duration)
+        fields["start"], fields["end"] = parse_change_window(start, end, duration)
         _apply_change(access, line, source, ClosureChange(closed=closed, **fields))
 
 
@@ -408,6 +409,12 @@ async def _acknowledge_routes(
             raise outcome
         else:
             results += [msgspec.structs.replace(each, preview=change.preview) for each in outcome]
+    for result in results:
+        if result.status == "pending":
+            errors[result.source] = (
+                f"a shift that {result.line} has curtailed is not yet revoked by its source "
+                "region; repeat the command once the regions are connected"
+            )
     for index, result in enumerate(() if change.preview else results):
         part = msgspec.structs.replace(change, change_id=f"{change.change_id}-{index}")
         while (await client.change_line(result.line, result.source, part)).status == "pending":
@@ -428,11 +435,16 @@ def acknowledge_for_site(access: ClusterAccess, **fields: Any) -> None:
     results, errors = access.run_client(token, lambda client: _acknowledge_routes(client, change))
     verb = "would be acknowledged" if change.preview else "acknowledged"
     lines = [
-        f"{each.line} from {each.source} to {each.destination}: {each.shift_count} {verb}"
+        f"{each.line} from {each.source} to {each.destination}: {each.shift_count} "
+        + (verb if each.status == "applied" else "pending")
         for each in results
     ]
     print_result(
-        {"status": "applied", "directions": results, "unavailable_regions": errors},
+        {
+            "status": "pending" if errors else "applied",
+            "directions": results,
+            "unavailable_regions": errors,
+        },
         lambda: "\n".join(lines) or f"No revocation of site {change.site_index} was found.",
     )
     if errors:

@@ -72,7 +72,7 @@ def load_kernels() -> None:
         np.empty(0, np.int64),
     )
     for mark_victims in (planning.select_victims, planning.spare_victims):
-        mark_victims(np.empty(0, VICTIM_DTYPE), 0, np.empty(0, np.int64))
+        mark_victims(np.empty(0, VICTIM_DTYPE), np.empty(0, VICTIM_DTYPE), 0, np.empty(0, np.int64))
     resend_totals(machine.arrays, 0, view_records(b"", MESSAGE_DTYPE))
 
 

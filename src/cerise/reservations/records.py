@@ -25,8 +25,9 @@ MAX_PUBLIC_REVISION = 255
 # 20 bytes, with which every other record starts. With a source region, they identify a shift.
 KEY_DTYPE = np.dtype(KEY_FIELDS)
 
-# 33 bytes: a shift that curtailment considers.
-VICTIM_DTYPE = np.dtype([*BOOKING_FIELDS, ("source", "u1")])
+# A shift that curtailment considers. The highest `rank` is revoked first, and `pair_index` is -1
+# unless its paired shift is a candidate too.
+VICTIM_DTYPE = np.dtype([*BOOKING_FIELDS, ("source", "u1"), ("pair_index", "<i4"), ("rank", "<u8")])
 
 # 144 bytes: a stored shift. `kind`, `tag` and `gateway_index` are those of the request that waits.
 ROW_DTYPE = np.dtype(

@@ -87,7 +87,12 @@ class _Faults:
         cursor = b"".join(shift.request[x].item().to_bytes(8) for x in ("id_high", "id_low"))
         call = ScanShifts(cursor=cursor + bytes(5))
         for node in self._grid.groups[shift.source].nodes:
-            if node.is_running and node.application.leader is not None:
+            # A leader of 0.3.0 delays its reads until it has applied what it has answered.
+            if (
+                node.is_running
+                and node.application.leader
+                and not node.application.has_unapplied_responses()
+            ):
                 node.call_later(0, handle_call, node.application, call, check_page)
 
     def cancel_undecided_shifts(self):

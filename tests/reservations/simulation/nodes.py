@@ -94,12 +94,16 @@ class SimulatedReplica(Replica):
         self._node = node
         # The term and the batches that this replica has proposed in it, but not applied.
         self._proposal_term, self._unapplied_batches = 0, []
+        self._answered_index = 0
 
     def take_proposal(self):
         payload = super().take_proposal()
         if payload is not None and self._grid.handle_last_vote is not None:
             self._report_last_votes(decode_batch(payload))
         return payload
+
+    def has_unapplied_responses(self):
+        return self.applied_index < self._answered_index
 
     def _report_last_votes(self, batch):
         if self._proposal_term != self.leader.term:
@@ -108,6 +112,7 @@ class SimulatedReplica(Replica):
         del self._unapplied_batches[: -(self.raft.state.log.last_index + 1 - self.applied_index)]
         for response in predict_acceptances(self.machine, self._unapplied_batches):
             if self._grid.has_early_responses and batch.format_version == 4:
+                self._answered_index = self.raft.state.log.last_index + 1
                 gateway_index = response["gateway_index"].item()
                 self.host.send_to_gateway(gateway_index, FrameKind.ANSWERS, response.tobytes())
             shift = self._grid.history.shifts[response["id_low"].item()]

@@ -1,10 +1,13 @@
 """What the leader answers to line changes, and whether the answers stay true."""
 
 import asyncio
+from datetime import UTC, datetime, timedelta
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
+from cerise.cli.client_options import parse_change_window
 from cerise.cli.line import _acknowledge_routes
 from cerise.errors import InputError, UnavailableError
 from cerise.protocol.changes import ClosureChange, LimitChange, SiteAcknowledgement, encode_change
@@ -142,15 +145,8 @@ def test_acknowledgement_on_a_transit_line_counts_no_shift():
     assert result.shift_count == 0 and get_line_status(grid).pending
 
 
-def test_command_acknowledges_two_lines_of_one_region():
-    grid = SimulatedGrid(0)
-    grid.acknowledges_revocations, topology = False, grid.alliance.topology
-    for destination, direction in ((NORTH, CENTRAL_TO_NORTH), (SOUTH, CENTRAL_TO_SOUTH)):
-        shift = grid.request_shift(CENTRAL, destination, 5)
-        grid.simulation.run_for(0.5)
-        call_leader(grid, create_change(SetLimit, direction, limit_kw=0, curtail=True))
-        grid.history.stop_load(shift)
-    grid.simulation.run_for(1)
+def acknowledge_routes(grid, site_index):
+    topology = grid.alliance.topology
 
     async def change_line(line, source, change):
         call = encode_change(topology, find_direction(topology, line, source), change)
@@ -159,7 +155,20 @@ def test_command_acknowledges_two_lines_of_one_region():
         return describe_result(topology, call, result)
 
     client = SimpleNamespace(alliance=grid.alliance, change_line=change_line)
-    asyncio.run(_acknowledge_routes(client, SiteAcknowledgement(site_index=shift.site_key)))
+    return asyncio.run(_acknowledge_routes(client, SiteAcknowledgement(site_index=site_index)))
+
+
+def test_command_acknowledges_two_lines_of_one_region():
+    grid = SimulatedGrid(0)
+    grid.acknowledges_revocations = False
+    for destination, direction in ((NORTH, CENTRAL_TO_NORTH), (SOUTH, CENTRAL_TO_SOUTH)):
+        shift = grid.request_shift(CENTRAL, destination, 5)
+        grid.simulation.run_for(0.5)
+        call_leader(grid, create_change(SetLimit, direction, limit_kw=0, curtail=True))
+        grid.history.stop_load(shift)
+    grid.simulation.run_for(1)
+
+    acknowledge_routes(grid, shift.site_key)
 
     assert grid.get_machine(CENTRAL).get_register("open_count") == 0
 
@@ -178,3 +187,74 @@ def test_attestation_awaits_a_source_that_missed_the_curtailment():
         result = call_leader(grid, change)
 
     assert result.status == "applied" and not get_line_status(grid).pending
+
+
+def test_pending_attestation_covers_no_later_revocation():
+    grid, shift = create_booked_grid()
+    grid.request_shift(CENTRAL, SOUTH, 50_000, start_interval=START_INTERVAL + 4)
+    grid.simulation.run_for(0.5)
+    isolate_region(grid, NORTH)
+    call_leader(grid, create_change(SetLimit, limit_kw=60_000, curtail=True))
+    grid.simulation.run_for(1)
+    change = create_change(AttestStopped, operator_index=0, site_index=shift.site_key)
+    assert call_leader(grid, change).status == "pending"
+    call_leader(grid, create_change(SetLimit, limit_kw=0, curtail=True))
+    grid.simulation.run_for(1)
+
+    call_leader(grid, change)
+
+    assert get_line_status(grid, START_INTERVAL + 4).intervals[0].held_kw == 50_000
+
+
+def test_acknowledgement_reports_a_source_that_missed_the_curtailment():
+    grid, shift = create_booked_grid()
+    isolate_region(grid, NORTH)
+    call_leader(grid, create_change(SetLimit, limit_kw=0, curtail=True))
+    grid.simulation.run_for(1)
+
+    _, errors = acknowledge_routes(grid, shift.site_key)
+
+    assert "not yet revoked" in errors.get("region1", "")
+
+
+def test_late_copy_of_a_refused_limit_is_rounded_like_the_first():
+    grid, shift = create_booked_grid()
+    start, end = START_INTERVAL + 2, START_INTERVAL + 3.5
+    change = create_range_change(grid, LimitChange, start, end, limit_kw=200_000)
+    assert call_leader(grid, change).status == "refused"
+    grid.submit(shift, Kind.CANCEL)
+    grid.simulation.run_for(1)
+    call_leader(grid, create_change(SetLimit, limit_kw=100))
+
+    assert call_leader(grid, change).status == "refused"
+
+
+def test_curtailment_counts_its_own_shifts_also_when_repeated():
+    grid, _ = create_booked_grid()
+    grid.request_shift(CENTRAL, SOUTH, 5, start_interval=START_INTERVAL + 4)
+    grid.simulation.run_for(0.5)
+    call_leader(grid, create_change(SetLimit, limit_kw=6, curtail=True))
+    change = create_change(SetLimit, limit_kw=0, curtail=True, start_interval=START_INTERVAL + 4)
+
+    for _ in range(2):
+        assert call_leader(grid, change).shift_count == 1
+        grid.simulation.run_for(1)
+
+
+def test_preview_lists_shifts_without_curtail_and_with_a_used_id():
+    grid, _ = create_booked_grid()
+    call_leader(grid, earlier := create_change(SetLimit, limit_kw=350_000))
+
+    result = call_leader(grid, replace(earlier, limit_kw=1, preview=True))
+
+    assert (result.status, len(result.victims)) == ("refused", 1)
+
+
+def test_relative_times_of_a_change_are_exact():
+    earliest = datetime.now(UTC) + timedelta(seconds=1946)
+
+    start, end = parse_change_window("+1946s", None, "7m")
+
+    assert earliest <= start <= datetime.now(UTC) + timedelta(seconds=1946)
+    assert (end - start).total_seconds() == pytest.approx(420, abs=1e-3)
+    assert parse_change_window("now", None, "5m")[0] is None

@@ -23,6 +23,7 @@ from cerise.reservations.kernels.merging import copy_route_and_terms
 from cerise.reservations.kernels.releases import finish_hold, get_attested_flag, tracks_releases
 from cerise.reservations.kernels.resend_markers import get_restoring_mask
 from cerise.reservations.kernels.shifts import (
+    CURTAILING_FLAG,
     count_hops,
     find_hop,
     get_attested_mask,
@@ -45,9 +46,13 @@ def apply_attestation_directive(state: State, source: int, key: Record) -> None:
     if row_index < 0:
         return
     shift = state.table.rows[row_index]
+    # The source gets the request to revoke such a shift before the attestation.
+    is_curtailed = shift.flags & CURTAILING_FLAG and state.registers[0].entry_version >= 5
     if source == state.registers[0].region:
         _attest_line(state, shift, np.int64(0))
-    elif is_unacknowledged(shift) and find_owned_direction(state.ledger, shift) >= 0:
+    elif (is_unacknowledged(shift) or is_curtailed) and find_owned_direction(
+        state.ledger, shift
+    ) >= 0:
         send_message(state, source, shift, Kind.REQUEST_ATTESTATION.value, shift.reason + 0)
 
 

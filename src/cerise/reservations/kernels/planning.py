@@ -1,5 +1,7 @@
 """What the leader computes before it proposes. None of it changes replicated state."""
 
+from typing import Any
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -74,38 +76,59 @@ def find_awaited_regions(
 
 
 @compile_subroutine
-def _slice_window(shift: Record, first_interval: int) -> slice:
-    start = max(np.int64(shift.start_interval) - first_interval, 0)
-    return slice(start, max(get_end_interval(shift) - first_interval, 0))
+def _get_window(shift: Record, first_interval: int, interval_count: int) -> range:
+    start: Any = max(np.int64(shift.start_interval), first_interval)
+    return range(start, min(get_end_interval(shift), first_interval + interval_count))
+
+
+@compile_subroutine
+def _get_added_kw(shift: Record, pairs: Records, interval: int) -> Any:
+    """Return what `shift` adds to the line in `interval`, beside its paired shift if that stays."""
+    power_kw = np.int64(shift.power_kw)
+    if shift.pair_index >= 0:
+        other = pairs[shift.pair_index ^ 1]
+        if other.start_interval <= interval < get_end_interval(other):
+            return max(power_kw - np.int64(other.power_kw), 0)
+    return power_kw
 
 
 @compile_kernel
 def select_victims(
-    candidates: Records, first_interval: int, excess_kw: NDArray[np.int64]
+    candidates: Records, pairs: Records, first_interval: int, excess_kw: NDArray[np.int64]
 ) -> NDArray[np.bool_]:
-    """Mark, in order, each candidate that reduces `excess_kw`, and subtract its power from it."""
+    """Mark, in order, each candidate in an interval with excess, and update `excess_kw`.
+
+    `pairs` has two adjacent records for each pair of candidates, with no power while selected.
+    """
     is_selected = np.zeros(len(candidates), np.bool_)
     for index, shift in enumerate(candidates):
-        overlap_kw = excess_kw[_slice_window(shift, first_interval)]
+        window = _get_window(shift, first_interval, len(excess_kw))
         # With `np.any`, loading this kernel would import SciPy's BLAS.
-        for value_kw in overlap_kw:
-            is_selected[index] |= value_kw > 0
-        for offset in range(len(overlap_kw) if is_selected[index] else 0):
-            overlap_kw[offset] -= shift.power_kw
+        for interval in window:
+            is_selected[index] |= excess_kw[interval - first_interval] > 0
+        if is_selected[index]:
+            for interval in window:
+                excess_kw[interval - first_interval] -= _get_added_kw(shift, pairs, interval)
+            if shift.pair_index >= 0:
+                pairs[shift.pair_index].power_kw = 0
     return is_selected
 
 
 @compile_kernel
 def spare_victims(
-    victims: Records, first_interval: int, excess_kw: NDArray[np.int64]
+    victims: Records, pairs: Records, first_interval: int, excess_kw: NDArray[np.int64]
 ) -> NDArray[np.bool_]:
     """Mark, in reverse order, each victim that fits after all, and add it back to `excess_kw`."""
     is_spared = np.ones(len(victims), np.bool_)
     for index in range(len(victims) - 1, -1, -1):
         shift = victims[index]
-        overlap_kw = excess_kw[_slice_window(shift, first_interval)]
-        for value_kw in overlap_kw:
-            is_spared[index] &= value_kw + shift.power_kw <= 0
-        for offset in range(len(overlap_kw) if is_spared[index] else 0):
-            overlap_kw[offset] += shift.power_kw
+        window = _get_window(shift, first_interval, len(excess_kw))
+        for interval in window:
+            added_kw = _get_added_kw(shift, pairs, interval)
+            is_spared[index] &= excess_kw[interval - first_interval] + added_kw <= 0
+        if is_spared[index]:
+            for interval in window:
+                excess_kw[interval - first_interval] += _get_added_kw(shift, pairs, interval)
+            if shift.pair_index >= 0:
+                pairs[shift.pair_index].power_kw = shift.power_kw
     return is_spared

@@ -6,10 +6,16 @@ from dataclasses import replace
 import numpy as np
 from numpy.typing import NDArray
 
-from cerise.protocol.codes import HORIZON_INTERVAL_COUNT, INTERVAL_MS, Flag, Status
+from cerise.protocol.codes import (
+    HORIZON_INTERVAL_COUNT,
+    INTERVAL_MS,
+    TIMESTAMP_COUNTER_BITS,
+    Flag,
+    Status,
+)
 from cerise.protocol.records import Records, copy_prefixes, join_records
 from cerise.reservations.kernels.planning import select_victims, spare_victims
-from cerise.reservations.kernels.scanning import MAX_INTEGER, REFUSED_MASK
+from cerise.reservations.kernels.scanning import MAX_INTEGER, REFUSED_MASK, Selection
 from cerise.reservations.kernels.source_times import move_times_to_timestamps
 from cerise.reservations.records import VICTIM_DTYPE, join_rows
 from cerise.reservations.state.state_machine import StateMachine
@@ -19,6 +25,9 @@ from cerise.reservations.store.view import StoreView
 _FIRST_SPAN_MS = 2000
 # A span with more candidates is divided, which bounds the rows that are sorted at once.
 _MAX_SPAN_ROW_COUNT = 200_000
+
+# (id_high, id_low, site_key, source)
+_Key = tuple[int, int, int, int]
 
 
 def create_victim_scan(
@@ -43,20 +52,71 @@ def create_victim_scan(
     window_ms = 1000 * machine.configuration.admission_window_seconds
     oldest_ms = log_time_ms - (HORIZON_INTERVAL_COUNT + 2) * INTERVAL_MS - 2 * window_ms
 
+    open_view = create_current_open_view(machine, selection._replace(include_settled=False))
+
     def find_victims() -> Records:
-        groups = []
-        for candidates in _iterate_candidates(view, log_time_ms, max(oldest_ms, 0)):
-            groups.append(candidates[select_victims(candidates, first_interval, excess_kw)])
+        pairs, index_by_key = _read_pairs(open_view)
+        groups, waiting = [], np.empty(0, VICTIM_DTYPE)
+        for start_ms, rows in _iterate_candidates(view, log_time_ms, max(oldest_ms, 0)):
+            waiting = join_records([waiting, _convert_to_victims(rows, index_by_key)], VICTIM_DTYPE)
+            # A shift with an unread ID arrived within the admission window, and was decided soon.
+            bound_ms = start_ms + 2 * window_ms if start_ms > max(oldest_ms, 0) else 0
+            is_newer = waiting["rank"] >= bound_ms << TIMESTAMP_COUNTER_BITS
+            candidates, waiting = waiting.compress(is_newer), waiting.compress(~is_newer)
+            candidates = candidates.take(np.argsort(candidates["rank"], kind="stable")[::-1])
+            groups.append(candidates[select_victims(candidates, pairs, first_interval, excess_kw)])
             if not np.any(excess_kw > 0):
                 break
-        groups = [each[~spare_victims(each, first_interval, excess_kw)] for each in groups[::-1]]
+        groups = [x[~spare_victims(x, pairs, first_interval, excess_kw)] for x in groups[::-1]]
         return join_records(groups[::-1], VICTIM_DTYPE)
 
     return find_victims
 
 
-def _iterate_candidates(view: StoreView, log_time_ms: int, oldest_ms: int) -> Iterator[Records]:
-    """Yield the candidates of ever older IDs. In each group they are undecided, then newest."""
+def create_current_open_view(machine: StateMachine, selection: Selection) -> StoreView:
+    """Return the open shifts of `selection`, in which `include_settled` must be False."""
+    view = machine.store.create_open_view(selection)
+    if machine.store.has_sealed_open_rows:
+        # The live table's settled rows supersede their sealed open copies.
+        return replace(machine.store.create_view(selection), catalog=view.catalog)
+    return view
+
+
+def _list_keys(rows: Records, prefix: str = "") -> list[_Key]:
+    keys: list[_Key] = rows[[f"{prefix}id_high", f"{prefix}id_low", "site_key", "source"]].tolist()
+    return keys
+
+
+def _read_pairs(view: StoreView) -> tuple[Records, dict[_Key, int]]:
+    """Return the candidates that are paired with each other, side by side, and their indexes."""
+    pages = [rows.compress(rows["paired_id_high"] != 0) for rows in _iterate_holding_rows(view)]
+    rows = join_rows(pages)
+    row_index_by_key = {key: index for index, key in enumerate(_list_keys(rows))}
+    order = []
+    for index, paired_key in enumerate(_list_keys(rows, "paired_")):
+        if row_index_by_key.get(paired_key, -1) > index:
+            order += [index, row_index_by_key[paired_key]]
+    rows = rows.take(order)
+    return _convert_to_victims(rows, {}), {key: i for i, key in enumerate(_list_keys(rows))}
+
+
+def _convert_to_victims(rows: Records, pair_index_by_key: dict[_Key, int]) -> Records:
+    move_times_to_timestamps(rows)
+    victims = copy_prefixes(rows, VICTIM_DTYPE)
+    victims["source"], victims["pair_index"] = rows["source"], -1
+    # Subtracting wraps the 0 of an undecided shift around to the highest value.
+    victims["rank"] = rows["decided_timestamp"] - np.uint64(1)
+    if pair_index_by_key:
+        indexes = np.flatnonzero(rows["paired_id_high"])
+        keys = _list_keys(rows.take(indexes))
+        victims["pair_index"][indexes] = [pair_index_by_key.get(key, -1) for key in keys]
+    return victims
+
+
+def _iterate_candidates(
+    view: StoreView, log_time_ms: int, oldest_ms: int
+) -> Iterator[tuple[int, Records]]:
+    """Yield ever earlier times, each with the remaining candidates whose IDs are not older."""
     end_ms, span_ms = MAX_INTEGER, _FIRST_SPAN_MS
     while end_ms > oldest_ms:
         start_ms = max(min(end_ms, log_time_ms) - span_ms, 0)
@@ -66,23 +126,25 @@ def _iterate_candidates(view: StoreView, log_time_ms: int, oldest_ms: int) -> It
         if rows is None:
             span_ms //= 2
             continue
-        move_times_to_timestamps(rows)
-        candidates = copy_prefixes(rows, VICTIM_DTYPE)
-        candidates["source"] = rows["source"]
-        # Subtracting wraps the 0 of an undecided shift around to the highest value.
-        yield candidates.take(np.argsort(rows["decided_timestamp"] - np.uint64(1))[::-1])
+        yield start_ms, rows
         end_ms = start_ms
         if 4 * len(rows) < _MAX_SPAN_ROW_COUNT:
             span_ms *= 2
 
 
+def _iterate_holding_rows(view: StoreView) -> Iterator[Records]:
+    """Yield the holding shifts that are not being revoked."""
+    for rows in view.iterate_pages():
+        is_holding = np.isin(rows["status"], (Status.PENDING, Status.ACCEPTED))
+        yield rows.compress(is_holding & (rows["flags"] & Flag.CURTAILING.value == 0))
+
+
 def _read_candidates(view: StoreView, max_row_count: int) -> Records | None:
     """Return the holding shifts that are not being revoked, or None if there are too many."""
     parts, row_count = [], 0
-    for rows in view.iterate_pages():
-        is_holding = np.isin(rows["status"], (Status.PENDING, Status.ACCEPTED))
-        parts.append(rows.compress(is_holding & (rows["flags"] & Flag.CURTAILING.value == 0)))
-        row_count += len(parts[-1])
+    for rows in _iterate_holding_rows(view):
+        parts.append(rows)
+        row_count += len(rows)
         if row_count > max_row_count:
             return None
     return join_rows(parts)

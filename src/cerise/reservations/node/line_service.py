@@ -1,14 +1,22 @@
 """Serves the calls that read and change line directions, on the leader."""
 
+from collections.abc import Callable
+
+import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from cerise.errors import UnavailableError
 from cerise.protocol import control
 from cerise.protocol.codes import (
     HORIZON_INTERVAL_COUNT,
+    Flag,
+    Reason,
 )
+from cerise.protocol.records import Records
 from cerise.reservations.kernels.layout import CLOSED_BIT, NO_QUOTA_KW, PAST_INTERVAL_COUNT
-from cerise.reservations.leader.curtailment import create_victim_scan
+from cerise.reservations.kernels.scanning import Selection
+from cerise.reservations.leader.curtailment import create_current_open_view, create_victim_scan
 from cerise.reservations.leader.leader import RegionLeader
 from cerise.reservations.node.partial_intervals import RangeChange, round_range
 from cerise.reservations.node.stopped_loads import (
@@ -18,12 +26,15 @@ from cerise.reservations.node.stopped_loads import (
 )
 from cerise.reservations.queries.curtailed_sites import CurtailedSites
 from cerise.reservations.queries.scheduler import Caller, Job, Reply
+from cerise.reservations.records import VICTIM_DTYPE
 from cerise.reservations.state.lines import FUTURE_INTERVAL_COUNT
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.state.validation import check_change, check_range
 
 _REPORTED_CHANGE_COUNT = 100
 _LISTED_VICTIM_COUNT = 10_000
+# No caller's ID equals it, because it is not printable.
+_PREVIEW_CHANGE_ID = "\n"
 
 
 def prepare_change(
@@ -40,6 +51,9 @@ def prepare_change(
         )
         if is_copy or (is_partial and other.direction == change.direction):
             raise UnavailableError("an earlier change is being committed; repeat the call")
+    if change.preview:
+        # Otherwise it would describe the recorded change that has the same ID.
+        change = replace(change, change_id=_PREVIEW_CHANGE_ID)
     if isinstance(change, RangeChange):
         change = round_range(change, machine.lines, leader.get_time_ms())
     check_change(change, machine.lines)
@@ -67,24 +81,48 @@ def serve_change(
 def _commit_change(
     machine: StateMachine, leader: RegionLeader, change: control.LineChange, reply: Reply
 ) -> None:
-    is_repetition = change.change_id in machine.lines.records
-
     def count_victims(result: control.ChangeResult | None) -> None:
-        if result is None or result.status != "pending" or is_repetition:
+        if result is None or result.status != "pending":
             reply(result or UnavailableError(LEADER_CHANGED))
             return
-        # The scan reads the shifts as of this entry, before the leader revokes any for it.
+        # The scans read the shifts as of this entry, before the leader revokes more for it.
         excess_kw = machine.lines.compute_excess_kw(change.direction)
-        if (scan := create_victim_scan(machine, change.direction, excess_kw)) is None:
-            reply(result)
-            return
-        leader.queries.add_query(
-            Caller((None, change.direction)),
-            lambda: lambda: replace(result, shift_count=len(scan())),
-            reply,
-        )
+        list_victims = _create_victim_listing(machine, change.direction, excess_kw, result)
+        selection = Selection(direction=change.direction, include_settled=False)
+        view = create_current_open_view(machine, selection)
 
+        def count_shifts() -> control.ChangeResult:
+            shift_count = len(list_victims())
+            for rows in view.iterate_pages() if is_repetition else ():
+                flags = rows["flags"] & (Flag.CURTAILING | Flag.ATTESTED).value
+                is_curtailed = (flags == Flag.CURTAILING.value) & (
+                    rows["reason"] != Reason.REPLACED
+                )
+                shift_count += len(_select_in_excess(rows.compress(is_curtailed), result))
+            return replace(result, shift_count=shift_count)
+
+        leader.queries.add_query(Caller((None, change.direction)), lambda: count_shifts, reply)
+
+    is_repetition = change.change_id in machine.lines.records
     leader.submit_change(change, count_victims)
+
+
+def _select_in_excess(shifts: Records, result: control.ChangeResult) -> Records:
+    """Return the `shifts` that use an interval in which the change of `result` is exceeded."""
+    intervals, starts = [each.interval for each in result.excess], shifts["start_interval"]
+    ends = starts.astype(np.int64) + shifts["interval_count"]
+    return shifts.compress(np.searchsorted(intervals, starts) < np.searchsorted(intervals, ends))
+
+
+def _create_victim_listing(
+    machine: StateMachine,
+    direction: int,
+    excess_kw: NDArray[np.int64],
+    result: control.ChangeResult,
+) -> Callable[[], Records]:
+    """Return a job that finds what the change of `result` has yet to revoke."""
+    scan = create_victim_scan(machine, direction, excess_kw) if result.excess else None
+    return lambda: _select_in_excess(scan() if scan else np.empty(0, VICTIM_DTYPE), result)
 
 
 def _create_preview(machine: StateMachine, change: control.LineChange) -> Job:
@@ -93,12 +131,10 @@ def _create_preview(machine: StateMachine, change: control.LineChange) -> Job:
     excess_kw = machine.lines.compute_excess_kw(
         change.direction, control.ChangeRecord(change, timestamp)
     )
-    scan = result.status == "pending" and create_victim_scan(machine, change.direction, excess_kw)
+    list_victims = _create_victim_listing(machine, change.direction, excess_kw, result)
 
-    def list_victims() -> control.ChangeResult:
-        if not scan:
-            return result
-        victims = scan()
+    def describe_victims() -> control.ChangeResult:
+        victims = list_victims()
         listed = victims[list(control.Victim.__struct_fields__)][:_LISTED_VICTIM_COUNT].tolist()
         return replace(
             result,
@@ -106,7 +142,7 @@ def _create_preview(machine: StateMachine, change: control.LineChange) -> Job:
             victims=tuple(control.Victim(*each) for each in listed),
         )
 
-    return list_victims
+    return describe_victims
 
 
 def report_lines(

@@ -26,11 +26,12 @@ def _trim_range(change: RangeChange, trims_start: bool, trims_end: bool) -> Rang
 def round_range(change: RangeChange, lines: OwnedLines, time_ms: int) -> RangeChange:
     """Return `change` without the partly covered intervals that it would raise or reopen."""
     has_partial_start = change.start_offset_ms > 0
-    if known := lines.records.get(change.change_id):
-        # A repetition is rounded like its first copy, whatever the limits are now.
-        for trims in product((False, has_partial_start), (False, change.has_partial_end)):
-            if (rounded := _trim_range(change, *trims)) == known.change:
-                return rounded
+    known = lines.records.get(change.change_id)
+    # A repetition is rounded like its first copy, whatever the limits are now.
+    for trims in product((False, has_partial_start), (False, change.has_partial_end)):
+        rounded = _trim_range(change, *trims)
+        if (known and rounded == known.change) or lines.refused_limits.get_excess(rounded):
+            return rounded
 
     def is_relaxed(interval: int) -> bool:
         if isinstance(change, SetClosed):

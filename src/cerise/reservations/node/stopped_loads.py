@@ -4,7 +4,6 @@ The site's operator acknowledges, which releases every line. A line's owner atte
 only its own.
 """
 
-import dataclasses
 from collections.abc import Callable
 
 import msgspec
@@ -16,6 +15,7 @@ from cerise.protocol.codes import SITE_INDEX_BITS, TIMESTAMP_COUNTER_BITS, Flag,
 from cerise.protocol.records import Records
 from cerise.reservations.kernels.scanning import ANY, Selection
 from cerise.reservations.leader.bulk_work import create_directives
+from cerise.reservations.leader.curtailment import create_current_open_view
 from cerise.reservations.leader.leader import RegionLeader
 from cerise.reservations.queries.scheduler import Caller, Job, Reply, Result
 from cerise.reservations.records import join_rows
@@ -25,9 +25,6 @@ from cerise.reservations.state.state_machine import StateMachine
 LEADER_CHANGED = "the leader changed; repeat the call with the same change_id"
 # A call commits directives for at most this many shifts, and is `pending` if more remain.
 _MAX_DIRECTIVE_KEY_COUNT = 2**17
-
-# No caller's ID has it, because it is not printable.
-_PARTIAL_ID_SUFFIX = "\npartial"
 
 _Declaration = control.AcknowledgeSite | control.AttestStopped
 
@@ -59,10 +56,6 @@ def attest_for_site(
     machine: StateMachine, leader: RegionLeader, change: control.AttestStopped, reply: Reply
 ) -> None:
     """Record `change`, and have the source of each covered shift free the direction."""
-    # A recorded ID covers no later revocation. So while one is awaited, another ID is recorded.
-    partial_change = msgspec.structs.replace(
-        change, change_id=change.change_id + _PARTIAL_ID_SUFFIX
-    )
 
     def submit_attestation(found: _Unacknowledged) -> None:
         rows, directives = found.rows[:_MAX_DIRECTIVE_KEY_COUNT], []
@@ -72,13 +65,10 @@ def attest_for_site(
         # Another source commits only after this region has, so a repetition reports its shifts.
         own_count = np.count_nonzero(rows["source"] == machine.region)
         result = _create_result(found, is_complete=int(own_count) == found.shift_count)
-        recorded_change = partial_change if found.unrevoked_count > 0 else change
-        _commit_directives(leader, recorded_change, directives, lambda: reply(result), reply)
+        _commit_directives(leader, change, directives, lambda: reply(result), reply)
 
     # Repetitions must not fill the outbox of an unreachable source, which has the first request.
-    is_repetition = any(
-        each.change_id in machine.lines.records for each in (change, partial_change)
-    )
+    is_repetition = change.change_id in machine.lines.records
     source_mask = ~machine.get_register("unreachable_mask") if is_repetition else ANY
     _search_shifts(machine, leader, change, source_mask, submit_attestation, reply)
 
@@ -121,7 +111,7 @@ def _search_shifts(
         if not isinstance(found, _Unacknowledged):
             reply(found)
         elif change.preview:
-            reply(_create_result(found, is_complete=True))
+            reply(_create_result(found, is_complete=found.unrevoked_count == 0))
         else:
             handle_shifts(found)
 
@@ -144,7 +134,6 @@ def _create_search(machine: StateMachine, change: _Declaration, source_mask: int
         direction=change.direction, start_interval=start_interval, include_settled=False
     )
     tested_flags = Flag.UNACKNOWLEDGED
-    awaits_revocations = isinstance(change, control.AttestStopped) and record is None
     if isinstance(change, control.AcknowledgeSite):
         # A preview finds the lines that the shifts hold, whose owners get an audit entry.
         source = ANY if change.preview else machine.region
@@ -155,23 +144,23 @@ def _create_search(machine: StateMachine, change: _Declaration, source_mask: int
         if change.site_index is not None:
             site_key = change.operator_index << SITE_INDEX_BITS | change.site_index
             selection = selection._replace(site_key=site_key)
-    view = machine.store.create_open_view(selection)
-    if machine.store.has_sealed_open_rows:
-        # The live table's settled rows supersede their sealed open copies.
-        view = dataclasses.replace(machine.store.create_view(selection), catalog=view.catalog)
+    view = create_current_open_view(machine, selection)
 
     def find_unacknowledged() -> _Unacknowledged:
         shift_count, unrevoked_count, found_rows = 0, 0, join_rows([])
         for page in view.iterate_pages():
             is_covered = page["flags"] & tested_flags.value == Flag.UNACKNOWLEDGED.value
             rows = page.compress(is_covered & (page["ended_timestamp"] <= last_timestamp))
-            shift_count += len(rows)
-            if awaits_revocations:
-                flags = page["flags"] & (tested_flags | Flag.CURTAILING).value
-                unrevoked_count += int(np.count_nonzero(flags == Flag.CURTAILING.value))
+            flags = page["flags"] & (tested_flags | Flag.CURTAILING).value
+            unrevoked = page.compress(flags == Flag.CURTAILING.value)
+            shift_count += len(rows) + len(unrevoked)
+            unrevoked_count += len(unrevoked)
+            if record is None:
+                # The attestation follows the request to revoke them in their source's stream.
+                rows = join_rows([rows, unrevoked])
             if len(found_rows) <= _MAX_DIRECTIVE_KEY_COUNT:
                 is_selected = source_mask >> rows["source"].astype(np.int64) & 1 == 1
                 found_rows = join_rows([found_rows, rows.compress(is_selected)])
-        return _Unacknowledged(shift_count + unrevoked_count, found_rows, unrevoked_count)
+        return _Unacknowledged(shift_count, found_rows, unrevoked_count)
 
     return find_unacknowledged
