@@ -76,6 +76,8 @@ def test_operator_acknowledges_for_its_dead_site_on_the_audit_trail(cluster: Loc
         def read_status() -> LineStatus:
             return owner.list_lines(start, 1, "central").lines[0]
 
+        # Until their outcomes reach the transit region, the shifts count as held there too.
+        wait_until(lambda: read_status().intervals[0].booked_kw == 150_000)
         assert owner.change_line("central-south", "central", limit).shift_count == 600
         wait_until(lambda: read_status().intervals[0].held_kw == 150_000)
         assert read_status().intervals[0].booked_kw == 0
