@@ -6,3 +6,5 @@
 - Fix: A header with summer time or two offsets, such as `GMT/BST`, needs `--timezone`.
 - Cost: no format change; speed was not measured. Data stored earlier is not repaired.
 - Test: `test_header_with_summer_time_uses_timezone_option` in `tests/history/test_misreads.py`.
+
+That fix was incomplete: `connectors/summer_time_header_still_overrides`, found by an independent tester (a model). Other spellings of summer time were read as UTC, and `UTC/15min` no longer was. Now only a plain UTC header overrides `--timezone`; with any other, such as `Time (GMT)`, a conflict is refused. Without the option, summer time in an unknown spelling is still not recognized. Test: `tests/history/test_time_headers.py`.

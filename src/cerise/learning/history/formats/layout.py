@@ -16,11 +16,15 @@ from cerise.learning.history.formats.quantities import (
 from cerise.learning.history.formats.source import UnusableDocumentError
 from cerise.learning.history.formats.time_columns import (
     choose_time_columns,
-    find_header_timezone,
     has_clock_numbers,
-    is_interval_end,
     is_time_cell,
     is_timestamp,
+)
+from cerise.learning.history.formats.time_headers import (
+    Marker,
+    find_header_timezone,
+    find_marker,
+    is_plain_utc,
 )
 from cerise.learning.history.formats.timestamps import INTERVAL_NUMBER_PATTERN
 from cerise.learning.history.options import ReadOptions
@@ -78,10 +82,12 @@ class Layout:
     unit_suffix: str = ""
     # The lines above the header, as `sections.mask_title` returns them.
     titles: frozenset[str] = frozenset()
-    is_interval_end: bool = False
+    marker: Marker = Marker.NONE
     # Whether the time column holds the number of an hour, or of a shorter interval, in its day.
     has_interval_numbers: bool = False
     timezone: str | None = None
+    # If not, the option `timezone` must agree with it.
+    is_timezone_certain: bool = False
     date_order: str | None = None
     default_decimal: str | None = None
 
@@ -149,10 +155,11 @@ def infer_layout(
         name_indices,
         register_index=register_index,
         is_label_in_name=not name_indices or len(value_columns) > 1,
-        is_interval_end=is_interval_end(time_headers),
+        marker=find_marker(time_headers),
         has_interval_numbers=len(time_indices) == 2
         and any(map(INTERVAL_NUMBER_PATTERN.fullmatch, columns[time_indices[1]])),
         timezone=find_header_timezone(time_headers),
+        is_timezone_certain=is_plain_utc(time_headers, options.timezone),
     )
     for index in text_indices:
         if names[index] == "region" and site_indices:

@@ -5,17 +5,27 @@ from dataclasses import replace
 
 from cerise.learning.history.formats.layout import Layout, ValueColumn
 from cerise.learning.history.formats.quantities import split_words
+from cerise.learning.history.formats.time_headers import Marker
 from cerise.learning.history.units import split_header
 
 # The National Electricity Market keeps UTC+10 all year.
 NEM_OFFSET_HOURS = 10
 
+_SMARD_RESOLUTION = re.compile(
+    r".*\] *(originalauflösung|berechnete auflösung|(original|calculated) resolution).*",
+    re.IGNORECASE,
+)
+_SMARD_ZONES = (
+    r"deutschland/luxemburg|germany/luxembourg|de/at/lu|(dänemark|denmark) [12]|∅ .+ de/lu|belgien"
+    r"|belgium|frankreich|france|niederlande|netherlands|österreich|austria|polen|poland|schweiz"
+    r"|switzerland|(schweden|sweden) 4|(norwegen|norway) 2|tschechien|czech republic|ungarn|hungary"
+    r"|italien \(nord\)|northern italy|slowenien|slovenia"
+)
+# Older exports have no resolution after the unit.
 _SMARD_HEADER = re.compile(
-    r".*\] *(originalauflösung|berechnete auflösung|(original|calculated) resolution).*"
-    r"|(deutschland|germany|de/at/lu|d[äe]n[e]?mark [12]|∅|belgi|frankreich|france|niederlande"
-    r"|netherlands|österreich|austria|pol(en|and)|schwe[di]|sweden|switzerland|norw|tschechien"
-    r"|czech|itali|northern italy|slo[vw]enia?|ungarn|hungary).*\[((€|euro)/)?mwh\]"
-    r"|(gesamt|total).*\[mwh\]",
+    rf"{_SMARD_RESOLUTION.pattern}|({_SMARD_ZONES}) ?\[(€|euro)/mwh\]"
+    r"|(gesamt \(netzlast\)|total \(grid load\)) ?\[mwh\]"
+    r"|(gesamt|total)\[mwh\]",
     re.IGNORECASE,
 )
 _SMARD_FIRST_HEADERS = {
@@ -36,7 +46,7 @@ def apply_publisher_conventions(layout: Layout) -> Layout:
     time_name = names[layout.time_indices[0]]
     if time_name.replace(" ", "") == "settlementdate" and "rrp" in names:
         return _apply_aemo(layout, names)
-    if time_name in _SMARD_FIRST_HEADERS and any(map(_SMARD_HEADER.fullmatch, layout.headers)):
+    if time_name in _SMARD_FIRST_HEADERS and _has_smard_columns(layout):
         return _apply_smard(layout, _SMARD_FIRST_HEADERS[time_name])
     if {"resolution code", "area code", "currency"} <= set(names):
         return _apply_entsoe(layout, names, layout.timezone or "UTC")
@@ -47,6 +57,20 @@ def apply_publisher_conventions(layout: Layout) -> Layout:
     ):
         return _apply_entsoe(layout, names, _ENTSOE_TIMEZONES.get(zone_word, layout.timezone))
     return layout
+
+
+def _has_smard_columns(layout: Layout) -> bool:
+    """Return whether a header is SMARD's. SMARD states no zone, and no price beside a total."""
+    has_price = any("/" in column.unit for column in layout.value_columns)
+    return layout.timezone is None and any(
+        _SMARD_HEADER.fullmatch(layout.headers[column.index])
+        and (
+            "/" in column.unit
+            or not has_price
+            or _SMARD_RESOLUTION.fullmatch(layout.headers[column.index])
+        )
+        for column in layout.value_columns
+    )
 
 
 def _apply_aemo(layout: Layout, names: list[str]) -> Layout:
@@ -60,7 +84,8 @@ def _apply_aemo(layout: Layout, names: list[str]) -> Layout:
         layout,
         value_columns=tuple(columns),
         is_label_in_name=True,
-        is_interval_end=True,
+        marker=Marker.END,
+        is_timezone_certain=True,
         timezone=f"+{NEM_OFFSET_HOURS}:00",
     )
 
@@ -76,7 +101,12 @@ def _apply_smard(layout: Layout, default_decimal: str) -> Layout:
         for column in layout.value_columns
     )
     return replace(
-        layout, value_columns=columns, timezone="Europe/Berlin", default_decimal=default_decimal
+        layout,
+        value_columns=columns,
+        timezone="Europe/Berlin",
+        # A private table may also name a column after a country.
+        is_timezone_certain=any(map(_SMARD_RESOLUTION.fullmatch, layout.headers)),
+        default_decimal=default_decimal,
     )
 
 
@@ -101,6 +131,7 @@ def _apply_entsoe(layout: Layout, names: list[str], timezone: str | None) -> Lay
         unit_index=names.index("currency") if "currency" in names else None,
         unit_suffix="/MWh",
         timezone=timezone,
+        is_timezone_certain=True,
         date_order="dmy",
         # These mark the main auction, which the older export does not label.
         omitted_names=("without sequence", "sequence 1", "sequence sequence 1", "1", "day-ahead"),

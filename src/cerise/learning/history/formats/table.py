@@ -18,8 +18,10 @@ from cerise.learning.history.formats.layout import Layout, ValueColumn
 from cerise.learning.history.formats.numbers import NumberParser
 from cerise.learning.history.formats.quantities import parse_label, parse_register
 from cerise.learning.history.formats.sections import mask_title
+from cerise.learning.history.formats.time_headers import Marker
 from cerise.learning.history.formats.timestamps import (
     ParsedTimestamps,
+    find_range_end,
     has_end_of_day,
     join_date_and_time,
     parse_timestamps,
@@ -116,20 +118,50 @@ def _parse_times(
     line_numbers: dict[str, int], layout: Layout, options: ReadOptions
 ) -> tuple[ParsedTimestamps, bool]:
     """Return the times of the keys of `line_numbers`, and whether they end their intervals."""
-    arguments = list(line_numbers), list(line_numbers.values())
     timezone = layout.timezone or options.timezone
+    times, is_end = _parse_in_timezone(line_numbers, layout, options, timezone)
+    if layout.timezone and options.timezone and not layout.is_timezone_certain:
+        other_times, _ = _parse_in_timezone(line_numbers, layout, options, options.timezone)
+        if (times.earliest != other_times.earliest).any():
+            raise InputError(
+                f"the headers indicate the time zone {timezone}, but --timezone is "
+                f"{options.timezone}; omit --timezone, or rename the time column to `time` if "
+                "the headers are wrong"
+            )
+    return times, is_end
+
+
+def _parse_in_timezone(
+    line_numbers: dict[str, int], layout: Layout, options: ReadOptions, timezone: str | None
+) -> tuple[ParsedTimestamps, bool]:
+    arguments = list(line_numbers), list(line_numbers.values())
     date_order = options.date_order or layout.date_order
-    is_end = options.timestamps == "end" if options.timestamps else layout.is_interval_end or None
-    if not layout.has_interval_numbers:
-        parsed = parse_timestamps(*arguments, timezone=timezone, date_order=date_order)
-        return parsed, has_end_of_day(parsed.texts) if is_end is None else is_end
-    return parse_interval_numbers(
-        *arguments,
-        timezone=timezone,
-        date_order=date_order,
-        interval_minutes=options.interval_minutes or 60,
-        is_interval_end=is_end,
-    )
+    if layout.has_interval_numbers:
+        return parse_interval_numbers(
+            *arguments,
+            timezone=timezone,
+            date_order=date_order,
+            interval_minutes=options.interval_minutes or 60,
+            is_interval_end=_get_stated_end(layout, options),
+        )
+    parsed = parse_timestamps(*arguments, timezone=timezone, date_order=date_order)
+    # A range such as `10:00 - 10:15` is parsed as its start, whatever the header says.
+    if any(map(find_range_end, parsed.texts)):
+        return parsed, False
+    is_end = _get_stated_end(layout, options)
+    return parsed, has_end_of_day(parsed.texts) if is_end is None else is_end
+
+
+def _get_stated_end(layout: Layout, options: ReadOptions) -> bool | None:
+    """Return whether the times end their intervals, or None if nothing says so."""
+    if options.timestamps:
+        return options.timestamps == "end"
+    if layout.marker is Marker.AMBIGUOUS:
+        raise InputError(
+            f"header {layout.headers[layout.time_indices[-1]]!r} is ambiguous: a time may start "
+            "or end its interval; pass --timestamps start or --timestamps end"
+        )
+    return layout.marker is Marker.END or None
 
 
 def _infer_kind(column: ValueColumn, unit: str) -> SeriesKind:

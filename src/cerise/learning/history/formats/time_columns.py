@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from cerise.errors import InputError
 from cerise.learning.history.formats.quantities import split_words
+from cerise.learning.history.formats.time_headers import Marker, find_header_timezone, find_marker
 from cerise.learning.history.formats.timestamps import (
     HOUR_RANGE_PATTERN,
     INTERVAL_NUMBER_PATTERN,
@@ -18,10 +19,6 @@ from cerise.learning.history.formats.timestamps import (
 
 # Of each sort of time column, only so many are ranked, because ranking is quadratic.
 _MAX_COLUMN_COUNT = 8
-_END_WORDS = {"end", "ending", "to", "until", "bis", "ende", "settlementdate", "he"}
-_START_WORDS = {"from", "von"}
-_START_PREFIX = re.compile(r"start|begin|anfang|(from|von)$")
-_CONVERSION = re.compile(r"\b(converted to|to (utc|gmt|local|ces?t))\b")
 _TIME_WORD = re.compile(r"time|timestamp|datetime|date|start|end|utc|unix|epoch|ts")
 # Under these headers, `7` and `10.15` are times of day and not readings.
 _CLOCK_HEADER = re.compile(
@@ -34,13 +31,6 @@ _CLOCK_NUMBER = re.compile(rf"{INTERVAL_NUMBER_PATTERN.pattern}|\d\d?\.[0-5]\d(\
 _AUDIT_WORD = re.compile(
     r"revis\w+|updated?|modifi\w+|created|creation|changed|inserted|published|publication"
     r"|exported|downloaded|processed|geändert|erstellt|aktualisiert"
-)
-# The zone starts or ends a word, as in `HourUTC` and unlike in `Dutch`.
-_HEADER_TIMEZONE = re.compile(
-    r"(?:(?:utc|(?<!m)gmt)(?![a-z])|(?<![a-z])(?:utc|gmt)) ?(?:([-+])(\d\d?):?(\d\d)?)?"
-)
-_VARIABLE_OFFSET = re.compile(
-    r"(?:utc|gmt)[-+\d: ]*(?:/|or) ?(?:bst|ist|(?:utc|gmt)? ?[-+]?\d)|bst ?/ ?gmt", re.IGNORECASE
 )
 
 
@@ -66,27 +56,6 @@ def is_time_cell(header: str, cell: str) -> bool:
     return bool(is_time_of_day) or is_timestamp(header, cell)
 
 
-def is_interval_end(headers: Sequence[str]) -> bool:
-    """Return whether the `headers` of the time columns say that a time ends its interval."""
-    words = [word for header in headers for word in split_words(header)]
-    return any(map(_has_leading_end_word, headers)) and _START_WORDS.isdisjoint(words[-3:])
-
-
-def _has_leading_end_word(header: str) -> bool:
-    """Return whether `header` names an end before any start, unlike `Start - End`."""
-    words = _CONVERSION.sub("", " ".join(split_words(header))).split()
-    markers = (word for word in words if word in _END_WORDS or _START_PREFIX.match(word))
-    return next(markers, "") in _END_WORDS
-
-
-def find_header_timezone(headers: Sequence[str]) -> str | None:
-    """Return `UTC` or the offset from it that one of `headers` states."""
-    match = _HEADER_TIMEZONE.search(re.sub(r"(?<=[a-z])(?=[A-Z])", " ", " ".join(headers)).lower())
-    if match is None or any(map(_VARIABLE_OFFSET.search, headers)):
-        return None
-    return f"{match[1]}{int(match[2]):02}:{match[3] or '00'}" if match[1] else "UTC"
-
-
 def choose_time_columns(
     headers: Sequence[str], columns: Sequence[Sequence[str]]
 ) -> tuple[int, ...]:
@@ -105,7 +74,7 @@ def choose_time_columns(
         return _Rank(
             any(map(_AUDIT_WORD.fullmatch, split_words(" ".join(names)))),
             2 * distinct_counts[indices] < max(distinct_counts.values()),
-            is_interval_end(names),
+            find_marker(names) in (Marker.END, Marker.AMBIGUOUS),
             not (match and match[3]) and find_header_timezone(names) is None,
         )
 

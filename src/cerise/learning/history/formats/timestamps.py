@@ -42,7 +42,7 @@ _DATE = (
 _TIME = r"\d\d?[:.]\d\d(?:[:.]\d\d(?:[.,]0+)?)?(?: ?[AP]M)?|(?<=T)\d{4}(?:\d\d)?"
 _ZONE = rf"(?:UTC|GMT)?[-+]\d\d?(?:[:.]?\d\d)?|{'|'.join(_ZONE_OFFSETS)}"
 # An interval may be written as "start - end" or "start to end".
-_SUFFIX = rf" ?\(?({_ZONE})?\)?(?:(?: (?:-|to|bis|until) | ?[\u2013~] ?|/(?=\d{{4}}-)).*)?"
+_SUFFIX = rf" ?\(?({_ZONE})?\)?(?:(?: (?:-|to|bis|until) | ?[\u2013~] ?|/(?=\d{{4}}-))(.*))?"
 TIMESTAMP_PATTERN = re.compile(rf"({_DATE})(?:(?:T|,? )({_TIME}))?{_SUFFIX}", re.IGNORECASE)
 # Without a date, `10.15` is a number.
 TIME_OF_DAY_PATTERN = re.compile(rf"(?=\d\d?:)(?:{_TIME}){_SUFFIX}", re.IGNORECASE)
@@ -51,7 +51,9 @@ HOUR_RANGE_PATTERN = re.compile(r"([01]?\d|2[0-3]) ?[-\u2013] ?([01]?\d|2[0-4])"
 INTERVAL_NUMBER_PATTERN = re.compile(r"(\d{1,3})(?:[.,]0)?")
 MIDNIGHT_PATTERN = re.compile(r"[T ](0?0:00(:00(\.0+)?)?|12:00(:00)? ?AM)$", re.IGNORECASE)
 UNIX_TIME_PATTERN = re.compile(r"\d{9,10}|\d{10}000")
-_CLOCK_RANGE = re.compile(r"(.*[ T](\d\d?)[:.](\d\d)) ?-(\d\d?)[:.](\d\d)")
+_CLOCK_RANGE = re.compile(r"(.*[ T](\d\d?)[:.](\d\d)) ?-((\d\d?)[:.](\d\d))")
+# The offsets west of Greenwich that zones have had, without the sign.
+_WESTERN_OFFSET = re.compile(r"(0?\d|1[0-2])[:.]?00|0?[2349][:.]?30|0?\d|1[0-2]")
 _END_OF_DAY = re.compile(r"[ T]24[:.]?00")
 _UNIX_EPOCH_ORDINAL = date(1970, 1, 1).toordinal()
 
@@ -102,12 +104,18 @@ class ParsedTimestamps:
 
 
 def join_date_and_time(date_text: str, time_text: str) -> str:
-    """Return the timestamp of a date cell and a time cell. A range of hours gives its start."""
+    """Return the timestamp of a date cell and a time cell. `9-10` is a range of hours."""
     if match := HOUR_RANGE_PATTERN.fullmatch(time_text):
         # A clock change makes a range such as `01 - 03` or `02 - 02` one hour long.
         is_one_hour = (int(match[2]) - int(match[1])) % 24 <= 2
-        time_text = f"{match[1]}:00" if is_one_hour else time_text
+        time_text = f"{match[1]}:00 - {match[2]}:00" if is_one_hour else time_text
     return f"{MIDNIGHT_PATTERN.sub('', date_text) if time_text else date_text} {time_text}".strip()
+
+
+def find_range_end(text: str) -> str:
+    """Return the second time of a range such as `2025-01-31 10:00 - 10:15`, or an empty string."""
+    match = TIMESTAMP_PATTERN.fullmatch(text)
+    return (match and match[4]) or ""
 
 
 def has_end_of_day(texts: Sequence[str]) -> bool:
@@ -120,7 +128,8 @@ def parse_timestamps(
     texts: list[str], line_numbers: Sequence[int], *, timezone: str | None, date_order: str | None
 ) -> ParsedTimestamps:
     """Parse `texts`. `timezone` applies to those without a UTC offset."""
-    parts = list(map(_split_timestamp, _remove_range_ends(texts), line_numbers))
+    texts = _separate_ranges(texts)
+    parts = list(map(_split_timestamp, texts, line_numbers))
     dates = {date_text for date_text, _, _ in parts}
     if not date_order:
         date_order = _infer_date_order(dates)
@@ -155,22 +164,30 @@ def _require_time_of_day(seconds: Timestamps) -> None:
         )
 
 
-def _remove_range_ends(texts: list[str]) -> list[str]:
-    """Return the starts if every text is a range such as `10:00-10:15`, which is no UTC offset."""
-    starts, durations = [], []
-    for text in texts:
-        match = _CLOCK_RANGE.fullmatch(text)
-        if match is None:
-            return texts
-        hour, minute, end_hour, end_minute = map(int, match.groups()[1:])
-        durations.append((60 * (end_hour - hour) + end_minute - minute) % 1440)
-        starts.append(match[1])
-    regular = [minutes for minutes in durations if 0 < minutes <= 60]
-    # A clock change moves the end of a range by one hour.
-    allowed = {(minutes + shift) % 1440 for minutes in set(regular) for shift in (-60, 0, 60)}
-    if 2 * len(regular) <= len(durations) or not allowed.issuperset(durations):
+def _separate_ranges(texts: list[str]) -> list[str]:
+    """Write `10:00-10:15` as `10:00 - 10:15`, unless the table has UTC offsets in that form."""
+    matches = {text: match for text in texts if (match := _CLOCK_RANGE.fullmatch(text))}
+    ends = {match[4] for match in matches.values()}
+    durations = {
+        (60 * (int(match[5]) - int(match[2])) + int(match[6]) - int(match[3])) % 1440
+        for match in matches.values()
+    }
+    # Ranges have few durations and many ends. With offsets it is the reverse.
+    if all(map(_WESTERN_OFFSET.fullmatch, ends)) and len(ends) <= len(durations):
+        text = next(iter(matches), "")
+        may_be_ranges = len(ends) == len(durations) and any(0 < each <= 60 for each in durations)
+        if may_be_ranges and not re.search(r"\dT\d", text):
+            raise InputError(
+                f"time {text!r} is ambiguous: it may end with a time or a UTC offset; write a "
+                "range as 10:00 - 11:00, or an offset as 10:00:00-11:00"
+            )
         return texts
-    return starts if len({text[-5:] for text in texts}) > 1 else texts
+    if len(ends) < len(durations) and len(durations) > 4:
+        # A mistyped offset among valid ones is reported as an invalid time.
+        return texts
+    return [
+        f"{matches[text][1]} - {matches[text][4]}" if text in matches else text for text in texts
+    ]
 
 
 def describe_invalid_time(text: str, line_number: int) -> InputError:
@@ -203,6 +220,8 @@ def _parse_time_of_day(time_text: str | None, zone_text: str | None) -> int | No
         return None
     offset_seconds = _ZONE_OFFSETS.get(zone_text)
     if offset_seconds is None:
+        if "-" in zone_text and not _WESTERN_OFFSET.fullmatch(zone_text.partition("-")[2]):
+            return None
         offset_hours, offset_minutes = map(int, [*re.findall(r"\d\d?", zone_text), "0"][:2])
         offset_seconds = (offset_hours * 60 + offset_minutes) * (-60 if "-" in zone_text else 60)
     return hour * 3600 + minute * 60 + second - offset_seconds
@@ -226,8 +245,8 @@ def _infer_date_order(dates: set[str]) -> str:
 
 
 def _check_year_position(dates: set[str], date_order: str) -> None:
-    """Raise InputError if dates of three two-digit fields may start with the year."""
-    texts = sorted(text for text in dates if re.fullmatch(r"\d\d[-/.]\d\d[-/.]\d\d", text))
+    """Raise InputError if dates with a two-digit year may start with it."""
+    texts = sorted(text for text in dates if re.fullmatch(r"\d\d\D.*\D\d\d", text))
     spans = []
     for century in ("20", ""):
         parsed = (_parse_date(century + text, date_order) for text in texts)
@@ -235,7 +254,7 @@ def _check_year_position(dates: set[str], date_order: str) -> None:
         if not texts or len(midnights) < len(texts):
             return
         spans.append(max(midnights) - min(midnights))
-    if spans[0] < spans[1] or (spans[0] == spans[1] and "-" in texts[0]):
+    if spans[0] < spans[1] or (spans[0] == spans[1] and texts[0][2] != "."):
         raise InputError(
             f"date {texts[0]!r} is ambiguous: the year may come first or last; write it with "
             f"four digits, or pass --date-order {date_order} if it comes last"
