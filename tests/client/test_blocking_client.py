@@ -110,6 +110,33 @@ def test_child_without_a_call_receives_revocations(credentials, events):
         assert read_event(events) == "acknowledgement"
 
 
+@pytest.mark.parametrize("is_own_shift", [False, True])
+def test_worker_acknowledges_only_its_own_shifts(credentials, events, is_own_shift):
+    def run_worker():
+        start = datetime.now(UTC) + timedelta(hours=1)
+        client.request_shift(
+            ShiftRequest(
+                source="north",
+                destination="south",
+                power_kw=1,
+                start=start,
+                end=start + timedelta(minutes=5),
+                id=OLD_ID if is_own_shift else create_shift_id(),
+            )
+        )
+        time.sleep(30)
+
+    with Client(*credentials, on_revocation=lambda _: events.put("callback")) as client:
+        worker = CONTEXT.Process(target=run_worker, daemon=True)
+        worker.start()
+        assert read_event(events) == "callback"
+        if is_own_shift:
+            assert read_event(events) == "acknowledgement"
+        time.sleep(0.3)
+        assert events.empty()
+        worker.kill()
+
+
 def test_fork_waits_for_the_event_loop(credentials):
     lock, is_locked = threading.Lock(), threading.Event()
 

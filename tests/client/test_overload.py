@@ -73,18 +73,20 @@ def test_short_pause_delays_requests_and_rejects_none():
     assert list(site.statuses.values()) == [Status.ACCEPTED] * 2
 
 
-def test_site_resumes_on_the_other_gateway_after_a_pause():
+@pytest.mark.parametrize(("pause_ms", "min_accepted_count"), [(100, 580), (500, 500)])
+def test_site_resumes_on_the_other_gateway_after_a_pause(pause_ms, min_accepted_count):
     network = Network("ab")
     (site,) = network.connect_sites(1)
     gateway = site.get_gateways()[0]
-    gateway.outcome, gateway.decision_seconds, gateway.pause_ms = OVERLOADED, 0.001, 100
+    gateway.outcome, gateway.decision_seconds, gateway.pause_ms = OVERLOADED, 0.001, pause_ms
 
     for _ in range(600):
         site.submit_requests()
         network.advance_time(0.05)
     network.advance_time(0.2)
 
-    assert Counter(site.statuses.values())[Status.ACCEPTED] > 550
+    assert Counter(site.statuses.values())[Status.ACCEPTED] > min_accepted_count
+    assert max(site.latencies.values()) < 0.1
     assert gateway.frame_counts[SiteFrame.REQUESTS] < 15
 
 

@@ -1,6 +1,7 @@
 """Every revocation reaches the callback, and no request runs with a revoked token or a typo."""
 
 import asyncio
+import contextlib
 import os
 import threading
 from unittest import mock
@@ -10,6 +11,7 @@ import pytest
 from cerise.client import AsyncClient, Client
 from cerise.client.revocations import RevocationHandler
 from cerise.errors import AuthorizationError
+from cerise.protocol.codes import Kind
 from cerise.protocol.shifts import Shift
 from cerise.transport.http.messages import Response
 from cerise.transport.http.openapi import Endpoint, create_routes
@@ -104,6 +106,69 @@ def test_subscriptions_are_restored(credentials, subscribed_indexes, is_closed):
     subscribed_indexes.clear()
     asyncio.run(use_client([]))
     assert subscribed_indexes == {0, 2}
+
+
+def test_subscriptions_survive_a_loop_that_is_closed_with_its_tasks(
+    credentials, subscribed_indexes
+):
+    client = AsyncClient(*credentials, on_revocation=print)
+
+    async def subscribe_south():
+        client.subscribe(["south"])
+        await asyncio.sleep(0)
+
+    with contextlib.closing(asyncio.new_event_loop()) as loop:
+        loop.set_exception_handler(lambda *_: None)
+        loop.run_until_complete(subscribe_south())
+    subscribed_indexes.clear()
+    asyncio.run(subscribe_south())
+    assert subscribed_indexes == {2}
+
+
+def test_closed_client_subscribes_again_for_a_booking(credentials, subscribed_indexes):
+    async def book_after_close():
+        async with AsyncClient(*credentials, on_revocation=print) as client:
+            pass
+        subscribed_indexes.clear()
+        client._open_channel(2, (0, 0, 0, 0, 0, Kind.RESERVE))
+        await asyncio.sleep(0)
+
+    asyncio.run(book_after_close())
+    assert subscribed_indexes == {0, 2}
+
+
+def test_callback_that_fails_in_a_task_group_is_repeated():
+    async def deliver_revocation():
+        errors, stopped = [ConnectionError], asyncio.Event()
+
+        async def stop_rack():
+            if errors:
+                raise errors.pop()
+            stopped.set()
+
+        async def stop_load(_shift):
+            async with asyncio.TaskGroup() as group:
+                group.create_task(stop_rack())
+
+        RevocationHandler(stop_load, mock.AsyncMock(return_value=[revocation])).handle_revocation(
+            revocation
+        )
+        await asyncio.wait_for(stopped.wait(), 10)
+
+    revocation = create_revocation(0)
+    asyncio.run(deliver_revocation())
+
+
+def test_replacement_is_awaited_on_successive_event_loops():
+    async def wait_for_acknowledgement(status, timeout_seconds):
+        acknowledge.return_value = [Shift("old", status)]
+        handler.confirm_replacement(("north", "old"), Shift("new", "accepted", source="north"))
+        await handler.wait_for_replacements(timeout_seconds)
+
+    handler = RevocationHandler(None, acknowledge := mock.AsyncMock())
+    asyncio.run(wait_for_acknowledgement("unknown", 0.01))
+    asyncio.run(wait_for_acknowledgement("revoked", 10))
+    assert not handler._successors
 
 
 def test_forked_client_inherits_subscriptions(credentials, subscribed_indexes):

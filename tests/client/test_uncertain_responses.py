@@ -48,7 +48,7 @@ def test_cancellation_that_a_region_recorded_is_not_rejected(
     credentials, monkeypatch, reachable_count, expected_status
 ):
     def respond(region_index, kind, _handle_revocation):
-        if region_index >= reachable_count:
+        if kind == Kind.CANCEL and region_index >= reachable_count:
             return Shift(SHIFT_ID, "rejected", "no_gateway", source="south")
         if kind == Kind.CANCEL:
             return Shift(SHIFT_ID, "cancelled", source="north")
@@ -56,3 +56,15 @@ def test_cancellation_that_a_region_recorded_is_not_rejected(
 
     replace_gateways(monkeypatch, respond)
     assert asyncio.run(AsyncClient(*credentials).cancel_shift(SHIFT_ID)).status == expected_status
+
+
+@pytest.mark.parametrize("status", ["rejected", "unknown"])
+def test_no_region_gets_a_tombstone_while_one_is_unreachable(credentials, monkeypatch, status):
+    def respond(region_index, kind, _handle_revocation):
+        assert kind == Kind.LOOKUP
+        if region_index == 0:
+            return Shift(SHIFT_ID, status, "no_gateway", source="north")
+        return Shift(SHIFT_ID, "rejected", "not_found", source="south")
+
+    replace_gateways(monkeypatch, respond)
+    assert asyncio.run(AsyncClient(*credentials).cancel_shift(SHIFT_ID)).status == "rejected"

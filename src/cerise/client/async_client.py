@@ -144,8 +144,6 @@ class AsyncClient:
         return [regions[index].name for index in sorted(self._subscribed_indexes)]
 
     async def __aenter__(self) -> Self:
-        self._revocations.callback = self._on_revocation
-        self.subscribe(self._list_subscriptions())
         home_index = self._principal.region_index
         if home_index >= len(self.alliance.topology.regions):
             await self.refresh_manifest()
@@ -412,7 +410,11 @@ class AsyncClient:
         return channel
 
     def _subscribe_region(self, region_index: int) -> None:
-        if self._revocations.callback is not None:
+        if self._on_revocation is not None:
+            if self._revocations.callback is None:
+                # The client is used again after `close`.
+                self._revocations.callback = self._on_revocation
+                self.subscribe(self._list_subscriptions())
             self._subscribed_indexes.add(region_index)
             channel = self._get_channel(region_index)
             self._revocations.start_task(region_index, channel.maintain_connection)
@@ -490,7 +492,13 @@ class AsyncClient:
         request = encode_reference(kind, shift_id)
         if source is None and kind is Kind.CANCEL:
             # A cancellation leaves a tombstone in every region that does not have the shift.
-            source = (await self.get_shift(shift_id)).source
+            shift = await self.get_shift(shift_id)
+            if shift.power_kw is not None:
+                source = shift.source
+            elif _rank_lookup_result(shift) <= 1 and shift.reason != "overloaded":
+                # The others' tombstones would read as the cancellation of that region's shift.
+                reason = shift.reason if shift.status == "rejected" else "no_gateway"
+                return Shift(shift.id, "rejected", reason, detail=shift.detail)
         if source is not None:
             (shift,) = await self._resolve_requests(
                 [(self._tracker.codec.get_region_index(source), request)]
@@ -510,6 +518,9 @@ class AsyncClient:
         finally:
             await cancel_tasks(tasks)
         shift = min(results, key=_rank_lookup_result)
+        if _rank_lookup_result(shift) == 2 and any(each.reason == "not_found" for each in results):
+            # It holds only for this source.
+            return shift
         if _rank_lookup_result(shift) > 1:
             return msgspec.structs.replace(shift, source=None)
         # The region that did not answer may hold the shift.

@@ -8,19 +8,22 @@ import functools
 import inspect
 import os
 import threading
-from collections.abc import Callable, Coroutine, Iterable
+from collections import OrderedDict
+from collections.abc import Callable, Coroutine, Iterable, Sequence
 from pathlib import Path
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 from cerise.client.async_client import DEFAULT_TIMEOUT_SECONDS, AsyncClient
 from cerise.client.forks import ForkSelector, child_callbacks, fork_lock
-from cerise.client.revocations import ResultDelivery, current_delivery
+from cerise.client.revocations import ResultDelivery, ShiftKey, current_delivery
 from cerise.concurrency import cancel_tasks
 from cerise.config.alliance import Alliance
-from cerise.protocol.shifts import Shift
+from cerise.protocol.codes import Kind
+from cerise.protocol.shifts import RequestFields, Shift, parse_shift_id
 
 # A child first needs time to call `exec`, or to close the descriptors that it inherited.
 _CHILD_DELAY_SECONDS = 1.0
+_MAX_REQUESTED_COUNT = 1 << 18
 
 _Parameters = ParamSpec("_Parameters")
 _Result = TypeVar("_Result")
@@ -58,6 +61,34 @@ async def _run_callback(callback: Callable[[Shift], object], shift: Shift) -> No
 
     threading.Thread(target=call_callback, name="cerise-callback", daemon=False).start()
     await asyncio.wrap_future(future)
+
+
+class _ChildClient(AsyncClient):
+    """A forked process's client. While the parent runs, it acknowledges only its own shifts.
+
+    Its callback has a copy of the parent's state, and may return while the parent's load runs.
+    """
+
+    def follow_parent(self, parent: AsyncClient, parent_process_id: int | None) -> None:
+        """Inherit from `parent`. `parent_process_id` is None if it was closed before the fork."""
+        self.adopt_alliance(parent.alliance)
+        self._subscribed_indexes |= parent._subscribed_indexes
+        self._parent_process_id = parent_process_id
+        self._requested_ids: OrderedDict[tuple[int, int], None] = OrderedDict()
+        self._revocations.can_acknowledge = self._can_acknowledge
+
+    def _can_acknowledge(self, key: ShiftKey) -> bool:
+        return (
+            os.getppid() != self._parent_process_id or parse_shift_id(key[1]) in self._requested_ids
+        )
+
+    async def _resolve_requests(self, requests: Sequence[tuple[int, RequestFields]]) -> list[Shift]:
+        for _, fields in requests:
+            if fields[5] == Kind.RESERVE:
+                self._requested_ids[fields[0], fields[1]] = None
+        while len(self._requested_ids) > _MAX_REQUESTED_COUNT:
+            self._requested_ids.popitem(last=False)
+        return await super()._resolve_requests(requests)
 
 
 class _ClientThread:
@@ -124,7 +155,7 @@ class Client:
     """AsyncClient on a background thread. Any number of threads may call it.
 
     `on_revocation` runs on a worker thread, so it may call the client. A forked process opens its
-    own connections. Until its first call, it leaves acknowledgements to its parent, if that runs.
+    own connections. While its parent runs, it acknowledges only the shifts that it requested.
     """
 
     def __init__(
@@ -135,20 +166,19 @@ class Client:
         on_revocation: Callable[[Shift], None] | None = None,
         timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
     ) -> None:
-        self._create_client: Callable[[], AsyncClient] = lambda: AsyncClient(
-            alliance,
-            token,
-            on_revocation=None
-            if on_revocation is None
-            else lambda shift: _run_callback(on_revocation, shift),
-            timeout_seconds=timeout_seconds,
-        )
+        self._arguments = alliance, token
+        self._options: dict[str, Any] = {
+            "on_revocation": on_revocation and functools.partial(_run_callback, on_revocation),
+            "timeout_seconds": timeout_seconds,
+        }
         # A forked child keeps its parent's entry, whose finalizers would disturb shared sockets.
         self._threads_by_process: dict[int, _ClientThread] = {}
-        self._process_id = self._caller_process_id = os.getpid()
-        self._parent_process_id = os.getppid()
+        self._process_id = os.getpid()
+        self._parent_process_id: int | None = None
         with fork_lock:
-            thread = self._threads_by_process[os.getpid()] = _ClientThread(self._create_client())
+            thread = self._threads_by_process[os.getpid()] = _ClientThread(
+                AsyncClient(*self._arguments, **self._options)
+            )
             if on_revocation is not None:
                 child_callbacks.add(self._handle_fork)
         thread.entry.result()
@@ -188,17 +218,14 @@ class Client:
         self.close()
 
     def _get_thread(self) -> _ClientThread:
-        process_id = self._caller_process_id = os.getpid()
-        return self._threads_by_process.get(process_id) or self._start_child_thread()
+        return self._threads_by_process.get(os.getpid()) or self._start_child_thread()
 
     def _start_child_thread(self) -> _ClientThread:
         with fork_lock:
             if os.getpid() not in self._threads_by_process:
                 *_, parent_thread = self._threads_by_process.values()
-                client = self._create_client()
-                client.adopt_alliance(parent_thread.client.alliance)
-                client._subscribed_indexes |= parent_thread.client._subscribed_indexes
-                client._revocations.can_acknowledge = self._can_acknowledge
+                client = _ChildClient(*self._arguments, **self._options)
+                client.follow_parent(parent_thread.client, self._parent_process_id)
                 self._threads_by_process[os.getpid()] = _ClientThread(client)
             return self._threads_by_process[os.getpid()]
 
@@ -212,7 +239,3 @@ class Client:
         timer = threading.Timer(_CHILD_DELAY_SECONDS, receive_revocations)
         timer.daemon = True
         timer.start()
-
-    def _can_acknowledge(self) -> bool:
-        """An unrelated worker's callback changes only its own copy of the parent's state."""
-        return self._caller_process_id == os.getpid() or os.getppid() != self._parent_process_id

@@ -12,7 +12,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from cerise.concurrency import cancel_tasks
+from cerise.concurrency import ChangeSignal, cancel_tasks
 from cerise.errors import AuthorizationError
 from cerise.protocol.shifts import Shift
 
@@ -104,7 +104,12 @@ class RevocationHandler:
         on_token_refused: Callable[[], object] = lambda: None,
     ) -> None:
         self.callback = callback
-        self.can_acknowledge: Callable[[], bool] = lambda: True
+        # While it returns False, a shift's acknowledgement waits after its callback.
+        self.can_acknowledge: Callable[[ShiftKey], bool] = lambda _: True
+        self._postponed_keys: set[ShiftKey] = set()
+        self._loop: asyncio.AbstractEventLoop | None = None
+        # Notified after acknowledgements.
+        self._signal = ChangeSignal()
         self._revocation_filter = revocation_filter
         self._on_token_refused = on_token_refused
         self.endings = EndingTracker()
@@ -119,8 +124,8 @@ class RevocationHandler:
         # The shifts that calls in progress would replace, and their withheld revocations.
         self._replacement_counts: Counter[ShiftKey] = Counter()
         self._withheld: dict[ShiftKey, Shift] = {}
-        # For each replaced and unacknowledged shift, its successor and an event set afterwards.
-        self._successors: dict[ShiftKey, tuple[ShiftKey, asyncio.Event]] = {}
+        # For each replaced and unacknowledged shift, its successor.
+        self._successors: dict[ShiftKey, ShiftKey] = {}
         # The replaced shift and its successor, for blocking calls that have not returned them yet.
         self._undelivered: dict[tuple[ShiftKey, ShiftKey, ResultDelivery], None] = {}
 
@@ -135,6 +140,7 @@ class RevocationHandler:
         elif (
             (callback := self.callback) is not None
             and key not in self._callback_keys
+            and key not in self._postponed_keys
             and (key not in self._tasks or self._tasks[key].done())
             and self._revocation_filter(shift)
         ):
@@ -168,26 +174,38 @@ class RevocationHandler:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout_seconds):
                 await self._wait_for_deliveries(successor_keys)
-                for key, (successor_key, event) in list(self._successors.items()):
-                    if not event.is_set() and (
-                        successor_keys is None or successor_key in successor_keys
-                    ):
-                        # An earlier event loop may have ended before it was sent.
-                        self._queue_acknowledgement(key)
-                        await event.wait()
+                keys = [
+                    key
+                    for key, successor_key in self._successors.items()
+                    if successor_keys is None or successor_key in successor_keys
+                ]
+                for key in keys:
+                    # An earlier event loop may have ended before it was sent.
+                    self._queue_acknowledgement(key)
+                await self._signal.wait_until(lambda: self._successors.keys().isdisjoint(keys))
 
     def start_task(self, key: object, run: Callable[[], Coroutine[Any, Any, None]]) -> None:
         """Run a background task until `close`, unless one with the same `key` is running."""
+        self._follow_event_loop()
         if key not in self._tasks or self._tasks[key].done():
             self._tasks[key] = asyncio.create_task(self._run_task(key, run))
 
     async def close(self, timeout_seconds: float) -> None:
         """Acknowledge the replaced shifts, and cancel everything else."""
         self.callback = None
+        self._follow_event_loop()
         await self.wait_for_replacements(timeout_seconds)
         for _, shift_id in self._successors:
             _logger.warning("the replaced shift %s may still hold capacity; cancel it", shift_id)
         await cancel_tasks([*self._tasks.values(), *self._workers])
+        self.callback = None
+
+    def _follow_event_loop(self) -> None:
+        """Forget the tasks of a closed loop, which never end. The gateways repeat their shifts."""
+        if (loop := asyncio.get_running_loop()) is not self._loop:
+            if self._loop is not None and self._loop.is_closed():
+                self._tasks, self._workers, self._callback_keys = {}, set(), set()
+            self._loop, self._signal = loop, ChangeSignal()
 
     def _release_revocation(self, key: ShiftKey) -> None:
         self._replacement_counts[key] -= 1
@@ -197,7 +215,7 @@ class RevocationHandler:
                 self.handle_revocation(shift)
 
     def _acknowledge_replacement(self, key: ShiftKey, successor_key: ShiftKey) -> None:
-        self._successors.setdefault(key, (successor_key, asyncio.Event()))
+        self._successors.setdefault(key, successor_key)
         self._queue_acknowledgement(key)
 
     async def _poll_deliveries(self) -> None:
@@ -222,15 +240,17 @@ class RevocationHandler:
             self._release_revocation(key)
 
     async def _run_task(self, key: object, run: Callable[[], Coroutine[Any, Any, None]]) -> None:
+        tasks = self._tasks
         try:
             await run()
         except AuthorizationError as error:
             _logger.error("revocations can no longer be received: %s", error)
             self._on_token_refused()
         finally:
-            del self._tasks[key]
+            del tasks[key]
 
     def _queue_callback(self, callback: RevocationCallback, shift: Shift) -> None:
+        self._follow_event_loop()
         self._queued[shift.source, shift.id] = shift
         if len(self._workers) < _MAX_CALLBACK_COUNT:
             worker = asyncio.create_task(self._run_callbacks(callback))
@@ -238,13 +258,14 @@ class RevocationHandler:
             worker.add_done_callback(self._workers.discard)
 
     async def _run_callbacks(self, callback: RevocationCallback) -> None:
+        callback_keys = self._callback_keys
         while self._queued:
             key, shift = self._queued.popitem(last=False)
-            self._callback_keys.add(key)
+            callback_keys.add(key)
             try:
                 await self._notify_site(callback, shift)
             finally:
-                self._callback_keys.remove(key)
+                callback_keys.remove(key)
             await asyncio.sleep(0)
         # The done callback runs later, and a revocation that arrives before it needs a worker.
         self._workers -= {asyncio.current_task()}
@@ -254,7 +275,8 @@ class RevocationHandler:
         try:
             result = callback(shift)
             if inspect.isawaitable(result):
-                await result
+                # In this task, a failing TaskGroup would look like the worker's cancellation.
+                await asyncio.ensure_future(result)
         except (Exception, asyncio.CancelledError):
             if (worker := asyncio.current_task()) and worker.cancelling():
                 raise
@@ -262,7 +284,18 @@ class RevocationHandler:
             # The delay occupies no worker, so failing callbacks cannot block the others.
             self.start_task(key, lambda: self._repeat_callback(callback, shift))
         else:
-            self._queue_acknowledgement(key)
+            if self.can_acknowledge(key):
+                self._queue_acknowledgement(key)
+            else:
+                self._postponed_keys.add(key)
+                self.start_task(self._acknowledge_postponed, self._acknowledge_postponed)
+
+    async def _acknowledge_postponed(self) -> None:
+        while self._postponed_keys:
+            await asyncio.sleep(_RETRY_SECONDS)
+            for key in list(filter(self.can_acknowledge, self._postponed_keys)):
+                self._postponed_keys.remove(key)
+                self._queue_acknowledgement(key)
 
     async def _repeat_callback(self, callback: RevocationCallback, shift: Shift) -> None:
         await asyncio.sleep(_RETRY_SECONDS)
@@ -277,15 +310,13 @@ class RevocationHandler:
         self.start_task(key[0], lambda: self._send_acknowledgements(keys))
 
     async def _send_acknowledgements(self, keys: dict[ShiftKey, None]) -> None:
-        while not self.can_acknowledge():
-            await asyncio.sleep(_RETRY_SECONDS)
         while batch := list(itertools.islice(keys, _BATCH_SIZE)):
             for key, response in zip(batch, await self._acknowledge(batch), strict=True):
                 if response.reason == "unauthorized":
                     raise AuthorizationError(response.detail)
                 if response.status not in ("unknown", "rejected") or response.reason == "not_found":
                     del keys[key]
-                    if key in self._successors:
-                        self._successors.pop(key)[1].set()
+                    self._successors.pop(key, None)
+            self._signal.notify_waiters()
             if not keys.keys().isdisjoint(batch):
                 await asyncio.sleep(_RETRY_SECONDS)

@@ -44,6 +44,7 @@ class TokenService:
             self._handle_renewal,
             renewal.MAX_RENEWAL_BYTES,
             is_public=True,
+            accepts_query=False,
         )
 
     async def run(self) -> None:

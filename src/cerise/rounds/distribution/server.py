@@ -86,12 +86,14 @@ class ModelServer:
         """Listen on the node's `http_port` until cancelled."""
         receiver = ReadingReceiver(HistoryStore(self._context.data_directory / DIRECTORY_NAME))
         routes = [
-            Route("GET", READINGS_PATH, receiver.handle_digests),
-            Route("POST", READINGS_PATH, receiver.handle_upload, MAX_UPLOAD_BYTES),
+            Route("GET", READINGS_PATH, receiver.handle_digests, accepts_query=False),
+            Route(
+                "POST", READINGS_PATH, receiver.handle_upload, MAX_UPLOAD_BYTES, accepts_query=False
+            ),
             Route("GET", protocol.ANNOUNCEMENT_PATH, self._handle_announcement),
-            Route("GET", protocol.MANIFEST_PATH, self._handle_manifest),
-            Route("GET", protocol.MODEL_PATH, self._handle_model),
-            Route("GET", protocol.SITES_PATH, self._handle_sites),
+            Route("GET", protocol.MANIFEST_PATH, self._handle_manifest, accepts_query=False),
+            Route("GET", protocol.MODEL_PATH, self._handle_model, accepts_query=False),
+            Route("GET", protocol.SITES_PATH, self._handle_sites, accepts_query=False),
         ]
         await run_until_first(serve_sites(self._context, routes), receiver.run())
 
