@@ -226,3 +226,20 @@ def test_failed_write_of_a_share_ends_the_attempt_before_its_timeout(
     # With 10 members, the certificate lacks a signature and a second attempt follows.
     expected_indexes = set(range(10)) if member_count == 10 else set(range(11)) - {1}
     assert set(network.get_key_shares(0)) == expected_indexes
+
+
+def test_holder_with_a_slow_clock_does_not_cause_a_rotation_in_every_round(tmp_path: Path) -> None:
+    network = KeyNetwork(tmp_path, member_count=11)
+    network.now_seconds = 10.0
+    handle_reply = network.managers[10].handle_reply
+    network.managers[10].handle_reply = lambda reply, number: handle_reply(reply, number - 3)
+
+    # Rounds of one second make an epoch due as soon as the relay allows it.
+    with (
+        mock.patch("tests.rounds.keys.network.ROUND_SECONDS", 1.0),
+        mock.patch.object(network.relay, "_rotation_round_count", 1000),
+    ):
+        network.run_for(18)
+
+    assert 1 <= len(network.log) <= 4
+    assert len(network.get_key_shares(network.log[-1].first_round)) == 10

@@ -76,6 +76,10 @@ class Attempt:
         signatures = {s.operator_index: s.signature for s in results if s.payload == payload}
         return encode_record(Certificate(payload, signatures)) if count >= THRESHOLD else None
 
+    def list_posting_holders(self) -> set[int]:
+        """Return the holders that have posted in this phase."""
+        return set(self._posts)
+
     def find_culprits(self) -> set[int]:
         """Return the holders to leave out after a failure. The set may include an honest one."""
         accusation_counts = Counter(

@@ -191,17 +191,23 @@ class KeyRelay:
         self._certificate = attempt.create_certificate()
         if self._certificate is not None:
             self._commit_deadline = now_seconds + self._phase_timeout_seconds
-            for holder in attempt.holders:
+            signers = attempt.list_posting_holders()
+            for holder in signers:
                 self._failure_counts.pop(holder, None)
+            # The others have no share, which would make the next epoch due at once.
+            self._record_failures(set(attempt.holders) - signers, now_seconds)
             return
         culprits = attempt.find_culprits()
         if not culprits:
             # The same holders would probably fail again at once.
             self._earliest_start_seconds = now_seconds + self._phase_timeout_seconds
+        self._record_failures(culprits, now_seconds)
+        logger.warning("key_generation_failed", phase=attempt.phase.name, culprits=sorted(culprits))
+
+    def _record_failures(self, culprits: set[int], now_seconds: float) -> None:
         for culprit in culprits:
             # A first failure, such as a restart, costs nothing. Each further one doubles the wait.
             factor = 2 ** min(self._failure_counts[culprit], 16) - 1
             duration = min(factor * self._phase_timeout_seconds, _MAX_EXCLUSION_SECONDS)
             self._exclusion_end_seconds[culprit] = now_seconds + duration
             self._failure_counts[culprit] += 1
-        logger.warning("key_generation_failed", phase=attempt.phase.name, culprits=sorted(culprits))
