@@ -10,7 +10,7 @@ reaches the nodes. Those signatures were then dropped. An operator also dropped 
 latest certificate failed.
 
 **Fix.** A certificate needs 10 signatures by current or former operators, of whom 5 were members in its
-round. With at most 4 deviating members, one of the 5 is honest. An operator follows the log even if the
+round. With at most 4 deviating members, one of the 5 is honest. A former member must also be [a contributor](bug-former-member-certifies-models.md). An operator follows the log even if the
 latest certificate is invalid, and can then vote for a checkpoint.
 
 **Only considered.** A later departure round fails, because an offline authority cannot know the delay.

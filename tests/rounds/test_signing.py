@@ -120,17 +120,35 @@ def test_signing_record_survives_a_restart_and_refuses_a_damaged_file(tmp_path: 
         SigningRecord(path)
 
 
-def test_certificate_survives_departures_but_needs_five_members_of_its_round() -> None:
-    def remove_members(count: int, departure_round: int) -> Roster:
-        departures = dict.fromkeys(range(count), departure_round)
-        indexes = ROSTER.active_indexes[count:]
-        return Roster(ROSTER.alliance_id, ROSTER.public_keys, indexes, departures)
+def remove_members(count: int, departure_round: int) -> Roster:
+    departures = dict.fromkeys(range(count), departure_round)
+    return Roster(ROSTER.alliance_id, ROSTER.public_keys, ROSTER.active_indexes[count:], departures)
 
-    round_number = STATEMENT.round_number
-    assert verify_model_certificate(CERTIFICATE, remove_members(10, round_number)) == STATEMENT
-    assert verify_model_certificate(CERTIFICATE, remove_members(5, round_number - 1)) == STATEMENT
+
+def create_certificate(contributor_indexes: range, signer_count: int = 10) -> Certificate:
+    statement = structs.replace(STATEMENT, contributor_indexes=tuple(contributor_indexes))
+    signed = [signer.sign_statement(statement) for signer in SIGNERS[:signer_count]]
+    return Certificate(signed[0].payload, {each.operator_index: each.signature for each in signed})
+
+
+def test_former_member_does_not_count_for_a_round_after_it_left() -> None:
+    # Holders that know of the departure refuse a manifest with that operator's contribution.
+    certificate = create_certificate(range(1, 11))
+
+    assert verify_model_certificate(certificate, remove_members(1, STATEMENT.round_number))
+    with pytest.raises(VerificationError, match="9 valid signatures"):
+        verify_model_certificate(certificate, remove_members(1, STATEMENT.round_number - 1))
+
+
+def test_late_departure_of_a_contributor_needs_five_members_to_attest_it() -> None:
+    certificate, round_number = create_certificate(range(10)), STATEMENT.round_number
+
+    assert verify_model_certificate(certificate, remove_members(10, round_number))
+    assert verify_model_certificate(certificate, remove_members(5, round_number - 1))
     with pytest.raises(VerificationError, match="4 valid signatures by members"):
-        verify_model_certificate(CERTIFICATE, remove_members(6, round_number - 1))
+        verify_model_certificate(certificate, remove_members(6, round_number - 1))
+    with pytest.raises(VerificationError, match="9 valid signatures"):
+        verify_model_certificate(create_certificate(range(10), 9), remove_members(1, -1))
 
 
 def test_manifest_records_the_round_in_which_an_operator_leaves(tmp_path: Path) -> None:

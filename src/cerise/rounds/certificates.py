@@ -83,7 +83,9 @@ class ModelStatement(Statement, frozen=True, kw_only=True):
 def verify_model_certificate(certificate: Certificate, roster: Roster) -> ModelStatement:
     """Return the certified statement, or raise VerificationError."""
     statement = decode_statement(certificate.payload, ModelStatement)
-    roster.verify_certificate(certificate, ModelStatement, statement.round_number)
+    roster.verify_certificate(
+        certificate, ModelStatement, statement.round_number, statement.contributor_indexes
+    )
     return statement
 
 

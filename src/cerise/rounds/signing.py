@@ -4,7 +4,7 @@ A signature covers the format version, the alliance ID and the statement's type 
 valid for one kind of statement in one alliance.
 """
 
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 from typing import TypeVar
 
@@ -111,19 +111,27 @@ class Roster:
         return decode_statement(signed.payload, statement_type)
 
     def verify_certificate(
-        self, certificate: Certificate, statement_type: type[Statement], round_number: int
+        self,
+        certificate: Certificate,
+        statement_type: type[Statement],
+        round_number: int,
+        participant_indexes: Collection[int],
     ) -> None:
-        """Raise VerificationError unless THRESHOLD current or former operators signed it.
+        """Raise VerificationError unless THRESHOLD operators of `round_number` signed it.
 
-        An operator signs until its departure reaches the nodes, which can be any time after its
-        departure round. So its signature still counts, but more than MAX_DISHONEST_COUNT signers
-        must be members as of `round_number`. One of those is honest.
+        An operator takes part until its departure reaches the nodes, which can be any time after
+        its departure round. Its signature then counts only if the statement names it, in
+        `participant_indexes`, which no honest operator signs once it knows of the departure. More
+        than MAX_DISHONEST_COUNT signers must not have left, so that one of those is honest.
         """
         valid_count = member_count = 0
         for index, signature in certificate.signatures.items():
-            if self.is_signature_valid(index, certificate.payload, signature):
+            is_member = round_number <= self.departure_rounds.get(index, round_number)
+            if (is_member or index in participant_indexes) and self.is_signature_valid(
+                index, certificate.payload, signature
+            ):
                 valid_count += 1
-                member_count += round_number <= self.departure_rounds.get(index, round_number)
+                member_count += is_member
             if valid_count >= THRESHOLD and member_count > MAX_DISHONEST_COUNT:
                 return
         if valid_count >= THRESHOLD:

@@ -46,7 +46,9 @@ class EpochCertificate:
             if not set(certificate.signatures) <= set(public_key.holders):
                 raise VerificationError("a signer is not a holder")
             # Holders sign an epoch in the round before its first.
-            roster.verify_certificate(certificate, EpochStatement, statement.first_round - 1)
+            roster.verify_certificate(
+                certificate, EpochStatement, statement.first_round - 1, public_key.holders
+            )
         except (VerificationError, CiphertextError) as error:
             raise KeyGenerationError(f"invalid epoch certificate: {error}") from None
         return cls(statement.first_round, statement.roster_digest, public_key, data)
