@@ -159,24 +159,12 @@ def test_removal_erases_renamed_readings(store, monkeypatch):
     assert store.path.read_bytes().count(np.float64(12.34).tobytes()) == 0
 
 
-@pytest.mark.xfail(
-    reason="Import ignores a table's end column, so fewer than 12 rows at another resolution"
-    " get the wrong power.",
-    raises=AssertionError,
-    strict=True,
-)
 def test_stated_interval_is_used(store):
     edges = [int(START) + 900 * index for index in (*range(17), 20, 24)]
     lines = [f"{edges[index]},{edges[index + 1]},5" for index in range(18)]
     assert import_lines(store, ["start_utc,end_utc,a [kWh]", *lines]).values[-1] == 5
 
 
-@pytest.mark.xfail(
-    reason="An hourly table that ends with fewer than 12 quarter hours, such as the ENTSO-E "
-    "File Library's September 2025, is refused.",
-    raises=AssertionError,
-    strict=True,
-)
 def test_resolution_code_is_used(store):
     lines = ["DateTime(UTC),ResolutionCode,AreaCode,Price[Currency/MWh],Currency"]
     lines += [f"2025-09-30 {hour:02}:00,PT60M,10YNL----------L,5,EUR" for hour in range(23)]
@@ -186,11 +174,6 @@ def test_resolution_code_is_used(store):
     assert import_values(store, lines) == [5] * 96
 
 
-@pytest.mark.xfail(
-    reason="In an unordered table of local times, the two autumn hours can be swapped.",
-    raises=AssertionError,
-    strict=True,
-)
 def test_row_order_does_not_swap_the_repeated_hour(store):
     lines = [
         "time,a [kW]",
@@ -202,11 +185,6 @@ def test_row_order_does_not_swap_the_repeated_hour(store):
     assert import_values(store, lines, timezone="Europe/Berlin") in (None, [1, 2, 3, 4, 5, 6])
 
 
-@pytest.mark.xfail(
-    reason="A cumulative register that resets daily is imported as interval energy.",
-    raises=AssertionError,
-    strict=True,
-)
 def test_daily_register_is_not_interval_energy(store):
     lines = [
         "timestamp,a [kWh]",
@@ -215,11 +193,6 @@ def test_daily_register_is_not_interval_energy(store):
     assert import_values(store, lines) in (None, [1] * 168)
 
 
-@pytest.mark.xfail(
-    reason="A repeated autumn hour that is numbered 25 is imported as the last hour of the day.",
-    raises=AssertionError,
-    strict=True,
-)
 def test_hour_25_may_be_the_repeated_hour(store):
     lines = [
         "date,hour,a [kW]",
@@ -235,7 +208,7 @@ def test_hour_25_may_be_the_repeated_hour(store):
 )
 def test_unknown_production_header_is_not_a_site(store, tmp_path):
     path = tmp_path / "meter.csv"
-    path.write_text("\n".join(create_table("start_utc,Kulutus,Tuotanto", "5,1")))
+    path.write_text("\n".join(create_table("start_utc,Vartojimas,Gamyba", "5,1")))
     with contextlib.suppress(InputError):
         import_files(store, [path], ReadOptions(unit="kWh"))
     assert len(store.list_series()) <= 1
@@ -281,3 +254,10 @@ def test_removed_readings_do_not_return(store):
 def test_shorter_replacement_leaves_a_gap(store):
     post_reading(store, 0, 9000, 3600)
     assert post_reading(store, 0, 90, 900, replace_values=True) == [90] * 3
+
+
+def test_known_production_header_is_left_out(store):
+    assert (
+        import_values(store, create_table("start_utc,Kulutus,Tuotanto", "5,1"), unit="kWh")
+        == [5] * 3
+    )

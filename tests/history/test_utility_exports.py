@@ -88,7 +88,7 @@ def test_alternating_tariff_registers_are_one_meter(tmp_path: Path, name_column)
     ("header", "name"),
     [
         ("time,Kulutus,Hinta,Duration", "Kulutus"),
-        ("time,Import (kWh),Tuotanto (kWh),Cost", "Import"),
+        ("time,Import (kWh),Gamyba (kWh),Cost", "Import"),
         ("time,Usage,Consumption,Cost", "Usage"),
         ("time,Mill (day),Mill (night),Duration [min]", "Mill (day)"),
     ],

@@ -15,10 +15,15 @@ _THRESHOLDS = ((20, np.inf), (5, 0.01), (2, 0.001))
 _MAX_CORRECTED_FRACTION = 0.1
 # A load that its own register counts equals the register's rises. An idle register is far above.
 _MIN_IDLE_LEVEL_RATIO = 4
+_MIN_RISES_PER_RESET = 5
+# Values in the shortest day, at the coarsest resolution.
+_MIN_DAY_LENGTH = 23
 
 
 def is_cumulative(values: Values) -> bool:
     """Return whether `values` only rise, apart from pauses, corrections, dropouts and resets."""
+    if _resets_periodically(values[~np.isnan(values)]):
+        return True
     values = values[values > 0]
     steps = np.diff(values)
     rises, falls = steps[steps > 0], -steps[steps < 0]
@@ -29,6 +34,16 @@ def is_cumulative(values: Values) -> bool:
         return False
     ratio = np.median(rises) / values.max()
     return any(len(rises) >= count and ratio < max_ratio for count, max_ratio in _THRESHOLDS)
+
+
+def _resets_periodically(values: Values) -> bool:
+    """Return whether `values` rise, apart from at most one reset a day to about one rise."""
+    steps = np.diff(values)
+    rises, fall_indices = steps[steps > 0], np.flatnonzero(steps < 0)
+    if not len(fall_indices) or len(rises) < max(_MIN_RISES_PER_RESET * len(fall_indices), 20):
+        return False
+    is_daily = (np.diff(fall_indices) >= _MIN_DAY_LENGTH).all()
+    return bool(is_daily and values[fall_indices + 1].max() <= 2 * rises.max())
 
 
 class RegisterDetector:

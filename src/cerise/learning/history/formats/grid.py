@@ -8,6 +8,7 @@ from cerise.config.units import format_time
 from cerise.errors import InputError
 from cerise.learning.history import options
 from cerise.learning.history.formats.buffer import ReadingBuffer, SeriesKey
+from cerise.learning.history.formats.durations import resolve_durations
 from cerise.learning.history.formats.source import UnusableDocumentError
 from cerise.learning.history.series import Series, SeriesKind, Timestamps, Values
 
@@ -74,18 +75,50 @@ def build_buffered_series(buffer: ReadingBuffer) -> Iterator[Series]:
 
 
 def infer_series(
-    key: SeriesKey, timestamps: Timestamps, values: Values, *, is_interval_end: bool
+    key: SeriesKey,
+    timestamps: Timestamps,
+    values: Values,
+    *,
+    is_interval_end: bool,
+    stated_intervals: Timestamps | None,
+    has_own_rows: bool,
 ) -> Iterator[Series]:
-    """Yield one series for each resolution that the spacing of `timestamps` shows."""
+    """Yield one series for each resolution that the table states, or that its spacing shows.
+
+    `stated_intervals` has a row of starts and a row of durations. `has_own_rows` says that the
+    rows without a value were not written for another column.
+    """
     present_timestamps, present_values = _sort_readings(key.name, timestamps, values)
     if len(present_timestamps) == 0:
         return
-    if key.interval_seconds:
+    durations = None
+    if stated_intervals is not None:
+        stated_starts, indices = np.unique(stated_intervals[0], return_index=True)
+        stated = stated_intervals[1, indices[np.searchsorted(stated_starts, present_timestamps)]]
+        durations = resolve_durations(
+            key.name, present_timestamps, stated, np.unique(timestamps), key.interval_seconds
+        )
+    if durations is None and key.interval_seconds:
         durations = np.full(len(present_timestamps), key.interval_seconds)
-    else:
+    if durations is None:
         durations = _infer_durations(present_timestamps, is_interval_end)
-    if len(durations) == 0:
-        durations = np.full(len(present_timestamps), _find_usual_step(key.name, timestamps))
+        if len(durations) == 0:
+            durations = np.full(len(present_timestamps), _find_usual_step(key.name, timestamps))
+        elif durations.min() < durations.max():
+            row_times = np.unique(timestamps)
+            row_durations = _infer_durations(row_times, is_interval_end)
+            if len(row_durations):
+                row_durations = row_durations[np.searchsorted(row_times, present_timestamps)]
+                is_coarser = durations > row_durations
+                if has_own_rows:
+                    durations = row_durations
+                elif is_coarser.any() and key.kind is not SeriesKind.PRICE:
+                    raise InputError(
+                        f"series {key.name!r} has regular empty cells from "
+                        f"{format_time(present_timestamps[is_coarser.argmax()])}; pass "
+                        "--interval-minutes if they are gaps, or split the file where the "
+                        "resolution changes"
+                    )
     starts = present_timestamps - durations if is_interval_end else present_timestamps
     for duration in dict.fromkeys(durations[_find_run_starts(durations)].tolist()):
         is_selected = durations == duration

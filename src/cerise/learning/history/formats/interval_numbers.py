@@ -11,6 +11,7 @@ from cerise.learning.history.formats.timestamps import (
     describe_invalid_time,
     parse_timestamps,
 )
+from cerise.learning.history.series import Timestamps
 
 _DAY_MINUTES = 1440
 
@@ -70,4 +71,19 @@ def parse_interval_numbers(
             "check --interval-minutes, or pass a fixed offset such as --timezone +01:00 if the "
             "file ignores daylight saving time"
         )
+    _check_extra_numbers(dates, numbers, line_numbers, _DAY_MINUTES // interval_minutes)
     return ParsedTimestamps(texts, ends, ends, timezone), True
+
+
+def _check_extra_numbers(
+    dates: Sequence[str], numbers: Timestamps, line_numbers: Sequence[int], usual_count: int
+) -> None:
+    """Raise InputError unless the numbers of a 25th hour are listed beside their predecessors."""
+    for index in np.flatnonzero(numbers > usual_count).tolist():
+        day_indices = [each for each, date in enumerate(dates) if date == dates[index]]
+        position = day_indices.index(index)
+        if numbers[index] - 1 not in numbers[day_indices[max(position - 1, 0) : position + 2]]:
+            raise InputError(
+                f"line {line_numbers[index]}: number {numbers[index]} is ambiguous: it may be the "
+                "repeated hour or the last one; number and list that day's rows in time order"
+            )

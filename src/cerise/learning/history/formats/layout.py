@@ -16,6 +16,7 @@ from cerise.learning.history.formats.quantities import (
 from cerise.learning.history.formats.source import UnusableDocumentError
 from cerise.learning.history.formats.time_columns import (
     choose_time_columns,
+    find_extent_column,
     has_clock_numbers,
     is_time_cell,
     is_timestamp,
@@ -75,6 +76,8 @@ class Layout:
     region_index: int | None = None
     unit_index: int | None = None
     register_index: int | None = None
+    # The column with the end or the duration of each interval.
+    extent_index: int | None = None
     is_label_in_name: bool = True
     # Cells of the name columns, in lower case, that are left out of a name.
     omitted_names: tuple[str, ...] = ()
@@ -146,6 +149,7 @@ def infer_layout(
         raise UnusableDocumentError(
             "no column holds numbers; expected a time column and a column of readings"
         )
+    extent_index = find_extent_column(headers, columns)
     time_headers = [headers[index] for index in time_indices]
     name_indices = tuple((site_indices or zone_indices)[:1])
     layout = Layout(
@@ -154,6 +158,7 @@ def infer_layout(
         _infer_kinds(value_columns, sample_rows, bool(site_indices)),
         name_indices,
         register_index=register_index,
+        extent_index=None if extent_index in (*time_indices, *value_indices) else extent_index,
         is_label_in_name=not name_indices or len(value_columns) > 1,
         marker=find_marker(time_headers),
         has_interval_numbers=len(time_indices) == 2

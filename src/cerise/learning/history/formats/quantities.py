@@ -21,7 +21,9 @@ _WORD_PATTERNS = {
     r"|(strom|energie|netz)?(verbrauch|bezug)|verbruik|afname|levering|consommation|soutirage",
     "other_quantity": r"export\w*|generat\w+|produc(ed|tion|tie)|solar|pv|feed(in)?|inject\w+"
     r"|received|returned|surplus|sold|\w*(einspeisung|erzeugung)|teruglevering|forecast|prognose"
-    r"|reactive|apparent|blind\w+|gas|cumulative|(zähler|meter)stand|self|eigenverbrauch",
+    r"|reactive|apparent|blind\w+|gas|cumulative|(zähler|meter)stand|self|eigenverbrauch"
+    r"|(pien)?tuotanto|produksjon|produzione|producción|produção|produkcja|výroba|termelés|tootmine"
+    r"|opwek\w*|immissione|excedentes?",
     "attribute": rf"{_MONEY_WORDS}|amount|bill|tax|vat|betrag|nbr|nr"
     r"|ean|mpan|mprn|nmi|pod|cups|id|account|serial|number|code|duration|dauer|length|minutes?"
     r"|seconds|hour|month|year|weekday|temp|temperature?|humidity|voltage|volts|current|amps"

@@ -12,6 +12,7 @@ import pyarrow.compute as pc
 
 from cerise.errors import InputError
 from cerise.learning.history.formats.buffer import ReadingBuffer, SeriesKey
+from cerise.learning.history.formats.durations import UNKNOWN_DURATION, parse_duration
 from cerise.learning.history.formats.grid import infer_series, sum_readings
 from cerise.learning.history.formats.interval_numbers import parse_interval_numbers
 from cerise.learning.history.formats.layout import Layout, ValueColumn
@@ -46,7 +47,10 @@ class Batch:
 def get_used_indices(layout: Layout) -> list[int]:
     """Return the columns that a batch must contain."""
     value_indices = [column.index for column in layout.value_columns]
-    return sorted({*layout.time_indices, *layout.get_key_indices(), *value_indices})
+    extent_indices = [] if layout.extent_index is None else [layout.extent_index]
+    return sorted(
+        {*layout.time_indices, *layout.get_key_indices(), *value_indices, *extent_indices}
+    )
 
 
 def clean_text(text: str | None) -> str:
@@ -69,15 +73,26 @@ def read_table(layout: Layout, batches: Iterable[Batch], options: ReadOptions) -
         for batch in batches:
             _add_batch(buffer, layout, batch, timestamp_table, number_parser, key_cache, options)
         parsed, is_interval_end = _parse_times(timestamp_table.line_numbers, layout, options)
+        time_indices, durations = timestamp_table.list_intervals(parsed.texts)
+        has_durations = (durations != UNKNOWN_DURATION).any() and not is_interval_end
         for key, register_keys in _group_registers(buffer, options).items():
             try:
-                registers = {}
+                registers, stated = {}, []
                 for register_key in register_keys:
-                    indices, values = buffer.read_readings(register_key)
-                    times = parsed.resolve_rows(key.name, indices, values, options.repeated_hour)
+                    rows, values = buffer.read_readings(register_key)
+                    times = parsed.resolve_rows(
+                        key.name, time_indices[rows], values, options.repeated_hour
+                    )
                     registers[register_key.channel] = times, values
-                readings = _join_registers(key.name, registers, options)
-                yield from infer_series(key, *readings, is_interval_end=is_interval_end)
+                    if has_durations:
+                        stated.append(np.stack([times, durations[rows]])[:, ~np.isnan(values)])
+                yield from infer_series(
+                    key,
+                    *_join_registers(key.name, registers, options),
+                    is_interval_end=is_interval_end,
+                    stated_intervals=np.hstack(stated) if stated else None,
+                    has_own_rows=len(layout.value_columns) == 1,
+                )
             except InputError:
                 if key.kind is not SeriesKind.OTHER:
                     raise
@@ -209,8 +224,36 @@ class _TimestampTable:
         self._indices = {header: _REPEATED_HEADER, "": _NO_TIMESTAMP}
         self._time_indices = layout.time_indices
         self._titles = layout.titles
+        self._extent_index = layout.extent_index
+        # The distinct pairs of a timestamp's index and a cell of the extent column.
+        self._intervals: dict[tuple[int, str], int] = {}
+
+    def list_intervals(self, texts: Sequence[str]) -> tuple[Timestamps, Timestamps]:
+        """Return the index in `texts` and the stated duration, by the result of `index_rows`."""
+        intervals = list(self._intervals) or [(index, "") for index in range(len(texts))]
+        durations = [
+            parse_duration(texts[index], find_range_end(texts[index]) or extent)
+            for index, extent in intervals
+        ]
+        return np.array([index for index, _ in intervals], np.int64), np.array(durations, np.int64)
 
     def index_rows(self, batch: Batch) -> Timestamps:
+        """Return the number of each row's interval, which is negative if it has no timestamp."""
+        time_indices = self._index_timestamps(batch)
+        if self._extent_index is None:
+            return time_indices
+        codes, first_rows, cells = _encode_rows(batch, (*self._time_indices, self._extent_index))
+        numbers = [
+            index
+            if index < 0
+            else self._intervals.setdefault((index, clean_text(cell)), len(self._intervals))
+            for index, cell in zip(time_indices[first_rows].tolist(), cells[-1], strict=True)
+        ]
+        if len(self._intervals) > MAX_TIMESTAMP_COUNT:
+            raise InputError(f"the file has more than {MAX_TIMESTAMP_COUNT} intervals; split it")
+        return np.array(numbers, np.int64)[codes]
+
+    def _index_timestamps(self, batch: Batch) -> Timestamps:
         codes, first_rows, cells = _encode_rows(batch, self._time_indices)
         texts = cells[0]
         if len(cells) == 2:

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from cerise.errors import InputError
+from cerise.learning.history.formats.durations import DURATION_PATTERN
 from cerise.learning.history.formats.quantities import split_words
 from cerise.learning.history.formats.time_headers import Marker, find_header_timezone, find_marker
 from cerise.learning.history.formats.timestamps import (
@@ -15,6 +16,7 @@ from cerise.learning.history.formats.timestamps import (
     TIME_OF_DAY_PATTERN,
     TIMESTAMP_PATTERN,
     UNIX_TIME_PATTERN,
+    parse_clock,
 )
 
 # Of each sort of time column, only so many are ranked, because ranking is quadratic.
@@ -87,6 +89,18 @@ def choose_time_columns(
                 "pass --time-column with the time of the readings, twice for a date and a time"
             )
     return best
+
+
+def find_extent_column(headers: Sequence[str], columns: Sequence[Sequence[str]]) -> int | None:
+    """Return the column that has the end or the duration of each row's interval."""
+    for index, (header, cells) in enumerate(zip(headers, columns, strict=True)):
+        if cells and DURATION_PATTERN.fullmatch(cells[0]):
+            return index
+        if find_marker([header]) is Marker.END and not all(map(MIDNIGHT_PATTERN.search, cells)):
+            match = TIMESTAMP_PATTERN.fullmatch(cells[0])
+            if match[2] if match else parse_clock(cells[0]):
+                return index
+    return None
 
 
 def _list_candidates(

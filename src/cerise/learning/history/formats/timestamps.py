@@ -79,7 +79,7 @@ class ParsedTimestamps:
         rows_by_time: dict[int, list[int]] = {}
         for row in np.flatnonzero(result != self.latest[indices]).tolist():
             rows_by_time.setdefault(int(result[row]), []).append(row)
-        is_descending = 2 * np.count_nonzero(result[1:] < result[:-1]) > len(result)
+        pairs = []
         for earliest, rows in rows_by_time.items():
             index = indices[rows[0]]
             if np.isnan(values[rows]).all():
@@ -99,8 +99,34 @@ class ParsedTimestamps:
                     f"but series {name!r} has {len(rows)} row(s) for it; add the UTC offset to "
                     "those rows, or pass --repeated-hour first if the file lists that hour once"
                 )
-            result[rows[0 if is_descending else 1]] = self.latest[index]
+            pairs.append(rows)
+        if pairs:
+            ordered = np.array(sorted(pairs, key=lambda rows: result[rows[0]]))
+            boundaries = np.flatnonzero(np.diff(result[ordered[:, 0]]) > 86_400) + 1
+            for day_pairs in np.split(ordered, boundaries):
+                self._resolve_pairs(name, day_pairs, indices, values, result)
         return result
+
+    def _resolve_pairs(
+        self, name: str, pairs: Timestamps, indices: Timestamps, values: Values, result: Timestamps
+    ) -> None:
+        """Move one row of each pair to the second hour, as the order of the rows around shows."""
+        first, last = result[pairs[0, 0]], result[pairs[-1, 0]]
+        is_near = (first - 3600 <= result) & (result <= last + 6 * 3600) & ~np.isnan(values)
+        is_near[pairs] = True
+        for direction, later_rows in ((1, pairs[:, 1]), (-1, pairs[:, 0])):
+            times = result.copy()
+            times[later_rows] = self.latest[indices[later_rows]]
+            if any((direction * np.diff(each[is_near]) >= 0).all() for each in (times, result)):
+                break
+        else:
+            if not np.array_equal(values[pairs[:, 0]], values[pairs[:, 1]], equal_nan=True):
+                raise InputError(
+                    f"time {self.texts[indices[pairs[0, 0]]]!r} is ambiguous: it occurs twice in "
+                    f"{self.timezone}, and the rows of series {name!r} are not in time order; add "
+                    "the UTC offset to those rows, or export them in time order"
+                )
+        result[:] = times
 
 
 def join_date_and_time(date_text: str, time_text: str) -> str:
@@ -116,6 +142,19 @@ def find_range_end(text: str) -> str:
     """Return the second time of a range such as `2025-01-31 10:00 - 10:15`, or an empty string."""
     match = TIMESTAMP_PATTERN.fullmatch(text)
     return (match and match[4]) or ""
+
+
+def parse_clock(text: str) -> tuple[int, int | None] | None:
+    """Return the seconds since midnight and the UTC offset of a time, with or without a date."""
+    if UNIX_TIME_PATTERN.fullmatch(text):
+        return int(text[:10]) % 86_400, 0
+    match = TIMESTAMP_PATTERN.fullmatch(text) or TIMESTAMP_PATTERN.fullmatch(f"1970-01-01 {text}")
+    if match is None:
+        return None
+    seconds, utc_seconds = (_parse_time_of_day(match[2], zone) for zone in (None, match[3]))
+    if seconds is None or utc_seconds is None:
+        return None
+    return seconds, seconds - utc_seconds if match[3] else None
 
 
 def has_end_of_day(texts: Sequence[str]) -> bool:
