@@ -100,7 +100,8 @@ def test_joined_alliance_books_replaces_a_replica_and_spreads_changes(
         run_cerise(*approval, "--replace", "--fingerprint", "0", exit_code=2)
         run_cerise(*approval, "--replace", "--fingerprint", request["fingerprint"])
         run_cerise("member", "install", directory.path, "--manifest", manifest_path)
-        run_cerise("token", "revoke", "--cluster", operator_path, "--id", "0" * 16)
+        issued = run_cerise_json("token", "issue", "--cluster", operator_path, "--role", "control")
+        run_cerise("token", "revoke", "--cluster", operator_path, "--id", issued["id"])
         assert not directory.creation_marker_path.exists()
         assert load_alliance(authority_path).nodes[1:] == old_nodes[1:]
         machines.start()

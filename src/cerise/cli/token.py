@@ -1,5 +1,7 @@
 """`cerise token`."""
 
+import contextlib
+import itertools
 import re
 import secrets
 import time
@@ -11,11 +13,12 @@ import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from cerise.cli.common import cluster_option, format_option, format_table, print_result
-from cerise.cluster.publishing import collect_revocations, publish_directory
-from cerise.config.alliance import Alliance, Role
+from cerise.cluster.fetching import fetch_revocations
+from cerise.cluster.publishing import publish_directory
+from cerise.config.alliance import Alliance, Revocation, Role, load_alliance
 from cerise.config.layout import ClusterDirectory, NodeDirectory
 from cerise.config.units import format_time, parse_duration_seconds
-from cerise.errors import AuthorizationError, InputError
+from cerise.errors import AuthorizationError, CeriseError, InputError, StorageError
 from cerise.files import write_file_atomically
 from cerise.identity.credentials import find_signing_key_path
 from cerise.identity.inventory import load_tokens, record_tokens
@@ -79,6 +82,64 @@ def _list_inventory_directories(path: Path, alliance: Alliance, operator_index: 
     candidates = [ClusterDirectory(path).get_node_directory(node.name) for node in nodes]
     key_directory = find_signing_key_path(path, alliance, operator_index).parent
     return [*(each.path for each in candidates if each.settings_path.exists()), key_directory]
+
+
+def _load_current_alliance(path: Path) -> Alliance:
+    alliance, has_source = fetch_revocations(path)
+    if not has_source:
+        click.echo(
+            f"Warning: no node was reached, so only the revocations in {path} are known.", err=True
+        )
+    return alliance
+
+
+def _load_issued_tokens(path: Path, alliance: Alliance, operator_index: int) -> list[Principal]:
+    """Return the claims of the operator's recorded and default tokens in `path`."""
+    directories = _list_inventory_directories(path, alliance, operator_index)
+    stored = [principal for directory in directories for principal in load_tokens(directory)]
+    name = alliance.topology.operators[operator_index].name
+    for directory, role in itertools.product((path, *directories), TokenRole):
+        with contextlib.suppress(FileNotFoundError, AuthorizationError):
+            text = (
+                ClusterDirectory(directory).get_token_path(name, role).read_text(errors="replace")
+            )
+            stored.append(read_unverified_principal(text.strip()))
+    return [each for each in stored if each.operator_index == operator_index]
+
+
+def _find_issuer_index(path: Path, alliance: Alliance, token_id: str) -> int | None:
+    """Return the operator that `path` records as the issuer of `token_id`."""
+    for index in range(len(alliance.topology.operators)):
+        # A corrupt inventory must not prevent a revocation.
+        with contextlib.suppress(CeriseError):
+            if any(
+                each.token_id == token_id for each in _load_issued_tokens(path, alliance, index)
+            ):
+                return index
+    return None
+
+
+def _may_have_successor(principal: Principal) -> bool:
+    """Return whether a later token can have the same ID, as renewed and default tokens do."""
+    return principal.renewal is not None or principal.subject in ("site-0", principal.role)
+
+
+def _create_revocation(
+    alliance: Alliance,
+    key: Ed25519PrivateKey,
+    operator_index: int,
+    token_id: str,
+    expiry_seconds: int,
+) -> Revocation:
+    """Return a new entry, or that of a recent command, so that a repetition uses up no room."""
+    # `compute_revocation_expiry` includes this margin.
+    min_expiry_seconds = min(expiry_seconds, compute_revocation_expiry() - RENEWAL_GRACE_SECONDS)
+    for entry in alliance.revoked_tokens:
+        if (entry.operator_index, entry.token_id) == (operator_index, token_id) and (
+            entry.expiry_seconds >= min_expiry_seconds
+        ):
+            return entry
+    return sign_revocation(alliance, key, operator_index, token_id, expiry_seconds)
 
 
 def _read_token(file: BinaryIO) -> str:
@@ -147,7 +208,9 @@ def issue_access_token(
         raise InputError("--site is missing; pass the site's number, or another --role")
     if role != TokenRole.SITE and (site_index, site_ranges) != (None, None):
         raise InputError(f"--site has no meaning with --role {role}; remove one of them")
-    alliance = collect_revocations(cluster_directory)
+    # A site's token must outrank every revocation of that site.
+    load = _load_current_alliance if role == TokenRole.SITE else load_alliance
+    alliance = load(cluster_directory)
     operator_index, key = _load_operator_key(
         cluster_directory, alliance, operator_name, may_be_any=role == TokenRole.VIEWER
     )
@@ -175,10 +238,14 @@ def issue_access_token(
         for index, secret in zip(paths_by_site, renewal_secrets, strict=True)
     ]
     principals = list(map(read_unverified_principal, tokens))
-    if role == TokenRole.SITE:
-        # Recorded first, so that a crash leaves no token that the list lacks.
-        directory = _list_inventory_directories(cluster_directory, alliance, operator_index)[0]
+    # Recorded first, so that a crash leaves no token that the list lacks.
+    directory = _list_inventory_directories(cluster_directory, alliance, operator_index)[0]
+    try:
         record_tokens(directory, principals)
+    except StorageError:
+        # Only `token revoke --id` reads the other roles' records.
+        if role == TokenRole.SITE:
+            raise
     for path, token, secret in zip(paths_by_site.values(), tokens, renewal_secrets, strict=True):
         if path is None:
             continue
@@ -246,15 +313,10 @@ def list_tokens(cluster_directory: Path, operator_name: str | None, site_index: 
     Run it on the operator's machine, where its node records each renewal. Tokens that expired
     over 90 days ago, or that release 0.2.0 or earlier issued, are not shown.
     """
-    alliance = collect_revocations(cluster_directory)
+    alliance = _load_current_alliance(cluster_directory)
     operator_index, _ = _load_operator_key(cluster_directory, alliance, operator_name)
-    directories = _list_inventory_directories(cluster_directory, alliance, operator_index)
-    stored = [principal for directory in directories for principal in load_tokens(directory)]
-    name = alliance.topology.operators[operator_index].name
-    for directory in (cluster_directory, *directories):
-        default_path = ClusterDirectory(directory).get_token_path(name, TokenRole.SITE)
-        if default_path.exists():
-            stored.append(read_unverified_principal(default_path.read_text().strip()))
+    issued = _load_issued_tokens(cluster_directory, alliance, operator_index)
+    stored = [each for each in issued if each.role is TokenRole.SITE]
     latest = {each.token_id: each for each in sorted(stored, key=lambda each: each.expiry_seconds)}
     verifier, now = TokenVerifier(alliance), time.time()
 
@@ -281,7 +343,7 @@ def list_tokens(cluster_directory: Path, operator_name: str | None, site_index: 
 @format_option
 def inspect_token(cluster_directory: Path, token_file: BinaryIO) -> None:
     """Verify the token in TOKEN_FILE (- for standard input) and show its claims."""
-    alliance = collect_revocations(cluster_directory)
+    alliance = _load_current_alliance(cluster_directory)
     claims = _describe_principal(alliance, TokenVerifier(alliance).verify(_read_token(token_file)))
     lines = [f"{name}: {value}" for name, value in claims.items() if value is not None]
     print_result(claims, lambda: "\n".join(lines))
@@ -312,28 +374,45 @@ def revoke_token(
     """
     if [token_file, token_id, site_index].count(None) != 2:
         raise InputError("pass either TOKEN_FILE or --id or --site")
-    alliance, expiry_seconds = collect_revocations(cluster_directory), compute_revocation_expiry()
+    alliance, _ = fetch_revocations(cluster_directory)
+    expiry_seconds, is_issuer_known = compute_revocation_expiry(), True
     if token_file is not None:
         principal = TokenVerifier(alliance).verify_signature(_read_token(token_file))
         operator_name = alliance.topology.operators[principal.operator_index].name
         token_id = principal.token_id
-        if principal.renewal is None:
+        if not _may_have_successor(principal):
             expiry_seconds = principal.expiry_seconds
     elif token_id is not None:
         token_id = token_id.strip().lower()
         if re.fullmatch(r"[0-9a-f]{16}", token_id) is None:
             raise InputError("--id is not 16 hexadecimal digits; copy it from `cerise token list`")
+        issuer_index = _find_issuer_index(cluster_directory, alliance, token_id)
+        is_issuer_known = issuer_index is not None
+        if issuer_index is not None:
+            issuer_name = alliance.topology.operators[issuer_index].name
+            if operator_name not in (None, issuer_name):
+                raise InputError(
+                    f"token {token_id} is of operator {issuer_name!r}, not {operator_name!r}; "
+                    f"pass --operator {issuer_name}"
+                )
+            operator_name = issuer_name
     operator_index, key = _load_operator_key(cluster_directory, alliance, operator_name)
     description = f"token {token_id}" if token_id else f"every token of site {site_index}"
     token_id = token_id or create_site_revocation_id(alliance, operator_index, site_index or 0)
-    revocation = sign_revocation(alliance, key, operator_index, token_id, expiry_seconds)
+    revocation = _create_revocation(alliance, key, operator_index, token_id, expiry_seconds)
     if merge_revocations(cluster_directory, alliance, [revocation]):
         raise InputError(
             f"the operator already has {MAX_REVOCATION_COUNT_PER_OPERATOR} unexpired revocations; "
             "wait until one of those in revocations.json has expired"
         )
-    publication = publish_directory(cluster_directory)
+    publication = publish_directory(cluster_directory, revocation)
     publication.check_stored("repeat the command once a node is reachable")
+    if not is_issuer_known:
+        raise InputError(
+            f"{cluster_directory} has no record of token {token_id}, so it is revoked ONLY IF "
+            f"operator {alliance.topology.operators[operator_index].name!r} issued it; check the "
+            "ID, and run the command in its issuer's directory or with the token's file"
+        )
     print_result(
         {"id": token_id, **msgspec.structs.asdict(publication)},
         lambda: f"Revoked {description}. {publication.describe()}",

@@ -9,6 +9,7 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
+from cerise.cluster.fetching import fetch_revocations
 from cerise.cluster.provisioning import (
     create_initial_data,
     create_private_directory,
@@ -166,5 +167,9 @@ def install_approval(directory: NodeDirectory, manifest: bytes, source: object) 
     install_manifest(directory.path, manifest, source)
     if node.role is Role.OPERATOR:
         signing_key = load_signing_key(directory.signing_key_path)
-        write_default_tokens(directory.path, load_alliance(directory.path), node.index, signing_key)
+        installed, has_revocations = load_alliance(directory.path), True
+        # A signing key that the alliance already knew may have revoked its default tokens.
+        if signing_key.public_key().public_bytes_raw() in current.operator_public_keys:
+            installed, has_revocations = fetch_revocations(directory.path)
+        write_default_tokens(directory.path, installed, node.index, signing_key, has_revocations)
     return alliance

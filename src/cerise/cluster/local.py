@@ -24,6 +24,7 @@ from cerise.cluster.roles import RAFT_ROLES, get_group_key
 from cerise.config.alliance import Alliance, Node, Role, load_alliance
 from cerise.config.layout import ClusterDirectory, NodeDirectory
 from cerise.errors import CeriseError, InputError, UnavailableError
+from cerise.identity.manifests import has_revoked_key
 from cerise.runtime.lock import get_lock_holder
 
 START_TIMEOUT_SECONDS = 300.0
@@ -86,11 +87,13 @@ class LocalCluster:
 
     def list_nodes(self, roles: Collection[Role] | None = None) -> list[Node]:
         """Return the nodes that have a directory here, optionally only those of `roles`."""
+        alliance = self.alliance
         return [
             node
-            for node in self.alliance.nodes
+            for node in alliance.nodes
             if (roles is None or node.role in roles)
             and self.get_node_directory(node.name).settings_path.exists()
+            and not has_revoked_key(self.get_node_directory(node.name), alliance)
         ]
 
     def set_address_overrides(self, name: str, overrides: Mapping[str, tuple[str, int]]) -> None:

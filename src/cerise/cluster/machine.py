@@ -11,7 +11,7 @@ from cerise.config.alliance import Alliance, load_alliance
 from cerise.config.layout import NodeDirectory
 from cerise.errors import CeriseError, InputError
 from cerise.identity.authority import verify_first_manifest
-from cerise.identity.manifests import write_manifest
+from cerise.identity.manifests import has_revoked_key, write_manifest
 
 # Where deploy/cerise@.service looks for node directories.
 SYSTEMD_DIRECTORY = Path("/var/lib/cerise")
@@ -20,14 +20,18 @@ SYSTEMD_DIRECTORY = Path("/var/lib/cerise")
 def list_node_directories(path: Path, alliance: Alliance) -> list[NodeDirectory]:
     """Return the node directory `path`, or those in the machine directory `path`.
 
-    The directories of nodes that have left `alliance` are omitted.
+    The directories of nodes that have left `alliance` or were replaced are omitted.
     """
     if NodeDirectory(path).settings_path.exists():
         return [NodeDirectory(path)]
     children = map(NodeDirectory, sorted(path.glob("*/")))
     directories = [each for each in children if each.settings_path.exists()]
     names = {node.name for node in alliance.nodes}
-    members = [each for each in directories if each.load_settings().name in names]
+    members = [
+        each
+        for each in directories
+        if not has_revoked_key(each, alliance) and each.load_settings().name in names
+    ]
     return members or directories or [NodeDirectory(path)]
 
 

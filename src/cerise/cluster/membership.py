@@ -1,5 +1,6 @@
 """The authority's side of membership. Each change yields the next signed manifest revision."""
 
+import secrets
 import time
 from collections.abc import Callable, Sequence
 from datetime import timedelta
@@ -177,6 +178,7 @@ def _revise_manifest(
             revised = replace(
                 revised,
                 revision=current.revision + 1,
+                revision_ids=current.revision_ids | {current.revision + 1: secrets.token_hex(8)},
                 revoked_key_fingerprints=(*current.revoked_key_fingerprints, *removed),
             )
             store_manifest(directory, revised, authority.sign_manifest(revised))

@@ -4,6 +4,7 @@ import contextlib
 import hashlib
 import itertools
 import os
+import secrets
 import shutil
 import time
 from collections.abc import Iterator
@@ -174,11 +175,16 @@ def create_initial_data(directory: NodeDirectory, node: Node) -> None:
 
 
 def write_default_tokens(
-    path: Path, alliance: Alliance, operator_index: int, signing_key: Ed25519PrivateKey
+    path: Path,
+    alliance: Alliance,
+    operator_index: int,
+    signing_key: Ed25519PrivateKey,
+    has_revocations: bool = True,
 ) -> None:
     """Write one token of each role for the operator, valid as long as a certificate.
 
-    Each keeps its predecessor's ID unless that is revoked, so one revocation ends both.
+    Each keeps its predecessor's ID unless that is revoked, so one revocation ends both. Without
+    `has_revocations`, `alliance` may lack some, so a token whose file is missing gets a random ID.
     """
     operator_name = alliance.topology.operators[operator_index].name
     revoked_ids = {
@@ -188,7 +194,7 @@ def write_default_tokens(
     }
     for role in TokenRole:
         token_path = ClusterDirectory(path).get_token_path(operator_name, role)
-        token_ids = _iterate_default_token_ids(token_path, signing_key, role)
+        token_ids = _iterate_default_token_ids(token_path, signing_key, role, has_revocations)
         token = issue_token(
             alliance,
             signing_key,
@@ -202,11 +208,13 @@ def write_default_tokens(
 
 
 def _iterate_default_token_ids(
-    token_path: Path, signing_key: Ed25519PrivateKey, role: TokenRole
+    token_path: Path, signing_key: Ed25519PrivateKey, role: TokenRole, may_derive: bool
 ) -> Iterator[str]:
     """Yield the stored token's ID, and then IDs that can be derived again if the file is lost."""
     with contextlib.suppress(FileNotFoundError, AuthorizationError):
         yield read_unverified_principal(token_path.read_text(errors="replace").strip()).token_id
+    if not may_derive:
+        yield secrets.token_hex(8)
     for number in itertools.count():
         signature = signing_key.sign(f"cerise default token ID\0{role}\0{number}".encode())
         yield hashlib.sha256(signature).hexdigest()[:16]

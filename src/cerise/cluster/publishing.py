@@ -9,21 +9,25 @@ from pathlib import Path
 
 import msgspec
 
+from cerise.cluster.fetching import collect_revocations, fetch_updates, list_node_paths
 from cerise.cluster.membership import load_authority
 from cerise.cluster.provisioning import write_admin_credential
 from cerise.config.alliance import (
+    LOCAL_HOSTS,
     MANIFEST_FILE_NAME,
     Alliance,
     Node,
+    Revocation,
     load_alliance,
     load_revocations,
     read_manifest,
 )
-from cerise.config.layout import ClusterDirectory
-from cerise.errors import CeriseError, InputError, UnavailableError
+from cerise.config.layout import ClusterDirectory, NodeDirectory
+from cerise.errors import AuthorizationError, CeriseError, InputError, UnavailableError
 from cerise.identity.authority import verify_manifest
 from cerise.identity.keys import generate_tls_key
-from cerise.identity.revocations import merge_revocations
+from cerise.identity.manifests import check_successor, has_revoked_key
+from cerise.identity.revocations import MAX_REVOCATION_COUNT_PER_OPERATOR
 from cerise.identity.tls import create_admin_context
 from cerise.runtime.gossip import Update, install_update, publish_update, pull_update
 
@@ -52,7 +56,9 @@ class Publication(msgspec.Struct, frozen=True):
         if names:
             listed = ", ".join(names[:5]) + (", ..." if len(names) > 5 else "")
             text += f" {len(names)} nodes ({listed}) get it once they run and reach a peer."
-        errors = (f"{name}: {self.unreachable_nodes[name]}" for name in self.failed_nodes)
+        errors = (
+            f"NOT stored on {name}: {self.unreachable_nodes[name]}" for name in self.failed_nodes
+        )
         return "\n".join([text, *errors])
 
     def check_stored(self, remedy: str) -> None:
@@ -65,45 +71,59 @@ class Publication(msgspec.Struct, frozen=True):
             )
 
 
-def publish_directory(path: Path) -> Publication:
-    """Copy the state of `path` into the node directories inside it, and to every running node."""
+def publish_directory(path: Path, revocation: Revocation | None = None) -> Publication:
+    """Copy the state of `path` into the node directories inside it, and to every running node.
+
+    Raises InputError if a node has no room for `revocation`.
+    """
     alliance = load_alliance(path)
     update = Update(read_manifest(path), alliance.revoked_tokens, time.time())
     nodes = [node for node in alliance.nodes if node.key_fingerprint]
-    node_paths = _list_node_paths(path, alliance)
-    for node_path in node_paths:
-        install_update(node_path, update)
+    is_stored_locally = False
+    revocations_by_name: dict[str, tuple[Revocation, ...]] = {}
+    directory_errors: dict[str, CeriseError] = {}
+    for node, node_path in list_node_paths(path, alliance).items():
+        try:
+            install_update(node_path, update)
+            # No process runs in the copy of a remote node's directory, or in a replaced node's.
+            if node.host in LOCAL_HOSTS and not has_revoked_key(NodeDirectory(node_path), alliance):
+                revocations_by_name[node.name] = load_revocations(node_path)
+                is_stored_locally = True
+        except (CeriseError, OSError) as error:
+            directory_errors[node.name] = CeriseError(str(error))
     tls_context = create_admin_context(alliance, path)
     errors: dict[str, CeriseError] = {}
 
     async def publish_to_node(node: Node) -> None:
         try:
             await publish_update(alliance, node, tls_context, update)
+            # A node sends its revocations only if they differ from the caller's.
+            if revocation and (
+                entries := (await pull_update(alliance, node, tls_context)).revocations
+            ):
+                revocations_by_name[node.name] = entries
         except CeriseError as error:
-            errors[node.name] = error
+            errors[node.name] = directory_errors.get(node.name, error)
 
     async def publish_to_nodes() -> None:
         await asyncio.gather(*map(publish_to_node, nodes))
 
     asyncio.run(publish_to_nodes())
+    for name, entries in sorted(revocations_by_name.items()):
+        if revocation and revocation not in entries:
+            raise InputError(
+                f"the token is NOT revoked on {name}, which has "
+                f"{MAX_REVOCATION_COUNT_PER_OPERATOR} unexpired revocations of the operator; "
+                "repeat the command once one of those in its revocations.json has expired"
+            )
     updated_names = [node.name for node in nodes if node.name not in errors]
     return Publication(
         alliance.revision,
         updated_names,
         {name: str(errors[name]) for name in sorted(errors)},
         [name for name in sorted(errors) if not isinstance(errors[name], UnavailableError)],
-        bool(updated_names or node_paths),
+        bool(updated_names) or is_stored_locally,
     )
-
-
-def collect_revocations(path: Path) -> Alliance:
-    """Return the alliance in `path`, with the revocations of the node directories inside it."""
-    alliance = load_alliance(path)
-    for node_path in _list_node_paths(path, alliance):
-        # The other nodes have the entries of a corrupt file.
-        with contextlib.suppress(CeriseError):
-            merge_revocations(path, alliance, load_revocations(node_path))
-    return load_alliance(path)
 
 
 def synchronize_authority(directory: ClusterDirectory) -> None:
@@ -123,26 +143,12 @@ def synchronize_authority(directory: ClusterDirectory) -> None:
         )
         tls_context = create_admin_context(alliance, Path(name))
     # A node sends its manifest only to a caller that has a lower revision.
-    previous = msgspec.structs.replace(
-        collect_revocations(directory.path), revision=alliance.revision - 1
-    )
+    updates = fetch_updates(msgspec.structs.replace(alliance, revision=0), tls_context)
+    collect_revocations(directory.path, updates)
     manifests = {
-        path.name: read_manifest(path) for path in _list_node_paths(directory.path, alliance)
-    }
-
-    async def pull_from_node(node: Node) -> None:
-        with contextlib.suppress(CeriseError):
-            update = await pull_update(previous, node, tls_context)
-            if update.manifest is not None:
-                manifests[node.name] = update.manifest
-            merge_revocations(directory.path, alliance, update.revocations)
-
-    async def pull_from_nodes() -> None:
-        await asyncio.gather(
-            *(pull_from_node(node) for node in alliance.nodes if node.key_fingerprint)
-        )
-
-    asyncio.run(pull_from_nodes())
+        node.name: read_manifest(path)
+        for node, path in list_node_paths(directory.path, alliance).items()
+    } | {name: update.manifest for name, update in updates.items() if update.manifest}
     # A concurrent command may have signed a revision meanwhile.
     _, alliance = load_authority(directory)
     for name, manifest in manifests.items():
@@ -150,7 +156,7 @@ def synchronize_authority(directory: ClusterDirectory) -> None:
             other = verify_manifest(manifest, name, alliance.ca_certificate_pem)
         except CeriseError:
             continue
-        if other.revision >= alliance.revision and other != alliance:
+        if not _is_ancestor(other, alliance):
             raise InputError(
                 f"{directory.path / MANIFEST_FILE_NAME} (revision {alliance.revision}) is "
                 f"outdated: {name} has another manifest, of revision {other.revision}; copy that "
@@ -159,8 +165,9 @@ def synchronize_authority(directory: ClusterDirectory) -> None:
             )
 
 
-def _list_node_paths(path: Path, alliance: Alliance) -> list[Path]:
-    """Return the directories of joined nodes inside the cluster or machine directory `path`."""
-    names = (node.name for node in alliance.nodes if node.key_fingerprint)
-    paths = (ClusterDirectory(path).get_node_directory(name).path for name in names)
-    return [each for each in paths if (each / MANIFEST_FILE_NAME).exists()]
+def _is_ancestor(other: Alliance, alliance: Alliance) -> bool:
+    """Return whether `alliance` equals `other` or descends from it."""
+    with contextlib.suppress(AuthorizationError):
+        check_successor(other, alliance, MANIFEST_FILE_NAME)
+        return other.revision <= alliance.revision
+    return False

@@ -97,6 +97,8 @@ class Alliance(msgspec.Struct, frozen=True):
     added_operator_indexes: tuple[int, ...] = ()
     # The cluster version whose formats and decision rules the nodes use. It never decreases.
     active_version: int = FIRST_CLUSTER_VERSION
+    # A random ID for this revision and for each ancestor. Release 0.3.0 ignores and omits them.
+    revision_ids: dict[int, str] = {}
 
     def list_nodes(self, role: Role, region_index: int | None = None) -> list[Node]:
         """Return the nodes of `role` by region and index, optionally those of one region."""

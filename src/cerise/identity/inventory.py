@@ -1,6 +1,6 @@
-"""The site tokens that an operator has issued or renewed, for `cerise token list`.
+"""The tokens that an operator has issued or renewed, for `cerise token list` and `revoke --id`.
 
-It holds claims, and no token or secret. Neither renewal nor revocation reads it.
+It holds claims, and no token or secret. Neither renewal nor revocation depends on it.
 """
 
 import sqlite3

@@ -3,14 +3,14 @@
 import fcntl
 import os
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from msgspec.structs import replace
 
-from cerise.config.alliance import MANIFEST_FILE_NAME, Alliance, load_alliance
+from cerise.config.alliance import MANIFEST_FILE_NAME, Alliance, load_alliance, read_manifest
 from cerise.config.layout import CA_CERTIFICATE_FILE_NAME, NodeDirectory
-from cerise.errors import AuthorizationError
+from cerise.errors import AuthorizationError, CeriseError
 from cerise.files import write_file_atomically
 from cerise.identity.authority import verify_manifest
 from cerise.identity.keys import compute_key_fingerprint, load_tls_key
@@ -40,6 +40,17 @@ def write_manifest(path: Path, alliance: Alliance, manifest: bytes) -> None:
     _write_public_file(path / MANIFEST_FILE_NAME, manifest)
 
 
+def has_revoked_key(directory: NodeDirectory, alliance: Alliance) -> bool:
+    """Return whether `directory` was left behind by a node that was replaced or removed."""
+    if not alliance.revoked_key_fingerprints:
+        return False
+    # The command that uses the key reports a missing or corrupt file.
+    with suppress(CeriseError):
+        public_key = load_tls_key(directory.key_path).public_key()
+        return compute_key_fingerprint(public_key) in alliance.revoked_key_fingerprints
+    return False
+
+
 def install_manifest(path: Path, manifest: bytes, source: object) -> int:
     """Install `manifest` unless `path` has a higher revision. Returns the revision now there.
 
@@ -55,6 +66,19 @@ def install_manifest(path: Path, manifest: bytes, source: object) -> int:
         return max(alliance.revision, current.revision)
 
 
+def restore_manifest(path: Path, alliance: Alliance, manifest: bytes) -> None:
+    """Write the signed `manifest` of `alliance`, unless `path` has an intact one that is as new."""
+    with lock_public_files(path):
+        with suppress(CeriseError):
+            stored = read_manifest(path)
+            if stored == manifest or (
+                verify_manifest(stored, path, alliance.ca_certificate_pem).revision
+                >= alliance.revision
+            ):
+                return
+        write_manifest(path, alliance, manifest)
+
+
 def check_successor(current: Alliance, revised: Alliance, source: object) -> None:
     """Raise AuthorizationError if the authority signed `revised` without knowing `current`."""
     _check_privacy_schedule(current, revised, source)
@@ -63,6 +87,11 @@ def check_successor(current: Alliance, revised: Alliance, source: object) -> Non
         conflict = "differs from the installed manifest with that number"
     elif not set(current.revoked_key_fingerprints) <= set(revised.revoked_key_fingerprints):
         conflict = "reinstates a revoked key"
+    elif revised.revision_ids.get(current.revision) not in (
+        None,
+        current.revision_ids.get(current.revision),
+    ):
+        conflict = "does not descend from the installed manifest"
     else:
         return
     raise AuthorizationError(

@@ -3,6 +3,7 @@
 An operator revokes without the authority, and any node can pass the entries on.
 """
 
+import contextlib
 import functools
 import re
 import time
@@ -23,7 +24,7 @@ from cerise.config.alliance import (
     load_revocations,
 )
 from cerise.config.topology import MAX_OPERATOR_COUNT
-from cerise.errors import AuthorizationError
+from cerise.errors import AuthorizationError, CeriseError
 from cerise.files import write_file_atomically
 from cerise.identity.manifests import lock_public_files
 
@@ -76,8 +77,7 @@ def merge_revocations(path: Path, alliance: Alliance, revocations: Collection[Re
         stored = load_revocations(path)
         merged, surplus_count = combine_revocations(alliance, stored, revocations)
         if merged != stored:
-            content = msgspec.json.encode(RevocationFile(FORMAT_VERSION, merged))
-            write_file_atomically(path / REVOCATION_FILE_NAME, content, mode=0o644)
+            _write_revocations(path, merged)
     for entry in revocations:
         if _has_invalid_signature(alliance, entry):
             raise AuthorizationError(
@@ -85,6 +85,23 @@ def merge_revocations(path: Path, alliance: Alliance, revocations: Collection[Re
                 f"{entry.operator_index}; only a token's own operator can revoke it"
             )
     return surplus_count
+
+
+def restore_revocations(path: Path, alliance: Alliance) -> None:
+    """Store the revocations of `alliance` in `path`, also if the file there is corrupt."""
+    with lock_public_files(path):
+        stored = None
+        with contextlib.suppress(CeriseError, OSError):
+            stored = load_revocations(path)
+        if stored != alliance.revoked_tokens:
+            merged, _ = combine_revocations(alliance, stored or (), alliance.revoked_tokens)
+            if merged != stored:
+                _write_revocations(path, merged)
+
+
+def _write_revocations(path: Path, revocations: tuple[Revocation, ...]) -> None:
+    content = msgspec.json.encode(RevocationFile(FORMAT_VERSION, revocations))
+    write_file_atomically(path / REVOCATION_FILE_NAME, content, mode=0o644)
 
 
 def combine_revocations(

@@ -171,7 +171,9 @@ class NodeTls:
         self._directory = directory
         # Mutual TLS between nodes.
         self.peer_server = _create_context(alliance, is_server=True)
-        self.peer_server.verify_mode = ssl.CERT_REQUIRED
+        # It also accepts a key that is newer than the manifest, whose holder brings the revision.
+        self.manifest_server = _create_context(alliance, is_server=True)
+        self.peer_server.verify_mode = self.manifest_server.verify_mode = ssl.CERT_REQUIRED
         self.peer_client = _create_context(alliance, is_server=False)
         self._incompatible_times: dict[PeerIdentity, float] = {}
         for context in (self.peer_server, self.peer_client):
@@ -194,7 +196,8 @@ class NodeTls:
         """Load the node's certificate again. On InputError the previous one stays in use."""
         # A failed load can leave a context without a key, so a scratch context goes first.
         scratch_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-        for context in (scratch_context, self.peer_server, self.peer_client, self.public_server):
+        servers = (self.peer_server, self.manifest_server, self.public_server)
+        for context in (scratch_context, self.peer_client, *servers):
             _load_credential(context, self._directory.certificate_path, self._directory.key_path)
         for handler in self.reload_handlers:
             handler()
@@ -202,12 +205,15 @@ class NodeTls:
     def update_protocols(self, alliance: Alliance) -> None:
         """Offer the active cluster version and later ones, which refuses nodes that are too old."""
         protocols = format_protocols(range(alliance.active_version, MAX_CLUSTER_VERSION + 1))
-        for context in (self.peer_server, self.peer_client):
+        for context in (self.peer_server, self.manifest_server, self.peer_client):
             context.set_alpn_protocols(protocols)
 
     def update_trusted_keys(self, alliance: Alliance) -> None:
         """Make `get_peer_identity` accept exactly the node keys that `alliance` lists."""
         self.peer_server.add_revoked_keys(alliance)
+        self.manifest_server.add_revoked_keys(alliance)
+        # A new object makes the open connections check their peers again.
+        self.manifest_server.key_fingerprints = {}
         self.peer_server.key_fingerprints = self.peer_client.key_fingerprints = {
             get_node_identity(alliance, node): node.key_fingerprint for node in alliance.nodes
         }

@@ -7,6 +7,7 @@ from collections.abc import Callable, Mapping
 
 import structlog
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from msgspec.structs import replace
 from prometheus_client import CollectorRegistry
 
 from cerise.config.alliance import (
@@ -45,7 +46,11 @@ class NodeContext:
                 f"the node joined {self.settings.cluster_id}; install that alliance's manifest"
             )
         # A corrupt file could hold another limit or key, and still decode.
-        verify_first_manifest(read_manifest(directory.path), directory.path)
+        self.manifest = read_manifest(directory.path)
+        self.alliance = replace(
+            verify_first_manifest(self.manifest, directory.path),
+            revoked_tokens=self.alliance.revoked_tokens,
+        )
         check_active_version(self.alliance.active_version)
         self.node = self.alliance.get_node(self.settings.name)
         self.identity = get_node_identity(self.alliance, self.node)
@@ -101,9 +106,10 @@ class NodeContext:
         """Call `callback` after `alliance` gets a higher revision or other revoked tokens."""
         self._alliance_callbacks.append(callback)
 
-    def adopt_alliance(self, alliance: Alliance) -> None:
-        """Switch to the verified revision `alliance`."""
+    def adopt_alliance(self, alliance: Alliance, manifest: bytes | None = None) -> None:
+        """Switch to the verified `alliance`. A new revision comes with its signed `manifest`."""
         self.alliance = alliance
+        self.manifest = manifest or self.manifest
         self.tls.update_trusted_keys(alliance)
         self.tls.update_protocols(alliance)
         self.logger.info(

@@ -1,8 +1,8 @@
 """Distribution of manifest revisions and token revocations over each node's manifest port.
 
 A command publishes a change to every node that it reaches. Each node also pulls from a random
-peer, at its start and then periodically, so nodes that were down or cut off converge. Everything
-is signed, so no sender needs to be trusted.
+peer, at its start and then periodically, and sends its manifest to a peer that is behind, so nodes
+that were down or cut off converge. Everything is signed, so no sender needs to be trusted.
 """
 
 import asyncio
@@ -23,13 +23,12 @@ from cerise.config.alliance import (
     Revocation,
     Role,
     load_alliance,
-    read_manifest,
 )
 from cerise.config.cluster_version import check_active_version
 from cerise.errors import CeriseError, UnavailableError
 from cerise.identity.authority import verify_manifest
-from cerise.identity.manifests import check_successor, install_manifest
-from cerise.identity.revocations import combine_revocations, merge_revocations
+from cerise.identity.manifests import check_successor, install_manifest, restore_manifest
+from cerise.identity.revocations import combine_revocations, merge_revocations, restore_revocations
 from cerise.identity.tls import get_node_identity
 from cerise.runtime.context import NodeContext
 from cerise.transport import Connection, Limits, Listener, Router, open_connection
@@ -40,6 +39,8 @@ _MEAN_PULL_INTERVAL_SECONDS = 15.0
 _RETRY_INTERVAL_SECONDS = 1.0
 _CALL_TIMEOUT_SECONDS = 10.0
 _FIRST_PULL_TIMEOUT_SECONDS = 2.0
+# How long after its start a node retries quickly the peers that it has not reached yet.
+_STARTUP_RETRY_SECONDS = 60.0
 _MANIFEST_SOURCE = "the received manifest"
 _LIMITS = Limits(max_payload_bytes=MAX_MANIFEST_BYTES, idle_timeout_seconds=_CALL_TIMEOUT_SECONDS)
 
@@ -57,6 +58,8 @@ class Update(msgspec.Struct, frozen=True):
     manifest: bytes | None
     revocations: tuple[Revocation, ...]
     time_seconds: float
+    # In the reply to a pull, the sender's revision. Release 0.3.0 ignores and omits it.
+    revision: int | None = None
 
 
 def summarize_alliance(alliance: Alliance) -> Summary:
@@ -130,15 +133,19 @@ class GossipService:
         self._reload_files = reload_files
         # One installation at a time bounds the threads that peers can occupy.
         self._install_lock = asyncio.Lock()
-        # What is in force only in memory, because the disk refused it.
-        self._unstored_update: Update | None = None
+        # The peers that this node must still ask, because any one may be the only one that has a
+        # revocation, or may refuse a replacement's key until it gets the revision.
+        self._accepts_tokens = context.node.role in (Role.GATEWAY, Role.OPERATOR)
+        self._unreached_names: set[str] = set()
+        if self._accepts_tokens or not context.node.is_founder:
+            self._unreached_names = {peer.name for peer in self._list_peers()}
         router = Router()
         router.add_call_handler(_PULL_METHOD, self._handle_pull)
         router.add_call_handler(_PUBLISH_METHOD, self._handle_publish)
         self._listener = Listener(
             context.listen_host,
             context.node.manifest_port,
-            lambda: context.tls.peer_server,
+            lambda: context.tls.manifest_server,
             router,
             _LIMITS,
             # Revocations must reach the nodes of every release.
@@ -147,20 +154,33 @@ class GossipService:
 
     async def run(self) -> None:
         """Pull until cancelled."""
+        retry_deadline = time.monotonic() + _STARTUP_RETRY_SECONDS
         with contextlib.closing(self._listener):
             while True:
                 await self._store_adopted_update()
-                has_pulled = await self._pull_from_random_peer()
-                interval = _MEAN_PULL_INTERVAL_SECONDS if has_pulled else _RETRY_INTERVAL_SECONDS
+                has_pulled, _ = await asyncio.gather(
+                    self._pull_from_random_peer(), self._pull_from_unreached_peers()
+                )
+                is_starting = self._list_unreached_peers() and time.monotonic() < retry_deadline
+                must_retry = is_starting or not has_pulled
+                interval = _RETRY_INTERVAL_SECONDS if must_retry else _MEAN_PULL_INTERVAL_SECONDS
                 await asyncio.sleep(interval * random.uniform(0.5, 1.5))
 
-    async def pull_from_region(self) -> None:
-        """Get what the region's running nodes have learned while this node was stopped."""
-        region_index = self._context.node.region_index
-        peers = [peer for peer in self._list_peers() if peer.region_index == region_index]
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(_FIRST_PULL_TIMEOUT_SECONDS):
-                await asyncio.gather(*map(self._pull_from_peer, peers))
+    async def pull_before_serving(self) -> None:
+        """If the node accepts tokens, get what its peers have learned while it was stopped."""
+        if self._accepts_tokens:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(_FIRST_PULL_TIMEOUT_SECONDS):
+                    await self._pull_from_unreached_peers()
+
+    async def _pull_from_unreached_peers(self) -> None:
+        await asyncio.gather(*map(self._pull_from_peer, self._list_unreached_peers()))
+
+    def _list_unreached_peers(self) -> list[Node]:
+        peers = self._list_peers()
+        return [
+            each for each in peers if each.key_fingerprint and each.name in self._unreached_names
+        ]
 
     def _list_peers(self) -> list[Node]:
         context = self._context
@@ -172,12 +192,19 @@ class GossipService:
     async def _pull_from_peer(self, peer: Node) -> bool:
         context = self._context
         try:
-            await self._install(await pull_update(context.alliance, peer, context.tls.peer_client))
+            update = await pull_update(context.alliance, peer, context.tls.peer_client)
+            await self._install(update)
+            if update.revision is not None and update.revision < context.alliance.revision:
+                # The peer cannot pull from a node whose key or address its revision lacks.
+                newer = Update(context.manifest, (), time.time())
+                await publish_update(context.alliance, peer, context.tls.peer_client, newer)
         except UnavailableError:
             return False
         except CeriseError as error:
             context.logger.warning("manifest_pull_failed", peer=peer.name, error=str(error))
+            self._unreached_names.discard(peer.name)
             return False
+        self._unreached_names.discard(peer.name)
         return True
 
     async def _handle_pull(self, _connection: Connection, request: bytes) -> bytes:
@@ -186,9 +213,10 @@ class GossipService:
         is_behind = theirs.revision < alliance.revision
         differs = theirs.revocation_digest != summarize_alliance(alliance).revocation_digest
         update = Update(
-            read_manifest(self._context.directory.path) if is_behind else None,
+            self._context.manifest if is_behind else None,
             alliance.revoked_tokens if differs else (),
             time.time(),
+            alliance.revision,
         )
         return msgspec.msgpack.encode(update)
 
@@ -201,12 +229,16 @@ class GossipService:
             return
         async with self._install_lock:
             try:
+                await self._restore_files()
                 await asyncio.to_thread(install_update, self._context.directory.path, update)
             except OSError as error:
                 await self._adopt_in_memory(update)
                 raise CeriseError(
                     f"cannot store the update: {error.strerror}; it is in force only in memory"
                 ) from None
+            except CeriseError:
+                await self._adopt_in_memory(update)
+                raise
             finally:
                 self._reload_files()
 
@@ -215,17 +247,18 @@ class GossipService:
         # The thread only fills the cache of signatures: `context.alliance` can change meanwhile.
         await asyncio.to_thread(_apply_update, context.alliance, update)
         alliance = _apply_update(context.alliance, update)
-        if alliance == context.alliance:
-            return
-        manifest = self._unstored_update.manifest if self._unstored_update else None
-        if alliance.revision > context.alliance.revision:
-            manifest = update.manifest
-        self._unstored_update = Update(manifest, alliance.revoked_tokens, update.time_seconds)
-        context.adopt_alliance(alliance)
+        if alliance != context.alliance:
+            is_revised = alliance.revision > context.alliance.revision
+            context.adopt_alliance(alliance, update.manifest if is_revised else None)
 
     async def _store_adopted_update(self) -> None:
-        if update := self._unstored_update:
-            with contextlib.suppress(CeriseError):
-                await self._install(update)
-                if self._unstored_update is update:
-                    self._unstored_update = None
+        async with self._install_lock:
+            with contextlib.suppress(OSError, CeriseError):
+                await self._restore_files()
+
+    async def _restore_files(self) -> None:
+        """Write the state in memory over files that are corrupt, missing or behind it."""
+        context = self._context
+        path = context.directory.path
+        await asyncio.to_thread(restore_manifest, path, context.alliance, context.manifest)
+        await asyncio.to_thread(restore_revocations, path, context.alliance)

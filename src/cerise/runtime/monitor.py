@@ -113,12 +113,13 @@ class NodeMonitor:
     def _reload_manifest(self) -> None:
         context = self._context
         path = context.directory.path
-        alliance = verify_manifest(read_manifest(path), path, context.alliance.ca_certificate_pem)
+        manifest = read_manifest(path)
+        alliance = verify_manifest(manifest, path, context.alliance.ca_certificate_pem)
         if alliance.revision > context.alliance.revision:
             self._active_version = alliance.active_version
             check_active_version(alliance.active_version)
             context.adopt_alliance(
-                replace(alliance, revoked_tokens=context.alliance.revoked_tokens)
+                replace(alliance, revoked_tokens=context.alliance.revoked_tokens), manifest
             )
 
     def _reload_revocations(self) -> None:

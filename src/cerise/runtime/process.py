@@ -13,7 +13,6 @@ from pathlib import Path
 
 import uvloop
 
-from cerise.config.alliance import Role
 from cerise.config.layout import NodeDirectory
 from cerise.errors import CeriseError
 from cerise.runtime.admin import start_admin_server
@@ -100,9 +99,7 @@ async def _serve(
     monitor.check_files()
     admin_server = await start_admin_server(context)
     gossip = GossipService(context, monitor.check_files)
-    if context.node.role in (Role.GATEWAY, Role.OPERATOR):
-        # These roles accept tokens, and their files may lack revocations.
-        await gossip.pull_from_region()
+    await gossip.pull_before_serving()
     # Without this, each full collection traverses every imported module and pauses the loop.
     gc.collect()
     gc.freeze()
