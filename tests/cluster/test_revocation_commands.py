@@ -212,17 +212,19 @@ def test_install_skips_the_directory_of_a_departed_node(grid):
     assert GATEWAY in result.stdout.splitlines()[0]
 
 
-def test_backup_restores_checkpoints_and_no_ciphertext(grid, tmp_path):
+def test_backup_restores_models_and_no_ciphertext_or_vote(grid, tmp_path):
     directory, restored = grid.get_node_directory(GATEWAY), NodeDirectory(tmp_path / "restored")
     (directory.data_directory / "rounds/checkpoints").mkdir(parents=True)
-    for name in ("checkpoints/vote.json", "upload"):
+    expected = {"model.safetensors", "model.alternate.safetensors", "model.certificate.json"}
+    expected.add("checkpoints/1-ab.safetensors")
+    for name in (*expected, "checkpoints/vote.json", "upload"):
         (directory.data_directory / "rounds" / name).write_text("{}")
 
     create_backup(directory, tmp_path / "backup")
     restore_backup(tmp_path / "backup", restored)
 
-    assert (restored.data_directory / "rounds/checkpoints/vote.json").exists()
-    assert not (restored.data_directory / "rounds/upload").exists()
+    root = restored.data_directory / "rounds"
+    assert {str(path.relative_to(root)) for path in root.rglob("*") if path.is_file()} == expected
 
 
 def test_lock_file_does_not_invalidate_a_backup(grid, tmp_path):

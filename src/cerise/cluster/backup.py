@@ -23,8 +23,16 @@ FORMAT_VERSION = 1
 INDEX_FILE_NAME = "backup.json"
 # The parts of data/rounds that cannot be fetched or computed again.
 _CHECKPOINT_PREFIX = "data/rounds/checkpoints/"
-# It has the receipts for the other operators' privacy ledgers.
-_SIGNING_RECORD_NAME = "data/rounds/signed.json"
+_ROUND_FILE_NAMES = (
+    # It has the receipts for the other operators' privacy ledgers.
+    "data/rounds/signed.json",
+    # The certificate goes first, because its model stays intact while the next one is written.
+    "data/rounds/model.certificate.json",
+    "data/rounds/model.safetensors",
+    "data/rounds/model.alternate.safetensors",
+)
+# The vote may have been withdrawn or have succeeded since. Repeating it would discard training.
+_VOTE_NAME = f"{_CHECKPOINT_PREFIX}vote.json"
 _EXCLUDED_PATTERNS = (
     "node.lock",
     "node.log*",
@@ -68,8 +76,9 @@ def create_backup(directory: NodeDirectory, output_path: Path) -> BackupIndex:
         for prefix in ("", _CHECKPOINT_PREFIX):
             for name in _list_files(directory.path, _EXCLUDED_PATTERNS, prefix):
                 _copy_live_file(directory.path / name, path / name)
-        if (directory.path / _SIGNING_RECORD_NAME).exists():
-            _copy_live_file(directory.path / _SIGNING_RECORD_NAME, path / _SIGNING_RECORD_NAME)
+        for name in _ROUND_FILE_NAMES:
+            if (directory.path / name).exists():
+                _copy_live_file(directory.path / name, path / name)
         digests = {name: _hash_file(path / name) for name in _list_files(path)}
         index = BackupIndex(
             FORMAT_VERSION, settings.cluster_id, settings.name, int(time.time()), digests
@@ -119,7 +128,7 @@ def restore_backup(backup_path: Path, directory: NodeDirectory) -> BackupIndex:
 def _restore_subdirectory(backup_path: Path, index: BackupIndex, prefix: str, target: Path) -> None:
     raft_name = NodeDirectory(Path()).raft_directory.as_posix()
     with create_directory_atomically(target) as path:
-        for name in index.digests:
+        for name in index.digests.keys() - {_VOTE_NAME}:
             if name.startswith(prefix) and not name.startswith(f"{raft_name}/"):
                 copy_path = path / name.removeprefix(prefix)
                 copy_path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
