@@ -12,6 +12,7 @@ from cerise.rounds.log.state import RETAINED_MODEL_COUNT, LogState
 from cerise.rounds.log.transitions import apply_command
 from cerise.rounds.refusals import RefusedError
 from cerise.rounds.schedule import RoundSchedule
+from cerise.rounds.signing import Certificate
 from tests.rounds.log_commands import (
     INITIAL_DIGEST,
     activate_epoch,
@@ -174,3 +175,18 @@ def test_deadlines_follow_the_contributions(state: LogState) -> None:
     assert find_deadline() == (1000, commands.ExpireRound(2))
     apply_commands(state, commands.ExpireRound(2))
     assert find_deadline(890) == (900, commands.OpenRound(3, "hybrid"))
+
+
+@pytest.mark.parametrize("has_deadline_passed", [False, True])
+def test_round_whose_outcome_a_recovery_lost_is_not_reported_as_aborted(has_deadline_passed):
+    state = LogState()
+    apply_commands(state, activate_epoch(), commands.OpenRound(1, "hybrid"), commands.SealRound(1))
+    apply_commands(state, commands.OpenRound(2, "hybrid"))
+    if has_deadline_passed:
+        apply_commands(state, commands.SealRound(2))
+    certificate = Certificate(certify(0, 3, bytes(32)).signed.payload, {})
+
+    apply_commands(state, commands.RestoreModel(certificate, "hybrid"))
+
+    phases = [(each.round_number, each.phase) for each in state.list_summaries()]
+    assert phases == [(1, "aborted"), (3, "published")]

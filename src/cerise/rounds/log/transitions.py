@@ -328,9 +328,13 @@ def _restore_model(state: LogState, command: commands.RestoreModel, time_ms: int
     round_number = statement.round_number
     if state.models and round_number <= state.models[-1].round_number:
         return
-    if state.active is not None and state.last_opened_round <= round_number:
-        reason = "a forced recovery of the round log lost the outcome"
-        _finish_round(state, state.active, time_ms, phase="aborted", abort_reason=reason)
+    # The log's last earlier round may have been open at the recovery and published by the lost
+    # members. Its outcome is unknown, so it gets no record, like the other rounds that were lost.
+    earlier = [each for each in state.list_summaries() if each.round_number < round_number]
+    if earlier and earlier[-1].phase == "aborted":
+        state.finished.remove(earlier[-1])
+    if state.last_opened_round <= round_number:
+        state.active = None
     _append_model(state, command.certificate, statement, time_ms)
     state.last_opened_round = max(state.last_opened_round, round_number)
     summaries = {summary.round_number: summary for summary in state.finished}
