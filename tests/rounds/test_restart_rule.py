@@ -139,3 +139,19 @@ def test_round_needs_nine_attestations_and_must_follow_the_start(
         return aggregator.services[VICTIM].restart_rule.is_round_permitted(ROUND, ROSTER)
 
     assert run_script(tmp_path, script) is is_permitted
+
+
+def test_added_operators_do_not_revoke_a_confirmed_restart(tmp_path: Path) -> None:
+    grown_roster = dataclasses.replace(ROSTER, active_indexes=tuple(range(18)))
+
+    async def script(aggregator: ScriptedAggregator) -> None:
+        aggregator.start_operator(VICTIM, ROUND - 1)
+        aggregator.exchange_attestations([ROUND - 1] * 10 + [ROUND + 9] * 4)
+        rule = aggregator.services[VICTIM].restart_rule
+
+        assert not rule.is_round_permitted(ROUND, grown_roster)
+        assert rule.is_round_permitted(ROUND, ROSTER)
+        assert rule.is_round_permitted(ROUND + 1, grown_roster)
+        assert not rule.is_round_permitted(ROUND - 1, ROSTER)
+
+    run_script(tmp_path, script)

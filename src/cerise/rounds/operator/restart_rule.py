@@ -8,6 +8,7 @@ Contributions alone would not do. Aggregators can keep four honest operators out
 those, four dishonest ones and a second restored one are nine. See journal/round-protocol.md.
 """
 
+import math
 import os
 
 from cerise.rounds.log.commands import AddAttestation, AddChallenge
@@ -30,6 +31,8 @@ class RestartRule:
         self._signer = signer
         self._start_round = start_round
         self._nonce = os.urandom(NONCE_SIZE)
+        # The lowest round that was permitted. Members added since then saw no earlier process.
+        self._confirmed_round = math.inf
         # The lowest round that each other operator has attested over the nonce.
         self._attested_round_by_operator: dict[int, int] = {}
         # The latest round of this operator's ledger that another operator has recorded.
@@ -42,7 +45,9 @@ class RestartRule:
         required_count = max(THRESHOLD - 1, len(roster.active_indexes) - MAX_DISHONEST_COUNT - 1)
         attested_rounds = self._attested_round_by_operator.values()
         attested_count = sum(attested_round < round_number for attested_round in attested_rounds)
-        return round_number > self._start_round and attested_count >= required_count
+        if round_number > self._start_round and attested_count >= required_count:
+            self._confirmed_round = min(self._confirmed_round, round_number)
+        return round_number >= self._confirmed_round
 
     def collect_attestations(self, view: View, roster: Roster) -> None:
         """Remember the valid attestations over this start's nonce."""
