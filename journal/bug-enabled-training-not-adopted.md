@@ -1,12 +1,8 @@
-# Running operators ignored enabled training (open)
+# Running operators ignored `[training] enabled = true`
 
-Case: `training/enabled_training_not_adopted`. Found by an independent tester (a model).
+`training/enabled_training_not_adopted`, found by an independent tester (a model). Key generation waited for ten operators that were running and had the revision.
 
-**Symptom.** No key was generated until the operators restarted.
-
-**Cause.** A node chose once between the token issuer and the operator.
-
-**Status.** Not fixed. One attempt ended the token issuer and started the operator in the same process. On real
-processes, the nodes then did not all become ready. There was no time to find out why, so it was reverted.
-
-**Test.** `tests/rounds/test_enabled_training.py`, which is expected to fail.
+- **Cause.** A node chose between the token issuer and the operator once, at its start.
+- **Fix.** The issuer ends when a manifest enables training, and the operator starts in the same process. The issuer unregisters its metric, which the operator registers again.
+- **Cost.** The node is not ready, and renews no tokens, while it loads the operator.
+- **Test.** `tests/rounds/test_enabled_training.py`

@@ -3,13 +3,10 @@
 import asyncio
 from unittest import mock
 
-import pytest
-
 from cerise.cluster import roles
 from cerise.config.alliance import Role
 
 
-@pytest.mark.xfail(reason="a node selects its role only once", raises=AssertionError, strict=True)
 def test_token_issuer_becomes_an_operator(monkeypatch):
     asyncio.run(check_role_change(monkeypatch))
 

@@ -5,6 +5,7 @@ import gc
 import os
 from typing import TYPE_CHECKING
 
+from cerise.concurrency import ChangeSignal, run_until_first
 from cerise.config.alliance import Node, Role
 from cerise.imports import import_entry_point
 
@@ -67,7 +68,23 @@ def load_role(context: "NodeContext") -> "RoleFunction":
     os.nice(_TRAINING_NICENESS)
     if not context.alliance.topology.training.enabled:
         # Such an alliance has no aggregators.
-        run_issuer: RoleFunction = import_entry_point(_TOKEN_ISSUER_ENTRY_POINT)
-        return run_issuer
+        return _issue_tokens_then_train
+    return _load_training_role(context)
+
+
+async def _issue_tokens_then_train(context: "NodeContext") -> None:
+    """Run the token issuer until a manifest enables training, and then the operator."""
+    run_issuer: RoleFunction = import_entry_point(_TOKEN_ISSUER_ENTRY_POINT)
+    changes = ChangeSignal()
+    context.on_alliance_change(lambda _: changes.notify_waiters())
+    await run_until_first(
+        run_issuer(context), changes.wait_until(lambda: context.alliance.topology.training.enabled)
+    )
+    if not context.stop_event.is_set():
+        context.set_readiness(lambda: False)
+        await _load_training_role(context)(context)
+
+
+def _load_training_role(context: "NodeContext") -> "RoleFunction":
     run_on_spare_cores = import_entry_point(_CORE_LIMIT_ENTRY_POINT)
     return functools.partial(run_on_spare_cores, _import_role(context.node.role))

@@ -59,6 +59,10 @@ class TokenService:
                 self._unrecorded = batch | self._unrecorded
             await asyncio.sleep(_BATCH_SECONDS)
 
+    def close(self) -> None:
+        """Unregister the metric, so that the process can create another service."""
+        self._context.registry.unregister(self._renewal_counter)
+
     def _handle_renewal(self, request: Request[Principal]) -> Response:
         body = request.parse_body(_request_decoder)
         try:
@@ -97,7 +101,7 @@ async def serve_sites(context: NodeContext, routes: Sequence[Route[Principal]] =
         context.tls.public_server,
         application.create_connection,
     )
-    with contextlib.closing(server):
+    with contextlib.closing(server), contextlib.closing(service):
         await service.run()
 
 
