@@ -13,6 +13,7 @@ from cerise.identity.tls import get_node_identity
 from cerise.rounds import protocol
 from cerise.rounds.log.commands import ClientCommand
 from cerise.rounds.refusals import RefusedError
+from cerise.rounds.slow_slots import SlowSlots
 from cerise.transport import Link
 
 # The transport closes a silent connection much sooner. This bounds a peer that never answers.
@@ -27,7 +28,12 @@ class AggregatorLinks:
     """One reconnecting link to each aggregator slot. Create it in a running event loop."""
 
     def __init__(
-        self, alliance: Alliance, tls_context: ssl.SSLContext, get_address: AddressResolver
+        self,
+        alliance: Alliance,
+        tls_context: ssl.SSLContext,
+        get_address: AddressResolver,
+        *,
+        avoids_slow_slots: bool = False,
     ) -> None:
         if not alliance.list_nodes(Role.AGGREGATOR):
             raise InputError(
@@ -39,6 +45,8 @@ class AggregatorLinks:
         self._links: dict[int, Link] = {}
         self._leader_slot = 0
         self.update_alliance(alliance)
+        self._avoids_slow_slots = avoids_slow_slots
+        self._slow_slots = SlowSlots(self.slot_count, self._list_slots_in_order)
 
     @property
     def slot_count(self) -> int:
@@ -55,12 +63,22 @@ class AggregatorLinks:
                 self._links[node.index] = Link(*target, lambda: self._tls_context)
 
     def list_connected_slots(self, rotation: int = 0) -> list[int]:
-        """Return the slots that are connected, in cyclic order from slot `rotation`."""
+        """Return the connected slots in cyclic order from slot `rotation`, slow ones last."""
+        return sorted(self._list_slots_in_order(rotation), key=self._slow_slots.is_slow)
+
+    def _list_slots_in_order(self, rotation: int = 0) -> list[int]:
         slots = ((rotation + offset) % self.slot_count for offset in range(self.slot_count))
         return [slot for slot in slots if self._links[slot].is_connected]
 
     async def call_slot(self, slot: int, call: protocol.Call, result_type: Any) -> Any:
         """Return one aggregator's result, or raise its error or UnavailableError."""
+        result = self._send_call(slot, call, result_type)
+        is_query = isinstance(call, protocol.InspectChunks)
+        if self._avoids_slow_slots and (is_query or isinstance(call, protocol.PutChunk)):
+            return await self._slow_slots.run_call(slot, result, is_optional=is_query)
+        return await result
+
+    async def _send_call(self, slot: int, call: protocol.Call, result_type: Any) -> Any:
         link = self._links[slot]
         if link.connection is None:
             raise UnavailableError(f"no connection to aggregator {slot}: {link.last_error}")
@@ -81,7 +99,7 @@ class AggregatorLinks:
         try:
             async with asyncio.timeout(timeout_seconds):
                 while True:
-                    for slot in self.list_connected_slots(self._leader_slot):
+                    for slot in self._list_slots_in_order(self._leader_slot):
                         try:
                             result = await self.call_slot(slot, call, result_type)
                         except UnavailableError as error:

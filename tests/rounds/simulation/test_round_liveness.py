@@ -117,7 +117,6 @@ def test_no_call_is_queued_behind_a_hung_trainer():
         assert len(calls) == 1
 
 
-@pytest.mark.xfail(reason="uploads wait for a slow aggregator", raises=AssertionError, strict=True)
 def test_uploads_avoid_an_aggregator_with_a_slow_link(monkeypatch):
     with simulate_alliance(0, 3, 10) as alliance:
         alliance.simulation.run_until(alliance.get_phase)

@@ -60,7 +60,9 @@ class Operator:
         for path in directory.glob(".*.tmp"):
             path.unlink()
         signer = create_signer(context)
-        links = AggregatorLinks(context.alliance, context.tls.peer_client, context.get_address)
+        links = AggregatorLinks(
+            context.alliance, context.tls.peer_client, context.get_address, avoids_slow_slots=True
+        )
         mirror = LogMirror(links, create_roster(context.alliance))
         settings = context.alliance.topology.training
         if not settings.is_secure:
