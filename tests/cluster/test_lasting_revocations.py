@@ -221,3 +221,17 @@ def test_revocation_that_a_full_node_drops_is_an_error(grid, authority):
     revocations.merge_revocations(authority, alliance, [entry])
     with pytest.raises(InputError, match=f"NOT revoked on {GATEWAY}"):
         publish_directory(authority, entry)
+
+
+@pytest.mark.xfail(
+    reason="without a reachable node, the site's generation comes from the restored file",
+    raises=AssertionError,
+    strict=True,
+)
+def test_restored_directory_issues_a_valid_site_token_offline(grid, authority):
+    options = ("--operator", "op0", "--site", 7)
+    run_cerise("token", "revoke", "--cluster", grid.path, *options)
+
+    token = run_cerise("token", "issue", "--cluster", authority, *options).stdout
+
+    assert not is_revoked(grid.path, token)

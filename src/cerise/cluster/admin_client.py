@@ -8,7 +8,7 @@ import msgspec
 
 from cerise.config.alliance import LOOPBACK_HOST, load_alliance
 from cerise.config.layout import NodeDirectory
-from cerise.runtime.lock import get_lock_holder
+from cerise.runtime.lock import get_lock_holder, read_listen_address
 
 _TIMEOUT_SECONDS = 1.0
 
@@ -16,9 +16,12 @@ _TIMEOUT_SECONDS = 1.0
 def fetch_admin_page(directory: NodeDirectory, path: str) -> bytes | None:
     """Return the body of `path` on the node's admin port, or None without a 200 response."""
     settings = directory.load_settings()
+    address = read_listen_address(directory) or load_alliance(directory.path).get_node(
+        settings.name
+    )
     return fetch_page(
         LOOPBACK_HOST if settings.admin_host == "0.0.0.0" else settings.admin_host,
-        load_alliance(directory.path).get_node(settings.name).admin_port,
+        address.admin_port,
         path,
     )
 

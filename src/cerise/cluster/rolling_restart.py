@@ -1,17 +1,20 @@
 """Restarting a local cluster one node at a time."""
 
+import contextlib
 import time
 from collections.abc import Callable, Collection
 
 from cerise.cluster.local import LocalCluster
 from cerise.cluster.precompile import precompile_kernels
 from cerise.cluster.roles import RAFT_ROLES, get_group_key
-from cerise.config.alliance import Role
+from cerise.config.alliance import Node, Role
 from cerise.errors import InputError, UnavailableError
+from cerise.runtime.lock import read_listen_address
 
 # Above the longest reconnection delay of a link, so that every peer has a connection to a
 # restarted node before that node can be handed the leadership.
 _RECONNECT_SECONDS = 0.5
+_MOVED_NODE_TIMEOUT_SECONDS = 20.0
 
 
 def restart_nodes(
@@ -36,9 +39,14 @@ def restart_nodes(
                     "majority; run `cerise cluster start` first"
                 )
     precompile_kernels({node.role for node in nodes})
-    for members in groups.values():
+    moved_names = {node.name for node in nodes if _has_moved(cluster, node)}
+    # A gateway is ready only while it reaches replicas, which may have moved.
+    for _, members in sorted(groups.items(), key=lambda item: item[0][0] not in RAFT_ROLES):
         names = [member.name for member in members if member in nodes]
-        pending_names = names.copy()
+        pending_names = [name for name in names if name not in moved_names]
+        _restart_moved_nodes(
+            cluster, [name for name in names if name in moved_names], report_restart
+        )
         while pending_names:
             cluster.wait_until_ready(names)
             name = min(
@@ -48,3 +56,25 @@ def restart_nodes(
             report_restart(name)
             cluster.restart_node(name)
             time.sleep(_RECONNECT_SECONDS)
+
+
+def _has_moved(cluster: LocalCluster, node: Node) -> bool:
+    address = read_listen_address(cluster.get_node_directory(node.name))
+    return address is not None and (address.host, address.port) != (node.host, node.port)
+
+
+def _restart_moved_nodes(
+    cluster: LocalCluster, names: list[str], report_restart: Callable[[str], None]
+) -> None:
+    """Restart the members of one group that no peer can dial at their old address.
+
+    One may not become ready until the others listen at their new addresses too.
+    """
+    for name in names:
+        report_restart(name)
+        cluster.stop_node(name)
+        cluster.start_node(name, wait=False)
+        with contextlib.suppress(UnavailableError):
+            cluster.wait_until_ready([name], _MOVED_NODE_TIMEOUT_SECONDS)
+        time.sleep(_RECONNECT_SECONDS)
+    cluster.wait_until_ready(names)

@@ -5,8 +5,12 @@ import os
 import re
 import struct
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+from typing import BinaryIO
 
+import msgspec
+
+from cerise.config.alliance import Node
 from cerise.config.layout import NodeDirectory
 from cerise.errors import InputError, StorageError
 from cerise.files import write_file_atomically
@@ -14,6 +18,33 @@ from cerise.files import write_file_atomically
 OWNER_FORMAT_VERSION = 1
 # `struct flock` on Linux: type, whence, start, length, pid.
 _FLOCK = struct.Struct("hhqqi4x")
+
+
+class ListenAddress(msgspec.Struct, frozen=True):
+    """The contents of the lock file: the address with which process `pid` started."""
+
+    pid: int
+    host: str
+    port: int
+    admin_port: int
+
+
+def record_listen_address(lock_file: BinaryIO, node: Node) -> None:
+    """Let commands find this process after the manifest has given `node` another address."""
+    address = ListenAddress(os.getpid(), node.host, node.port, node.admin_port)
+    # A node also starts on a full disk.
+    with suppress(OSError):
+        lock_file.truncate(0)
+        os.write(lock_file.fileno(), msgspec.json.encode(address))
+
+
+def read_listen_address(directory: NodeDirectory) -> ListenAddress | None:
+    """Return what the holder of `directory` has recorded. The holder must not call this."""
+    with suppress(OSError, msgspec.DecodeError):
+        address = msgspec.json.decode(directory.lock_path.read_bytes(), type=ListenAddress)
+        if address.pid == get_lock_holder(directory):
+            return address
+    return None
 
 
 def get_lock_holder(directory: NodeDirectory) -> int | None:
@@ -39,7 +70,7 @@ def get_lock_holder(directory: NodeDirectory) -> int | None:
 
 
 @contextmanager
-def lock_node_directory(directory: NodeDirectory) -> Iterator[None]:
+def lock_node_directory(directory: NodeDirectory) -> Iterator[BinaryIO]:
     """Hold `directory` exclusively, or raise InputError if another process does."""
     with directory.lock_path.open("ab") as file:
         try:
@@ -49,7 +80,7 @@ def lock_node_directory(directory: NodeDirectory) -> Iterator[None]:
                 f"{directory.path} is in use by process {get_lock_holder(directory)}; "
                 "stop that node first"
             ) from None
-        yield
+        yield file
 
 
 def check_data_owner(directory: NodeDirectory) -> bool:

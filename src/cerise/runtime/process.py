@@ -18,7 +18,7 @@ from cerise.errors import CeriseError
 from cerise.runtime.admin import start_admin_server
 from cerise.runtime.context import NodeContext
 from cerise.runtime.gossip import GossipService
-from cerise.runtime.lock import claim_data_directory, lock_node_directory
+from cerise.runtime.lock import claim_data_directory, lock_node_directory, record_listen_address
 from cerise.runtime.logs import configure_logging
 from cerise.runtime.monitor import NodeMonitor
 
@@ -64,8 +64,9 @@ def run_node(
     # A core dump would contain keys, key shares and readings.
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
     configure_logging(directory.load_settings().name)
-    with lock_node_directory(directory):
+    with lock_node_directory(directory) as lock_file:
         context = NodeContext(directory)
+        record_listen_address(lock_file, context.node)
         claim_data_directory(directory)
         try:
             uvloop.run(_serve(context, load_role(context), parent_descriptor))
