@@ -1,6 +1,7 @@
 """`cerise node`."""
 
 import os
+import signal
 import stat
 import sys
 import time
@@ -89,12 +90,20 @@ def _print_backup(index: BackupIndex, action: str) -> None:
     )
 
 
+def _interrupt_on_termination() -> None:
+    """Make SIGTERM and SIGHUP delete an unfinished copy of the private keys, as Ctrl-C does."""
+    for signal_number in (signal.SIGTERM, signal.SIGHUP):
+        if signal.getsignal(signal_number) is not signal.SIG_IGN:
+            signal.signal(signal_number, signal.default_int_handler)
+
+
 @command.command("backup")
 @node_argument
 @click.argument("backup", type=_PATH)
 @format_option
 def back_up_node(directory: NodeDirectory, backup: Path) -> None:
     """Copy the node in DIRECTORY, with its private keys, to the new directory BACKUP."""
+    _interrupt_on_termination()
     _print_backup(create_backup(directory, backup), "Created")
 
 
@@ -112,6 +121,7 @@ def check_backup(backup: Path) -> None:
 @format_option
 def restore_node(backup: Path, directory: Path) -> None:
     """Verify BACKUP and restore it to DIRECTORY, which is new or has no data."""
+    _interrupt_on_termination()
     _print_backup(restore_backup(backup, NodeDirectory(directory)), "Verified and restored")
 
 
