@@ -19,6 +19,7 @@ from cerise.reservations.kernels.scanning import REFUSED_MASK, Selection
 from cerise.reservations.kernels.source_times import encode_release_times, move_times_to_timestamps
 from cerise.reservations.queries.jobs import create_job
 from cerise.reservations.records import convert_to_public
+from cerise.reservations.store.kernels.totals import ESTIMATE_FLAG
 from cerise.reservations.store.totals import resolve_imports
 
 
@@ -126,6 +127,6 @@ def check_totals(machine):
         }
         for total in resolve_imports(machine.store.create_totals_view(Selection()).read_totals())
         # An earlier ending with another reason leaves an empty total.
-        if any(total[name] for name in ("event_count", *names))
+        if any(total[name] for name in ("event_count", *names)) and total["reason"] < ESTIMATE_FLAG
     }
     assert actual == expected, f"the totals of region {machine.region} differ from its shifts"

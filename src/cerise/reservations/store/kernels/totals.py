@@ -6,6 +6,9 @@ totals of consecutive ranges of timestamps add up.
 
 Revoked shifts also have a total for each reason. There the revocation adds the energy from its time
 on, and the release of the last line subtracts it again.
+
+No line limit bounds cancelled or replaced energy, so it can wrap around. An estimate in larger units
+tells how often it has. That is a further total, with ESTIMATE_FLAG in its reason.
 """
 
 from typing import Any, NamedTuple
@@ -68,8 +71,11 @@ TOTAL_DTYPE = np.dtype(
 TOTAL_COLUMNS = create_columns(
     TOTAL_DTYPE[[name for name in TOTAL_DTYPE.names or () if name != "reason"]], {}
 )
-# For each of a row's two totals: the start, the end, and two intervals for each of its two events.
-_MAX_STEPS_PER_ROW = 12
+ESTIMATE_FLAG = 0x80
+# An estimate omits these low bits of each power. For 2**32 shifts, its error is below 2**63 kW ms.
+ESTIMATE_SHIFT = 12
+# For each of a row's three totals: the start, the end, and two intervals for each of its events.
+_MAX_STEPS_PER_ROW = 16
 _BLOCK_ROW_COUNT = 32
 # Half of the slots hold the steps of a block.
 _MIN_SLOT_COUNT = 1024
@@ -193,6 +199,11 @@ def _add_row(block: _Block, row: Record, accepted: tuple[int, int], ended: tuple
     if _is_in_range(row.ended_timestamp, ended):
         cancelled_kw = 0 if row.status == Status.REVOKED else power_kw
         _add_event(block, first_index, row, time_ms, (-power_kw, cancelled_kw, 0))
+        is_replaced = has_release_offset(row) and row.reason == Reason.REPLACED
+        estimate = power_kw >> ESTIMATE_SHIFT
+        if estimate > 0 and (is_replaced or cancelled_kw > 0):
+            key.reason = ESTIMATE_FLAG | (Reason.REPLACED.value if is_replaced else 0)
+            _add_event(block, block.counts[0], row, time_ms, (0, estimate, 0))
     if has_release_offset(row):
         key.reason, first_index = row.reason, block.counts[0]
         if _is_in_range(row.ended_timestamp, ended):
