@@ -249,3 +249,33 @@ def test_missing_file_is_replaced_by_a_snapshot_at_each_cluster_version(active_v
     assert (follower.raft.state.log.last_index > 0) == (active_version == 5)
     grid.simulation.run_until(lambda: follower.raft.get_status().installed_snapshot_count == 1)
     grid.check_final_state()
+
+
+@pytest.mark.xfail(
+    reason="no replica can supply a snapshot if the replay of each needs a corrupt page",
+    raises=AssertionError,
+    strict=True,
+)
+def test_region_resumes_if_the_replay_of_each_replica_needs_another_corrupt_page():
+    grid = SimulatedGrid(0, snapshot_interval_seconds=1000)
+    nodes, shifts = grid.groups[NORTH].nodes, []
+    for _ in nodes:
+        shifts.append(grid.request_shift(NORTH, SOUTH, 1))
+        grid.simulation.run_for(0.2)
+        for node in nodes:
+            node.application._snapshotter.start_snapshot(node.application.applied_index, 0)
+        grid.simulation.run_for(0.3)
+    for shift in shifts:
+        grid.submit(shift, Kind.CANCEL)
+    grid.simulation.run_for(0.3)
+    for index, node in enumerate(nodes):
+        file = node.application.machine.store.file_set.list_files("accepted")[index]
+        node.application.host.files.flip_bit(file.name, PAGE_SIZE)
+        node.is_corrupted = True
+        node.crash(is_power_loss=True)
+
+    for node in nodes:
+        node.start()
+    grid.simulation.run_for(5)
+
+    assert grid.groups[NORTH].get_leader() is not None, [node.failure for node in nodes]
