@@ -335,3 +335,28 @@ def test_lookup_sees_a_cancellation_that_commits_during_its_read_index(grid, old
     grid.simulation.run_for(0.1)
 
     assert [x["status"] for x in responses if x["tag"] == 0] == [Status.CANCELLED]
+
+
+@pytest.mark.parametrize("read_budget", [0, 10_000])
+@pytest.mark.parametrize("is_corrupt", [False, True])
+def test_entry_carries_the_row_of_a_paired_shift(grid, monkeypatch, read_budget, is_corrupt):
+    monkeypatch.setattr(SimulatedHost, "get_read_budget", lambda _host: read_budget)
+    grid.acknowledges_revocations = False
+    base = grid.request_shift(NORTH, SOUTH, 1)
+    grid.simulation.run_for(0.2)
+    replacement = grid.request_shift(NORTH, SOUTH, 2, replaces=base.request)
+    grid.simulation.run_for(2.5)
+    assert replacement.last_status == Status.ACCEPTED
+    nodes = [node for group in grid.groups for node in group.nodes]
+    stores = [node.application.machine.store for node in nodes]
+    counts = [store.blocking_read_count for store in stores]
+    for node in grid.groups[NORTH].nodes if is_corrupt else ():
+        if not node.raft.is_leader:
+            for file in node.application.machine.store.file_set.rows.files:
+                node.application.host.files.flip_bit(file.name, PAGE_SIZE)
+
+    grid.submit(replacement, Kind.CANCEL)
+    grid.simulation.run_until(lambda: replacement.last_status == Status.CANCELLED)
+    grid.simulation.run_for(0.2)
+
+    assert [store.blocking_read_count for store in stores] == counts

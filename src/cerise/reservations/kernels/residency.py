@@ -22,6 +22,7 @@ from cerise.reservations.kernels.shifts import (
     get_last_timestamp,
     has_waiter,
     is_open,
+    is_paired,
 )
 from cerise.reservations.kernels.table import (
     allocate_row,
@@ -46,8 +47,8 @@ def _is_warm(table: Table, key: Record, source: int, warm_timestamp: int) -> Any
 
 
 @compile_subroutine
-def _add_if_cold(
-    table: Table, warm_timestamp: int, key: Record, source: int, rows: Records, count: Any
+def _add_key_if_cold(
+    table: Table, warm_timestamp: int, key: Record, source: Any, rows: Records, count: Any
 ) -> Any:
     if (
         may_be_stored(table, key)
@@ -56,6 +57,48 @@ def _add_if_cold(
     ):
         clear_row(rows[count], key, source)
         return count + 1
+    return count
+
+
+@compile_subroutine
+def _add_pair_if_cold(
+    table: Table, warm_timestamp: int, row: Record, rows: Records, count: Any
+) -> Any:
+    """A change of a paired shift is booked with the row of the other one (`ledger.py`)."""
+    if not is_paired(row):
+        return count
+    key = Key(row.paired_id_high, row.paired_id_low, row.site_key)
+    return _add_key_if_cold(table, warm_timestamp, key, np.int64(row.source), rows, count)
+
+
+@compile_subroutine
+def _add_if_cold(
+    table: Table, warm_timestamp: int, key: Record, source: int, rows: Records, count: Any
+) -> Any:
+    """Add at most one row: the key's, or else that of the shift which is paired with it."""
+    if not may_be_stored(table, key):
+        return count
+    row_index = find_live_row(table, key, source)
+    if row_index >= 0:
+        return _add_pair_if_cold(table, warm_timestamp, table.rows[row_index], rows, count)
+    if _add_key_if_cold(table, warm_timestamp, key, source, rows, count) > count:
+        return count + 1
+    address = find_frozen_row(table, key, source, True)
+    if address == 0:
+        return count
+    row = get_record_at(table.rows, address, 0)
+    return _add_pair_if_cold(table, warm_timestamp, row, rows, count)
+
+
+@compile_loop_kernel
+def find_cold_pairs(
+    table: Table, warm_timestamp: int, read_rows: Records, rows: Records, indexes: NDArray[np.int64]
+) -> int:
+    """Like `find_cold_keys`, for the shifts paired with `read_rows`. Record the latter's index."""
+    count = 0
+    for index, row in enumerate(read_rows):
+        indexes[count] = index
+        count = _add_pair_if_cold(table, warm_timestamp, row, rows, count)
     return count
 
 
@@ -84,7 +127,7 @@ def find_cold_messages(
     count = 0
     for index, message in enumerate(messages):
         prefetch_stored_lookups(table, messages, index)
-        if message.kind == Kind.VOTE or Kind.RESEND_FINISHED <= message.kind <= Kind.TOTAL:
+        if message.kind == Kind.VOTE or message.kind >= Kind.RESEND_FINISHED:
             continue
         source = peer if message.kind < Kind.VOTE else region
         message_indexes[count] = message_indexes[count + 1] = index

@@ -10,11 +10,10 @@ from itertools import accumulate
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from cerise.protocol.codes import Kind
 from cerise.protocol.records import Records, view_records
-from cerise.reservations.leader.stored_rows import ROWS_PER_JOB, RowReader
+from cerise.reservations.leader.stored_rows import ROWS_PER_JOB, ReadResult, RowReader
 from cerise.reservations.records import KEY_DTYPE, MESSAGE_DTYPE
 from cerise.reservations.state.batch import Chunk
 from cerise.reservations.state.deferral import (
@@ -180,13 +179,14 @@ class ColdMessages:
             each.copy() for each in self._reader.find_message_rows(self._peer, messages)
         )
 
-        def finish_read(read_timestamp: int, is_read: NDArray[np.bool_]) -> None:
+        def finish_read(result: ReadResult) -> None:
+            read_timestamp, all_rows, row_indexes, is_read = result
             self._job_count -= 1
-            failed_indexes, ready = set(indexes[~is_read].tolist()), list[_Unit]()
+            failed_indexes, ready = set(indexes[row_indexes[~is_read]].tolist()), list[_Unit]()
             end_indexes = accumulate(len(unit.data) // MESSAGE_SIZE for unit in units)
             for unit, end_index in zip(units, end_indexes, strict=True):
                 (self._failed if end_index - 1 in failed_indexes else ready).append(unit)
-            self._read_results.append((ready, rows.compress(is_read), read_timestamp))
+            self._read_results.append((ready, all_rows.compress(is_read), read_timestamp))
             self._wake()
 
         self._job_count += 1

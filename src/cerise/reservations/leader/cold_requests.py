@@ -22,7 +22,7 @@ from cerise.raft.member.member import RaftMember
 from cerise.reservations.host import ReplicaHost
 from cerise.reservations.kernels import residency
 from cerise.reservations.leader.intake import reject_requests, split_by_gateway
-from cerise.reservations.leader.stored_rows import RowReader
+from cerise.reservations.leader.stored_rows import ReadResult, RowReader
 from cerise.reservations.state.state_machine import StateMachine
 
 _REQUEST_SIZE = REQUEST_DTYPE.itemsize
@@ -249,15 +249,15 @@ class ColdRequests:
     def _read_group(self, requests: Records, release_count: int) -> None:
         rows, indexes = (array.copy() for array in self._reader.find_request_rows(requests))
 
-        def finish_read(read_timestamp: int, is_read: NDArray[np.bool_]) -> None:
+        def finish_read(result: ReadResult) -> None:
             self._group_count -= 1
             self._unreleased_count -= release_count
             if self._is_closed:
                 return
-            group = _Group(requests, rows, indexes, read_timestamp)
-            if not is_read.all():
+            group = _Group(requests, result.rows, indexes[result.indexes], result.timestamp)
+            if not result.is_read.all():
                 is_failed = np.zeros(len(requests), np.bool_)
-                is_failed[indexes[~is_read]] = True
+                is_failed[group.indexes[~result.is_read]] = True
                 self._reject_requests(view_bytes(requests.compress(is_failed)))
                 group = group.select_requests(~is_failed)
             if reads := self._submit_writes(group):

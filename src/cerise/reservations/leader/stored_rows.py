@@ -8,6 +8,7 @@ from collections import defaultdict, deque
 from collections.abc import Callable, Hashable
 from dataclasses import dataclass
 from functools import partial
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -17,7 +18,7 @@ from cerise.protocol.records import Records, view_bytes, view_records
 from cerise.reservations.host import ReplicaHost
 from cerise.reservations.kernels import residency
 from cerise.reservations.kernels.reference import create_reference
-from cerise.reservations.records import KEY_DTYPE, ROW_DTYPE
+from cerise.reservations.records import KEY_DTYPE, ROW_DTYPE, join_rows
 from cerise.reservations.state.batch import Directive
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.store.kernels.lookup import (
@@ -40,8 +41,16 @@ _BUDGET_SECONDS = 0.002
 _BURST_BUDGET_COUNT = 5
 _NO_INDEXES = np.empty(0, np.int64)
 
-# Called with the timestamp at which the read began, and which of the rows could be read.
-ReadCallback = Callable[[int, NDArray[np.bool_]], None]
+
+class ReadResult(NamedTuple):
+    """The requested rows, followed by the cold rows of their paired shifts."""
+
+    # The timestamp at which the read began.
+    timestamp: int
+    rows: Records
+    # For each row, the index of the requested row that needs it, and whether it could be read.
+    indexes: NDArray[np.int64]
+    is_read: NDArray[np.bool_]
 
 
 def _create_loop_searcher() -> Searcher:
@@ -107,9 +116,28 @@ class RowReader:
         return rows[:count]
 
     def attach_rows_in_memory(self, rows: Records) -> NDArray[np.int64]:
-        """Fill and attach the cold `rows` that need no disk. Return the indexes of the others."""
+        """Fill and attach the cold `rows` that need no disk. Return the indexes of the others.
+
+        That includes the cold rows of their paired shifts.
+        """
         if len(rows) == 0:
             return _NO_INDEXES
+        unread = self._attach_cached_rows(rows)
+        pairs, indexes = self._find_pairs(rows)
+        if len(pairs) == 0:
+            return unread
+        return np.union1d(unread, indexes[self._attach_cached_rows(pairs)])
+
+    def _find_pairs(self, rows: Records) -> tuple[Records, NDArray[np.int64]]:
+        """Return the cold keys that are paired with `rows`, and the index of each one's row."""
+        machine = self._machine
+        pairs, indexes = np.empty(len(rows), ROW_DTYPE), np.empty(len(rows), np.int64)
+        count = residency.find_cold_pairs(
+            machine.table, machine.warm_timestamp, rows, pairs, indexes
+        )
+        return pairs[:count], indexes[:count]
+
+    def _attach_cached_rows(self, rows: Records) -> NDArray[np.int64]:
         machine, is_read = self._machine, self._is_read[: len(rows)]
         budget, now = self._host.get_read_budget(), self._host.get_monotonic_seconds()
         refill_cost = budget * (now - self._search_seconds) / _BUDGET_SECONDS
@@ -126,9 +154,26 @@ class RowReader:
         )
         return _NO_INDEXES if is_complete else np.flatnonzero(~is_read)
 
-    def read_rows(self, rows: Records, callback: ReadCallback) -> None:
+    def read_rows(self, rows: Records, callback: Callable[[ReadResult], None]) -> None:
         """Fill `rows`, which are cold now, in the background. Without rows, call back at once."""
-        timestamp, is_read = self._machine.get_register("timestamp"), np.ones(len(rows), np.bool_)
+        timestamp = self._machine.get_register("timestamp")
+
+        def read_pairs(is_read: NDArray[np.bool_]) -> None:
+            pairs, indexes = self._find_pairs(rows)
+
+            def finish_read(is_pair_read: NDArray[np.bool_]) -> None:
+                all_rows = join_rows([rows, pairs]) if len(pairs) > 0 else rows
+                all_indexes = np.append(np.arange(len(rows)), indexes)
+                callback(
+                    ReadResult(timestamp, all_rows, all_indexes, np.append(is_read, is_pair_read))
+                )
+
+            self._fill_rows(pairs, finish_read)
+
+        self._fill_rows(rows, read_pairs)
+
+    def _fill_rows(self, rows: Records, callback: Callable[[NDArray[np.bool_]], None]) -> None:
+        is_read = np.ones(len(rows), np.bool_)
         starts = range(0, len(rows), ROWS_PER_JOB)
         remaining_count = len(starts)
 
@@ -138,7 +183,7 @@ class RowReader:
             add_index_pages(self._searcher, index_pages)
             remaining_count -= 1
             if remaining_count == 0:
-                callback(timestamp, is_read)
+                callback(is_read)
 
         catalog = self._machine.store.file_set.rows
         for start in starts:
@@ -146,7 +191,7 @@ class RowReader:
             job = partial(catalog.fill_readable_rows, part, self._index_pages)
             self._host.run_job("rows", job, partial(finish_job, start))
         if not starts:
-            callback(timestamp, is_read)
+            callback(is_read)
 
     def attach_rows(self, rows: Records, read_timestamp: int) -> None:
         if len(rows) > 0:
@@ -209,10 +254,10 @@ class ColdDirectives:
         return ready
 
     def _start_read(self, delayed: _DelayedDirective) -> None:
-        def finish_read(read_timestamp: int, is_read: NDArray[np.bool_]) -> None:
+        def finish_read(result: ReadResult) -> None:
             delayed.is_reading = False
-            if is_read.all():
-                delayed.result = rows, read_timestamp
+            if result.is_read.all():
+                delayed.result = result.rows, result.timestamp
                 self._wake()
 
         rows = self._reader.find_directive_rows(delayed.directive).copy()

@@ -24,6 +24,7 @@ def load_store_kernels() -> None:
     residency.find_cold_keys(reference, 0, view_records(b"", KEY_DTYPE), 0, rows)
     residency.find_cold_messages(reference, 0, view_records(b"", MESSAGE_DTYPE), 0, 0, rows, words)
     residency.find_cold_requests(reference, 0, requests, 0, rows, words)
+    residency.find_cold_pairs(reference, 0, rows, rows, words)
     residency.mark_reads(requests, rows, words, 0, np.empty(0, np.bool_))
     residency.load_stored_rows(live, view_records(b"", ROW_DTYPE), 0)
     residency.refresh_rows(reference, rows, 0)

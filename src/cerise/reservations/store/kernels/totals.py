@@ -7,8 +7,8 @@ totals of consecutive ranges of timestamps add up.
 Revoked shifts also have a total for each reason. There the revocation adds the energy from its time
 on, and the release of the last line subtracts it again.
 
-No line limit bounds cancelled or replaced energy, so it can wrap around. An estimate in larger units
-tells how often it has. That is a further total, with ESTIMATE_FLAG in its reason.
+No line limit bounds cancelled or replaced energy, so it can wrap around. An estimate in larger
+units tells how often it has. That is a further total, with ESTIMATE_FLAG in its reason.
 """
 
 from typing import Any, NamedTuple
