@@ -55,7 +55,6 @@ def test_transit_summary_has_an_accepted_shift():
     assert create_job(central.machine, call)() == create_job(north.machine, call)()
 
 
-@mark_known_issue("a region that is not the source reports its tombstone")
 def test_cancellation_in_another_region_is_no_event():
     grid = ScriptedGrid()
     north, central, south = grid.regions

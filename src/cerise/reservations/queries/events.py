@@ -30,6 +30,10 @@ def _get_timestamps(events: Records) -> Records:
 def _expand_events(rows: Records, after_timestamp: int, last_timestamp: int) -> Records:
     """Return each row as it was at each of its timestamps that lie in the range."""
 
+    # A tombstone's request never arrived, and may have been accepted in another source region.
+    if (is_tombstone := (rows["power_kw"] == 0) & (rows["status"] == Status.CANCELLED)).any():
+        rows = rows.compress(~is_tombstone)
+
     def select_by_timestamp(field: str) -> Records:
         return rows.take(
             np.flatnonzero((rows[field] > after_timestamp) & (rows[field] <= last_timestamp))
