@@ -351,3 +351,26 @@ def test_replacement_whose_decision_only_the_old_route_heard_is_held_until_its_s
         replacement.is_cancelled = False
         with pytest.raises(AssertionError, match="a replacement is lost"):
             check_replacements(shifts, machines)
+
+
+def test_repeated_replacement_of_an_unrecorded_shift_gets_a_final_response(grid, north):
+    base = grid.create_request(SOUTH, 1)
+    request = grid.create_request(SOUTH, 1, replaces=base)
+    assert north.submit(request)["validation_error"] == InvalidField.REPLACED_UNKNOWN
+
+    grid.time_ms += 3000
+    expected_outcome = (Status.REFUSED, Reason.REPLACEMENT_PENDING)
+    assert north.submit(request)[OUTCOME].item() == expected_outcome
+    assert get_reserved_kw(grid) == 0
+    restart_regions(grid)
+    assert grid.decide(north, base)["status"] == Status.ACCEPTED
+    assert north.submit(request)[OUTCOME].item() == expected_outcome
+
+
+def test_replacement_of_a_shift_that_can_no_longer_arrive_is_invalid_for_good(grid, north):
+    base = grid.create_request(SOUTH, 1)
+    grid.time_ms += 60_000
+    request = grid.create_request(SOUTH, 1, replaces=base)
+    grid.time_ms += 3000
+
+    assert north.submit(request)["validation_error"] == InvalidField.REPLACED_NOT_ACCEPTED

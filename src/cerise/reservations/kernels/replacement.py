@@ -4,13 +4,22 @@ from typing import Any
 
 import numpy as np
 
+from cerise.config.cluster_version import CLUSTER_VERSION_5
 from cerise.jit import compile_subroutine
 from cerise.protocol.codes import InvalidField, Reason, Status
 from cerise.reservations.kernels.layout import Key, State
 from cerise.reservations.kernels.ledger import set_paired_shift
 from cerise.reservations.kernels.memory import Record
-from cerise.reservations.kernels.shifts import get_end_interval, is_paired, is_replacement
+from cerise.reservations.kernels.shifts import (
+    get_end_interval,
+    get_id_time_ms,
+    is_paired,
+    is_replacement,
+)
 from cerise.reservations.kernels.table import load_row
+
+# Until its ID is this old, a replacement is rejected if its base is not recorded.
+_MISSING_BASE_TIMEOUT_MS = 2000
 
 
 @compile_subroutine
@@ -23,9 +32,26 @@ def load_base(state: State, replacement: Record, source: int) -> Any:
 
 
 @compile_subroutine
-def find_base_validation_error(state: State, base_index: int) -> int:
-    if base_index < 0:
+def _find_missing_base_error(state: State, request: Record) -> int:
+    """REPLACED_UNKNOWN does not settle other copies of `request`, so a repetition must not get it.
+
+    NONE means that the base may still arrive, and the request is refused.
+    """
+    registers = state.registers[0]
+    if (
+        registers.entry_version < CLUSTER_VERSION_5
+        or get_id_time_ms(request) >= registers.log_time_ms - _MISSING_BASE_TIMEOUT_MS
+    ):
         return InvalidField.REPLACED_UNKNOWN.value
+    if np.int64(request.replaced_id_high >> np.uint64(16)) < registers.admission_floor_ms:
+        return InvalidField.REPLACED_NOT_ACCEPTED.value
+    return InvalidField.NONE.value
+
+
+@compile_subroutine
+def find_base_validation_error(state: State, request: Record, base_index: int) -> int:
+    if base_index < 0:
+        return _find_missing_base_error(state, request)
     base = state.table.rows[base_index]
     # A site cannot know of such a revocation in time, so its request is refused, not invalid.
     is_preempted = (

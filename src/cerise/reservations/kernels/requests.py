@@ -190,7 +190,7 @@ def _decide_new_shift(state: State, request: Record) -> None:
         _reject_invalid(state, request, InvalidField.DISTANT_WINDOW.value)
         return
     base_index = load_base(state, request, registers.region)
-    validation_error = find_base_validation_error(state, base_index)
+    validation_error = find_base_validation_error(state, request, base_index)
     if is_replacement(request) and validation_error != InvalidField.NONE:
         _reject_invalid(state, request, validation_error)
         return
@@ -202,7 +202,10 @@ def _decide_new_shift(state: State, request: Record) -> None:
     set_requester(shift, request)
     if has_options(request):
         record_terms(shift, request)
-        reason, flags = _plan_flexible_shift(state, shift, base_index)
+        if is_replacement(request) and base_index < 0:
+            reason, flags = Reason.REPLACEMENT_PENDING.value, 0
+        else:
+            reason, flags = _plan_flexible_shift(state, shift, base_index)
     else:
         reason, flags = choose_route(state, shift, request.route_mask), 0
     if reason != Reason.NONE:
