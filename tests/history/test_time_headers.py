@@ -32,6 +32,7 @@ def read_times(directory, header, times=TIMES, date="2025-07-14", **options):
         ("Intervallbeginn - Ende", 0),
         ("Zeit von-bis", 0),
         ("Kalenderzeit", 0),
+        ("Trend time", 0),
     ],
 )
 def test_header_names_the_start_or_end(tmp_path, header, offset_seconds):

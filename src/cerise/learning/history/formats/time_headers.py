@@ -21,7 +21,7 @@ _END_WORD = re.compile(rf"{_AFFIX}(end(e|s|ed|ing)?|settlementdate){_AFFIX}|he")
 _START_WORD = re.compile(r"\w*(start|begin|anfang)\w*")
 # These are also prepositions, as in `from smart meter` and `to 15 min`.
 _END_PREPOSITIONS, _START_PREPOSITIONS = {"to", "until", "bis"}, {"from", "von", "ab"}
-_POSSIBLE_END_WORD = re.compile(r"end\w+|(?!week|wochen)\w+end(e|ing)?")
+_POSSIBLE_END_WORD = re.compile(r"end\w+|(?!week|wochen|trend)\w+end(e|ing)?")
 _CONVERSION = re.compile(r"(?<=[a-z]ed)[ _]to[ _](?=\w)", re.IGNORECASE)
 # The zone starts or ends a word, as in `HourUTC` and unlike in `Dutch`.
 _HEADER_TIMEZONE = re.compile(
