@@ -12,7 +12,7 @@ from structlog.testing import capture_logs
 from cerise.cluster.preflight import run_preflight
 from cerise.config.alliance import Role
 from cerise.errors import InputError
-from cerise.learning.custom_trainer import load_trainer
+from cerise.learning.custom_trainer import CheckedTrainer, TrainerSettings, load_trainer
 from cerise.learning.model.layout import ModelLayout
 from cerise.learning.model.network import compute_outputs
 from cerise.learning.model.regression import compute_pinball_loss
@@ -206,3 +206,12 @@ def test_pytorch_example_matches_default_trainer(
         rtol=1e-4,
         atol=1e-3,
     )
+
+
+def test_trainer_that_exits_fails_like_one_that_raises() -> None:
+    trainer = CheckedTrainer(lambda *_: sys.exit("reading"), TrainerSettings("a:b", "cerise"))
+
+    with pytest.raises(BaseException, match="a:b raised SystemExit") as caught:
+        trainer(PARAMETERS, EXAMPLES, 1.0)
+
+    assert caught.type is InputError

@@ -50,7 +50,7 @@ def read_trainer_file(path: Path) -> Trainer:
         ) from None
     try:
         function = pkgutil.resolve_name(settings.function)
-    except Exception as error:  # Importing runs the module, which may raise anything.
+    except (Exception, SystemExit) as error:  # Importing runs the module.
         raise InputError(
             f"{path}: cannot import function={settings.function!r} ({error!r}); install its "
             "module or add its directory to PYTHONPATH"
@@ -113,8 +113,12 @@ class CheckedTrainer:
     def _call_function(
         self, parameters: NamedArrays, examples: Examples, clip_norm: float | None
     ) -> NamedArrays:
-        with self._lock:
-            result: object = self._function(parameters, examples, clip_norm)
+        try:
+            with self._lock:
+                result: object = self._function(parameters, examples, clip_norm)
+        except SystemExit:
+            # It would end the operator. Its argument could hold readings.
+            raise InputError(f"{self._settings.function} raised SystemExit") from None
         if not isinstance(result, Mapping):
             raise InputError(
                 f"{self._settings.function} returned a {type(result).__name__}; expected a mapping "
