@@ -56,6 +56,14 @@ class Endorsement(Statement, frozen=True, kw_only=True):
     manifest_digest: Digest
 
 
+class ModelEndorsement(Statement, frozen=True, kw_only=True):
+    """A holder's promise to sign no other ModelStatement of this round."""
+
+    round_number: Count
+    manifest_digest: Digest
+    statement_digest: Digest
+
+
 class PartialDecryption(Statement, frozen=True, kw_only=True):
     """A holder's partial decryption of a manifest's sum: one chunk per threshold chunk."""
 

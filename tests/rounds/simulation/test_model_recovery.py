@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from cerise.config.topology_file import load_topology
 from cerise.learning.model.layout import ModelLayout
+from cerise.rounds.aggregator.server import CallDispatcher
 from cerise.rounds.certificates import verify_model_certificate
 from cerise.rounds.operator.checkpoints import CheckpointStore, Vote
 from cerise.rounds.roster import create_roster
@@ -139,3 +140,49 @@ def test_training_resumes_after_the_late_departure_of_most_signers(monkeypatch):
         vote_for_initial_model(alliance)
 
         assert wait_for_publication(alliance).contributor_indexes == tuple(range(6, 16))
+
+
+def test_restarted_operators_republish_the_lost_model_before_activation():
+    with simulate_alliance(0, 3, 10) as alliance:
+        alliance.manifest = replace(alliance.manifest, active_version=4)
+        disable_history_checks(alliance)
+        wait_for_publication(alliance)
+        alliance.group.nodes[0].crash()
+        for _ in range(3):
+            lost = wait_for_publication(alliance)
+        alliance.simulation.run_for(1)
+
+        force_recovery(alliance)
+        for operator in alliance.operators:
+            operator.crash()
+            operator.start()
+
+        wait_for_publication(alliance)
+        models = alliance.get_leader_state().models
+        first = next(each for each in models if each.round_number > lost.round_number)
+        assert first.digest == lost.training_file.digest
+
+
+def test_restarted_operators_refuse_an_older_model(monkeypatch):
+    with simulate_alliance(0, 3, 10) as alliance:
+        alliance.manifest = replace(alliance.manifest, active_version=5)
+        disable_history_checks(alliance)
+        wait_for_publication(alliance)
+        older = alliance.get_leader_state().find_model().certificate
+        newest = wait_for_publication(alliance)
+        alliance.simulation.run_for(1)
+        watch_log = CallDispatcher._watch_log
+
+        async def show_older_model(dispatcher, version):
+            return replace(await watch_log(dispatcher, version), latest_certificate=older)
+
+        monkeypatch.setattr(CallDispatcher, "_watch_log", show_older_model)
+        for operator in alliance.operators:
+            operator.crash()
+            operator.start()
+        alliance.simulation.run_for(2)
+
+        for operator in alliance.operators:
+            with operator.loop.enter_loop():
+                status = alliance.status_callback_by_name[operator.name]()
+            assert status["model_round"] == newest.round_number

@@ -1,6 +1,7 @@
 """A decrypted sum must not have the gradients of only a few operators."""
 
 import contextlib
+import dataclasses
 
 import numpy as np
 import pytest
@@ -12,7 +13,7 @@ from cerise.learning.history.store import HistoryStore
 from cerise.learning.synthetic import generate_history
 from cerise.learning.training import bounds, gradient
 from cerise.learning.training.gradient_quorum import GradientQuorum
-from cerise.rounds.operator import certifier
+from cerise.rounds.operator import certifier, process
 from tests.rounds.simulation import alliance as alliance_module
 from tests.rounds.simulation.alliance import SETTINGS, simulate_alliance
 from tests.rounds.simulation.checker import ExpectedModel, PromiseChecker
@@ -97,3 +98,22 @@ def test_holders_do_not_decrypt_a_sum_with_one_gradient(gradient_count_by_round,
 
         assert alliance.get_leader_state().finished[-1].sealed_ms is not None
         assert not gradient_count_by_round
+
+
+def test_gradient_on_a_checkpoint_stays_out_of_an_ordinary_sum(
+    gradient_count_by_round, monkeypatch
+):
+    wait_for_parent = process.wait_for_parent
+
+    async def substitute_parent(services, round_number):
+        parent, digest = await wait_for_parent(services, round_number)
+        if services.signer.operator_index < 3:
+            file = replace(parent.training_file, digest=bytes(32))
+            parent = dataclasses.replace(parent, training_file=file)
+        return parent, digest
+
+    monkeypatch.setattr(process, "wait_for_parent", substitute_parent)
+    with start_alliance(13, operator_count=13) as alliance:
+        run_rounds(alliance, 5)
+
+        assert max(gradient_count_by_round.values()) == pytest.approx(10, abs=1)

@@ -51,6 +51,8 @@ class GradientQuorum:
 
     def __init__(self, schedule: PrivacySchedule) -> None:
         self._schedule = schedule
+        # A round whose update has no gradient, whatever the activity.
+        self.withheld_round: int | None = None
         self._active_count_by_round_kind: dict[int, int] = {}
         self._latest_by_round_kind: dict[int, tuple[int, dict[int, float]]] = {}
 
@@ -80,4 +82,6 @@ class GradientQuorum:
 
     def is_gradient_permitted(self, round_number: int) -> bool:
         """Return whether the update of `round_number` may have a gradient."""
-        return self.get_active_count(round_number) >= THRESHOLD
+        return (
+            round_number != self.withheld_round and self.get_active_count(round_number) >= THRESHOLD
+        )

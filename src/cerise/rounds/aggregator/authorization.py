@@ -13,6 +13,7 @@ from cerise.rounds.statements import (
     Attestation,
     Endorsement,
     Header,
+    ModelEndorsement,
     OpeningFailure,
     PartialDecryption,
 )
@@ -27,11 +28,12 @@ _STATEMENT_TYPE_BY_COMMAND: dict[type, type[Statement]] = {
     commands.AddContribution: Header,
     commands.AddEndorsement: Endorsement,
     commands.AddPartialDecryption: PartialDecryption,
+    commands.AddModelEndorsement: ModelEndorsement,
     commands.AddCertification: ModelStatement,
     commands.AddOpeningFailure: OpeningFailure,
 }
 
-# Log writes by one peer. An operator makes six in a round.
+# Log writes by one peer. An operator makes up to seven in a round.
 MAX_COMMANDS_PER_SECOND = 100
 
 

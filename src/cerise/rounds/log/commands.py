@@ -71,6 +71,12 @@ class AddPartialDecryption(_Command, frozen=True):
     signed: Signed
 
 
+class AddModelEndorsement(_Command, frozen=True):
+    """From cluster version 5: record a signed ModelEndorsement."""
+
+    signed: Signed
+
+
 class AddCertification(_Command, frozen=True):
     """Record a signed ModelStatement with the holder's measurements of the sum."""
 
@@ -137,6 +143,7 @@ SignedCommand = (
     | AddContribution
     | AddEndorsement
     | AddPartialDecryption
+    | AddModelEndorsement
     | AddCertification
     | AddOpeningFailure
 )

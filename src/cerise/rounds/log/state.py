@@ -37,6 +37,8 @@ class ActiveRound(msgspec.Struct):
     restarted_indexes: list[int] = []
     # From cluster version 5: when the round was last retried before its seal.
     collection_retried_ms: int | None = None
+    # From cluster version 5, in an epoch whose endorsement quorum is above 10.
+    model_endorsements: dict[int, Signed] = {}
 
     def find_certificate(self) -> Certificate | None:
         """Return the certificate of the model that at least 10 holders signed, if there is one."""

@@ -32,6 +32,7 @@ from cerise.rounds.signing import (
 from cerise.rounds.statements import (
     Endorsement,
     Header,
+    ModelEndorsement,
     OpeningFailure,
     PartialDecryption,
     compute_manifest_digest,
@@ -71,6 +72,8 @@ def apply_command(state: LogState, command: commands.Command, time_ms: int) -> N
             _add_endorsement(state, command.signed, time_ms)
         case commands.AddPartialDecryption():
             _add_partial_decryption(state, command.signed, time_ms)
+        case commands.AddModelEndorsement():
+            _add_model_endorsement(state, command.signed)
         case commands.AddCertification():
             _add_certification(state, command)
         case commands.AddOpeningFailure():
@@ -262,6 +265,14 @@ def _add_partial_decryption(state: LogState, signed: Signed, time_ms: int) -> No
     _update_summary(active, partial_decryption_count=len(active.partial_decryptions))
     if active.summary.phase == "decrypting" and len(active.partial_decryptions) >= THRESHOLD:
         _update_summary(active, phase="certifying", decrypted_ms=time_ms)
+
+
+def _add_model_endorsement(state: LogState, signed: Signed) -> None:
+    statement = decode_statement(signed.payload, ModelEndorsement)
+    active = _get_sealed(
+        state, statement.round_number, statement.manifest_digest, signed.operator_index
+    )
+    active.model_endorsements.setdefault(signed.operator_index, signed)
 
 
 def _add_certification(state: LogState, command: commands.AddCertification) -> None:

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 import structlog
 
 from cerise.concurrency import map_concurrently, run_all
+from cerise.config.cluster_version import CLUSTER_VERSION_5
 from cerise.crypto import DecryptionError, OpenedSum
 from cerise.errors import CeriseError, UnavailableError
 from cerise.learning.training.bounds import find_oversized_network
@@ -19,15 +20,22 @@ from cerise.rounds.chunk_client import (
     get_rotation,
     upload_shared_chunks,
 )
-from cerise.rounds.log.commands import MAX_MARGIN_BITS, AddCertification, AddOpeningFailure
+from cerise.rounds.log.commands import (
+    MAX_MARGIN_BITS,
+    AddCertification,
+    AddModelEndorsement,
+    AddOpeningFailure,
+)
+from cerise.rounds.log.state import ActiveRound
 from cerise.rounds.operator.checkpoints import find_elected_digest
 from cerise.rounds.operator.checks import select_holder_statements
 from cerise.rounds.operator.holder import VerifiedManifest
+from cerise.rounds.operator.model_recovery import load_voted_state
 from cerise.rounds.operator.models import Model, compute_next_model, convert_sum, encode_model
 from cerise.rounds.operator.services import RoundSession
 from cerise.rounds.refusals import RefusedError
 from cerise.rounds.signing import THRESHOLD, encode_statement
-from cerise.rounds.statements import OpeningFailure, PartialDecryption
+from cerise.rounds.statements import ModelEndorsement, OpeningFailure, PartialDecryption
 
 # After this long, the search restarts with the partial decryptions that have arrived since. Each
 # failure adds as much again, so that a slow machine can finish a search.
@@ -177,9 +185,9 @@ async def compute_candidate(
     loop = asyncio.get_running_loop()
     if (digest := find_elected_digest(manifest.headers)) is not None:
         # The gradients were computed on the rejected model, so the checkpoint takes no step.
-        state = await asyncio.to_thread(session.services.checkpoints.load_state, digest)
+        state = await asyncio.to_thread(load_voted_state, session.services, digest)
         step = loop.run_in_executor(None, encode_model, state)
-    elif session.parent.training_file.digest != session.parent_digest:
+    elif session.is_parent_substituted:
         raise RefusedError("the parent model is unavailable, and no checkpoint has 10 votes")
     else:
         activities = [header.activity for header in manifest.headers]
@@ -207,6 +215,9 @@ async def certify_model(
     await asyncio.to_thread(
         services.record.record_choice, "certification", session.round_number, digest
     )
+    quorum = session.cipher.public_key.endorsement_quorum
+    if quorum > THRESHOLD and services.active_version >= CLUSTER_VERSION_5:
+        await _agree_on_model(session, manifest, digest)
     await services.links.submit_command(
         AddCertification(
             services.signer.sign_statement(statement),
@@ -214,6 +225,32 @@ async def certify_model(
             candidate.saturated_count,
         )
     )
+
+
+async def _agree_on_model(
+    session: RoundSession, manifest: VerifiedManifest, statement_digest: bytes
+) -> None:
+    """Endorse the model and wait for a quorum, since two sets of 10 may share no honest holder."""
+    services, public_key = session.services, session.cipher.public_key
+    expected = ModelEndorsement(
+        round_number=session.round_number,
+        manifest_digest=manifest.digest,
+        statement_digest=statement_digest,
+    )
+
+    def has_quorum(active: ActiveRound) -> bool:
+        signed = active.model_endorsements.values()
+        if len(signed) < public_key.endorsement_quorum:
+            return False
+        statements = select_holder_statements(
+            signed, ModelEndorsement, services.mirror.roster, public_key.holders
+        )
+        return list(statements.values()).count(expected) >= public_key.endorsement_quorum
+
+    await services.links.submit_command(
+        AddModelEndorsement(services.signer.sign_statement(expected))
+    )
+    await session.wait_for_round(has_quorum)
 
 
 async def store_model(session: RoundSession, model: Model) -> None:

@@ -9,11 +9,13 @@ from pathlib import Path
 import msgspec
 import structlog
 
+from cerise.config.cluster_version import CLUSTER_VERSION_5
 from cerise.errors import CeriseError
 from cerise.files import write_file_atomically
 from cerise.rounds.certificates import compute_digest
 from cerise.rounds.chunk_client import upload_chunks
 from cerise.rounds.log.commands import AddContribution, JoinRound, StoreLedger
+from cerise.rounds.operator.model_recovery import prepare_vote
 from cerise.rounds.operator.services import RoundSession
 from cerise.rounds.refusals import RefusedError
 from cerise.rounds.signing import Signed, decode_statement
@@ -105,6 +107,14 @@ def create_upload(session: RoundSession) -> Upload | None:
     services, cipher = session.services, session.cipher
     # A random choice never equals the recorded one, so the trainer runs once per round at most.
     services.record.record_choice("contribution", session.round_number, os.urandom(16))
+    # A gradient on a checkpoint must not enter an ordinary sum. Before version 5, holders would
+    # not notice if such updates left too few gradients in it.
+    if (
+        session.is_parent_substituted
+        and services.gradient_quorum is not None
+        and services.active_version >= CLUSTER_VERSION_5
+    ):
+        services.gradient_quorum.withheld_round = session.round_number
     update = services.trainer.compute_update(session.parent.state, session.round_number)
     if update is None:
         return None
@@ -131,9 +141,7 @@ def create_upload(session: RoundSession) -> Upload | None:
 
 def _prepare_vote(session: RoundSession) -> bytes:
     try:
-        return session.services.checkpoints.prepare_vote(
-            session.round_number, session.parent_digest
-        )
+        return prepare_vote(session.services, session.round_number, session.parent_digest)
     except (CeriseError, OSError) as error:
         _logger.error("cannot vote for the checkpoint", reason=str(error))
         return b""

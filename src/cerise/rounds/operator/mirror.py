@@ -33,6 +33,11 @@ class LogMirror:
         active = self.view.active
         return active if active and active.summary.round_number == round_number else None
 
+    def adopt_model(self, certificate: Certificate, statement: ModelStatement) -> None:
+        """Make a verified model the latest, unless a later one is known."""
+        if self.latest_model is None or statement.round_number > self.latest_model[1].round_number:
+            self.latest_model = (certificate, statement)
+
     async def follow_log(self) -> None:
         """Run for ever."""
         while True:
@@ -58,8 +63,7 @@ class LogMirror:
                         correction="if rounds abort, vote with `cerise model restore`",
                     )
             else:
-                if known is None or statement.round_number > known[1].round_number:
-                    self.latest_model = (certificate, statement)
+                self.adopt_model(certificate, statement)
         self.has_invalid_certificate = is_invalid
         self.view = view
         self.changes.notify_waiters()

@@ -7,6 +7,7 @@ import structlog
 
 from cerise.config.cluster_version import CLUSTER_VERSION_5
 from cerise.errors import CeriseError
+from cerise.learning.training.optimizer import ModelState
 from cerise.rounds import protocol
 from cerise.rounds.certificates import ModelStatement
 from cerise.rounds.chunk_client import list_missing_digests, upload_shared_chunks
@@ -56,18 +57,41 @@ async def wait_for_parent(services: OperatorServices, round_number: int) -> tupl
     """
     while True:
         with contextlib.suppress(CeriseError, OSError):
-            if services.models.is_latest_unavailable and (
-                logged := _decode_logged_statement(services)
-            ):
-                store, parent_digest = services.checkpoints, logged.training_file.digest
+            if (
+                services.models.is_latest_unavailable
+                and (logged := _decode_logged_statement(services))
                 # No parent digest is passed, because a vote for the lost model must not end.
-                if digest := await asyncio.to_thread(store.prepare_vote, round_number, b""):
-                    state = await asyncio.to_thread(store.load_state, digest)
-                    return await asyncio.to_thread(encode_model, state), parent_digest
+                and (digest := await asyncio.to_thread(prepare_vote, services, round_number, b""))
+            ):
+                state = await asyncio.to_thread(load_voted_state, services, digest)
+                return await asyncio.to_thread(encode_model, state), logged.training_file.digest
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(_VOTE_POLL_SECONDS):
                 parent = await services.models.wait_for_latest()
                 return parent, parent.training_file.digest
+
+
+def prepare_vote(services: OperatorServices, round_number: int, parent_digest: bytes) -> bytes:
+    """Return the digest that this round's header votes for, or empty bytes. Blocks.
+
+    Before cluster version 5, only a vote can bring back a model that the round log has lost.
+    """
+    if digest := services.checkpoints.prepare_vote(round_number, parent_digest):
+        return digest
+    newest = services.models.newest
+    if newest is None or services.active_version >= CLUSTER_VERSION_5:
+        return b""
+    logged, digest = _decode_logged_statement(services), newest.model.training_file.digest
+    is_lost = logged is None or logged.round_number < newest.round_number
+    return digest if is_lost and digest != parent_digest else b""
+
+
+def load_voted_state(services: OperatorServices, digest: bytes) -> ModelState:
+    """Return the newest model or the checkpoint with `digest`, or raise StorageError. Blocks."""
+    newest = services.models.newest
+    if newest is not None and newest.model.training_file.digest == digest:
+        return newest.model.state
+    return services.checkpoints.load_state(digest)
 
 
 def _decode_logged_statement(services: OperatorServices) -> ModelStatement | None:

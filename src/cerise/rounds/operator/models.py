@@ -10,6 +10,7 @@ import numpy as np
 import structlog
 
 from cerise.concurrency import ChangeSignal, map_concurrently
+from cerise.config.cluster_version import CLUSTER_VERSION_5
 from cerise.crypto import OpenedSum
 from cerise.errors import CeriseError
 from cerise.learning.model.compact import encode_compact_model
@@ -33,7 +34,7 @@ from cerise.rounds.links import AggregatorLinks
 from cerise.rounds.operator.mirror import LogMirror
 from cerise.rounds.operator.model_store import ModelStore
 from cerise.rounds.protocol import Bucket
-from cerise.rounds.signing import Certificate
+from cerise.rounds.signing import Certificate, decode_statement
 
 _RETRY_SECONDS = 1.0
 _logger = structlog.get_logger(__name__)
@@ -146,11 +147,15 @@ class ModelCache:
         return self._model
 
     async def follow_models(
-        self, serve_model: Callable[[Certificate, Model], Awaitable[None]]
+        self, serve_model: Callable[[Certificate, Model], Awaitable[None]], active_version: int
     ) -> None:
         """For ever: keep the latest model, and pass it to `serve_model`."""
         self.newest = await asyncio.to_thread(self._read_newest)
         await self._mirror.changes.wait_until(lambda: self._mirror.view.version >= 0)
+        # Before version 5, a recovered log cannot catch up with the stored model.
+        if self.newest is not None and active_version >= CLUSTER_VERSION_5:
+            stored = self.newest.certificate
+            self._mirror.adopt_model(stored, decode_statement(stored.payload, ModelStatement))
         if self._mirror.latest_model is None:
             self._model = await asyncio.to_thread(
                 lambda: encode_model(create_initial_state(self._layout))

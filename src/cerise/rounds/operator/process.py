@@ -109,7 +109,7 @@ class Operator:
                 self._context.stop_event.wait(),
                 self._model_server.run(),
                 services.mirror.follow_log(),
-                services.models.follow_models(self._serve_model),
+                services.models.follow_models(self._serve_model, services.active_version),
                 supply_latest_model(services, self._context),
                 monitor_model_quality(
                     services.models,

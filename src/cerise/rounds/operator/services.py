@@ -77,6 +77,10 @@ class RoundSession:
     def ciphertext_bucket(self) -> Bucket:
         return Bucket(self.round_number, "ciphertext")
 
+    @property
+    def is_parent_substituted(self) -> bool:
+        return self.parent.training_file.digest != self.parent_digest
+
     async def wait_for_round(self, predicate: Callable[[ActiveRound], object]) -> ActiveRound:
         """Return the round's untrusted state once `predicate` holds. The round's end cancels it."""
         mirror = self.services.mirror

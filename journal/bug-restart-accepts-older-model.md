@@ -1,0 +1,9 @@
+# Restarted operators accepted an older model as the latest
+
+KT15, recorded in the [security review](security-review.md). Dishonest aggregators could undo training whenever operators restarted.
+
+- **Cause.** An operator never goes back to an older model, but knew the latest only in memory.
+- **Fix.** From cluster version 5 it starts from the model on its disk. Under version 4 it [votes for that model](bug-unactivated-recovery-strands-model.md).
+- **Not fixed.** Aggregators can still present a certified model whose round they call aborted. They decide the outcome after the certificate exists, so no signature can show it.
+- **Cost.** If a forced recovery loses a publication that at most 4 operators saw, a restart no longer takes them back. docs/rounds.md has the step.
+- **Test.** `tests/rounds/simulation/test_model_recovery.py::test_restarted_operators_refuse_an_older_model`
