@@ -17,7 +17,7 @@ sums approached its mean gradient: cosine 0.57 after a day and 0.80 after 91.
 - **Cost.** An alliance learns only once 10 operators have about 110 training sites each. Each phase, and each restart of an operator, loses the
   first rounds of each kind. Withheld rounds are charged. If five or fewer operators keep the quorum over the others' restart, one round of each kind
   aborts. One dishonest operator can abort rounds by claiming a gradient while the others withhold theirs.
-- **What remains.** The activity decays over about ten rounds after the others' sites stop. An operator that is far larger than all others together
+- **What remains.** One sum after the others' sites stop (cosine 0.05). It was 11 sums and 0.17 until a fall of the median activity ended the quorum. An operator that is far larger than all others together
   dominates the sum. Members that report false activities count toward the quorum, and colluders can subtract their gradients.
   [The figures](../docs/performance/policy.md#an-operator-that-trains-alone) are from `benchmarks/policy_alone.py`.
 - **Tests.** `tests/rounds/simulation/test_single_operator_data.py` measures the gradients in each decrypted sum. Its earlier form
