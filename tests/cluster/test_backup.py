@@ -66,3 +66,16 @@ def test_backup_of_another_node_is_refused(operator: NodeDirectory, tmp_path: Pa
 
     with pytest.raises(InputError, match="use that node's backup"):
         restore_backup(tmp_path / "backup", NodeDirectory(operator.path.with_name("operator-op4")))
+
+
+@pytest.mark.parametrize("name", ["data.old", "old/data [1]"])
+def test_data_that_was_moved_away_is_omitted(operator, tmp_path, name):
+    (operator.data_directory / "keys").mkdir()
+    (operator.data_directory / "keys/epoch.share").write_bytes(b"secret share")
+    (operator.path / name).parent.mkdir(exist_ok=True)
+    operator.data_directory.rename(operator.path / name)
+
+    index = create_backup(operator, tmp_path / "backup")
+
+    assert "signing.key" in index.digests
+    assert not list((tmp_path / "backup").rglob("*.share"))

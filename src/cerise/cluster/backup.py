@@ -1,6 +1,7 @@
 """Backups of a node directory. A backup has the same layout, plus an index of checksums."""
 
 import fnmatch
+import glob
 import hashlib
 import sqlite3
 import time
@@ -73,8 +74,9 @@ def create_backup(directory: NodeDirectory, output_path: Path) -> BackupIndex:
             raft_backup.create_backup(
                 directory.raft_directory, NodeDirectory(path).raft_directory, group=group
             )
+        patterns = (*_EXCLUDED_PATTERNS, *map(glob.escape, _list_former_data_names(directory)))
         for prefix in ("", _CHECKPOINT_PREFIX):
-            for name in _list_files(directory.path, _EXCLUDED_PATTERNS, prefix):
+            for name in _list_files(directory.path, patterns, prefix):
                 _copy_live_file(directory.path / name, path / name)
         for name in _ROUND_FILE_NAMES:
             if (directory.path / name).exists():
@@ -140,6 +142,19 @@ def _restore_subdirectory(backup_path: Path, index: BackupIndex, prefix: str, ta
             raft_backup.restore_backup(
                 backup_path / raft_name, path / raft_name.removeprefix(prefix), group=group
             )
+
+
+def _list_former_data_names(directory: NodeDirectory) -> list[str]:
+    """Return the data directories that were moved aside, which can hold key shares."""
+    owner_paths = (
+        path
+        for child in directory.path.glob("*/")
+        if child != directory.data_directory
+        for path in child.rglob(directory.data_owner_path.name)
+    )
+    return [
+        path.parent.relative_to(directory.path).as_posix() for path in owner_paths if path.is_file()
+    ]
 
 
 def _list_files(root: Path, excluded_patterns: tuple[str, ...] = (), prefix: str = "") -> list[str]:
