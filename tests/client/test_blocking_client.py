@@ -2,6 +2,7 @@
 
 import asyncio
 import concurrent.futures
+import contextlib
 import multiprocessing
 import os
 import threading
@@ -173,3 +174,37 @@ def test_call_during_close_raises(credentials, monkeypatch):
         caller.start()
     caller.join(5)
     assert errors
+
+
+@pytest.mark.xfail(
+    reason="a parent does not know its children's shifts", raises=AssertionError, strict=True
+)
+def test_parent_does_not_acknowledge_its_childs_shift(credentials, events):
+    def book_shift():
+        start = datetime.now(UTC) + timedelta(hours=1)
+        end = start + timedelta(minutes=5)
+        client.request_shift(
+            ShiftRequest(
+                source="north", destination="south", power_kw=1, start=start, end=end, id=OLD_ID
+            )
+        )
+        time.sleep(30)
+
+    def stop_load(_shift):
+        events.put("callback")
+        if os.getpid() != process_id:
+            time.sleep(30)
+
+    process_id = os.getpid()
+    with Client(*credentials, on_revocation=stop_load) as client:
+        child = CONTEXT.Process(target=book_shift, daemon=True)
+        child.start()
+        read_event(events)
+        thread = client._get_thread()
+        revocation = Shift(OLD_ID, "revoked", "curtailed", source="north")
+        thread._loop.call_soon_threadsafe(thread.client._revocations.handle_revocation, revocation)
+        read_event(events)
+        with contextlib.suppress(AssertionError):
+            wait_until(lambda: not events.empty(), 5)
+        child.kill()
+    assert events.empty()

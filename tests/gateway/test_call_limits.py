@@ -1,13 +1,17 @@
 """No site can use up the calls of others."""
 
 import asyncio
+import functools
+import time
 from unittest import mock
 
 import pytest
 
 from cerise.errors import UnavailableError
 from cerise.gateway.services import MAX_CONCURRENT_SITE_CALL_COUNT, GatewayServices
+from cerise.gateway.site_connection import SiteConnection
 from cerise.protocol.control import ReadEvents
+from cerise.protocol.wire import SiteFrame, encode_frame
 from cerise.runtime.context import NodeContext
 from tests.support.clusters import create_cluster, issue_test_token
 from tests.support.event_loop import run_in_loop, wait_until_true
@@ -37,3 +41,29 @@ async def test_abandoned_calls_count_against_their_own_site_only(tmp_path):
         await services.execute_call(poller, ReadEvents())
     result.set_result(b"page")
     assert await tasks[-1] == await services.execute_call(poller, ReadEvents()) == b"page"
+
+
+@run_in_loop
+async def test_one_sites_frames_delay_no_other_site(tmp_path):
+    cluster = create_cluster(tmp_path)
+    with mock.patch("cerise.gateway.services.ReplicaGroup"):
+        context = NodeContext(cluster.get_node_directory("north-gateway-0"))
+        services = GatewayServices(context, lambda: None, lambda: None)
+    services.authenticate_token = lambda token: services.verifier.verify_signature(token.decode())
+    connections, site_indexes = [], []
+
+    def write_slowly(site_index, _data):
+        site_indexes.append(site_index)
+        time.sleep(0.002)
+
+    for site_index in [0] * 50 + [1]:
+        stream = mock.Mock(is_closed=False, descriptor=0)
+        connections.append(SiteConnection(services, set(), stream))
+        token = issue_test_token(cluster, site_index=site_index)
+        connections[-1].handle_data(encode_frame(SiteFrame.HELLO, token.encode()))
+        stream.write = functools.partial(write_slowly, site_index)
+    for connection in connections:
+        connection.handle_data(encode_frame(SiteFrame.PING))
+    await wait_until_true(lambda: len(site_indexes) == len(connections))
+
+    assert site_indexes.index(1) < 10

@@ -19,11 +19,17 @@ from cerise.protocol.control import Change, ControlCall, GetStatus, LineReport, 
 from cerise.protocol.health import RegionHealth
 from cerise.protocol.shifts import ShiftCodec
 from cerise.runtime.context import NodeContext
+from cerise.transport.scheduler import CallerScheduler
 
 # For each operator and token role, so that an operator's sites cannot block its control room.
 MAX_CONCURRENT_CALL_COUNT = 8
 # So that one site cannot block its operator's other sites.
 MAX_CONCURRENT_SITE_CALL_COUNT = 2
+
+
+def identify_caller(principal: Principal) -> tuple[int, TokenRole, int]:
+    """Return the key under which the holders of tokens share the gateway's time."""
+    return principal.operator_index, principal.role, principal.site_index
 
 
 def format_gateway_url(gateway: Node) -> str:
@@ -56,6 +62,8 @@ class GatewayServices:
         self.replicas = ReplicaGroup(context, self.dispatcher, self.revocations)
         self.request_flush = request_flush
         self.verifier = TokenVerifier(context.alliance, self.replicas.clock.get_time_seconds)
+        # For the reads of the binary protocol that the kernel does not take.
+        self.scheduler = CallerScheduler()
         self.site_connection_count = 0
         # Closed binary connections by FailureCode.
         self.failure_counts: Counter[str] = Counter()

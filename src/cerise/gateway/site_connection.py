@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections.abc import Hashable
 
 import msgspec
 
@@ -10,7 +11,7 @@ from cerise.errors import AuthorizationError, CeriseError, InputError, Unavailab
 from cerise.gateway.authorization import get_site_key
 from cerise.gateway.revocations import Subscription
 from cerise.gateway.senders import Sender
-from cerise.gateway.services import MAX_CONCURRENT_CALL_COUNT, GatewayServices
+from cerise.gateway.services import MAX_CONCURRENT_CALL_COUNT, GatewayServices, identify_caller
 from cerise.identity.principal import Principal, TokenRole
 from cerise.protocol import wire
 from cerise.protocol.control import ControlCall
@@ -51,6 +52,7 @@ class SiteConnection:
         "_services",
         "_stream",
         "_subscription",
+        "_unparsed",
     )
 
     def __init__(
@@ -66,10 +68,38 @@ class SiteConnection:
         self._sender: Sender | None = None
         self._subscription: Subscription | None = None
         self._sent_revision = 0
+        self._unparsed = b""
         self._call_tasks: list[asyncio.Task[None]] = []
 
     def handle_data(self, data: bytes) -> None:
-        """Process the complete frames in `data` and keep the rest."""
+        """Process the complete frames in `data`, now or in the caller's turn."""
+        is_deferred = bool(self._unparsed)
+        self._unparsed += data
+        if self._principal is None:
+            self._process_data()
+        elif not is_deferred:
+            scheduler, caller = self._services.scheduler, identify_caller(self._principal)
+            if scheduler.is_ready(caller):
+                scheduler.run_step(caller, self._process_data)
+            else:
+                self._stream.set_owner(NO_OWNER)
+                self._stream.set_reading_paused(True)
+                scheduler.defer_call(caller, lambda: self._resume_reading(caller))
+
+    def _resume_reading(self, caller: Hashable) -> None:
+        if not self._unparsed:
+            return
+        try:
+            self._stream.set_reading_paused(False)
+            self._services.scheduler.run_step(caller, self._process_data)
+            self._services.request_flush()
+        except Exception as error:
+            self._stream.abort()
+            context = {"message": "site connection failed", "exception": error}
+            asyncio.get_running_loop().call_exception_handler(context)
+
+    def _process_data(self) -> None:
+        data, self._unparsed = self._unparsed, b""
         try:
             payloads_by_size = self._handle_frames(data)
         except FrameError as error:
@@ -101,7 +131,7 @@ class SiteConnection:
         for task in self._call_tasks:
             task.cancel()
         self._connections.discard(self)
-        self._parser.limits = {}
+        self._parser.limits, self._unparsed = {}, b""
         if self._sender is not None:
             self._services.dispatcher.senders.disconnect_sender(self._sender)
         if self._subscription is not None:
@@ -118,7 +148,7 @@ class SiteConnection:
         """Close the connection unless it awaits something."""
         senders = self._services.dispatcher.senders
         has_requests = self._sender is not None and senders.get_open_count(self._sender)
-        if not (has_requests or self._call_tasks or self._parser.partial_frame):
+        if not (has_requests or self._call_tasks or self._unparsed or self._parser.partial_frame):
             self._stream.close()
 
     def check_token(self) -> None:

@@ -1,12 +1,10 @@
 """Assembles the endpoints."""
 
-import operator
-
 from cerise.gateway.http.lines import LineEndpoints
 from cerise.gateway.http.revocations import RevocationEndpoints
 from cerise.gateway.http.rounds import RoundEndpoints
 from cerise.gateway.http.shifts import ShiftEndpoints
-from cerise.gateway.services import GatewayServices
+from cerise.gateway.services import GatewayServices, identify_caller
 from cerise.identity.principal import Principal
 from cerise.transport.http.openapi import create_routes
 from cerise.transport.http.server import HttpApplication
@@ -32,5 +30,5 @@ def create_application(
     return HttpApplication(
         create_routes(endpoints, info),
         services.authenticate_token,
-        identify_caller=operator.attrgetter("operator_index", "role", "site_index"),
+        identify_caller=identify_caller,
     )

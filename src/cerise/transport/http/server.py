@@ -29,7 +29,7 @@ from cerise.transport.http.messages import (
     create_problem_response,
     encode_head,
 )
-from cerise.transport.http.scheduler import CallerScheduler
+from cerise.transport.scheduler import CallerScheduler
 from cerise.transport.streams import Stream
 
 MAX_HEAD_BYTES = 16_384
