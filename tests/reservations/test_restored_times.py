@@ -6,7 +6,7 @@ import pytest
 
 from cerise.protocol.codes import INTERVAL_MS, Flag, Kind, Reason, Status
 from cerise.protocol.control import SetLimit
-from cerise.protocol.events import merge_pages
+from cerise.protocol.events import FeedPosition, merge_pages
 from cerise.protocol.shifts import ShiftCodec
 from cerise.reservations.queries.events import read_events
 from tests.reservations.exports import read_export
@@ -66,7 +66,7 @@ def list_events(grid, region, cursor):
     machine = region.machine
     view = machine.store.create_view(machine.select_retained()._replace(after_timestamp=cursor))
     pages = {0: read_events(view, machine.get_register("timestamp"), 1000)}
-    batch = merge_pages(ShiftCodec(grid.alliance.topology), [cursor], pages, 100)
+    batch = merge_pages(ShiftCodec(grid.alliance.topology), [FeedPosition(cursor)], pages, 100)
     return [(event.shift.status, round(1000 * event.time.timestamp())) for event in batch.events]
 
 

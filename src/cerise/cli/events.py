@@ -19,7 +19,7 @@ from cerise.config.units import format_power
 from cerise.errors import UnavailableError
 from cerise.identity.principal import TokenRole
 from cerise.protocol.control import MAX_PAGE_ROW_COUNT
-from cerise.protocol.events import EventBatch, ShiftEvent, format_cursor, get_start_timestamps
+from cerise.protocol.events import EventBatch, ShiftEvent, format_cursor, get_start_positions
 from cerise.protocol.lines import select_directions
 
 _POLL_SECONDS = 0.25
@@ -93,7 +93,7 @@ def command(
     if follow and since is not None:
         # The cursor needs a position for every region.
         access.refresh_manifest()
-    start_cursor = format_cursor(get_start_timestamps(len(access.topology.regions), cursor, since))
+    start_cursor = format_cursor(get_start_positions(len(access.topology.regions), cursor, since))
     if selection["line"] is None:
         token = access.find_token(TokenRole.OPERATOR)
     else:

@@ -419,6 +419,9 @@ async def _acknowledge_routes(
         part = msgspec.structs.replace(change, change_id=f"{change.change_id}-{index}")
         while (await client.change_line(result.line, result.source, part)).status == "pending":
             pass
+    if errors and not change.preview:
+        # Only its source frees a shift, and that may be a region which did not answer.
+        results = [msgspec.structs.replace(each, status="pending") for each in results]
     return results, errors
 
 

@@ -324,17 +324,17 @@ class AsyncClient:
         if limit < 1:
             raise InputError(f"limit={limit} is too low; use at least 1")
         topology = self.alliance.topology
-        timestamps = events.get_start_timestamps(len(topology.regions), cursor, since)
+        positions = events.get_start_positions(len(topology.regions), cursor, since)
         if line is not None and source is None:
             raise InputError(f"line={line!r} has two directions; also pass the source region")
         direction = None if line is None else lines.find_direction(topology, line, source or "")
         shift_filter = control.ShiftFilter(direction=direction, include_refused=include_refused)
         calls = {
-            index: control.ReadEvents(filter=shift_filter, cursor=timestamps[index], limit=limit)
+            index: positions[index].create_call(shift_filter, limit)
             for index in self._select_regions(source)
         }
         pages, errors = await self._call_regions(calls, control.EventPage)
-        batch = events.merge_pages(self._tracker.codec, timestamps, pages, limit)
+        batch = events.merge_pages(self._tracker.codec, positions, pages, limit)
         return msgspec.structs.replace(batch, unavailable_regions=errors)
 
     async def scan_shifts(

@@ -1,5 +1,6 @@
 """Converts stored shifts to Arrow tables, without Python per row."""
 
+import time
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from datetime import datetime
@@ -18,11 +19,12 @@ from cerise.protocol.codes import (
     INTERVAL_SECONDS,
     SITE_INDEX_BITS,
     TIMESTAMP_COUNTER_BITS,
+    Flag,
     Reason,
     Status,
 )
 from cerise.protocol.control import KW_MS_PER_MWH, NOT_RELEASED_MS, ShiftFilter, ShiftPage
-from cerise.protocol.events import get_start_timestamps
+from cerise.protocol.events import get_start_positions
 from cerise.protocol.lines import get_operator_name
 from cerise.protocol.records import SHIFT_DTYPE, TERMS_DTYPE, Records
 from cerise.protocol.shifts import ShiftCodec, get_unix_seconds
@@ -89,7 +91,7 @@ class ExportQuery:
             start_interval=start_interval,
             end_interval=end_interval,
             include_refused=self.include_refused,
-            after_timestamp=get_start_timestamps(1, None, self.since)[0] or None,
+            after_timestamp=get_start_positions(1, None, self.since)[0].timestamp or None,
         )
 
     def select_rows(self, page: bytes) -> tuple[Records, NDArray[np.float64]]:
@@ -139,6 +141,9 @@ class ExportQuery:
         if self.moment is not None:
             moment_ms = _convert_to_ms(self.moment, 0)
             held_end_ms = np.maximum(end_ms, np.minimum(released_ms, window_end_ms))
+            if moment_ms >= time.time_ns() // 1_000_000:
+                # The owner of the exported line has freed it, although other lines may be held.
+                held_end_ms = np.where(rows["flags"] & Flag.ATTESTED.value, end_ms, held_end_ms)
             is_selected = was_accepted & (start_ms <= moment_ms) & (moment_ms < held_end_ms)
         return is_selected, self._measure_energy(rows, start_ms, end_ms) * was_accepted
 

@@ -207,13 +207,14 @@ class ReadEvents(Call, frozen=True, kw_only=True):
 
     Each row is one event: the shift as it was decided (`ended_timestamp` is 0), or as it was
     cancelled, revoked or attested. The event's timestamp is the larger of the row's two.
-    `cursor=None` starts from now, and 0 after the last deleted event. Any other cursor that deleted
-    events follow is refused.
+    `cursor=None` starts from now, and 0 at the oldest retained event. Any other cursor that deleted
+    events follow is refused, unless `deletion_mark` shows that the reader started without them.
     """
 
     filter: ShiftFilter = ShiftFilter()
     cursor: int | None = 0
     limit: int = MAX_PAGE_ROW_COUNT
+    deletion_mark: int = 0
 
 
 class ReadTotals(Call, frozen=True, kw_only=True):
@@ -276,6 +277,9 @@ class EventPage(msgspec.Struct, frozen=True):
     terms: bytes = b""
     # By row index, the line direction that an attestation has freed. The row reads as revoked.
     attested_directions: dict[int, int] = {}
+    # For the next call. It grows with each deletion, and is 0 if no deleted event follows the
+    # call's cursor. Release 0.3.0 sends none.
+    deletion_mark: int | None = None
 
 
 class GetStatus(Call, frozen=True, kw_only=True):

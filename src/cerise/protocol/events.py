@@ -4,6 +4,7 @@ import re
 import struct
 from collections.abc import Mapping
 from datetime import datetime
+from typing import NamedTuple
 
 import msgspec
 
@@ -11,15 +12,16 @@ from cerise.config.topology import MAX_REGION_COUNT
 from cerise.config.units import parse_time_seconds
 from cerise.errors import InputError
 from cerise.protocol.codes import TIMESTAMP_COUNTER_BITS
-from cerise.protocol.control import EventPage
+from cerise.protocol.control import EventPage, ReadEvents, ShiftFilter
 from cerise.protocol.lines import get_timestamp_time, split_site_key
 from cerise.protocol.shifts import Shift, ShiftCodec, get_unix_seconds
 from cerise.protocol.terms import ShiftTerms, decode_terms
 from cerise.protocol.wire import RESPONSE_RECORD, ShiftResponse
 
 _CURSOR_PREFIX = "v1"
+_NUMBER_PATTERN = "([0-7][0-9a-f]{15}|[0-9a-f]{1,15})"
 _CURSOR_PATTERN = (
-    rf"{_CURSOR_PREFIX}(\.([0-7][0-9a-f]{{15}}|[0-9a-f]{{1,15}})){{1,{MAX_REGION_COUNT}}}"
+    rf"{_CURSOR_PREFIX}(\.{_NUMBER_PATTERN}(-{_NUMBER_PATTERN})?){{1,{MAX_REGION_COUNT}}}"
 )
 _MAX_TIMESTAMP = 2**63 - 1
 # The layout of `records.SHIFT_DTYPE`: an answer, `decided_timestamp` and `ended_timestamp`.
@@ -48,15 +50,33 @@ class EventBatch(msgspec.Struct, frozen=True):
     unavailable_regions: dict[str, str] = {}
 
 
-def format_cursor(timestamps: list[int]) -> str:
-    """Return the cursor that holds one timestamp for each region."""
-    return ".".join([_CURSOR_PREFIX, *(f"{timestamp:x}" for timestamp in timestamps)])
+class FeedPosition(NamedTuple):
+    """A reader's position in one region's feed."""
+
+    timestamp: int = 0
+    deletion_mark: int = 0
+
+    def create_call(self, shift_filter: ShiftFilter, limit: int) -> ReadEvents:
+        return ReadEvents(
+            filter=shift_filter,
+            cursor=self.timestamp,
+            limit=limit,
+            deletion_mark=self.deletion_mark,
+        )
 
 
-def get_start_timestamps(
+def format_cursor(positions: list[FeedPosition]) -> str:
+    """Return the cursor that holds one position for each region."""
+    parts = (
+        f"{timestamp:x}-{mark:x}" if mark else f"{timestamp:x}" for timestamp, mark in positions
+    )
+    return ".".join([_CURSOR_PREFIX, *parts])
+
+
+def get_start_positions(
     region_count: int, cursor: str | None, since: str | datetime | None
-) -> list[int]:
-    """Return each region's timestamp at `cursor` or at the time `since`, and otherwise 0."""
+) -> list[FeedPosition]:
+    """Return each region's position at `cursor` or at the time `since`, by default the oldest."""
     if since is not None:
         if cursor is not None:
             raise InputError("since and cursor exclude each other; pass one of them")
@@ -66,13 +86,14 @@ def get_start_timestamps(
             else get_unix_seconds("since", since)
         )
         timestamp = (round(seconds * 1e6) // 1000 << TIMESTAMP_COUNTER_BITS) - 1
-        return [min(max(timestamp, 0), _MAX_TIMESTAMP)] * region_count
+        return [FeedPosition(min(max(timestamp, 0), _MAX_TIMESTAMP))] * region_count
     if cursor is not None and re.fullmatch(_CURSOR_PATTERN, cursor) is None:
         raise InputError(
             f"cursor={cursor[:64]!r} is not a {_CURSOR_PREFIX} cursor; pass the cursor of an event"
         )
-    timestamps = [] if cursor is None else [int(text, 16) for text in cursor.split(".")[1:]]
-    return timestamps + [0] * (region_count - len(timestamps))
+    parts = [] if cursor is None else cursor.split(".")[1:]
+    positions = [FeedPosition(*(int(text, 16) for text in part.split("-"))) for part in parts]
+    return positions + [FeedPosition()] * (region_count - len(positions))
 
 
 def _get_event_time(page: EventPage, row_index: int, timestamp: int) -> datetime:
@@ -81,7 +102,10 @@ def _get_event_time(page: EventPage, row_index: int, timestamp: int) -> datetime
 
 
 def merge_pages(
-    codec: ShiftCodec, start_timestamps: list[int], pages: Mapping[int, EventPage], limit: int
+    codec: ShiftCodec,
+    start_positions: list[FeedPosition],
+    pages: Mapping[int, EventPage],
+    limit: int,
 ) -> EventBatch:
     """Return the `limit` oldest events of `pages`, which are by region index."""
     rows = sorted(
@@ -91,11 +115,20 @@ def merge_pages(
             _SHIFT_RECORD.iter_unpack(page.rows[: limit * _SHIFT_RECORD.size])
         )
     )
-    timestamps = list(start_timestamps)
+    positions = list(start_positions)
+
+    def advance_position(region_index: int, timestamp: int) -> None:
+        timestamp = max(timestamp, positions[region_index].timestamp)
+        positions[region_index] = FeedPosition(timestamp, pages[region_index].deletion_mark or 0)
+
+    for region_index, page in pages.items():
+        if page.deletion_mark is not None:
+            # A timestamp of 0 would skip the events that are deleted before the next call.
+            advance_position(region_index, 1)
     unread_counts = {index: len(page.rows) // _SHIFT_RECORD.size for index, page in pages.items()}
     events = []
     for timestamp, region_index, row_index, fields in rows[:limit]:
-        timestamps[region_index] = timestamp
+        advance_position(region_index, timestamp)
         unread_counts[region_index] -= 1
         response = ShiftResponse(*fields[:-2])
         operator, site_index = split_site_key(codec.topology, response.site_key)
@@ -105,10 +138,10 @@ def merge_pages(
         direction = pages[region_index].attested_directions.get(row_index)
         line = None if direction is None else codec.get_line_name(direction)
         events.append(
-            ShiftEvent(time, format_cursor(timestamps), operator, site_index, shift, terms, line)
+            ShiftEvent(time, format_cursor(positions), operator, site_index, shift, terms, line)
         )
     for region_index, page in pages.items():
         if not unread_counts[region_index]:
-            timestamps[region_index] = max(timestamps[region_index], page.next_cursor)
+            advance_position(region_index, page.next_cursor)
     has_more = any(unread_counts.values()) or any(page.has_more for page in pages.values())
-    return EventBatch(events, format_cursor(timestamps), has_more)
+    return EventBatch(events, format_cursor(positions), has_more)

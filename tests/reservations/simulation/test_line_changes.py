@@ -3,16 +3,26 @@
 import asyncio
 from datetime import UTC, datetime, timedelta
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
 from cerise.cli.client_options import parse_change_window
 from cerise.cli.line import _acknowledge_routes
+from cerise.client.export import ExportQuery
 from cerise.errors import InputError, UnavailableError
 from cerise.protocol.changes import ClosureChange, LimitChange, SiteAcknowledgement, encode_change
 from cerise.protocol.codes import Kind
-from cerise.protocol.control import AcknowledgeSite, AttestStopped, ListLines, SetLimit
+from cerise.protocol.control import (
+    AcknowledgeSite,
+    AttestStopped,
+    ListLines,
+    ReadTotals,
+    ScanShifts,
+    SetLimit,
+    ShiftFilter,
+)
 from cerise.protocol.lines import describe_lines, describe_result, find_direction
 from cerise.protocol.shifts import get_interval_start
 from cerise.reservations.node import line_service
@@ -26,6 +36,7 @@ from tests.reservations.support import (
     CENTRAL_TO_NORTH,
     CENTRAL_TO_SOUTH,
     NORTH,
+    NORTH_TO_CENTRAL,
     SOUTH,
     create_change,
 )
@@ -145,10 +156,12 @@ def test_acknowledgement_on_a_transit_line_counts_no_shift():
     assert result.shift_count == 0 and get_line_status(grid).pending
 
 
-def acknowledge_routes(grid, site_index):
+def acknowledge_routes(grid, site_index, silent_source=None):
     topology = grid.alliance.topology
 
     async def change_line(line, source, change):
+        if source == silent_source:
+            raise UnavailableError("no answer")
         call = encode_change(topology, find_direction(topology, line, source), change)
         result = call_leader(grid, call, region=topology.get_region_index(source))
         assert not isinstance(result, InputError)
@@ -258,3 +271,50 @@ def test_relative_times_of_a_change_are_exact():
     assert earliest <= start <= datetime.now(UTC) + timedelta(seconds=1946)
     assert (end - start).total_seconds() == pytest.approx(420, abs=1e-3)
     assert parse_change_window("now", None, "5m")[0] is None
+
+
+def test_transit_export_awaits_the_outcome_of_an_accepted_shift():
+    grid = SimulatedGrid(0)
+    shift = grid.request_shift(NORTH, SOUTH, 300)
+    grid.simulation.run_until(lambda: grid.get_machine(SOUTH).get_register("open_count"))
+    grid.simulation.network.partition(
+        grid.groups[NORTH].node_names, grid.groups[CENTRAL].node_names, True
+    )
+    grid.simulation.run_until(lambda: shift.is_running)
+    line = ShiftFilter(direction=CENTRAL_TO_SOUTH)
+
+    for call in (ReadTotals(filter=line), ScanShifts(filter=line)):
+        assert isinstance(call_leader(grid, call), UnavailableError)
+    past = ScanShifts(filter=replace(line, end_interval=START_INTERVAL))
+    assert call_leader(grid, past).rows == b""
+    grid.simulation.call_later(0.1, grid.simulation.network.heal)
+    assert len(call_leader(grid, ReadTotals(filter=line)).totals) > 0
+
+
+def test_export_at_omits_a_shift_only_from_its_attested_line():
+    grid, shift = create_booked_grid()
+    call_leader(grid, create_change(SetLimit, limit_kw=0, curtail=True))
+    grid.simulation.run_for(1)
+    change = create_change(
+        AttestStopped, NORTH_TO_CENTRAL, operator_index=0, site_index=shift.site_key
+    )
+    call_leader(grid, change, region=NORTH)
+    query = ExportQuery(moment=get_interval_start(START_INTERVAL + 2))
+
+    def count_rows(direction, region):
+        page = call_leader(grid, ScanShifts(filter=query.create_filter(direction)), region=region)
+        with mock.patch("time.time_ns", return_value=grid.get_time_ms() * 1_000_000):
+            return len(query.measure_page(page)[0])
+
+    assert count_rows(NORTH_TO_CENTRAL, NORTH) == 0
+    assert count_rows(None, NORTH) == count_rows(CENTRAL_TO_SOUTH, CENTRAL) == 1
+
+
+def test_acknowledgement_is_pending_while_the_source_does_not_answer():
+    grid, shift = create_booked_grid()
+    call_leader(grid, create_change(SetLimit, limit_kw=0, curtail=True))
+    grid.simulation.run_for(1)
+
+    results, _ = acknowledge_routes(grid, shift.site_key, silent_source="region0")
+
+    assert [each.status for each in results] == ["pending"]

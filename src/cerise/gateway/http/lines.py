@@ -117,17 +117,16 @@ class LineEndpoints:
         services = self._services
         topology = services.codec.topology
         query = request.parse_query(_EventQuery)
-        timestamps = events.get_start_timestamps(len(topology.regions), query.cursor, query.since)
+        positions = events.get_start_positions(len(topology.regions), query.cursor, query.since)
         direction = None
         if query.line is not None:
             direction = lines.find_direction(topology, query.line, services.region_name)
-        call = control.ReadEvents(
-            filter=control.ShiftFilter(direction=direction, include_refused=query.include_refused),
-            cursor=timestamps[services.region_index],
-            limit=query.limit,
+        call = positions[services.region_index].create_call(
+            control.ShiftFilter(direction=direction, include_refused=query.include_refused),
+            query.limit,
         )
         pages = {services.region_index: await self._execute_call(request, call, control.EventPage)}
-        batch = events.merge_pages(services.codec, timestamps, pages, query.limit)
+        batch = events.merge_pages(services.codec, positions, pages, query.limit)
         return Response(msgspec.json.encode(batch))
 
     async def _execute_call(

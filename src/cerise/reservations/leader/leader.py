@@ -98,6 +98,7 @@ class RegionLeader:
         self.clock_state = raft.get_clock_state()
         self._changes: list[LineChange] = []
         self._change_callbacks: deque[tuple[LineChange, ChangeCallback]] = deque()
+        self._tick_callbacks: list[Callable[[bool], None]] = []
         self._hints = create_hints(NO_DIRECTION)
         self._hints_reference = create_reference(self._hints)
         self._unlogged_hints: dict[int, bytes] = {}
@@ -147,6 +148,16 @@ class RegionLeader:
         self.queries.close()
         for _, callback in self._change_callbacks:
             callback(None)
+        self._run_tick_callbacks(is_leading=False)
+
+    def call_at_next_tick(self, callback: Callable[[bool], None]) -> None:
+        """Call back with True at the next tick, or with False if leadership ends before it."""
+        self._tick_callbacks.append(callback)
+
+    def _run_tick_callbacks(self, *, is_leading: bool) -> None:
+        callbacks, self._tick_callbacks = self._tick_callbacks, []
+        for callback in callbacks:
+            callback(is_leading)
 
     def add_requests(self, gateway_index: int, payload: bytes) -> None:
         """Add a gateway's frame to the open batch, or reject the requests that cannot be served."""
@@ -288,6 +299,7 @@ class RegionLeader:
                 self._directives.append(directive)
         self._revocations.send_next_rows()
         self._cold_requests.handle_tick()
+        self._run_tick_callbacks(is_leading=True)
         for cold_messages in self._cold_messages.values():
             cold_messages.handle_tick(now)
         if self._searches.has_requests():

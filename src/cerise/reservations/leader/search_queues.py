@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from cerise.protocol.codes import SITE_INDEX_BITS
+from cerise.protocol.codes import SITE_INDEX_BITS, Kind
 from cerise.protocol.records import REQUEST_DTYPE, Records, view_bytes
 from cerise.reservations.host import ReplicaHost
 from cerise.reservations.kernels.planning import estimate_work
@@ -63,6 +63,12 @@ class SearchQueues:
             self._budget_ns -= total_ns
             return payload
         is_expensive = work_ns > _MAX_FREE_WORK_NS
+        # A site's cheap request must not overtake its expensive ones, nor the reverse.
+        queued = [group.requests["site_key"] for queue in self._queues.values() for group in queue]
+        site_keys = np.concatenate([requests["site_key"][is_expensive], *queued])
+        is_expensive |= (requests["kind"] == Kind.RESERVE) & np.isin(
+            requests["site_key"], site_keys
+        )
         operator_indexes = requests["site_key"] >> SITE_INDEX_BITS
         for operator_index in set(operator_indexes[is_expensive].tolist()):
             is_member = is_expensive & (operator_indexes == operator_index)

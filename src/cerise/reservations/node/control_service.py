@@ -1,5 +1,8 @@
 """Serves the calls of `cerise.protocol.control` on one replica."""
 
+from collections.abc import Callable
+from functools import partial
+
 from msgspec.structs import replace
 
 from cerise.config.units import format_time
@@ -10,9 +13,12 @@ from cerise.raft.core.clock import MAX_TIME_ERROR_MS, UNUSABLE_CLOCK_STATES
 from cerise.reservations.leader.leader import RegionLeader
 from cerise.reservations.node.line_service import prepare_change, report_lines, serve_change
 from cerise.reservations.node.replica import Replica
-from cerise.reservations.queries.jobs import Query, create_job
+from cerise.reservations.queries.jobs import Query, create_job, select_undecided_shifts
 from cerise.reservations.queries.scheduler import Caller, Reply
 from cerise.reservations.state.state_machine import StateMachine
+
+_TICKS_PER_OUTCOME_SCAN = 5
+_MAX_OUTCOME_TICK_COUNT = 100
 
 
 def handle_call(replica: Replica, call: control.ControlCall, reply: Reply) -> None:
@@ -94,9 +100,15 @@ def _serve_call(
                 "the region's new leader awaits votes on shifts that may have been accepted; "
                 "repeat the export once the other regions are reachable"
             )
-        leader.queries.add_query(
-            _identify_caller(call.filter), lambda: create_job(machine, call), reply
-        )
+
+        def add_query() -> None:
+            caller = _identify_caller(call.filter)
+            leader.queries.add_query(caller, lambda: create_job(machine, call), reply)
+
+        if is_export and call.filter.direction is not None and not call.cursor:
+            _await_outcomes(machine, leader, call.filter, add_query, reply)
+        else:
+            add_query()
     elif isinstance(call, control.LineChange):
         if leader.clock_state in UNUSABLE_CLOCK_STATES:
             raise UnavailableError(
@@ -111,6 +123,39 @@ def _serve_call(
         # A limit would be reported as in force although bookings yet to be restored exceed it.
         _check_rebuilt(machine, "change")
         serve_change(machine, leader, change, reply)
+
+
+def _await_outcomes(
+    machine: StateMachine,
+    leader: RegionLeader,
+    shift_filter: control.ShiftFilter,
+    add_query: Callable[[], None],
+    reply: Reply,
+) -> None:
+    """Call `add_query` once no shift that its source may have accepted by now is undecided here."""
+
+    def list_keys() -> set[tuple[int, ...]]:
+        rows = select_undecided_shifts(machine, shift_filter)
+        return set(rows[["id_high", "id_low", "site_key", "source"]].tolist())
+
+    def check_outcomes(tick_count: int, is_leading: bool) -> None:
+        if not is_leading or tick_count > _MAX_OUTCOME_TICK_COUNT:
+            reply(
+                UnavailableError(
+                    "the line's region awaits the outcome of shifts that may have been accepted; "
+                    "repeat the export once their source regions are reachable"
+                )
+            )
+            return
+        if tick_count % _TICKS_PER_OUTCOME_SCAN == 0:
+            awaited_keys.intersection_update(list_keys())
+        if awaited_keys:
+            leader.call_at_next_tick(partial(check_outcomes, tick_count + 1))
+        else:
+            add_query()
+
+    awaited_keys = list_keys()
+    check_outcomes(1, is_leading=True)
 
 
 def _check_caller_time(time_ms: int, change: control.SetLimit) -> None:

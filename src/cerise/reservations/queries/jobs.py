@@ -7,9 +7,12 @@ from collections.abc import Callable
 from datetime import UTC, datetime
 from functools import partial
 
+import numpy as np
+from msgspec.structs import replace
+
 from cerise.errors import InputError
 from cerise.protocol import control
-from cerise.protocol.codes import INTERVAL_SECONDS, TIMESTAMP_COUNTER_BITS
+from cerise.protocol.codes import INTERVAL_SECONDS, TIMESTAMP_COUNTER_BITS, Flag, Status
 from cerise.protocol.records import SHIFT_DTYPE, Records, view_bytes
 from cerise.reservations.kernels.scanning import ANY, MAX_INTEGER, REFUSED_MASK, Selection
 from cerise.reservations.kernels.source_times import encode_release_times, move_times_to_timestamps
@@ -20,6 +23,7 @@ from cerise.reservations.records import ATTESTATION_STATUS, convert_to_public, e
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.state.validation import check_range
 from cerise.reservations.store.sealed_file import MIN_KEY, Key
+from cerise.reservations.store.view import select_rows
 
 Query = control.ScanShifts | control.ReadEvents | control.ReadTotals
 
@@ -43,6 +47,14 @@ def create_job(machine: StateMachine, call: Query) -> Job:
     remaining = selection._replace(start_interval=max(selection.start_interval, call.cursor or ANY))
     view = machine.store.create_totals_view(remaining)
     return partial(read_totals_page, view, selection.start_interval)
+
+
+def select_undecided_shifts(machine: StateMachine, shift_filter: control.ShiftFilter) -> Records:
+    """Return the shifts of `shift_filter` whose outcome this region awaits from their source."""
+    selection = _create_selection(machine.region, shift_filter)
+    selection = selection._replace(status_mask=1 << Status.PENDING, after_timestamp=ANY)
+    rows = select_rows(machine.store.live_rows, selection)
+    return rows.compress(rows["source"] != machine.region)
 
 
 def _create_selection(region: int, shift_filter: control.ShiftFilter) -> Selection:
@@ -90,11 +102,17 @@ def _create_scan_job(machine: StateMachine, call: control.ScanShifts, selection:
             "refusals for this period were deleted after refusal_retention_seconds; there is data "
             f"from {_format_time_after(zone.max_timestamp)}, so pass at least that time as --since"
         )
-    return partial(_read_shift_page, machine.store.create_page_reader(selection, start_key))
+    read_page = machine.store.create_page_reader(selection, start_key)
+    return partial(_read_shift_page, read_page, is_for_line=selection.direction != ANY)
 
 
-def _read_shift_page(read_page: Callable[[], tuple[Records, Key | None]]) -> control.ShiftPage:
+def _read_shift_page(
+    read_page: Callable[[], tuple[Records, Key | None]], *, is_for_line: bool
+) -> control.ShiftPage:
     rows, next_key = read_page()
+    if not is_for_line:
+        # The flag concerns only the line that this region owns.
+        rows["flags"] &= ~np.uint8(Flag.ATTESTED)
     if (is_record := rows["status"] == ATTESTATION_STATUS).any():
         rows = rows.compress(~is_record)
     move_times_to_timestamps(rows)
@@ -113,16 +131,31 @@ def _create_events_job(
     selection = selection._replace(
         after_timestamp=timestamp if call.cursor is None else call.cursor
     )
+    deletion_mark = 0
     if zone := machine.store.find_deleted_zone(selection):
-        if call.cursor != 0:
+        deletion_mark = _compute_deletion_mark(machine, selection)
+        if call.cursor != 0 and deletion_mark > call.deletion_mark:
             raise InputError(
                 "events after this cursor were deleted after their retention; there is data from "
                 f"{_format_time_after(zone.max_timestamp)}, so pass that or a later time as since"
             )
-        selection = selection._replace(after_timestamp=zone.max_timestamp)
     old_timestamp = machine.store.file_set.max_unfiltered_timestamp
     is_wide = selection.operator_index == ANY and machine.store.has_many_live_rows
     if is_wide and selection.after_timestamp < old_timestamp:
         selection = selection._replace(last_timestamp=old_timestamp)
     limit = min(call.limit, control.MAX_PAGE_ROW_COUNT)
-    return partial(read_events, machine.store.create_view(selection), timestamp, limit)
+    view = machine.store.create_view(selection)
+    return lambda: replace(read_events(view, timestamp, limit), deletion_mark=deletion_mark)
+
+
+def _compute_deletion_mark(machine: StateMachine, selection: Selection) -> int:
+    """Return a positive number that grows as shifts or refusals of `selection` are deleted."""
+    zones = (
+        machine.store.find_deleted_zone(
+            selection._replace(after_timestamp=ANY, status_mask=selection.status_mask & mask)
+        )
+        for mask in (REFUSED_MASK, ~REFUSED_MASK)
+    )
+    return 1 + sum(
+        (zone.max_timestamp >> TIMESTAMP_COUNTER_BITS) + zone.end_interval for zone in zones if zone
+    )

@@ -1,0 +1,78 @@
+"""The event feed of a region that has deleted shifts or refusals."""
+
+import pytest
+
+from cerise.errors import InputError
+from cerise.protocol.codes import INTERVAL_MS
+from cerise.protocol.control import ShiftFilter
+from cerise.protocol.events import get_start_positions, merge_pages
+from cerise.protocol.shifts import ShiftCodec
+from cerise.reservations.queries.jobs import create_job
+from tests.reservations.scripted import START_INTERVAL, ScriptedGrid
+from tests.reservations.support import CENTRAL, NORTH, SOUTH
+
+DISTANT_INTERVAL = START_INTERVAL + 400
+
+
+def create_grid():
+    return ScriptedGrid(
+        admission_window_seconds=5, refusal_retention_seconds=5, retention_seconds=5
+    )
+
+
+def read_event(grid, cursor=None, **fields):
+    positions = get_start_positions(len(grid.regions), cursor, None)
+    pages = {
+        each.index: create_job(each.machine, position.create_call(ShiftFilter(**fields), 1))()
+        for each, position in zip(grid.regions, positions, strict=True)
+    }
+    return merge_pages(ShiftCodec(grid.alliance.topology), positions, pages, 1)
+
+
+def book_retained_shift(grid, region, power_kw):
+    grid.book_shift(
+        grid.regions[region], grid.regions[SOUTH], power_kw, start_interval=DISTANT_INTERVAL
+    )
+    grid.regions[region].take_snapshot()
+
+
+def delete_past_rows(grid):
+    for _ in range(3):
+        grid.regions[CENTRAL].take_snapshot()
+        grid.time_ms += 10 * INTERVAL_MS
+        grid.regions[CENTRAL].commit()
+
+
+@pytest.mark.parametrize("include_refused", [False, True])
+def test_feed_keeps_the_events_of_retained_shifts(include_refused):
+    grid = create_grid()
+    for power_kw in (1, 2):
+        book_retained_shift(grid, CENTRAL, power_kw)
+    grid.decide(
+        grid.regions[CENTRAL], grid.create_request(SOUTH, 500_000 if include_refused else 3)
+    )
+    delete_past_rows(grid)
+
+    (first,) = read_event(grid, include_refused=include_refused).events
+    (second,) = read_event(grid, first.cursor, include_refused=include_refused).events
+
+    assert (first.shift.power_kw, second.shift.power_kw) == (1, 2)
+
+
+@pytest.mark.parametrize("first_region", [NORTH, CENTRAL])
+@pytest.mark.parametrize("has_earlier_deletion", [False, True])
+def test_cursor_is_refused_once_a_later_event_is_deleted(first_region, has_earlier_deletion):
+    grid = create_grid()
+    book_retained_shift(grid, first_region, 1)
+    grid.time_ms += 1000
+    if has_earlier_deletion:
+        grid.decide(grid.regions[CENTRAL], grid.create_request(SOUTH, 2))
+        delete_past_rows(grid)
+    grid.decide(
+        grid.regions[CENTRAL], grid.create_request(SOUTH, 3, grid.time_ms // INTERVAL_MS + 1)
+    )
+    cursor = read_event(grid).cursor
+    delete_past_rows(grid)
+
+    with pytest.raises(InputError, match="were deleted"):
+        read_event(grid, cursor)
