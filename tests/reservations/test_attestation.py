@@ -297,3 +297,24 @@ def test_search_reads_only_open_shifts(grid, monkeypatch, max_carried_row_count)
 
     assert settled_files
     assert _create_search(central.machine, attestation, 0)().shift_count == 1
+
+
+@pytest.mark.parametrize("release", ["acknowledge", "attest"])
+def test_replacement_is_pending_until_every_line_of_its_base_is_free(release):
+    grid = ScriptedGrid()
+    north, central, south = grid.regions
+    first = grid.book_shift(north, south, 300)
+    second = grid.book_shift(north, south, 300, replaces=first)
+    attestation = create_directives(Kind.ATTEST, north.index, first)
+    north.commit(directives=attestation)
+
+    response = grid.decide(north, grid.create_request(south.index, 300, replaces=second))
+
+    assert response["reason"] == Reason.REPLACEMENT_PENDING
+    if release == "attest":
+        central.commit(directives=attestation)
+    else:
+        north.submit(first, Kind.ACKNOWLEDGE_REVOCATION)
+    grid.exchange_messages()
+    grid.book_shift(north, south, 300, replaces=second)
+    assert central.get_reserved_kw(CENTRAL_TO_SOUTH) == 300

@@ -79,3 +79,18 @@ def test_curtailment_revokes_the_last_accepted_shift():
     grid.decide(central, second)
     curtail_line(central, 500)
     assert central.get_status(first) == Status.ACCEPTED
+
+
+def test_late_request_does_not_revoke_a_finished_shift():
+    grid = ScriptedGrid()
+    north, central, south = grid.regions
+    shift = grid.book_shift(north, south, 300, start_interval=START_INTERVAL + 1)
+    curtail_line(central, 0)
+    for _ in range(900):
+        grid.time_ms += 1000
+        north.commit()
+        central.commit()
+
+    grid.exchange_messages()
+
+    assert (north.get_status(shift), grid.count_open_shifts()) == (Status.ACCEPTED, 0)

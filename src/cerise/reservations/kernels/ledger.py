@@ -8,6 +8,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from cerise.config.cluster_version import CLUSTER_VERSION_5
 from cerise.config.sharing import UNLIMITED_PERCENT
 from cerise.jit import compile_cold_subroutine, compile_subroutine
 from cerise.protocol.codes import Status
@@ -24,6 +25,7 @@ from cerise.reservations.kernels.shifts import (
     ATTESTED_FLAG,
     CURTAILING_FLAG,
     count_hops,
+    get_attested_mask,
     get_end_interval,
     get_operator_index,
     is_holding,
@@ -107,6 +109,8 @@ def set_booking(state: State, shift: Record, status: Any, flags: Any, power_kw: 
 
     direction = find_owned_direction(state.ledger, shift)
     if direction < 0 or _measure_usage(shift) == old_usage:
+        if is_paired(shift) and registers.entry_version >= CLUSTER_VERSION_5:
+            _unpair_if_released(state, shift)
         return
     if old_status == 0 and registers.site_share_percent < UNLIMITED_PERCENT:
         shift.counts_for_site = get_end_interval(shift) > registers.first_shared_interval
@@ -166,6 +170,28 @@ def _add_usage(
             cell.revoked_kw += revoked_kw
 
 
+@compile_subroutine
+def _load_paired_shift(state: State, shift: Record) -> Record:
+    key = Key(shift.paired_id_high, shift.paired_id_low, shift.site_key)
+    return state.table.rows[load_row(state, key, np.int64(shift.source))]
+
+
+@compile_cold_subroutine
+def _unpair_if_released(state: State, shift: Record) -> None:
+    """End the pair of `shift` once that holds no line which this region answers for."""
+    registers = state.registers[0]
+    # The source must admit no further replacement while another region may still have the pair.
+    holds_other_line = (
+        registers.entry_version >= CLUSTER_VERSION_5
+        and shift.source == registers.region
+        and is_holding(shift)
+        and get_attested_mask(shift) != (1 << count_hops(shift.route)) - 1
+    )
+    if not (_holds_owned_line(shift) or holds_other_line):
+        set_paired_shift(state, _load_paired_shift(state, shift), np.uint64(0), np.uint64(0))
+        set_paired_shift(state, shift, np.uint64(0), np.uint64(0))
+
+
 @compile_cold_subroutine
 def _update_shared_usage(state: State, shift: Record, direction: int, old_usage: Usage) -> None:
     """Book the change of a shift that is paired, or that counts toward its site's share."""
@@ -173,17 +199,14 @@ def _update_shared_usage(state: State, shift: Record, direction: int, old_usage:
     change = overlap_change = _subtract_usage(usage, old_usage, Usage(0, 0, 0, 0, 0))
     overlap_start = overlap_end = 0
     if is_paired(shift):
-        key = Key(shift.paired_id_high, shift.paired_id_low, shift.site_key)
-        paired_shift = state.table.rows[load_row(state, key, np.int64(shift.source))]
+        paired_shift = _load_paired_shift(state, shift)
         if find_owned_direction(state.ledger, paired_shift) == direction:
             overlap_change = _subtract_usage(usage, old_usage, _measure_usage(paired_shift))
             overlap_start, overlap_end = (
                 paired_shift.start_interval + 0,
                 get_end_interval(paired_shift),
             )
-        if not _holds_owned_line(shift):
-            set_paired_shift(state, shift, np.uint64(0), np.uint64(0))
-            set_paired_shift(state, paired_shift, np.uint64(0), np.uint64(0))
+        _unpair_if_released(state, shift)
     site_row = find_site_row(state.ledger, shift, direction)
     if site_row < 0 and usage.site_kw > old_usage.site_kw:
         site_row = allocate_site_row(state.ledger, shift, direction)

@@ -13,6 +13,7 @@ from cerise.reservations.kernels.capacity import (
     check_capacity,
     find_unrestorable_interval,
 )
+from cerise.reservations.kernels.clock import compute_first_unfinished_interval
 from cerise.reservations.kernels.effects import (
     hash_message,
     send_message,
@@ -54,6 +55,7 @@ from cerise.reservations.kernels.shifts import (
     CURTAILING_FLAG,
     apply_grant,
     find_hop,
+    get_end_interval,
     is_flexible,
     is_holding,
     is_inherited,
@@ -185,7 +187,7 @@ def _apply_decision(state: State, source: int, decision: Record) -> None:
         shift = state.table.rows[row_index]
         is_settled = was_accepted(shift) and state.registers[0].entry_version >= CLUSTER_VERSION_5
         if decision.kind == Kind.ABORT and is_settled:
-            # The source has forgotten the shift, and so will not release a revoked one.
+            # The source has forgotten the shift or seen it finish, and so will not release it.
             set_status(state, shift, shift.status, 0)
         elif decision.kind == Kind.ABORT:
             shift.reason = decision.reason
@@ -248,6 +250,16 @@ def _admit_restored_shift(state: State, source: int, message: Record) -> Any:
 
 
 @compile_subroutine
+def _has_finished(state: State, shift: Record) -> Any:
+    """Return whether `shift` has run to its end, so that a late request must not revoke it."""
+    return (
+        shift.status == Status.ACCEPTED
+        and state.registers[0].entry_version >= CLUSTER_VERSION_5
+        and get_end_interval(shift) <= compute_first_unfinished_interval(state.registers)
+    )
+
+
+@compile_subroutine
 def _apply_reply(state: State, participant: int, message: Record) -> None:
     """Apply a participant's vote, release confirmation or revocation request."""
     region, reply = state.registers[0].region, view_as_reply(message)
@@ -265,7 +277,10 @@ def _apply_reply(state: State, participant: int, message: Record) -> None:
     direction = shift.route[hop + 1] if hop + 1 < MAX_ROUTE_LENGTH else NO_DIRECTION
     if reply.kind == Kind.VOTE and is_inherited(shift):
         count_inherited_vote(state, shift, hop, reply)
-    if reply.kind == Kind.REVOKE:
+    if reply.kind == Kind.REVOKE and _has_finished(state, shift):
+        # The participant then stops awaiting the revocation.
+        send_message(state, participant, shift, Kind.ABORT.value, Reason.EXPIRED.value)
+    elif reply.kind == Kind.REVOKE:
         curtail_shift(state, shift, direction, reply.limiting_interval)
     elif reply.kind == Kind.VOTE and shift.status == Status.PENDING:
         shift.awaited_mask &= ~(1 << hop)
