@@ -1,10 +1,10 @@
-"""The event feed of a region that has deleted shifts or refusals."""
+"""The event feed of a region, also after it has deleted shifts or refusals."""
 
 import pytest
 
 from cerise.errors import InputError
-from cerise.protocol.codes import INTERVAL_MS
-from cerise.protocol.control import ShiftFilter
+from cerise.protocol.codes import INTERVAL_MS, Kind
+from cerise.protocol.control import ReadEvents, ShiftFilter
 from cerise.protocol.events import get_start_positions, merge_pages
 from cerise.protocol.shifts import ShiftCodec
 from cerise.reservations.queries.jobs import create_job
@@ -76,3 +76,10 @@ def test_cursor_is_refused_once_a_later_event_is_deleted(first_region, has_earli
 
     with pytest.raises(InputError, match="were deleted"):
         read_event(grid, cursor)
+
+
+def test_cancellation_in_another_region_is_no_event():
+    grid = ScriptedGrid()
+    north, central, south = grid.regions
+    central.submit(grid.book_shift(north, south, 1), Kind.CANCEL)
+    assert create_job(central.machine, ReadEvents())().rows == b""

@@ -9,7 +9,8 @@ from cerise.protocol.codes import Reason, Status
 from cerise.protocol.records import REQUEST_DTYPE, RESPONSE_DTYPE
 from cerise.protocol.replica_wire import FrameKind
 from cerise.reservations.kernels.planning import estimate_work
-from cerise.reservations.leader.search_queues import MAX_WORK_NS
+from cerise.reservations.leader.search_queues import MAX_WORK_NS, SearchQueues
+from tests.reservations.scripted import ScriptedGrid
 from tests.reservations.simulation.grid import SimulatedGrid
 from tests.reservations.support import (
     CENTRAL,
@@ -92,3 +93,13 @@ def test_batch_of_long_searches_is_decided_over_several_entries(grid):
 
     assert flood.outcomes == {(Status.REFUSED, Reason.CAPACITY): 2000}
     assert np.count_nonzero(flood.entry_work_ns) > 1
+
+
+def test_batch_enters_the_log_in_order():
+    grid = ScriptedGrid()
+    north, _, south = grid.regions
+    requests = [grid.create_request(south.index, 1, interval_count=n) for n in [480] * 999 + [1]]
+    payload = b"".join(request.tobytes() for request in requests)
+    admitted = SearchQueues(north.machine, north, 1).exchange_requests(bytearray(payload), 0)
+    is_in_order = payload.startswith(admitted)
+    assert is_in_order

@@ -71,6 +71,11 @@ class _SiteQueues:
         # By site, the time at which its token bucket is full again.
         self._refill_seconds: dict[int, float] = {}
         self.request_count = 0
+        # The sites that are not served until the caller removes them.
+        self.busy_site_keys: set[int] = set()
+
+    def list_site_keys(self) -> list[int]:
+        return [*self._queues, *self.busy_site_keys]
 
     def add_requests(self, site_key: int, expiry_seconds: float, requests: bytes) -> bytes:
         """Return those of `requests` for which there is no free capacity."""
@@ -96,7 +101,7 @@ class _SiteQueues:
             queue = self._queues[site_key]
             refill_seconds = max(self._refill_seconds.get(site_key, now), now)
             token_count = _SITE_BURST_COUNT - round((refill_seconds - now) * self._rate)
-            if token_count < _MIN_TOKEN_COUNT:
+            if token_count < _MIN_TOKEN_COUNT or site_key in self.busy_site_keys:
                 continue
             share_count = -(-max_count // (len(site_keys) - index))
             count = min(queue.request_count, token_count, share_count)
@@ -183,9 +188,15 @@ class ColdRequests:
         if payload:
             requests = view_records(memoryview(payload), REQUEST_DTYPE)
             rows, indexes = self._reader.find_request_rows(requests)
-            if len(unread := self._reader.attach_rows_in_memory(rows)) > 0:
+            unread = self._reader.attach_rows_in_memory(rows)
+            waiting_site_keys = self._reservations.list_site_keys()
+            if len(unread) > 0 or waiting_site_keys:
                 is_cold = np.zeros(len(requests), np.bool_)
                 is_cold[indexes[unread]] = True
+                # A site's requests for shifts enter the log in their order.
+                is_reservation, site_keys = requests["kind"] == Kind.RESERVE, requests["site_key"]
+                waiting_site_keys += site_keys[is_cold & is_reservation].tolist()
+                is_cold |= is_reservation & np.isin(site_keys, waiting_site_keys)
                 payload = bytearray(view_bytes(requests.compress(~is_cold)))
                 self._queue_requests(requests.compress(is_cold))
         if self._ready_requests:
@@ -248,8 +259,12 @@ class ColdRequests:
 
     def _read_group(self, requests: Records, release_count: int) -> None:
         rows, indexes = (array.copy() for array in self._reader.find_request_rows(requests))
+        # Groups can finish out of order.
+        site_keys = set(requests["site_key"][requests["kind"] == Kind.RESERVE].tolist())
+        self._reservations.busy_site_keys |= site_keys
 
         def finish_read(result: ReadResult) -> None:
+            self._reservations.busy_site_keys -= site_keys
             self._group_count -= 1
             self._unreleased_count -= release_count
             if self._is_closed:
