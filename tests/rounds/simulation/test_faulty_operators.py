@@ -6,6 +6,7 @@ import msgspec
 import pytest
 
 from cerise.crypto import RoundCipher
+from cerise.crypto.keys import compute_public_key_share
 from cerise.learning.model.layout import Network
 from cerise.learning.training.gradient import Update
 from cerise.learning.training.update import UpdateProducer
@@ -121,3 +122,32 @@ def test_restart_during_a_round_does_not_delay_the_next(step: str, restart_count
         first, second = wait_for_rounds(alliance, 2)
 
     assert (second.round_number, second.phase) == (first.round_number + 1, "published")
+
+
+def test_key_that_ten_holders_cannot_use_is_replaced(monkeypatch: pytest.MonkeyPatch) -> None:
+    def compute_share(context, operator_index: int, seeds: bytes) -> bytes:
+        is_wrong = (context.epoch, operator_index) == (1, 9)
+        return compute_public_key_share(context, operator_index, seeds[::-1] if is_wrong else seeds)
+
+    monkeypatch.setattr("cerise.rounds.keys.participant.compute_public_key_share", compute_share)
+    with simulate_alliance(0, 3, 10) as alliance:
+        first, *_, last = wait_for_rounds(alliance, 5)
+
+    assert (first.epoch, first.phase) == (1, "aborted")
+    assert (last.epoch, last.phase) == (2, "published")
+
+
+@pytest.mark.xfail(reason="the search assumes a steady fault", raises=AssertionError, strict=True)
+def test_single_failure_blames_no_other_operator() -> None:
+    search, operators = FaultSearch(), set(range(11))
+    search.record_failure(0, operators)
+    faulty_index = search.suspects[-1]
+
+    blamed = {
+        search.record_success(
+            number, operators - search.select_exclusions(number, operators).keys()
+        )
+        for number in range(1, 8)
+    }
+
+    assert blamed <= {None, faulty_index}

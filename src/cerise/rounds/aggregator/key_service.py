@@ -5,8 +5,10 @@ import time
 from cerise.rounds.aggregator.replica import LogReplica
 from cerise.rounds.keys import EpochCertificate, KeyRelay
 from cerise.rounds.log.commands import ActivateEpoch
+from cerise.rounds.log.state import LogState
 from cerise.rounds.records import KeySummary
 from cerise.rounds.schedule import create_schedule
+from cerise.rounds.signing import THRESHOLD
 
 
 class KeyService:
@@ -22,6 +24,8 @@ class KeyService:
         replica = self._replica
         relay = self._get_relay()
         epochs = replica.state.epochs
+        if _is_latest_key_suspect(replica.state):
+            relay.request_rotation()
         now_seconds = replica.log.correct_time(time.time())
         reply = relay.handle_request(
             operator_index,
@@ -59,3 +63,23 @@ class KeyService:
                 rotation_round_count=settings.key_rotation_round_count,
             )
         return self._relay
+
+
+def _is_latest_key_suspect(state: LogState) -> bool:
+    """Return whether the key has failed to open a sum and never opened one, with 10 holders.
+
+    Any 10 public-key shares fit a polynomial, so only a round can reveal a wrong one.
+    """
+    if not state.epochs or not state.finished:
+        return False
+    key, last = state.epochs[-1].summary, state.finished[-1]
+    return (
+        len(key.holder_indexes) == THRESHOLD
+        and last.epoch == key.epoch
+        and last.decrypted_ms is not None
+        and not any(
+            each.epoch == key.epoch
+            and (each.model_digest or each.precision_margin_bits is not None)
+            for each in reversed(state.finished)
+        )
+    )
