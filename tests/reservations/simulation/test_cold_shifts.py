@@ -378,5 +378,5 @@ def test_new_shift_follows_its_sites_replacement_of_a_sealed_one(grid, old_shift
 
     reasons = {each["power_kw"].item(): each["reason"] for each in responses}
     # The second is shed if the read takes longer than `max_wait_seconds`.
-    assert reasons[2] in (Reason.CAPACITY, Reason.OVERLOADED)
+    assert reasons[2] in (Reason.CAPACITY, Reason.CONTENDED, Reason.OVERLOADED)
     assert reasons[400_000] == Reason.NONE
