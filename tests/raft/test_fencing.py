@@ -17,6 +17,7 @@ from cerise.raft.core.messages import (
     VoteResponse,
 )
 from cerise.raft.core.resumption import attest_members
+from cerise.raft.core.timing import WIDE_AREA_OPTIONS, RaftOptions
 from tests.raft import planted_bugs
 from tests.raft.fencing_scenario import EAGER_FENCING_OPTIONS, run_random_scenario
 from tests.raft.scenario import NO_SNAPSHOTS, Scenario
@@ -482,3 +483,39 @@ def test_vouching_that_elects_nobody_expires():
     scenario.run_for(1.0)
 
     assert scenario.group.get_leader() is None
+
+
+LONG_TIMERS = RaftOptions(heartbeat_seconds=0.25, election_timeout_seconds=1.0)
+
+
+@pytest.mark.parametrize("options", [RaftOptions(), LONG_TIMERS, WIDE_AREA_OPTIONS])
+@pytest.mark.parametrize("silence_seconds", [0.0, 0.05, 0.5, 3.0])
+@pytest.mark.parametrize("stopping_index", [0, 1])
+def test_planned_stop_awaits_contact_or_a_fence(stopping_index, silence_seconds, options):
+    scenario = Scenario(options=options)
+    scenario.run_for(2.0)
+    *running, silent = scenario.list_nodes_leader_first()
+    silent.pause()
+    scenario.run_for(silence_seconds + 0.001)
+    stopping = running[stopping_index]
+    stopping.raft.begin_stop()
+    scenario.run_until(
+        lambda: not (stopping.raft.core.leader or stopping.raft.core.is_stop_pending()),
+        timeout_seconds=4.0,
+    )
+
+    assert has_fence(running[1 - stopping_index], silent)
+    stopping.restart()
+    scenario.run_until(lambda: not stopping.raft.is_recovering, timeout_seconds=10.0)
+
+
+@pytest.mark.parametrize("options", [LONG_TIMERS, WIDE_AREA_OPTIONS])
+def test_ended_member_is_fenced_under_long_timers(options):
+    scenario = Scenario(options=options)
+    scenario.run_for(2.0)
+    leader, _, ended = scenario.list_nodes_leader_first()
+    scenario.commit_payload(b"contact")
+    ended.crash()
+    scenario.run_for(3.0)
+
+    assert has_fence(leader, ended)

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from cerise.errors import StorageError
 from cerise.raft.core import election
 from cerise.raft.core.election import Campaign
+from cerise.raft.core.fencing import FENCING_MEMBER_COUNT
 from cerise.raft.core.follower import Follower
 from cerise.raft.core.leader import Leader
 from cerise.raft.core.log import HardState
@@ -30,6 +31,8 @@ from cerise.raft.core.timing import LEADER_LEASE_FRACTION
 _FIRST_ATTEMPT_JITTER = 0.2
 _RETRY_JITTER = 1.0
 _RESUMPTION_ATTEMPT_COUNT = 10
+# The leader's tick and its next append answer a follower's notice of a stop within this time.
+_STOP_NOTICE_HEARTBEAT_COUNT = 4
 _RESPONSE_TYPES = (VoteResponse, AppendResponse)
 
 
@@ -186,12 +189,27 @@ class RaftCore:
         }
         return {stage: round(1000 * seconds, 1) for stage, seconds in seconds_by_stage.items()}
 
+    def begin_stop(self) -> None:
+        """Announce a planned stop. It may proceed once `is_stop_pending` returns False."""
+        state = self.state
+        state.is_stopping, state.stop_time = True, state.now
+        if self.leader is not None:
+            self.leader.begin_stop()
+        elif self.follower is not None:
+            self.follower.request_response()
+
     def is_stop_pending(self) -> bool:
         """Whether a stopping member should stay until an absent member is fenced."""
         if self.leader is not None:
             return self.leader.is_fence_pending
-        follower = self.follower
-        return follower is not None and self.leader_slot is not None and follower.is_fence_pending
+        state, follower = self.state, self.follower
+        if follower is None or self.leader_slot is None:
+            return False
+        notice_seconds = _STOP_NOTICE_HEARTBEAT_COUNT * state.options.heartbeat_seconds
+        return follower.is_fence_pending or (
+            state.member_count == FENCING_MEMBER_COUNT
+            and state.now < state.stop_time + notice_seconds
+        )
 
     def needs_resumption(self) -> bool:
         """Whether elections keep failing although `attest_members` would let one succeed."""

@@ -67,6 +67,9 @@ class Follower:
         self._conflict = None
         self._is_response_due = True
 
+    def request_response(self) -> None:
+        self._is_response_due = True
+
     def send_response(self) -> None:
         """Send one cumulative acknowledgement if there is something to report."""
         state = self._state

@@ -22,6 +22,7 @@ _MAX_MISSED_HEARTBEAT_COUNT = 8
 # Whatever its window, a follower may catch up this many times as fast as the log grows.
 _CATCH_UP_RATE_FACTOR = 2
 _CLOCK_CHECK_SECONDS = 0.1
+_FENCE_ABSENCE_SECONDS = 1.0
 
 
 class Progress:
@@ -34,6 +35,8 @@ class Progress:
         self.is_voter = False
         self.is_eligible = False
         self.is_stopping = False
+        # When this leader learned of the follower's planned stop.
+        self.stop_time = -math.inf
         self.is_slow = False
         self.match_index = 0
         self.next_index = next_index
@@ -150,6 +153,8 @@ class Leader:
         if not progress.is_voter:
             self._admit_member(progress, message)
         progress.contact_time = state.now
+        if message.is_stopping and not progress.is_stopping:
+            progress.stop_time = state.now
         progress.is_eligible, progress.is_stopping = message.is_eligible, message.is_stopping
         progress.is_slow = message.is_slow
         state.clock.record_wall_time(state.now, message.slot, message.wall_time_ms)
@@ -323,6 +328,13 @@ class Leader:
         """Discount a time in which this process did not run and could not receive."""
         self._quorum_time = min(self._state.now, self._quorum_time + duration_seconds)
 
+    def begin_stop(self) -> None:
+        """Have the followers respond at once, which shows whether one must be fenced first."""
+        if self._state.member_count == fencing.FENCING_MEMBER_COUNT:
+            self.is_fence_pending = True
+            self.request_confirmation()
+            self._read_deadline = self.next_send_time = self._state.now
+
     def resign(self) -> None:
         """Stop taking proposals, and hand over to a follower or else step down after a timeout."""
         self.next_send_time = 0.0
@@ -415,6 +427,12 @@ class Leader:
         state = self._state
         return state.options.get_absence_seconds(state.detector.get_timeout_seconds(state.now))
 
+    def _get_fence_absence_seconds(self) -> float:
+        """Return the least silence before a fence. Long timers must not postpone it by seconds."""
+        options = self._state.options
+        live_seconds = _MAX_MISSED_HEARTBEAT_COUNT * options.heartbeat_seconds
+        return min(options.get_absence_seconds(), max(live_seconds, _FENCE_ABSENCE_SECONDS))
+
     def _check_clock(self) -> None:
         state, clock = self._state, self._state.clock
         self._clock_check_time = state.now + _CLOCK_CHECK_SECONDS
@@ -451,13 +469,17 @@ class Leader:
         absent, present = self._followers
         if absent.contact_time > present.contact_time:
             absent, present = present, absent
-        absence_time = state.now - state.options.get_absence_seconds()
+        absence_time = state.now - self._get_fence_absence_seconds()
         if state.log.is_admitted(absent.slot, FENCED_INCARNATION_ID):
             self.is_fence_pending = not fencing.is_fence_committed(state, absent.slot)
             return
-        self.is_fence_pending = (
-            present.is_voter and absent.contact_time < absence_time < present.contact_time
-        )
+        self.is_fence_pending = present.is_voter and absence_time < present.contact_time
+        if absent.contact_time >= absence_time:
+            # Its silence may just have begun, so a single planned stop awaits its next response.
+            stop_time = state.stop_time if state.is_stopping else present.stop_time
+            is_stop_planned = state.is_stopping != present.is_stopping
+            self.is_fence_pending &= is_stop_planned and absent.contact_time <= stop_time
+            return
         if not self.is_fence_pending or not fencing.is_fence_due(
             state,
             absent.slot,

@@ -1,5 +1,6 @@
 """The state that a member's follower, election and leader logic share."""
 
+import math
 import random
 
 from msgspec.structs import replace
@@ -47,6 +48,7 @@ class MemberState:
         self.commit_index = log.base.log_index
         self.is_eligible = True
         self.is_stopping = False
+        self.stop_time = -math.inf
         # Whether the machine is too slow to keep the leadership, or to take it from a slow one.
         self.is_slow = False
         # The last entry that every member is known to hold.

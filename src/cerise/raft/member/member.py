@@ -143,7 +143,7 @@ class RaftMember:
 
     def begin_stop(self) -> None:
         """Hand over leadership, if any, and never campaign again."""
-        self.state.is_stopping = True
+        self.core.begin_stop()
         self.next_tick_time = 0.0
         self._request_step()
 
@@ -225,6 +225,8 @@ class RaftMember:
             self._next_input_time = now
             return
         state.is_slow = self._slowdown.is_slow_leader(now)
+        if state.is_stopping:
+            leader.check_members()
         # A successor would measure the absent member's silence from its own election.
         awaits_fence = state.is_stopping and leader.is_fence_pending and not self._is_disk_stalled
         if not awaits_fence and (not core.may_campaign or leader.has_better_successor()):
