@@ -377,3 +377,19 @@ def test_resend_finishes_although_no_leader_lasts_for_all_of_it(grid, monkeypatc
 
     assert [region.machine.get_register("resending_mask") for region in grid.regions] == [0, 0, 0]
     assert read_export(north.machine) == expected
+
+
+@pytest.mark.parametrize("source", [NORTH, CENTRAL])
+def test_rollback_that_loses_a_line_change_stops_shifts(grid, source):
+    central = grid.regions[CENTRAL]
+    snapshot = central.take_snapshot()
+    central.commit(changes=[create_change(SetLimit, limit_kw=100_000)])
+    grid.exchange_messages()
+
+    central.restore_snapshot(snapshot)
+
+    for _ in range(3):
+        request = grid.create_request(SOUTH, 300_000)
+        grid.regions[source].submit(request)
+        grid.exchange_messages()
+        assert grid.regions[source].get_status(request) != Status.ACCEPTED

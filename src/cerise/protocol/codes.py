@@ -64,6 +64,8 @@ class Kind(IntEnum):
     TOTAL = 66
     # From version 5, before RESEND_FINISHED: the sender has resent the records that it had.
     REPORTS_FINISHED = 67
+    # From version 5, to every region. It has no effect, but losing it halts the stream.
+    LINE_CHANGED = 68
 
 
 class Status(IntEnum):

@@ -18,11 +18,11 @@ from cerise.reservations.kernels.clock import advance_log_time, compute_first_un
 from cerise.reservations.kernels.directives import apply_directives
 from cerise.reservations.kernels.hints import RUN_DTYPE, encode_runs
 from cerise.reservations.kernels.inheritance import inherit_holds, put_holds_in_doubt
+from cerise.reservations.kernels.markers import send_change_markers, send_final_markers
 from cerise.reservations.kernels.messages import apply_messages, receive_messages
 from cerise.reservations.kernels.rebuilding import resend_totals, revoke_undecided_shifts
 from cerise.reservations.kernels.reference import create_reference
 from cerise.reservations.kernels.requests import apply_requests
-from cerise.reservations.kernels.resend_markers import send_final_markers
 from cerise.reservations.kernels.source_times import move_times_to_timestamps
 from cerise.reservations.records import (
     KEY_DTYPE,
@@ -54,6 +54,7 @@ def load_kernels() -> None:
     rows = sort_current_rows(select_rows(machine.store.live_rows, scanning.Selection()))
     revoke_undecided_shifts(machine.arrays, rows)
     send_final_markers(machine.arrays)
+    send_change_markers(machine.arrays)
     move_times_to_timestamps(rows)
     sender_thread.load_kernels()
     unpack_records(pack_records(memoryview(bytes(2**16)), 16), 16)

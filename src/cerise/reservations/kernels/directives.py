@@ -15,6 +15,7 @@ from cerise.reservations.kernels.ledger import (
     find_owned_direction,
     set_status,
 )
+from cerise.reservations.kernels.markers import finish_resend
 from cerise.reservations.kernels.memory import Record
 from cerise.reservations.kernels.outcomes import (
     complete_revocation,
@@ -23,7 +24,6 @@ from cerise.reservations.kernels.outcomes import (
     refuse_shift,
 )
 from cerise.reservations.kernels.rebuilding import resend_as_participant, resend_as_source
-from cerise.reservations.kernels.resend_markers import finish_resend
 from cerise.reservations.kernels.shifts import (
     CURTAILING_FLAG,
     get_end_interval,

@@ -8,9 +8,9 @@ from typing import Any
 from cerise.jit import compile_cold_subroutine
 from cerise.protocol.codes import INTERVAL_MS, TIMESTAMP_COUNTER_BITS
 from cerise.reservations.kernels.layout import State
+from cerise.reservations.kernels.markers import get_restoring_mask
 from cerise.reservations.kernels.memory import Record
 from cerise.reservations.kernels.merging import Outcome
-from cerise.reservations.kernels.resend_markers import get_restoring_mask
 from cerise.reservations.kernels.shifts import get_last_timestamp, was_accepted
 from cerise.reservations.kernels.table import find_live_row
 

@@ -60,7 +60,7 @@ REGISTERS_DTYPE = np.dtype(
         ("deletion_lag_end_ms", "<i8"),
         # The region's own shifts that have a `missing_vote_mask`.
         ("inherited_count", "<i8"),
-        # The registers of version 5 have one bit for each peer (`resend_markers.py`).
+        # The registers of version 5 have one bit for each peer (`markers.py`).
         # Its REPORTS_FINISHED has not arrived.
         ("unreported_mask", "<i8"),
         # It was sent REPORTS_FINISHED, but not yet RESEND_FINISHED.

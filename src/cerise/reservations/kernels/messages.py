@@ -25,6 +25,7 @@ from cerise.reservations.kernels.inheritance import count_inherited_vote, follow
 from cerise.reservations.kernels.late_endings import count_late_ending, find_late_row
 from cerise.reservations.kernels.layout import State
 from cerise.reservations.kernels.ledger import find_owned_direction, set_booking, set_status
+from cerise.reservations.kernels.markers import apply_marker, get_restoring_mask
 from cerise.reservations.kernels.memory import Record, clear_record, copy_prefix
 from cerise.reservations.kernels.merging import (
     adopt_booking,
@@ -50,7 +51,6 @@ from cerise.reservations.kernels.rebuilding import (
     revoke_refused_shift,
 )
 from cerise.reservations.kernels.replacement import is_replaceable, load_base, pair_shifts
-from cerise.reservations.kernels.resend_markers import apply_marker, get_restoring_mask
 from cerise.reservations.kernels.shifts import (
     CURTAILING_FLAG,
     apply_grant,

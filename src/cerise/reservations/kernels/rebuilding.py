@@ -26,6 +26,7 @@ from cerise.reservations.kernels.effects import (
 )
 from cerise.reservations.kernels.layout import State
 from cerise.reservations.kernels.ledger import set_status
+from cerise.reservations.kernels.markers import get_restoring_mask
 from cerise.reservations.kernels.memory import Record, clear_record, copy_prefix, get_address
 from cerise.reservations.kernels.merging import (
     Outcome,
@@ -37,7 +38,6 @@ from cerise.reservations.kernels.merging import (
 from cerise.reservations.kernels.outcomes import await_participants, count_release, revoke_shift
 from cerise.reservations.kernels.releases import tracks_releases
 from cerise.reservations.kernels.replacement import load_base
-from cerise.reservations.kernels.resend_markers import get_restoring_mask
 from cerise.reservations.kernels.shifts import (
     CURTAILING_FLAG,
     find_hop,

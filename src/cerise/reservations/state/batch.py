@@ -152,7 +152,7 @@ class Batch(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     def count_operations(self) -> int:
         """Return a bound on the batch's new live rows, revocations and messages to one peer."""
-        record_count = len(self.requests) // REQUEST_DTYPE.itemsize
+        record_count = len(self.requests) // REQUEST_DTYPE.itemsize + bool(self.changes)
         for chunk in self.chunks:
             record_count += len(chunk.messages) // MESSAGE_DTYPE.itemsize
         for resumption in self.resumptions:

@@ -38,10 +38,10 @@ from cerise.reservations.kernels.layout import (
     State,
     create_references,
 )
+from cerise.reservations.kernels.markers import send_change_markers, send_final_markers
 from cerise.reservations.kernels.messages import apply_messages, receive_messages
 from cerise.reservations.kernels.rebuilding import resend_totals, revoke_undecided_shifts
 from cerise.reservations.kernels.requests import apply_requests
-from cerise.reservations.kernels.resend_markers import send_final_markers
 from cerise.reservations.kernels.residency import load_stored_rows
 from cerise.reservations.kernels.scanning import Selection
 from cerise.reservations.kernels.windows import Measure
@@ -270,6 +270,8 @@ class StateMachine:
                 self.lines.apply_change(change, time_ms << TIMESTAMP_COUNTER_BITS)
                 for change in batch.changes
             ]
+            if batch.changes and batch.format_version >= CLUSTER_VERSION_5:
+                send_change_markers(self.arrays)
             if batch.requests:
                 apply_requests(self.arrays, view_records(batch.requests, REQUEST_DTYPE))
         except OSError:

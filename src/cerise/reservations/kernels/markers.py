@@ -1,4 +1,4 @@
-"""The two messages that end the resend on a stream that a forced recovery has reset.
+"""The stream messages that name no shift. Two of them end the resend after a forced recovery.
 
 REPORTS_FINISHED follows the records that the sender had. RESEND_FINISHED also follows those that it
 has restored since, and its replies to the receiver's records. Only the second waits for other
@@ -52,6 +52,14 @@ def send_final_markers(state: State) -> None:
             if (registers.unfinished_mask & ~registers.unreported_mask) >> peer & 1:
                 _send_marker(state, peer, Kind.RESEND_FINISHED.value, 0)
                 registers.unfinished_mask &= ~(1 << peer)
+
+
+@compile_loop_kernel
+def send_change_markers(state: State) -> None:
+    """Record a line change in every stream, so that the peers detect a rollback that loses it."""
+    for peer in range(len(state.outboxes.streams)):
+        if peer != state.registers[0].region:
+            _send_marker(state, peer, Kind.LINE_CHANGED.value, 0)
 
 
 @compile_cold_subroutine
