@@ -1,5 +1,7 @@
 """Limit changes, curtailment, closures and quotas."""
 
+from unittest import mock
+
 import pytest
 
 from cerise.errors import InputError
@@ -230,3 +232,30 @@ def test_utilization_is_the_highest_of_the_next_hour(grid):
 
     commit_change(central, create_change(SetLimit, limit_kw=0, curtail=True))
     assert central.machine.lines.compute_utilization(CENTRAL_TO_SOUTH) > 1
+
+
+def test_new_interval_rewrites_only_its_own_cells(monkeypatch):
+    grid = ScriptedGrid()
+    central = grid.regions[1]
+    lines = central.machine.lines
+    for offset, end_offset in ((3, 5), (9, 10), (760, 900), (770, 772), (800, None)):
+        window = {
+            "start_interval": START_INTERVAL + offset,
+            "end_interval": end_offset and START_INTERVAL + end_offset,
+        }
+        changes = [
+            create_change(SetLimit, limit_kw=offset, **window),
+            create_change(SetClosed, closed=offset != 770, **window),
+        ]
+        central.commit(changes=changes)
+    write_range = mock.Mock(wraps=lines._write_change)
+    monkeypatch.setattr(lines, "_write_change", write_range)
+
+    lines.advance_interval(lines.current_interval + 1, 0)
+
+    assert write_range.call_count <= 4
+    for step_count in (1, 7, 50, 2000):
+        lines.advance_interval(lines.current_interval + step_count, 0)
+        actual = lines.ledger.cells.copy()
+        lines.replay_changes()
+        assert actual.tobytes() == lines.ledger.cells.tobytes()

@@ -417,11 +417,12 @@ async def _acknowledge_routes(
             )
     for index, result in enumerate(() if change.preview else results):
         part = msgspec.structs.replace(change, change_id=f"{change.change_id}-{index}")
-        while (await client.change_line(result.line, result.source, part)).status == "pending":
-            pass
-    if errors and not change.preview:
-        # Only its source frees a shift, and that may be a region which did not answer.
-        results = [msgspec.structs.replace(each, status="pending") for each in results]
+        first = last = await client.change_line(result.line, result.source, part)
+        while last.status == "pending":
+            last = await client.change_line(result.line, result.source, part)
+        if errors and first.shift_count < result.shift_count:
+            # Only its source frees a shift, and that may be a region which did not answer.
+            results[index] = msgspec.structs.replace(first, status="pending")
     return results, errors
 
 
@@ -439,7 +440,8 @@ def acknowledge_for_site(access: ClusterAccess, **fields: Any) -> None:
     verb = "would be acknowledged" if change.preview else "acknowledged"
     lines = [
         f"{each.line} from {each.source} to {each.destination}: {each.shift_count} "
-        + (verb if each.status == "applied" else "pending")
+        + verb
+        + ("; others are pending" if each.status == "pending" else "")
         for each in results
     ]
     print_result(

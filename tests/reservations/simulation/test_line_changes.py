@@ -317,4 +317,4 @@ def test_acknowledgement_is_pending_while_the_source_does_not_answer():
 
     results, _ = acknowledge_routes(grid, shift.site_key, silent_source="region0")
 
-    assert [each.status for each in results] == ["pending"]
+    assert [(each.status, each.shift_count) for each in results] == [("pending", 0)]

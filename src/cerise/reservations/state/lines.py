@@ -1,6 +1,7 @@
 """The limits, closures and quotas of the line directions that a region owns."""
 
 from collections.abc import Callable
+from itertools import takewhile
 
 import numpy as np
 from numpy.typing import NDArray
@@ -20,6 +21,7 @@ from cerise.protocol.control import (
     ConfirmLimits,
     Excess,
     LineChange,
+    SetClosed,
     SetLimit,
     SetQuota,
 )
@@ -122,7 +124,11 @@ class OwnedLines:
         """Recycle the ring positions of the oldest intervals."""
         step_count = min(current_interval - self.current_interval, RING_LENGTH)
         recycled = (self.current_interval - PAST_INTERVAL_COUNT + np.arange(step_count)) & RING_MASK
+        unconfirmed_bits = self.ledger.cells["closed"][:, :1] & UNCONFIRMED_BIT
         self.ledger.cells[:, recycled] = 0
+        self.ledger.cells["closed"][:, recycled] = unconfirmed_bits
+        for owned_index, limit_kw in enumerate(self.initial_limits_kw.values()):
+            self.ledger.cells["limit_kw"][owned_index, recycled] = limit_kw
         self.ledger.operator_kw[:, :, recycled] = 0
         self.ledger.site_kw[: count_site_rows(self.ledger), recycled] = 0
         free_empty_site_rows(self.ledger)
@@ -132,7 +138,16 @@ class OwnedLines:
         if len(self.records) > MAX_CHANGE_COUNT // 2:
             # A full audit trail would keep the control room from lowering a limit.
             self._drop_ineffective_records(oldest_interval)
-        self.replay_changes()
+        end_interval = current_interval + FUTURE_INTERVAL_COUNT
+        first_new_interval = end_interval - step_count
+        for record in self.records.values():
+            change = record.change
+            if (
+                isinstance(change, (SetLimit, SetClosed))
+                and (change.end_interval or end_interval) > first_new_interval
+                and (change.start_interval or 0) < end_interval
+            ):
+                self._write_change(record, first_new_interval)
 
     def read_cells(self, direction: int, start_interval: int, end_interval: int) -> Records:
         """Return a copy of the direction's cells in a range that the ring covers."""
@@ -238,7 +253,7 @@ class OwnedLines:
         for record in self.records.values():
             self._write_change(record)
 
-    def _write_change(self, record: ChangeRecord) -> None:
+    def _write_change(self, record: ChangeRecord, first_interval: int = 0) -> None:
         change = record.change
         if isinstance(change, AcknowledgeSite | AttestStopped):
             return
@@ -253,7 +268,7 @@ class OwnedLines:
                 closed_bits &= ~UNCONFIRMED_BIT
             return
         start, end = _get_range(record)
-        start = max(start, self.current_interval - PAST_INTERVAL_COUNT)
+        start = max(start, first_interval, self.current_interval - PAST_INTERVAL_COUNT)
         end = min(end, self.current_interval + FUTURE_INTERVAL_COUNT)
         positions = np.arange(start, end) & RING_MASK
         if isinstance(change, SetLimit):
@@ -266,7 +281,10 @@ class OwnedLines:
     def _drop_ineffective_records(self, floor_interval: int) -> None:
         """Forget the changes that decide no interval from `floor_interval` on."""
         overridden: set[object] = set()
-        for record in reversed(list(self.records.values())):
+        # The others were made later, and so start later.
+        end_timestamp = (floor_interval + 1) * INTERVAL_MS << TIMESTAMP_COUNTER_BITS
+        old_records = takewhile(lambda each: each.timestamp < end_timestamp, self.records.values())
+        for record in reversed(list(old_records)):
             start, end = _get_range(record)
             subject = _get_subject(record.change)
             if end <= floor_interval or (subject in overridden and start <= floor_interval):
