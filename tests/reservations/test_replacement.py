@@ -374,3 +374,17 @@ def test_replacement_of_a_shift_that_can_no_longer_arrive_is_invalid_for_good(gr
     grid.time_ms += 3000
 
     assert north.submit(request)["validation_error"] == InvalidField.REPLACED_NOT_ACCEPTED
+
+
+def test_refused_replacements_do_not_wrap_the_revision_of_their_base():
+    grid = ScriptedGrid()
+    north, central, south = grid.regions
+    base = grid.book_shift(north, south, 300)
+    grid.book_shift(central, south, 399_700)
+    rows = north.machine.store.live_rows
+    rows["revision"][0] = 2**16 - 2
+
+    response = grid.decide(north, grid.create_request(south.index, 400, replaces=base))
+
+    assert response["status"] == Status.REFUSED
+    assert north.machine.store.live_rows["revision"][0] >= 2**16 - 2

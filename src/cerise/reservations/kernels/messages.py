@@ -175,7 +175,7 @@ def _find_lender(state: State, source: int, prepare: Record, direction: int) -> 
     # An `id_high` of 0, which no UUIDv7 has, would read as having no paired shift.
     has_valid_ids = base.id_high != 0 and prepare.id_high != 0
     is_on_line = find_owned_direction(state.ledger, base) == direction
-    can_lend = has_valid_ids and is_replaceable(base) and is_on_line
+    can_lend = has_valid_ids and is_replaceable(state, base) and is_on_line
     return base_index if can_lend else -1
 
 

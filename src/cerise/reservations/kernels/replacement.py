@@ -21,6 +21,9 @@ from cerise.reservations.kernels.table import load_row
 # Until its ID is this old, a replacement is rejected if its base is not recorded.
 _MISSING_BASE_TIMEOUT_MS = 2000
 
+# Each refused replacement adds 2 to its base's 16-bit `revision`, which orders the row's copies.
+_MAX_BASE_REVISION = 60_000
+
 
 @compile_subroutine
 def load_base(state: State, replacement: Record, source: int) -> Any:
@@ -67,9 +70,10 @@ def find_base_validation_error(state: State, request: Record, base_index: int) -
 
 
 @compile_subroutine
-def is_replaceable(base: Record) -> Any:
+def is_replaceable(state: State, base: Record) -> Any:
     """Return whether `base` can lend its capacity, which it does to one paired shift at a time."""
-    return base.status == Status.ACCEPTED and not is_paired(base)
+    may_wrap = base.revision >= _MAX_BASE_REVISION and state.registers[0].entry_version >= 5
+    return base.status == Status.ACCEPTED and not (is_paired(base) or may_wrap)
 
 
 @compile_subroutine

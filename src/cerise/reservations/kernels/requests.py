@@ -221,7 +221,7 @@ def _decide_new_shift(state: State, request: Record) -> None:
 def _plan_flexible_shift(state: State, shift: Record, base_index: int) -> tuple[int, int]:
     if base_index >= 0 and state.table.rows[base_index].status == Status.REVOKED:
         return Reason.REPLACED_SHIFT_REVOKED.value, 0
-    if base_index >= 0 and not is_replaceable(state.table.rows[base_index]):
+    if base_index >= 0 and not is_replaceable(state, state.table.rows[base_index]):
         return Reason.REPLACEMENT_PENDING.value, 0
     reason, flags = choose_grant(state, shift, base_index)
     if base_index >= 0 and reason == Reason.NONE:
