@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import shutil
 import time
 from pathlib import Path
@@ -25,6 +26,7 @@ from cerise.runtime.context import NodeContext
 from cerise.runtime.steal import StealCollector, StealMeter
 
 _CHECK_INTERVAL_SECONDS = 0.5
+_MIN_FREE_INODE_COUNT = 64
 
 
 def _get_file_version(path: Path) -> tuple[int, int, int]:
@@ -142,8 +144,11 @@ class NodeMonitor:
         context = self._context
         free_bytes = shutil.disk_usage(context.data_directory).free
         self._free_disk_bytes.set(free_bytes)
-        has_free_disk = free_bytes >= context.settings.min_free_disk_mib << 20
+        statistics = os.statvfs(context.data_directory)
+        # A file system that allocates inodes on demand reports a total of 0.
+        has_inodes = statistics.f_files == 0 or statistics.f_favail >= _MIN_FREE_INODE_COUNT
+        has_free_disk = has_inodes and free_bytes >= context.settings.min_free_disk_mib << 20
         if has_free_disk != context.has_free_disk:
             context.has_free_disk = has_free_disk
             event = "disk_space_recovered" if has_free_disk else "disk_nearly_full"
-            context.logger.warning(event, free_mib=free_bytes >> 20)
+            context.logger.warning(event, free_mib=free_bytes >> 20, has_inodes=has_inodes)

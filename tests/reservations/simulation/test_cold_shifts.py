@@ -137,6 +137,10 @@ def test_corrupt_page_delays_only_the_shifts_on_it(grid, old_shift):
     other_shift = grid.request_shift(NORTH, SOUTH, 1)
     grid.simulation.run_for(2.5)
     host = grid.groups[SOUTH].get_leader().application.host
+    # The leader would otherwise hand over to a follower, whose page is intact.
+    for node in grid.groups[SOUTH].nodes:
+        node.is_disk_nearly_full = not node.raft.is_leader
+    grid.simulation.run_for(0.05)
     call_member, host.call_member = host.call_member, lambda _index, _request, reply: reply(None)
     (file,) = (
         file

@@ -11,6 +11,6 @@ def test_leader_with_storage_behind_reports_overload(monkeypatch):
     replica = grid.groups[NORTH].get_leader().application
     assert get_status(replica).rejection_cause == ""
 
-    monkeypatch.setattr("cerise.reservations.leader.leader._MAX_FROZEN_TABLE_COUNT", -1)
+    monkeypatch.setattr("cerise.reservations.store.shift_store._MAX_FROZEN_TABLE_COUNT", -1)
 
     assert get_status(replica).rejection_cause == "overloaded"

@@ -98,6 +98,7 @@ class Follower:
             state.is_eligible,
             state.is_stopping,
             state.is_slow,
+            state.health,
         )
         state.outbox.append((self.leader_slot, response))
 

@@ -5,6 +5,7 @@ from collections import deque
 from collections.abc import Mapping, Sequence
 
 from cerise.raft.core import fencing
+from cerise.raft.core.health import Health, count_faults, is_healthier
 from cerise.raft.core.log import get_record_size, take_records
 from cerise.raft.core.messages import (
     FENCED_INCARNATION_ID,
@@ -23,6 +24,9 @@ _MAX_MISSED_HEARTBEAT_COUNT = 8
 _CATCH_UP_RATE_FACTOR = 2
 _CLOCK_CHECK_SECONDS = 0.1
 _FENCE_ABSENCE_SECONDS = 1.0
+# Members notice a common outage, and its end, up to a connection timeout apart. The delay is drawn
+# from this range, so that the leaders at both ends of a failed link rarely hand over together.
+_CONNECTION_HANDOVER_SECONDS = (2.0, 3.0)
 
 
 class Progress:
@@ -38,6 +42,7 @@ class Progress:
         # When this leader learned of the follower's planned stop.
         self.stop_time = -math.inf
         self.is_slow = False
+        self.health: Health | None = None
         self.match_index = 0
         self.next_index = next_index
         self.generation = 0
@@ -106,6 +111,8 @@ class Leader:
         self._read_deadline = math.inf
         self._resignation_deadline: float | None = None
         self._is_transfer_sent = False
+        # While a follower has connections that this leader lacks: when to hand over.
+        self._handover_time = math.inf
         # `send_appends` has nothing to do before this time. Any input that changes that resets it.
         self.next_send_time = 0.0
         # Whether `send_appends` has left a follower whose next entry is only on disk.
@@ -156,7 +163,7 @@ class Leader:
         if message.is_stopping and not progress.is_stopping:
             progress.stop_time = state.now
         progress.is_eligible, progress.is_stopping = message.is_eligible, message.is_stopping
-        progress.is_slow = message.is_slow
+        progress.is_slow, progress.health = message.is_slow, message.health
         state.clock.record_wall_time(state.now, message.slot, message.wall_time_ms)
         if message.read_sequence > progress.read_sequence:
             progress.read_sequence = message.read_sequence
@@ -342,10 +349,46 @@ class Leader:
             self._resignation_deadline = self._state.now + self._get_quorum_timeout_seconds()
 
     def has_better_successor(self) -> bool:
-        """Whether a follower would serve better. If all have the same fault, none would."""
-        if not self._state.is_eligible:
+        """Whether a follower would serve better. If all have the same fault, none would.
+
+        Call it at each timer.
+        """
+        state = self._state
+        if not state.is_eligible:
             return bool(self._list_eligible_successors())
-        return self._state.is_slow and not all(p.is_slow for p in self._list_eligible_successors())
+        own_faults = count_faults(state.health, state.dependencies)
+        if healthier := self._list_healthier_successors() if any(own_faults) else []:
+            if state.health.is_degraded and not all(
+                self._get_health(p).is_degraded for p in healthier
+            ):
+                return True
+            if self._handover_time == math.inf:
+                delay_seconds = state.random_source.uniform(*_CONNECTION_HANDOVER_SECONDS)
+                self._handover_time = state.now + delay_seconds
+        else:
+            self._handover_time = math.inf
+        return state.now >= self._handover_time or (
+            state.is_slow
+            and any(
+                not p.is_slow and self._count_faults(p) <= own_faults
+                for p in self._list_eligible_successors()
+            )
+        )
+
+    def _get_health(self, progress: Progress) -> Health:
+        """A follower that reports nothing is assumed to have this leader's connections."""
+        return progress.health or Health(False, self._state.health.unreachable_names)
+
+    def _count_faults(self, progress: Progress) -> tuple[int, bool]:
+        return count_faults(self._get_health(progress), self._state.dependencies)
+
+    def _list_healthier_successors(self) -> list[Progress]:
+        state = self._state
+        return [
+            progress
+            for progress in self._list_eligible_successors()
+            if is_healthier(self._get_health(progress), state.health, state.dependencies)
+        ]
 
     def _is_live(self, progress: Progress) -> bool:
         silence_seconds = self._state.now - progress.contact_time
@@ -408,7 +451,9 @@ class Leader:
         if state.commit_index < state.log.last_index or self._due_fence is not None:
             return
         # A leader that resigns must go, so without an eligible follower any current one will do.
-        eligible = self._list_eligible_successors()
+        eligible = self._list_healthier_successors() or self._list_eligible_successors()
+        min_faults = min(map(self._count_faults, eligible), default=None)
+        eligible = [each for each in eligible if self._count_faults(each) == min_faults]
         successors = [
             progress
             for progress in [each for each in eligible if not each.is_slow]

@@ -6,6 +6,7 @@ from typing import Annotated
 import msgspec
 
 from cerise.errors import InputError
+from cerise.raft.core.health import Health
 
 MAX_ENTRY_BYTES = 16 << 20
 CHUNK_BYTES = 256 << 10
@@ -150,6 +151,8 @@ class AppendResponse(BaseMessage, tag=4, frozen=True):
     is_stopping: bool = False
     # This member's machine would be no better than a slow leader's.
     is_slow: bool = False
+    # None from release 0.3.0, which ignores this field.
+    health: Health | None = None
 
 
 class TimeoutNow(BaseMessage, tag=5, frozen=True):

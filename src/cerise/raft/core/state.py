@@ -2,10 +2,12 @@
 
 import math
 import random
+from collections.abc import Sequence
 
 from msgspec.structs import replace
 
 from cerise.raft.core.clock import LogClock
+from cerise.raft.core.health import Dependency, Health
 from cerise.raft.core.log import HardState, RaftLog
 from cerise.raft.core.messages import DiskState, IncarnationSuperseded, Message
 from cerise.raft.core.peers import PeerContact
@@ -51,6 +53,8 @@ class MemberState:
         self.stop_time = -math.inf
         # Whether the machine is too slow to keep the leadership, or to take it from a slow one.
         self.is_slow = False
+        self.health = Health()
+        self.dependencies: Sequence[Dependency] = ()
         # The last entry that every member is known to hold.
         self.replicated_index = 0
         # (destination slot, message) pairs that may be sent at once.

@@ -59,6 +59,13 @@ def initialize_storage(path: Path) -> None:
         directory.release()
 
 
+def _log_deletion_error(get_result: Callable[[], None]) -> None:
+    try:
+        get_result()
+    except OSError as error:
+        _logger.error("cannot delete the quarantined files", reason=str(error))
+
+
 class RaftDriver:
     """Implements `Host`. Construct it in the running loop, which loads the storage.
 
@@ -197,10 +204,12 @@ class RaftDriver:
                     leader_slot=status.leader_slot,
                     is_recovering=status.is_recovering,
                     is_disk_stalled=status.is_disk_stalled,
+                    is_degraded=member.state.health.is_degraded,
+                    unreachable_names=sorted(member.state.health.unreachable_names),
                     **member.takeover_times_ms,
                 )
                 if not status.is_recovering:
-                    self.run_in_background(self._directory.delete_quarantine, lambda _: None)
+                    self.run_in_background(self._directory.delete_quarantine, _log_deletion_error)
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(stop_event.wait(), _STATUS_POLL_SECONDS)
         own_slot = member.state.slot

@@ -6,10 +6,11 @@ As with etcd's `RawNode`, inputs only change its state. `take_ready` returns the
 
 import math
 import random
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 
 from cerise.raft.core.clock import ClockState, LogClock
 from cerise.raft.core.core import RaftCore
+from cerise.raft.core.health import Dependency, Health
 from cerise.raft.core.log import HardState, LogWrite
 from cerise.raft.core.messages import MAX_ENTRY_BYTES, Message
 from cerise.raft.core.reads import ReadQueue, ReadResult
@@ -60,6 +61,7 @@ class RaftMember:
         self.takeover_times_ms: dict[str, float] = {}
         # While True, the application's network input waits in the kernel for `is_input_due`.
         self.is_input_paused = False
+        self._has_storage = True
         self.next_tick_time = self._next_apply_time = 0.0
         self._next_proposal_time = self._next_input_time = 0.0
         self._is_proposal_requested = self._is_disk_stalled = self._is_applying = False
@@ -141,6 +143,19 @@ class RaftMember:
         self._snapshots.request_save(snapshot)
         self._request_step()
 
+    def report_storage(self, has_storage: bool, is_degraded: bool) -> None:
+        """Without `has_storage`, the application rejects new work. See `Health.is_degraded`."""
+        self._has_storage = has_storage
+        if is_degraded != self.state.health.is_degraded:
+            self.state.health = Health(is_degraded, self.state.health.unreachable_names)
+
+    def report_connections(
+        self, unreachable_names: Collection[str], dependencies: Sequence[Dependency]
+    ) -> None:
+        """A leader hands over to a follower that meets more of its `dependencies`."""
+        self.state.health = Health(self.state.health.is_degraded, frozenset(unreachable_names))
+        self.state.dependencies = dependencies
+
     def begin_stop(self) -> None:
         """Hand over leadership, if any, and never campaign again."""
         self.core.begin_stop()
@@ -216,6 +231,7 @@ class RaftMember:
         state.is_eligible = (
             core.may_campaign
             and has_free_disk
+            and self._has_storage
             and not self._snapshots.is_incomplete
             and state.commit_index - self.applied_index <= _MAX_UNAPPLIED_ENTRY_COUNT
         )

@@ -56,7 +56,8 @@ class MemberDirectory:
         sync_directory(self.files_directory)
 
     def delete_quarantine(self) -> None:
-        shutil.rmtree(self.quarantine_directory, ignore_errors=True)
+        if self.quarantine_directory.exists():
+            shutil.rmtree(self.quarantine_directory)
 
     def list_names(self) -> list[str]:
         return [path.name for path in self.files_directory.iterdir()]

@@ -51,8 +51,6 @@ TICK_SECONDS = 0.01
 _HINT_SECONDS = 0.1
 # Even an idle region commits this often, to advance log time and record acknowledgements.
 _PERIODIC_ENTRY_SECONDS = 0.5
-# While this many frozen tables wait for the disk, new requests would only add to memory.
-_MAX_FROZEN_TABLE_COUNT = 4
 
 # Called with the result, or with None if leadership ends before the change is known to commit.
 ChangeCallback = Callable[[ChangeResult | None], None]
@@ -341,8 +339,7 @@ class RegionLeader:
         return self._intake.is_overloaded(now) or not self._has_storage()
 
     def _has_storage(self) -> bool:
-        is_sealing_behind = self._machine.store.frozen_table_count > _MAX_FROZEN_TABLE_COUNT
-        return self._host.has_free_disk and not is_sealing_behind
+        return self._host.has_free_disk and not self._machine.store.is_sealing_behind
 
     def _reject_requests(self, gateway_index: int, payload: bytes, reason: Reason) -> None:
         requests = view_records(payload, REQUEST_DTYPE)

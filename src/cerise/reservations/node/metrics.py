@@ -18,6 +18,10 @@ from cerise.reservations.host import Stage
 from cerise.reservations.node.control_service import get_status
 from cerise.reservations.node.replica import Replica
 
+_SEALING_ACTION = (
+    "this replica cannot write its sealed files, or not fast enough; check its log, and the free "
+    "space, inodes and speed of its disk"
+)
 _STAGE_BOUNDS_MS = (0.25, 0.5, 1, 1.5, 2, 3, 4, 6, 8, 12, 16, 24, 32, 34, 36, 40, 48, 64, 100, 200)
 _STAGE_BOUNDS_SECONDS = [bound_ms / 1000 for bound_ms in _STAGE_BOUNDS_MS]
 
@@ -50,6 +54,7 @@ class StageHistograms(Collector):
 def describe_replica(replica: Replica) -> dict[str, object]:
     status = get_status(replica)
     return {
+        **({} if replica.can_store_shifts() else {"action": _SEALING_ACTION}),
         "leader": status.is_leader,
         "log_version": replica.machine.log_version,
         **msgspec.to_builtins(status),

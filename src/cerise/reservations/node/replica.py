@@ -10,6 +10,7 @@ from collections import defaultdict
 from collections.abc import Sequence
 
 import msgspec
+import structlog
 
 from cerise.config.alliance import Alliance, Role
 from cerise.config.cluster_version import CLUSTER_VERSION_5
@@ -17,6 +18,7 @@ from cerise.protocol.records import (
     REQUEST_DTYPE,
 )
 from cerise.protocol.replica_wire import MAX_REQUESTS_PER_FRAME, FrameKind, Leadership
+from cerise.raft.core.health import Dependency
 from cerise.raft.interface import Entry, Snapshot
 from cerise.raft.member.member import RaftMember
 from cerise.reservations.host import ReplicaHost
@@ -35,6 +37,10 @@ from cerise.reservations.state.validation import check_stream_frame
 from cerise.transport import ProtocolError
 
 _TICKS_PER_ANNOUNCEMENT = 2
+# After this silence of a peer region, any of its replicas may be its leader.
+_PEER_LEADER_TIMEOUT_SECONDS = 1.0
+
+_logger = structlog.get_logger(__name__)
 
 
 class Replica:
@@ -57,6 +63,7 @@ class Replica:
         self._snapshotter = Snapshotter(self.machine, raft, host, self._snapshot_phase)
         self._inboxes: dict[int, Inbox] = defaultdict(Inbox)
         self._tick_count = 0
+        self._corrupt_names: list[str] = []
 
     def handle_requests(self, gateway_index: int, payload: bytes) -> None:
         request_count, remainder = divmod(len(payload), REQUEST_DTYPE.itemsize)
@@ -110,6 +117,7 @@ class Replica:
             self.applied_index = entry.log_index
         if self.leader is not None:
             self.leader.send_stream_messages()
+        self._report_storage()
         if self.host.files.corrupt_names:
             self._snapshotter.repair_files()
         interval_seconds = self.alliance.topology.reservations.snapshot_interval_seconds
@@ -140,6 +148,7 @@ class Replica:
         if self.leader is not None:
             self.host.schedule_tick()
             self.leader.handle_tick()
+            self._report_storage()
             self._tick_count += 1
             if self._tick_count % _TICKS_PER_ANNOUNCEMENT == 0:
                 for gateway_index in range(len(self.machine.outputs.responses)):
@@ -163,6 +172,41 @@ class Replica:
         self.alliance = alliance
         if self.leader is not None:
             self.leader.update_alliance(alliance)
+
+    def can_store_shifts(self) -> bool:
+        """Return False after a failed seal, or on a leader that rejects shifts until it seals."""
+        is_rejecting = self.leader is not None and self.machine.store.is_sealing_behind
+        return not (is_rejecting or self._snapshotter.has_seal_failed)
+
+    def update_connections(self, connected_names: set[str]) -> None:
+        """Tell Raft which connections this replica lacks, and which ones a leader needs."""
+        alliance, now = self.alliance, self.host.get_monotonic_seconds()
+        names = {node.name for node in alliance.list_nodes(Role.GATEWAY, self.machine.region)}
+        # Sites move to any gateway that has a leader.
+        dependencies = [Dependency(frozenset(names))]
+        for peer in range(len(alliance.topology.regions)):
+            if peer == self.machine.region:
+                continue
+            inbox, replicas = self._inboxes[peer], alliance.list_nodes(Role.REPLICA, peer)
+            names.update(node.name for node in replicas)
+            if now - inbox.last_contact_seconds < _PEER_LEADER_TIMEOUT_SECONDS:
+                leaders = [node for node in replicas if node.index == inbox.leader_slot]
+            else:
+                leaders = [node for node in replicas if node.name not in connected_names]
+            if leaders:
+                dependencies.append(Dependency(frozenset(node.name for node in leaders)))
+        self.raft.report_connections(names - connected_names, dependencies)
+
+    def _report_storage(self) -> None:
+        store, reported_names = self.machine.store, self.host.files.corrupt_names
+        # A read that races with a merge reports a file that is no longer in use.
+        files = store.file_set.files if reported_names else ()
+        corrupt_names = [file.name for file in files if file.name in reported_names]
+        if corrupt_names and corrupt_names != self._corrupt_names:
+            _logger.error("sealed files are unreadable and await repair", names=corrupt_names)
+        self._corrupt_names = corrupt_names
+        is_degraded = bool(corrupt_names) or self._snapshotter.has_seal_failed
+        self.raft.report_storage(not store.is_sealing_behind, is_degraded)
 
     def _list_gateway_indexes(self) -> list[int]:
         return [node.index for node in self.alliance.list_nodes(Role.GATEWAY, self.machine.region)]

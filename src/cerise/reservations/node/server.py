@@ -12,6 +12,7 @@ from typing import get_args
 
 import msgspec
 
+from cerise.concurrency import run_until_first
 from cerise.config.alliance import Alliance, Node, Role
 from cerise.errors import AuthorizationError, CeriseError, InputError, UnavailableError
 from cerise.identity.tls import get_node_identity
@@ -34,6 +35,7 @@ from cerise.reservations.state.batch import STREAM_FRAME_KIND, encode_message, m
 from cerise.reservations.state.repair import serve_fetch
 from cerise.reservations.store.directory import DirectoryStorage
 from cerise.reservations.store.precompile import load_store_kernels
+from cerise.runtime.connectivity import report_connections
 from cerise.runtime.context import NodeContext
 from cerise.transport import Connection, Link, Listener, Router
 from cerise.transport.redundant_link import RedundantLink
@@ -109,7 +111,10 @@ class ReplicaServer:
         context.set_status(lambda: describe_replica(self._replica))
         context.registry.register(ReplicaCollector(self._replica))
         try:
-            await self._driver.run_until(context.stop_event)
+            await run_until_first(
+                self._driver.run_until(context.stop_event),
+                report_connections(context, listener, self._update_connections),
+            )
         finally:
             listener.close()
             for peer_link in self._peer_links.values():
@@ -203,12 +208,25 @@ class ReplicaServer:
             self._context.stop_event.set()
 
     def _is_ready(self) -> bool:
-        """Return whether the replica has joined its group and knows the leader and the time."""
+        """Return whether the replica has joined its group and knows the leader and the time.
+
+        A replica that cannot seal its tables is not ready either.
+        """
         raft = self._replica.raft
-        if raft.get_clock_state() in UNUSABLE_CLOCK_STATES:
+        if raft.get_clock_state() in UNUSABLE_CLOCK_STATES or not self._replica.can_store_shifts():
             return False
         is_configured = self._replica.machine.configuration.revision >= 0
         return is_configured and raft.leader_slot is not None and not raft.is_recovering
+
+    def _update_connections(self, inbound_names: set[str]) -> None:
+        """A stream pair needs a connection in each direction."""
+        unlinked_names = {
+            node.name
+            for node in self._context.alliance.list_nodes(Role.REPLICA)
+            if (link := self._peer_links.get((node.region_index, node.index))) is not None
+            and not link.primary.is_connected
+        }
+        self._replica.update_connections(inbound_names - unlinked_names)
 
     def _connect_peers(self, alliance: Alliance) -> None:
         """Keep a link to every replica of every other region, any of which may come to lead."""

@@ -72,6 +72,8 @@ class Snapshotter:
         # The log index of the save that the next maintenance awaits, and its times.
         self._due_maintenance: tuple[int, StoreTimes] | None = None
         self._is_sealing = self._is_maintaining = self._is_closed = False
+        # Until a later attempt succeeds.
+        self.has_seal_failed = False
         self._record_start()
 
     def reserve_rows(self, log_index: int, operation_count: int) -> None:
@@ -161,6 +163,7 @@ class Snapshotter:
 
     def _finish_seal(self, result: tuple[Snapshot, FileSet] | None) -> None:
         self._is_sealing = False
+        self.has_seal_failed = result is None
         if result is None:
             # The next interval tries again. Meanwhile the frozen tables answer lookups.
             return

@@ -14,6 +14,7 @@ from typing import Any, Literal, NamedTuple, NoReturn, get_args
 
 import msgspec
 import numpy as np
+import structlog
 from numpy.typing import NDArray
 
 from cerise.errors import CeriseError, StorageError, UnavailableError
@@ -41,6 +42,8 @@ Key = tuple[int, int, int, int]
 MIN_KEY: Key = (0, 0, 0, 0)
 Category = Literal[RowCategory, "totals", "outbox"]
 
+_logger = structlog.get_logger(__name__)
+
 
 class UnreadableFileError(UnavailableError):
     """A read failed: the file is corrupt, was merged meanwhile, or could not be opened."""
@@ -58,6 +61,7 @@ def run_file_job(job: Callable[[], Result]) -> Result | None:
         return None
     except OSError as error:
         if is_disk_full_error(error) or is_resource_error(error):
+            _logger.error("a file job failed and will be repeated", reason=str(error))
             return None
         raise
 

@@ -35,6 +35,8 @@ WARM_PERIOD_MS = 3000
 _MAX_SEALED_TABLE_COUNT = 8
 
 _Callback = ctypes.PYFUNCTYPE(ctypes.c_int64, ctypes.c_int64, ctypes.c_int64)
+# While this many frozen tables wait for the disk, new requests would only add to memory.
+_MAX_FROZEN_TABLE_COUNT = 4
 
 
 class FrozenTable(NamedTuple):
@@ -111,6 +113,10 @@ class ShiftStore:
     @property
     def frozen_table_count(self) -> int:
         return len(self._frozen_tables)
+
+    @property
+    def is_sealing_behind(self) -> bool:
+        return len(self._frozen_tables) > _MAX_FROZEN_TABLE_COUNT
 
     @property
     def has_many_live_rows(self) -> bool:

@@ -5,8 +5,11 @@ import dataclasses
 import time
 
 from cerise.concurrency import ChangeSignal, Result
+from cerise.config.alliance import Role
+from cerise.config.training import THRESHOLD
 from cerise.crypto import PublicKey, RoundCipher
 from cerise.errors import UnavailableError
+from cerise.raft.core.health import Dependency
 from cerise.raft.member.member import RaftMember
 from cerise.rounds.keys import EpochCertificate
 from cerise.rounds.log.application import Outcome, RoundLog
@@ -46,6 +49,15 @@ class LogReplica:
         """Raise UnavailableError unless this aggregator leads."""
         if not self.raft.is_leader:
             raise UnavailableError("the round log has no leader that this client can reach")
+
+    def update_connections(self, connected_names: set[str]) -> None:
+        """Tell Raft that a leader needs a quorum of operators. Fewer cannot force a handover."""
+        names = frozenset(
+            node.name
+            for node in self.context.alliance.list_nodes(Role.OPERATOR)
+            if node.index in self.roster.active_indexes
+        )
+        self.raft.report_connections(names - connected_names, [Dependency(names, THRESHOLD)])
 
     async def commit_command(self, command: Command) -> None:
         """Commit `command`. Raise RefusedError, or UnavailableError if the outcome is unknown."""

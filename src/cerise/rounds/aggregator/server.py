@@ -29,6 +29,7 @@ from cerise.rounds.links import AggregatorLinks
 from cerise.rounds.log.commands import AddContribution, AddModelEndorsement, ClientCommand
 from cerise.rounds.refusals import RefusedError
 from cerise.rounds.signing import VerificationError
+from cerise.runtime.connectivity import report_connections
 from cerise.runtime.context import NodeContext
 from cerise.transport import Connection, Listener, Router
 
@@ -195,6 +196,7 @@ async def run_aggregator(context: NodeContext) -> None:
             driver.run_until(context.stop_event),
             run_leader_duties(replica, links),
             chunks.maintain_store(),
+            report_connections(context, listener, replica.update_connections),
         )
     finally:
         listener.close()
