@@ -1,29 +1,19 @@
 """A dashboard server for the test module's `cluster`, and a browser."""
 
-import json
-import subprocess
-import sys
-
 import pytest
 
-from tests.dashboard.support import start_chromium
+from tests.dashboard.support import read_url, run_dashboard, start_chromium
 
 
 @pytest.fixture(scope="module")
 def server(cluster):
-    arguments = ["dashboard", "--cluster", str(cluster.path), "--port", "0", "--format", "json"]
-    with subprocess.Popen(
-        [sys.executable, "-m", "cerise", *arguments], stdout=subprocess.PIPE
-    ) as process:
-        try:
-            yield process
-        finally:
-            process.kill()
+    with run_dashboard(cluster.path) as process:
+        yield process
 
 
 @pytest.fixture(scope="module")
 def url(server):
-    return json.loads(server.stdout.readline())["url"]
+    return read_url(server)
 
 
 @pytest.fixture

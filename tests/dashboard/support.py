@@ -1,14 +1,51 @@
 """Starts browsers and reads the page."""
 
+import json
 import os
 import shutil
+import subprocess
+import sys
+from contextlib import contextmanager
 
 import pytest
 from selenium import webdriver
 from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
 
-from tests.support.clusters import wait_until
+from cerise.identity.tokens import TokenRole
+from tests.support.clusters import issue_test_token, wait_until
+
+
+@contextmanager
+def run_dashboard(directory):
+    arguments = ["dashboard", "--cluster", str(directory), "--port", "0", "--format", "json"]
+    with subprocess.Popen(
+        [sys.executable, "-m", "cerise", *arguments], stdout=subprocess.PIPE
+    ) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def read_url(server):
+    return json.loads(server.stdout.readline())["url"]
+
+
+def open_page(browser, cluster, url):
+    browser.get(f"{url}#token={issue_test_token(cluster, TokenRole.VIEWER)}")
+
+
+def get_text(browser, element_id):
+    return " ".join(browser.find_element(By.ID, element_id).text.split())
+
+
+def set_min_free_disk(cluster, names, min_free_disk_mib):
+    for name in names:
+        path = cluster.get_node_directory(name).settings_path
+        settings = json.loads(path.read_text()) | {"min_free_disk_mib": min_free_disk_mib}
+        path.write_text(json.dumps(settings))
+        cluster.restart_node(name)
 
 
 def start_firefox():

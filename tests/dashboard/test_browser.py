@@ -27,7 +27,6 @@ from tests.support.clusters import (
     run_cluster,
     wait_until,
 )
-from tests.support.recovery import recover_north_from_backup
 
 SETTINGS = """
 [[line]]
@@ -186,6 +185,7 @@ def test_page_follows_a_booking_and_a_failure_and_loads_nothing_from_outside(clu
     wait_for_text(browser, "map", "75%")
     cluster.kill_node(cluster.wait_for_leader(0))
     wait_for_text(browser, "regions", "down")
+    cluster.start()
 
     loaded = browser.execute_script(
         "return performance.getEntriesByType('resource').map(entry => entry.name)"
@@ -193,14 +193,3 @@ def test_page_follows_a_booking_and_a_failure_and_loads_nothing_from_outside(clu
     assert loaded
     assert all(name.startswith(url) for name in loaded)
     assert browser.get_log("browser") == []
-
-
-def test_page_marks_the_lines_of_a_recovered_region(cluster, url, browser, tmp_path):
-    backup_path = tmp_path / "backup"
-    run_cerise("node", "backup", cluster.get_node_directory("north-replica-0").path, backup_path)
-    recover_north_from_backup(cluster, backup_path)
-
-    browser.get(f"{url}#token={issue_test_token(cluster, TokenRole.VIEWER)}")
-
-    wait_for_text(browser, "lines", "MW, unconfirmed")
-    wait_for_text(browser, "map", "unconfirmed")

@@ -1,14 +1,14 @@
 """The banner and the captions say what applies when. Each test changes its own line direction."""
 
-import json
 from datetime import UTC, datetime, timedelta
 
 import pytest
 from selenium.webdriver.common.by import By
 
 from cerise.client import Client, ShiftRequest
+from cerise.config.cluster_version import MAX_CLUSTER_VERSION
 from cerise.identity.tokens import TokenRole
-from tests.dashboard.support import find_figure, wait_for_text
+from tests.dashboard.support import find_figure, get_text, set_min_free_disk, wait_for_text
 from tests.support.clusters import (
     format_topology,
     issue_test_token,
@@ -83,6 +83,14 @@ def wait_for_figure(page, title, *texts):
     return figure.text
 
 
+def enter_time(page, time):
+    page.execute_script(
+        "arguments[0].value = arguments[1]; arguments[0].dispatchEvent(new Event('input'))",
+        page.find_element(By.ID, "date-time"),
+        f"{time:%Y-%m-%dT%H:%M}",
+    )
+
+
 def get_map_label(page, title):
     path = f"//*[@id='map']//*[*[name()='title']='{title}']/*[name()='text']"
     return page.find_element(By.XPATH, path)
@@ -143,14 +151,27 @@ def test_time_field_selects_a_time_tomorrow_with_its_share(page):
     figure = find_figure(page, "central → north")
     assert "share" not in figure.text
 
-    page.execute_script(
-        "arguments[0].value = arguments[1]; arguments[0].dispatchEvent(new Event('input'))",
-        page.find_element(By.ID, "date-time"),
-        f"{start:%Y-%m-%dT%H:%M}",
-    )
+    enter_time(page, start)
 
     assert f"800 MW free at {start:%a %H:%M}; an operator's share is 400 MW" in figure.text
     assert f"{compute_hour(24):%a} " in figure.find_element(By.CLASS_NAME, "ticks").text
+
+
+def test_time_outside_the_horizon_gets_a_message_instead_of_figures(page):
+    for hour_count in (-1, 50):
+        enter_time(page, compute_hour(hour_count))
+        assert "MW free" not in get_text(page, "lines")
+        assert get_text(page, "time-error").startswith("Choose a time from ")
+
+        enter_time(page, compute_hour(47))
+        assert f"MW free at {compute_hour(47):%a %H:%M}" in get_text(page, "lines")
+        assert not get_text(page, "time-error")
+
+
+def test_every_node_is_listed_with_its_version(cluster, page):
+    names = " ".join(node.name for node in cluster.alliance.nodes)
+
+    wait_until(lambda: f"{MAX_CLUSTER_VERSION} {names}" in get_text(page, "versions"))
 
 
 def test_link_logs_in_a_tab_that_shows_the_login_form(cluster, url, browser):
@@ -214,6 +235,34 @@ def test_nodes_that_are_behind_are_named_without_a_fault(page):
     assert table.count("(behind)") == 2
 
 
+def describe_changed_health(page, statement):
+    """Return the banner after `statement` has changed north's `gateway` or `leader`."""
+    script = f"""
+    const done = arguments[0];
+    Promise.all([import("/main.js"), import("/health.js")]).then(async ([main, health]) => {{
+      const previous = (await main.fetchState(sessionStorage.getItem("cerise-token"))).body;
+      const state = structuredClone(previous);
+      const [gateway] = state.health[0].gateways;
+      const leader = state.health[0].replicas.find((each) => each.is_leader);
+      {statement};
+      done(health.describeHealth(state, previous)[1]);
+    }});
+    """
+    return page.execute_async_script(script)
+
+
+def test_banner_names_overload_wrong_clocks_and_a_rebuild(page):
+    outage = "Outage: north rejects requests, because"
+    for statement, expected_text in {
+        "leader.rejection_cause = 'overloaded'": f"{outage} its leader is overloaded",
+        "leader.rejection_cause = 'clock'": f"{outage} its clocks disagree",
+        "leader.rejection_cause = 'rebuilding'": f"{outage} it is rebuilding",
+        "gateway.shed_count += 1": "north-gateway-0 rejects some requests as overload",
+        "gateway.answer_counts.unknown += 1": "north-gateway-0 gets no decision in time",
+    }.items():
+        assert expected_text in describe_changed_health(page, statement)
+
+
 def test_banner_is_not_healthy_while_lines_are_unknown(page):
     arguments = ("health", "describeHealth", {"directions": []}, None)
 
@@ -244,25 +293,27 @@ def test_tabs_of_one_token_share_a_refresh(cluster, page):
 def test_region_without_free_disk_is_an_outage(cluster, page):
     names = [f"south-replica-{index}" for index in range(3)]
 
-    def restart_replicas(min_free_disk_mib):
-        for name in names:
-            path = cluster.get_node_directory(name).settings_path
-            settings = json.loads(path.read_text()) | {"min_free_disk_mib": min_free_disk_mib}
-            path.write_text(json.dumps(settings))
-            cluster.restart_node(name)
-
-    restart_replicas(2**40)
+    set_min_free_disk(cluster, names, 2**40)
     try:
         wait_for_text(page, "health", "Outage: south rejects requests, because its leader's disk")
         wait_for_text(page, "summary", "2 of 3")
         wait_for_figure(page, "south → central (reverse)", "Takes no shifts: south rejects")
         wait_for_figure(page, "central → south (reverse)", "Takes no shifts")
     finally:
-        restart_replicas(0)
+        set_min_free_disk(cluster, names, 0)
     wait_for_text(page, "health", "Healthy")
 
 
-def test_line_over_its_limit_and_lines_into_a_dead_region(cluster, page):
+@pytest.fixture
+def north_replica_names(cluster):
+    """Restore the replicas and the limit towards the north after the test."""
+    names = [f"north-replica-{index}" for index in range(3)]
+    yield names
+    cluster.start()
+    change_line(cluster, "set-limit", "north-central", "central", "--limit", "800MW")
+
+
+def test_line_over_its_limit_and_lines_into_a_dead_region(cluster, page, north_replica_names):
     start = compute_hour(2)
     book_shift(cluster, "central", "north", 600, start)
     window = ["--start", start.isoformat(), "--duration", "1h", "--curtail"]
@@ -271,7 +322,7 @@ def test_line_over_its_limit_and_lines_into_a_dead_region(cluster, page):
     banner = "Over the limit: central → north (north-central) holds 600 of 100 MW"
     wait_for_text(page, "health", banner)
 
-    cluster.kill_node(*(f"north-replica-{index}" for index in range(3)))
+    cluster.kill_node(*north_replica_names)
 
     text = wait_for_figure(page, "central → north", "Takes no shifts: north is unreachable")
     assert "free" not in text

@@ -117,10 +117,15 @@ class RawSite:
 
 
 def call_api(
-    cluster: LocalCluster, token: str | None, method: str, path: str, body: object = None
+    cluster: LocalCluster,
+    token: str | None,
+    method: str,
+    path: str,
+    body: object = None,
+    gateway_name: str = "north-gateway-0",
 ) -> tuple[int, Any]:
-    """Return the status and JSON document of one request to north's gateway."""
-    gateway = cluster.alliance.get_node("north-gateway-0")
+    """Return the status and JSON document of one request to a gateway."""
+    gateway = cluster.alliance.get_node(gateway_name)
     context = ssl.create_default_context(cafile=cluster.path / "ca.pem")
     connection = http.client.HTTPSConnection(
         gateway.host, gateway.http_port, timeout=TIMEOUT_SECONDS, context=context

@@ -4,13 +4,23 @@ import asyncio
 import time
 from typing import Literal
 
-from cerise.cluster.versions import fetch_node_versions
+from cerise.cluster.versions import NodeVersion, fetch_node_versions
 from cerise.config.alliance import Alliance, Node, Role
 from cerise.identity.tls import create_site_context, get_server_name
 from cerise.transport.addresses import connect_socket
 
 # `unreachable` is also what a firewall between the dashboard and a running node looks like.
-NodeState = Literal["up", "down", "unreachable"]
+# A probe finds the first three. The others are faults of a node that completes the handshake.
+NodeState = Literal[
+    "up",
+    "down",
+    "unreachable",
+    "not answering",
+    "refusing your token",
+    "cut off from its replicas",
+    "cut off from its leader",
+    "cut off from a follower",
+]
 
 _TIMEOUT_SECONDS = 1.0
 _REFRESH_SECONDS = 3.0
@@ -23,7 +33,7 @@ class NodeProber:
     def __init__(self, alliance: Alliance) -> None:
         self._tls_context = create_site_context(alliance)
         self._results: dict[Node, tuple[float, NodeState]] = {}
-        self._behind_names: list[str] = []
+        self._versions: dict[str, NodeVersion] = {}
         self._next_version_time = 0.0
 
     async def get_state(self, node: Node) -> NodeState:
@@ -32,13 +42,12 @@ class NodeProber:
             self._results[node] = time.monotonic() + _REFRESH_SECONDS, state
         return self._results[node][1]
 
-    async def list_behind_nodes(self, alliance: Alliance) -> list[str]:
-        """Return the names of the nodes that have yet to be upgraded."""
+    async def get_versions(self, alliance: Alliance) -> dict[str, NodeVersion]:
+        """Return the cluster version of each node that has joined, by name."""
         if time.monotonic() > self._next_version_time:
             self._next_version_time = time.monotonic() + _VERSION_REFRESH_SECONDS
-            versions = await fetch_node_versions(alliance, _TIMEOUT_SECONDS)
-            self._behind_names = [name for name, each in versions.items() if each.state == "behind"]
-        return self._behind_names
+            self._versions = await fetch_node_versions(alliance, _TIMEOUT_SECONDS)
+        return self._versions
 
     async def _probe_node(self, node: Node) -> NodeState:
         port = node.http_port if node.role in (Role.GATEWAY, Role.OPERATOR) else node.port

@@ -4,6 +4,7 @@ It listens on loopback only and holds no credential. Everything beyond the machi
 alliance's TLS with the viewer's own token, so a browser needs no extra certificate authority.
 """
 
+import hashlib
 from collections.abc import Callable
 from importlib import resources
 from pathlib import Path
@@ -54,6 +55,9 @@ class Dashboard:
         self._prober = NodeProber(self._alliance)
         self._readers: dict[str, StateReader] = {}
         self._reader_revision = self._alliance.revision
+        # The cluster's last refusal of each token, by SHA-256 digest. The directory may lack the
+        # revocation, and an outage must not undo it.
+        self._refusals: dict[bytes, str] = {}
 
     @property
     def url(self) -> str:
@@ -98,7 +102,17 @@ class Dashboard:
         reader = self._readers.pop(token, None) or StateReader(self._directory, token, self._prober)
         self._readers[token] = reader
         await self._close_readers(_MAX_READER_COUNT)
-        return Response(msgspec.json.encode(await reader.read_state()), headers=_HEADERS)
+        digest = hashlib.sha256(token.encode()).digest()
+        try:
+            state = await reader.read_state()
+        except AuthorizationError as error:
+            self._refusals[digest] = str(error)
+            raise
+        # Any region that is silent may be the one that refused.
+        if digest in self._refusals and not all(state.health):
+            raise AuthorizationError(self._refusals[digest])
+        self._refusals.pop(digest, None)
+        return Response(msgspec.json.encode(state), headers=_HEADERS)
 
     async def _close_readers(self, kept_count: int) -> None:
         """Close the least recently used readers."""

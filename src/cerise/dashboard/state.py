@@ -10,21 +10,20 @@ from typing import TypeVar
 
 import msgspec
 
-from cerise.client import AsyncClient
 from cerise.config.alliance import Node, Role
 from cerise.config.sharing import SharingSettings
 from cerise.dashboard.nodes import NodeProber, NodeState
+from cerise.dashboard.regions import RegionReader, RegionView
 from cerise.errors import UnavailableError
 from cerise.identity.principal import read_unverified_principal
 from cerise.identity.tls import create_site_context, get_server_name
-from cerise.protocol.codes import HORIZON_INTERVAL_COUNT, INTERVAL_MS
-from cerise.protocol.health import LATENCY_BOUNDS_SECONDS, RegionHealth
+from cerise.protocol.codes import INTERVAL_MS
+from cerise.protocol.health import LATENCY_BOUNDS_SECONDS
 from cerise.protocol.lines import LineStatus
 from cerise.rounds.distribution.protocol import SITES_PATH
 from cerise.rounds.records import RoundReport
 from cerise.transport.http.client import HttpsConnection
 
-_SHOWN_INTERVAL_COUNT = HORIZON_INTERVAL_COUNT + 1
 _TIMEOUT_SECONDS = 1.0
 _ROUNDS_TARGET = "/v1/rounds?limit=8"
 _MAX_DOCUMENT_BYTES = 1 << 20
@@ -68,6 +67,8 @@ class NodeView(msgspec.Struct, frozen=True):
     region_index: int
     index: int
     state: NodeState
+    # The newest cluster version that the node speaks. None if it did not answer.
+    max_version: int | None
 
 
 class DashboardState(msgspec.Struct, frozen=True):
@@ -84,7 +85,7 @@ class DashboardState(msgspec.Struct, frozen=True):
     nodes: list[NodeView]
     # The nodes that have yet to be upgraded.
     behind_names: list[str]
-    health: list[RegionHealth | None]
+    health: list[RegionView | None]
     is_training_enabled: bool
     rounds: RoundReport | None
     # A token reads only the site counts of its own operator.
@@ -119,8 +120,8 @@ class StateReader:
     def __init__(self, directory: Path, token: str, prober: NodeProber) -> None:
         self._prober = prober
         self._headers = {"authorization": f"Bearer {token}"}
-        self._client = AsyncClient(directory, token, timeout_seconds=_TIMEOUT_SECONDS)
-        self._alliance = self._client.alliance
+        self._regions = RegionReader(directory, token, prober)
+        self._alliance = self._regions.alliance
         self._tls_context = create_site_context(self._alliance)
         self._connections: dict[str, HttpsConnection] = {}
         self._operator_index = read_unverified_principal(token).operator_index
@@ -137,21 +138,39 @@ class StateReader:
         return await asyncio.shield(self._refresh)
 
     async def _fetch_state(self) -> DashboardState:
+        self._regions.adopt_revision()
+        self._alliance = self._regions.alliance
         topology = self._alliance.topology
         names = [region.name for region in topology.regions]
-        lines, health, rounds, sites, behind_names = await asyncio.gather(
-            _await_if_available(self._client.list_lines(interval_count=_SHOWN_INTERVAL_COUNT)),
-            asyncio.gather(*(_await_if_available(self._client.get_health(name)) for name in names)),
+        training_nodes = [
+            node for node in self._alliance.nodes if node.role not in (Role.GATEWAY, Role.REPLICA)
+        ]
+        regions, training_states, rounds, sites, versions = await asyncio.gather(
+            asyncio.gather(*map(self._regions.read_region, range(len(names)))),
+            asyncio.gather(*map(self._prober.get_state, training_nodes)),
             self._read_rounds(),
             self._read_sites(),
-            self._prober.list_behind_nodes(self._alliance),
+            self._prober.get_versions(self._alliance),
         )
-        time_ms = time.time_ns() // 1_000_000
-        nodes = await asyncio.gather(
-            *(self._describe_node(node, health) for node in self._alliance.nodes)
-        )
+        states = dict(zip(training_nodes, training_states, strict=True))
+        lines: list[LineStatus] = []
+        for region in regions:
+            states |= region.node_states
+            lines += region.lines
+        max_versions = {name: each.max_version for name, each in versions.items()}
+        nodes = [
+            NodeView(
+                node.name,
+                node.role,
+                node.region_index,
+                node.index,
+                states[node],
+                max_versions.get(node.name),
+            )
+            for node in self._alliance.nodes
+        ]
         return DashboardState(
-            time_ms=time_ms,
+            time_ms=time.time_ns() // 1_000_000,
             region_names=names,
             operator_names=[operator.name for operator in topology.operators],
             line_ends=[
@@ -160,10 +179,10 @@ class StateReader:
             ],
             sharing=topology.sharing,
             latency_bounds_seconds=LATENCY_BOUNDS_SECONDS,
-            directions=list(map(_describe_direction, lines.lines if lines else ())),
+            directions=list(map(_describe_direction, lines)),
             nodes=nodes,
-            behind_names=behind_names,
-            health=health,
+            behind_names=[name for name, each in versions.items() if each.state == "behind"],
+            health=[region.view for region in regions],
             is_training_enabled=bool(topology.aggregators),
             rounds=rounds,
             own_operator_name=topology.operators[self._operator_index].name,
@@ -173,18 +192,9 @@ class StateReader:
     async def close(self) -> None:
         if self._refresh is not None:
             await asyncio.wait([self._refresh])
-        await self._client.close()
+        self._regions.close()
         for connection in self._connections.values():
             connection.close()
-
-    async def _describe_node(self, node: Node, health: list[RegionHealth | None]) -> NodeView:
-        state: NodeState
-        region = health[node.region_index]
-        if node.role is Role.REPLICA and region is not None:
-            state = "down" if region.replicas[node.index] is None else "up"
-        else:
-            state = await self._prober.get_state(node)
-        return NodeView(node.name, node.role, node.region_index, node.index, state)
 
     async def _read_sites(self) -> SiteCounts | None:
         for node in self._alliance.list_nodes(Role.OPERATOR):

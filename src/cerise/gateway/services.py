@@ -67,8 +67,9 @@ class GatewayServices:
         self.site_connection_count = 0
         # Closed binary connections by FailureCode.
         self.failure_counts: Counter[str] = Counter()
-        # The site index of each call in progress.
-        self._callers: dict[tuple[int, TokenRole], list[int]] = defaultdict(list)
+        # The site index of each call in progress. GetStatus has its own limit, because it must
+        # succeed in an outage, in which the calls that await a leader fill the other.
+        self._callers: dict[tuple[int, TokenRole, bool], list[int]] = defaultdict(list)
 
     def authenticate_token(self, token: bytes) -> Principal:
         """Return the principal of `token`, or raise AuthorizationError or UnavailableError."""
@@ -84,7 +85,9 @@ class GatewayServices:
 
     async def execute_call(self, principal: Principal, call: ControlCall) -> bytes:
         """Authorize `call` and return its result in MessagePack."""
-        callers = self._callers[principal.operator_index, principal.role]
+        callers = self._callers[
+            principal.operator_index, principal.role, isinstance(call, GetStatus)
+        ]
         if len(callers) >= MAX_CONCURRENT_CALL_COUNT:
             raise UnavailableError(
                 f"this operator has {len(callers)} calls in progress; retry later"

@@ -1,9 +1,10 @@
 // The state of each node, and one statement of the alliance's health.
 
-import { createHtml } from "./elements.js";
-import { describePeak, getLeader, isStreamUsable, listDirections } from "./loads.js";
+import { addValues, createHtml, createTable, replaceContent } from "./elements.js";
+import { describePeak, getLeader, isStreamUsable, listDirections, subtractCounters } from "./loads.js";
 
-const MAX_NAMED_COUNT = 8;
+// In one refresh. Fewer rejections are likely a site's invalid requests or lookups.
+const MIN_REJECTED_COUNT = 5;
 const REJECTION_CAUSES = {
   clock: "its clocks disagree",
   disk_full: "its leader's disk is nearly full",
@@ -46,15 +47,25 @@ export function getRegionClass(state, regionIndex) {
   return listFaultyNodes(state).some(isOwn) ? "warning" : "good";
 }
 
-function limitCauses(causes, description) {
-  const omittedCount = causes.length - MAX_NAMED_COUNT;
-  return omittedCount > 1 ? [...causes.slice(0, MAX_NAMED_COUNT), `${omittedCount} more ${description}`] : causes;
+export function renderVersions(state) {
+  const versions = [...new Set(state.nodes.map((node) => node.max_version))].sort((first, second) => (second ?? -1) - (first ?? -1));
+  const rows = versions.map((version) => [
+    version === 0 ? "before release 0.3.0" : String(version ?? "unknown"),
+    state.nodes.filter((node) => node.max_version === version).map((node) => createHtml("span", { class: "node" }, node.name)),
+  ]);
+  replaceContent("versions", createTable(["Version", "Nodes"], rows));
+}
+
+function describeMissingLeader(health) {
+  if (!health) return "has no gateway that answers";
+  if (!health.has_majority) return "has no majority of its replicas";
+  return health.replicas.some(Boolean) ? "has no leader" : "has no gateway that reaches its replicas";
 }
 
 function listOutages(state) {
   return state.region_names.flatMap((name, index) => {
     const leader = getLeader(state.health[index]);
-    if (!leader) return [`${name} has no ${state.health[index] ? "leader" : "gateway that answers"}`];
+    if (!leader) return [`${name} ${describeMissingLeader(state.health[index])}`];
     const peers = leader.streams.filter((stream) => !isStreamUsable(stream) && getLeader(state.health[stream.peer_region]));
     const hasUnconfirmedLine = state.directions.some((each) => each.source === name && each.unconfirmed);
     const cause = REJECTION_CAUSES[leader.rejection_cause] ?? leader.rejection_cause;
@@ -67,11 +78,22 @@ function listOutages(state) {
 }
 
 function listOverloadedLines(state) {
-  const causes = listDirections(state).flatMap(({ title, line }) => {
+  return listDirections(state).flatMap(({ title, line }) => {
     const peak = line && describePeak(line);
     return peak?.isOverLimit ? [`${title} holds ${peak.power}, ${peak.period}, until its sites acknowledge`] : [];
   });
-  return limitCauses(causes, "lines are over their limits");
+}
+
+function listGatewayFaults(gateway, previousHealth) {
+  const counters = subtractCounters(gateway, previousHealth);
+  if (!counters) return [];
+  const { rejected: rejectedCount } = counters.answerCounts;
+  const isRejectingAll = rejectedCount >= MIN_REJECTED_COUNT && rejectedCount === addValues(Object.values(counters.answerCounts));
+  return [
+    ...(counters.shedCount ? [`${gateway.gateway_name} rejects some requests as overload`] : []),
+    ...(isRejectingAll ? [`${gateway.gateway_name} rejects every request`] : []),
+    ...(counters.answerCounts.unknown ? [`${gateway.gateway_name} gets no decision in time for some requests`] : []),
+  ];
 }
 
 function listRegionFaults(state, previous) {
@@ -79,9 +101,8 @@ function listRegionFaults(state, previous) {
   return state.region_names.flatMap((name, index) => {
     const [health, previousHealth] = [state.health[index], previous?.health[index]];
     if (!isDeciding(health)) return [];
-    const isShedding = health.gateway_name === previousHealth?.gateway_name && health.shed_count > previousHealth.shed_count;
     return [
-      ...(isShedding ? [`${name} rejects some requests as overload`] : []),
+      ...health.gateways.flatMap((gateway) => listGatewayFaults(gateway, previousHealth)),
       ...(unreadSources.includes(name) ? [`the lines from ${name} cannot be read`] : []),
     ];
   });
@@ -96,7 +117,7 @@ function listTrainingFaults(state) {
 function describeFaults(state, previous) {
   const [outages, overloads] = [listOutages(state), listOverloadedLines(state)];
   const nodeFaults = listFaultyNodes(state).map((node) => `${node.name} is ${getNodeState(node, state)[1]}`);
-  const faults = [...listRegionFaults(state, previous), ...limitCauses(nodeFaults, "nodes have faults"), ...listTrainingFaults(state)];
+  const faults = [...listRegionFaults(state, previous), ...nodeFaults, ...listTrainingFaults(state)];
   const causes = [...outages, ...overloads, ...faults].join("; ");
   if (outages.length) return ["bad", `Outage: ${causes}.`];
   if (overloads.length) return ["bad", `Over the limit: ${causes}.`];
@@ -107,6 +128,6 @@ function describeFaults(state, previous) {
 // Returns a class name and a statement. `previous` is the state of the refresh before, or null.
 export function describeHealth(state, previous) {
   const [className, sentence] = describeFaults(state, previous);
-  const names = limitCauses(state.behind_names, "nodes").join(", ");
+  const names = state.behind_names.join(", ");
   return [className, names ? `${sentence} Behind in the upgrade: ${names}.` : sentence];
 }

@@ -4,11 +4,14 @@ import { createChart, createHtml, createLabel, createSvg, formatTime, replaceCon
 import { HOUR_MS, describePeak, formatPeriod, formatPower, listDirections, mergePeriods } from "./loads.js";
 
 const INTERVAL_MS = 300_000;
+const MAX_HORIZON_MS = 48 * HOUR_MS;
 const PLOT_HEIGHT = 44;
 const MAX_NOTE_COUNT = 5;
 const [horizonInput, timeInput, dateInput] = ["horizon", "time", "date-time"].map((id) => document.getElementById(id));
 // Null follows the current interval.
 let selectedMs = null;
+// Whether the field holds a time outside the booking horizon.
+let isTimeInvalid = false;
 let shownState = null;
 
 function getRange() {
@@ -75,7 +78,7 @@ function drawHours(direction, { startMs, endMs, timeMs }) {
     ticks.push(createSvg("line", { x1: x, x2: x, y1: 0, y2: 4 }));
     if (Math.abs(getX(ms) - 50) < 41) ticks.push(createSvg("text", { x, y: 15 }, formatTime(ms, 0)));
   }
-  figure.append(createSvg("svg", { class: "ticks", height: 17 }, ...ticks), describeFreeCapacity(direction, timeMs), ...listNotes(line));
+  figure.append(createSvg("svg", { class: "ticks", height: 17 }, ...ticks), ...(isTimeInvalid ? [] : [describeFreeCapacity(direction, timeMs)]), ...listNotes(line));
   return figure;
 }
 
@@ -84,15 +87,16 @@ export function renderLines(state = shownState) {
   const range = getRange();
   timeInput.max = (range.endMs - range.startMs) / INTERVAL_MS - 1;
   timeInput.value = (range.timeMs - range.startMs) / INTERVAL_MS;
+  const formatField = (timeMs) => new Date(timeMs).toISOString().slice(0, 16);
+  const [min, max] = [range.startMs, range.startMs + MAX_HORIZON_MS].map(formatField);
   // Changing the field would discard what is being typed or picked.
-  if (document.activeElement !== dateInput) {
-    const formatField = (timeMs) => new Date(timeMs).toISOString().slice(0, 16);
-    Object.assign(dateInput, { min: formatField(range.startMs), max: formatField(range.startMs + 48 * HOUR_MS), value: formatField(range.timeMs) });
-  }
+  if (document.activeElement !== dateInput && !isTimeInvalid) Object.assign(dateInput, { min, max, value: formatField(range.timeMs) });
+  replaceContent("time-error", isTimeInvalid ? `Choose a time from ${min} to ${max} UTC.`.replace(/(?<=\d)T/g, " ") : "");
   replaceContent("lines", ...listDirections(state).map((direction) => drawHours(direction, range)));
 }
 
 function selectInterval(index) {
+  isTimeInvalid = false;
   selectedMs = index > 0 ? getRange().startMs + index * INTERVAL_MS : null;
   renderLines();
 }
@@ -102,9 +106,12 @@ timeInput.addEventListener("input", () => selectInterval(Number(timeInput.value)
 dateInput.addEventListener("input", () => {
   // The number of a datetime-local field reads its text as UTC.
   const timeMs = dateInput.valueAsNumber;
-  if (Number.isNaN(timeMs)) return;
+  if (Number.isNaN(timeMs)) return selectInterval(0);
+  const { startMs } = getRange();
+  isTimeInvalid = timeMs < startMs || timeMs >= startMs + MAX_HORIZON_MS + INTERVAL_MS;
+  if (isTimeInvalid) return renderLines();
   if (timeMs >= getRange().endMs) horizonInput.value = "48";
-  selectInterval(Math.floor((timeMs - getRange().startMs) / INTERVAL_MS));
+  selectInterval(Math.floor((timeMs - startMs) / INTERVAL_MS));
 });
 document.getElementById("lines").addEventListener("click", (event) => {
   const box = event.target.closest(".chart")?.getBoundingClientRect();

@@ -5,7 +5,20 @@ import { formatNumber, formatTime } from "./elements.js";
 export const HOUR_MS = 3_600_000;
 
 export function getLeader(health) {
-  return health?.replicas.find((replica) => replica?.is_leader);
+  return health?.has_majority ? health.replicas.find((replica) => replica?.is_leader) : undefined;
+}
+
+// Returns the gateway's counters since `previous`, the region's health at the refresh before, or null.
+export function subtractCounters(gateway, previous) {
+  const before = previous?.gateways.find((each) => each.gateway_name === gateway.gateway_name);
+  if (!before) return null;
+  // The counters restart with the gateway.
+  const subtract = (count, earlierCount) => Math.max(0, count - earlierCount);
+  return {
+    shedCount: subtract(gateway.shed_count, before.shed_count),
+    answerCounts: Object.fromEntries(Object.entries(gateway.answer_counts).map(([name, count]) => [name, subtract(count, before.answer_counts[name])])),
+    latencyCounts: gateway.latency_counts.map((count, index) => subtract(count, before.latency_counts[index])),
+  };
 }
 
 export function isStreamUsable(stream) {

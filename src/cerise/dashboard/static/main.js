@@ -1,7 +1,7 @@
 // Login and the refresh loop.
 
 import { createHtml, createLabel, formatNumber, replaceContent } from "./elements.js";
-import { describeHealth, isDeciding } from "./health.js";
+import { describeHealth, isDeciding, renderVersions } from "./health.js";
 import { renderLines } from "./lines.js";
 import { renderMap } from "./map.js";
 import { formatResponseTime, renderService } from "./service.js";
@@ -66,6 +66,7 @@ function renderState(state) {
   renderMap(state);
   renderLines(state);
   renderTraining(state);
+  renderVersions(state);
   // Last, so that the page goes out of date if a panel fails to render.
   showHealth(...describeHealth(state, previousState));
   document.querySelector("main").classList.remove("stale");

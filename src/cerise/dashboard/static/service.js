@@ -2,13 +2,14 @@
 
 import { addValues, createChart, createLabel, createSvg, createTable, formatNumber, replaceContent } from "./elements.js";
 import { describeNodes } from "./health.js";
-import { getLeader, isStreamUsable } from "./loads.js";
+import { getLeader, isStreamUsable, subtractCounters } from "./loads.js";
 
 const HISTORY_LENGTH = 60;
 const samples = [];
 
 // Returns the upper bound of the bucket that holds the 99th percentile, or null without answers.
-function computeP99Ms(counts, boundsSeconds) {
+function computeP99Ms(histograms, boundsSeconds) {
+  const counts = [...boundsSeconds, Infinity].map((_, index) => addValues(histograms.map((each) => each[index])));
   let remaining = 0.99 * addValues(counts);
   if (remaining === 0) return null;
   const index = counts.findIndex((count) => (remaining -= count) <= 0);
@@ -21,17 +22,19 @@ export function formatResponseTime(p99Ms, state) {
   return p99Ms > maxMs ? `> ${formatNumber(maxMs)} ms` : `≤ ${formatNumber(p99Ms, 1)} ms`;
 }
 
+// Returns null if no value is known.
+function addKnownValues(values) {
+  return values.some((value) => value != null) ? addValues(values) : null;
+}
+
 function measureRegion(health, previous, elapsedSeconds) {
   const [leader, previousLeader] = [getLeader(health), getLeader(previous)];
   const computeRate = (name) =>
     leader && previousLeader ? Math.max(0, leader[name] - previousLeader[name]) / elapsedSeconds : null;
-  const isSameGateway = health && health.gateway_name === previous?.gateway_name;
   return {
     acceptedRate: computeRate("accepted_count"),
     refusedRate: computeRate("refused_count"),
-    latencyCounts: isSameGateway
-      ? health.latency_counts.map((count, index) => Math.max(0, count - previous.latency_counts[index]))
-      : [],
+    histograms: (health?.gateways ?? []).flatMap((gateway) => subtractCounters(gateway, previous) ?? []).map((each) => each.latencyCounts),
   };
 }
 
@@ -61,17 +64,16 @@ export function renderService(state, previous) {
   const elapsedSeconds = (state.time_ms - previous?.time_ms) / 1000;
   const bounds = state.latency_bounds_seconds;
   const regions = state.health.map((health, index) => measureRegion(health, previous?.health[index], elapsedSeconds));
-  const counts = [...bounds, Infinity].map((_, index) => addValues(regions.map((each) => each.latencyCounts[index] ?? 0)));
   const totals = {
-    acceptedRate: addValues(regions.map((each) => each.acceptedRate)),
-    refusedRate: addValues(regions.map((each) => each.refusedRate)),
-    p99Ms: computeP99Ms(counts, bounds),
+    acceptedRate: addKnownValues(regions.map((each) => each.acceptedRate)),
+    refusedRate: addKnownValues(regions.map((each) => each.refusedRate)),
+    p99Ms: computeP99Ms(regions.flatMap((each) => each.histograms), bounds),
   };
   if (previous) samples.push(totals);
   samples.splice(0, samples.length - HISTORY_LENGTH);
   replaceContent(
     "history",
-    drawHistory("Decisions a second", samples.map((each) => each.acceptedRate + each.refusedRate), ""),
+    drawHistory("Decisions a second", samples.map((each) => addKnownValues([each.acceptedRate, each.refusedRate])), ""),
     drawHistory("Answer time, p99", samples.map((each) => each.p99Ms && Math.min(each.p99Ms, 1000 * bounds.at(-1))), " ms"),
   );
   const rows = state.region_names.map((name, index) => {
@@ -83,7 +85,7 @@ export function renderService(state, previous) {
       describeStreams(health, state.region_names),
       formatNumber(region.acceptedRate),
       formatNumber(region.refusedRate),
-      formatResponseTime(computeP99Ms(region.latencyCounts, bounds), state),
+      formatResponseTime(computeP99Ms(region.histograms, bounds), state),
     ];
   });
   replaceContent("regions", createTable(["Region", "Replicas", "Gateways", "Peers", "Accepted/s", "Refused/s", "p99"], rows));
