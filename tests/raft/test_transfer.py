@@ -3,6 +3,7 @@
 import pytest
 
 from cerise.raft.core.messages import CHUNK_BYTES, ChunkResponse, encode_message
+from cerise.raft.core.timing import RaftOptions
 from tests.raft.scenario import Scenario
 
 
@@ -142,3 +143,16 @@ def test_restarted_member_succeeds_a_damaged_leader_that_campaigns_first(seed: i
     scenario.run_until(scenario.group.is_converged, 20)
 
     assert lagging.raft.get_status().installed_snapshot_count == 1
+
+
+def test_follower_with_a_hung_disk_holds_back_no_more_log_than_an_absent_one():
+    options = RaftOptions(max_retained_bytes=20_000)
+    scenario = Scenario(options=options, snapshot_interval=20)
+    leader, hung, _ = scenario.list_nodes_leader_first()
+    hung.is_disk_stalled = True
+    for _ in range(200):
+        scenario.commit_payload(bytes(1000) + str(scenario.simulation.now).encode())
+        scenario.run_for(0.02)
+
+    log = leader.raft.state.log
+    assert log.last_index - log.base.log_index < 100

@@ -63,6 +63,8 @@ class Progress:
         self.sent_read_sequence = 0
         self.read_sequence = 0
         self.contact_time = now
+        # When `match_index` last grew. A follower whose disk hangs keeps responding.
+        self.match_time = now
 
     def rewind(self, next_index: int) -> None:
         """Abandon what is in flight and probe at `next_index`."""
@@ -172,7 +174,7 @@ class Leader:
             if message.match_index > self._followers[0].match_index:
                 self._followers.remove(progress)
                 self._followers.insert(0, progress)
-            progress.match_index = message.match_index
+            progress.match_index, progress.match_time = message.match_index, state.now
             progress.next_index = max(progress.next_index, message.match_index + 1)
             while progress.inflight and progress.inflight[0][0] <= message.match_index:
                 progress.inflight_bytes -= progress.inflight.popleft()[1]

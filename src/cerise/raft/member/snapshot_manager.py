@@ -192,7 +192,7 @@ class SnapshotManager:
         if self._core.leader is not None:
             min_index = log.find_index_before(self.snapshot_index, _CATCH_UP_FACTOR * max_bytes)
             for progress in self._core.leader.progress_by_slot.values():
-                if self._is_recent(progress.contact_time) and not progress.needs_snapshot:
+                if self._is_recent(progress.match_time) and not progress.needs_snapshot:
                     log_index = min(log_index, max(progress.match_index, min_index))
         log.compact(log_index)
         self._effects.append(LogCompaction(log.base.log_index))
