@@ -519,3 +519,36 @@ def test_ended_member_is_fenced_under_long_timers(options):
     scenario.run_for(3.0)
 
     assert has_fence(leader, ended)
+
+
+@pytest.mark.xfail(
+    reason="a Rejoin needs two members that write and count", raises=AssertionError, strict=True
+)
+def test_member_rejoins_beside_a_hung_disk():
+    scenario = Scenario()
+    _, restarted, hung = scenario.list_nodes_leader_first()
+    hung.is_disk_stalled = True
+    scenario.commit_payload(b"without the hung disk")
+    scenario.run_for(5.0)
+    restarted.restart()
+    scenario.run_for(10.0)
+
+    assert not restarted.raft.is_recovering
+
+
+@pytest.mark.xfail(
+    reason="a member that a planned stop has fenced cannot replace the stopped one",
+    raises=AssertionError,
+    strict=True,
+)
+def test_member_that_stalled_during_a_planned_stop_replaces_the_stopped_one():
+    scenario = Scenario()
+    _, stopping, stalled = scenario.list_nodes_leader_first()
+    stalled.pause()
+    stopping.raft.begin_stop()
+    scenario.run_for(1.2)
+    stopping.crash()
+    stalled.resume()
+    scenario.run_for(10.0)
+
+    assert scenario.group.get_leader() is not None
