@@ -318,3 +318,16 @@ def test_acknowledgement_is_pending_while_the_source_does_not_answer():
     results, _ = acknowledge_routes(grid, shift.site_key, silent_source="region0")
 
     assert [(each.status, each.shift_count) for each in results] == [("pending", 0)]
+
+
+@pytest.mark.parametrize("changes_leader", [False, True])
+def test_late_copy_of_an_invalid_change_stays_invalid(monkeypatch, changes_leader):
+    grid, change = SimulatedGrid(0), create_change(SetLimit, limit_kw=500_000)
+    with monkeypatch.context() as context:
+        context.setattr(validation, "MAX_CHANGE_COUNT", 0)
+        assert isinstance(call_leader(grid, change), InputError)
+    if changes_leader:
+        grid.groups[CENTRAL].get_leader().crash()
+        grid.simulation.run_for(2)
+
+    assert isinstance(call_leader(grid, change), InputError)

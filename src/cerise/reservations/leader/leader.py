@@ -96,6 +96,8 @@ class RegionLeader:
         self.clock_state = raft.get_clock_state()
         self._changes: list[LineChange] = []
         self._change_callbacks: deque[tuple[LineChange, ChangeCallback]] = deque()
+        self._invalid_changes: list[LineChange] = []
+        self._invalid_callbacks: deque[tuple[LineChange, Callable[[bool], None]]] = deque()
         self._tick_callbacks: list[Callable[[bool], None]] = []
         self._hints = create_hints(NO_DIRECTION)
         self._hints_reference = create_reference(self._hints)
@@ -146,6 +148,8 @@ class RegionLeader:
         self.queries.close()
         for _, callback in self._change_callbacks:
             callback(None)
+        for _, report_commit in self._invalid_callbacks:
+            report_commit(False)
         self._run_tick_callbacks(is_leading=False)
 
     def call_at_next_tick(self, callback: Callable[[bool], None]) -> None:
@@ -188,8 +192,17 @@ class RegionLeader:
         self._change_callbacks.append((change, callback))
         self._raft.request_proposal()
 
+    def submit_invalid_change(self, change: LineChange, callback: Callable[[bool], None]) -> None:
+        """Commit that `change` is invalid. Call back with False if leadership ends first."""
+        self._invalid_changes.append(change)
+        self._invalid_callbacks.append((change, callback))
+        self._raft.request_proposal()
+
     def list_unapplied_changes(self) -> list[LineChange]:
         return [change for change, _ in self._change_callbacks]
+
+    def list_unapplied_invalid_changes(self) -> list[LineChange]:
+        return [change for change, _ in self._invalid_callbacks]
 
     def handle_stream_frame(self, frame: StreamFrame, now: float) -> None:
         self.raise_version(frame.log_version)
@@ -223,7 +236,8 @@ class RegionLeader:
             self._intake.record_proposal(len(requests), arrival_seconds, now)
         if self._intake.has_requests():
             self._raft.request_proposal()
-        if not (requests or chunks or resumptions or directives or self._changes or include_empty):
+        has_changes = self._changes or self._invalid_changes
+        if not (requests or chunks or resumptions or directives or has_changes or include_empty):
             return None
         machine = self._machine
         hints: dict[int, bytes] = {}
@@ -247,8 +261,9 @@ class RegionLeader:
             deferred_sequences,
             resumptions,
             not self._has_proposed,
+            self._invalid_changes,
         )
-        self._changes = []
+        self._changes, self._invalid_changes = [], []
         self._has_proposed = True
         return encode_batch(batch)
 
@@ -269,6 +284,8 @@ class RegionLeader:
                 self._timeouts.add_holds(outputs.new_holds[:hold_count], arrival_seconds)
         for result in change_results:
             self._change_callbacks.popleft()[1](result)
+        for _ in batch.invalid_changes:
+            self._invalid_callbacks.popleft()[1](True)
         self._has_applied = True
 
     def send_stream_messages(self) -> None:

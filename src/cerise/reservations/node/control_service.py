@@ -11,7 +11,13 @@ from cerise.protocol import control
 from cerise.protocol.codes import INTERVAL_MS
 from cerise.raft.core.clock import MAX_TIME_ERROR_MS, UNUSABLE_CLOCK_STATES
 from cerise.reservations.leader.leader import RegionLeader
-from cerise.reservations.node.line_service import prepare_change, report_lines, serve_change
+from cerise.reservations.node.line_service import (
+    check_not_invalid,
+    prepare_change,
+    report_invalid_change,
+    report_lines,
+    serve_change,
+)
 from cerise.reservations.node.replica import Replica
 from cerise.reservations.queries.jobs import Query, create_job, select_undecided_shifts
 from cerise.reservations.queries.scheduler import Caller, Reply
@@ -119,7 +125,12 @@ def _serve_call(
             _check_caller_time(leader.get_time_ms(), change)
             # A repetition must equal the change in the audit trail.
             change = replace(change, caller_time_ms=0)
-        change = prepare_change(machine, leader, change)
+        check_not_invalid(machine, leader, change)
+        try:
+            change = prepare_change(machine, leader, change)
+        except InputError as error:
+            report_invalid_change(leader, change, error, reply)
+            return
         # A limit would be reported as in force although bookings yet to be restored exceed it.
         _check_rebuilt(machine, "change")
         serve_change(machine, leader, change, reply)

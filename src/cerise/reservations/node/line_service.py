@@ -6,7 +6,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from cerise.errors import UnavailableError
+from cerise.errors import InputError, UnavailableError
 from cerise.protocol import control
 from cerise.protocol.codes import (
     HORIZON_INTERVAL_COUNT,
@@ -28,13 +28,39 @@ from cerise.reservations.queries.curtailed_sites import CurtailedSites
 from cerise.reservations.queries.scheduler import Caller, Job, Reply
 from cerise.reservations.records import VICTIM_DTYPE
 from cerise.reservations.state.lines import FUTURE_INTERVAL_COUNT
+from cerise.reservations.state.refused_limits import INVALID_EXCESS
 from cerise.reservations.state.state_machine import StateMachine
-from cerise.reservations.state.validation import check_change, check_range
+from cerise.reservations.state.validation import check_change, check_range, check_texts
 
 _REPORTED_CHANGE_COUNT = 100
 _LISTED_VICTIM_COUNT = 10_000
 # No caller's ID equals it, because it is not printable.
 _PREVIEW_CHANGE_ID = "\n"
+
+
+def check_not_invalid(
+    machine: StateMachine, leader: RegionLeader, change: control.LineChange
+) -> None:
+    """Raise unless `change` is small enough for the log, and no copy of it was invalid."""
+    check_texts(change)
+    if machine.lines.refused_limits.get_excess(change) == INVALID_EXCESS:
+        raise InputError(
+            f"change_id={change.change_id!r} names a change that was invalid; use a new ID"
+        )
+    if change in leader.list_unapplied_invalid_changes():
+        raise UnavailableError("an earlier change is being committed; repeat the call")
+
+
+def report_invalid_change(
+    leader: RegionLeader, change: control.LineChange, error: InputError, reply: Reply
+) -> None:
+    """Reply with `error` once no later state of the region can admit a copy of `change`."""
+    if change.preview:
+        reply(error)
+    else:
+        leader.submit_invalid_change(
+            change, lambda is_done: reply(error if is_done else UnavailableError(LEADER_CHANGED))
+        )
 
 
 def prepare_change(

@@ -33,7 +33,7 @@ from cerise.reservations.state.batch import (
 from cerise.reservations.state.snapshots import restore_machine
 from cerise.reservations.state.snapshotter import Snapshotter
 from cerise.reservations.state.state_machine import StateMachine
-from cerise.reservations.state.validation import check_stream_frame
+from cerise.reservations.state.validation import check_stream_frame, restores_unknown_direction
 from cerise.transport import ProtocolError
 
 _TICKS_PER_ANNOUNCEMENT = 2
@@ -92,6 +92,11 @@ class Replica:
         if peer >= len(streams.epochs):
             return
         check_stream_frame(frame, peer, self.machine)
+        if self._is_restoring() and restores_unknown_direction(
+            frame.chunk, self.alliance.topology.direction_count
+        ):
+            # No ledger could book it. The peer repeats the frame, and gossip brings the manifest.
+            return
         inbox.add_frame(slot, frame, now)
         if self.leader is not None:
             self.leader.handle_stream_frame(frame, now)
@@ -207,6 +212,11 @@ class Replica:
         self._corrupt_names = corrupt_names
         is_degraded = bool(corrupt_names) or self._snapshotter.has_seal_failed
         self.raft.report_storage(not store.is_sealing_behind, is_degraded)
+
+    def _is_restoring(self) -> bool:
+        machine = self.machine
+        has_peers = machine.get_register("rebuilding_mask") or machine.get_register("added_mask")
+        return bool(has_peers) or machine.streams.get_own_epoch() < self.raft.epoch
 
     def _list_gateway_indexes(self) -> list[int]:
         return [node.index for node in self.alliance.list_nodes(Role.GATEWAY, self.machine.region)]

@@ -149,6 +149,8 @@ class Batch(msgspec.Struct, frozen=True, array_like=True, gc=False):
     resumptions: list[Resumption] = []
     # True in a leader's first batch, which inherits the undecided holds (`kernels/inheritance.py`).
     starts_term: bool = False
+    # Changes that the leader answers as invalid. Release 0.3.0 ignores this element.
+    invalid_changes: list[LineChange] = []
 
     def count_operations(self) -> int:
         """Return a bound on the batch's new live rows, revocations and messages to one peer."""

@@ -62,6 +62,7 @@ from cerise.reservations.state.deferral import MESSAGE_SIZE, split_units
 from cerise.reservations.state.hints import create_hints, load_hints
 from cerise.reservations.state.lines import OwnedLines
 from cerise.reservations.state.losses import close_loss, open_loss
+from cerise.reservations.state.refused_limits import INVALID_EXCESS
 from cerise.reservations.state.streams import Streams
 from cerise.reservations.store.file_set import FileSet
 from cerise.reservations.store.retention import StoreTimes
@@ -266,6 +267,8 @@ class StateMachine:
                     self._apply_directive(directive)
             if self.get_register("unfinished_mask") != 0:
                 send_final_markers(self.arrays)
+            for change in batch.invalid_changes:
+                self.lines.refused_limits.add_refusal(change, INVALID_EXCESS)
             results = [
                 self.lines.apply_change(change, time_ms << TIMESTAMP_COUNTER_BITS)
                 for change in batch.changes

@@ -1,9 +1,11 @@
 """Checks what other processes send before it can enter the log, where it would stay for good."""
 
+import numpy as np
+
 from cerise.config.cluster_version import FIRST_CLUSTER_VERSION, MAX_CLUSTER_VERSION
 from cerise.config.topology import MAX_OPERATOR_COUNT
 from cerise.errors import InputError
-from cerise.protocol.codes import MAX_POWER_KW, NO_DIRECTION, SITE_INDEX_BITS
+from cerise.protocol.codes import MAX_POWER_KW, NO_DIRECTION, SITE_INDEX_BITS, Kind
 from cerise.protocol.control import (
     AcknowledgeSite,
     AttestStopped,
@@ -12,10 +14,11 @@ from cerise.protocol.control import (
     SetLimit,
     SetQuota,
 )
+from cerise.protocol.records import view_records
 from cerise.reservations.records import (
     MESSAGE_DTYPE,
 )
-from cerise.reservations.state.batch import StreamFrame
+from cerise.reservations.state.batch import Chunk, StreamFrame
 from cerise.reservations.state.hints import is_valid_hint
 from cerise.reservations.state.lines import MAX_CHANGE_COUNT, OwnedLines
 from cerise.reservations.state.state_machine import StateMachine
@@ -26,6 +29,7 @@ MAX_ACKNOWLEDGEMENT_COUNT = 2000
 MAX_ATTESTATION_COUNT = 10_000
 _MAX_CHUNK_BYTE_COUNT = 2**13 * MESSAGE_DTYPE.itemsize
 _MAX_INTERVAL = 2**32 - 1
+_RESTORING_KINDS = (Kind.RELEASE, Kind.RESTORE, Kind.REPORT, Kind.REPORT_RELEASE, Kind.TOTAL)
 
 
 def check_stream_frame(frame: StreamFrame, peer: int, machine: StateMachine) -> None:
@@ -51,20 +55,31 @@ def check_stream_frame(frame: StreamFrame, peer: int, machine: StateMachine) -> 
             raise ProtocolError(f"region {peer} sent an invalid hint for direction={direction}")
 
 
+def restores_unknown_direction(chunk: Chunk, direction_count: int) -> bool:
+    """Return whether `chunk` has the record of a shift or total on a line beyond the manifest."""
+    messages = view_records(chunk.messages, MESSAGE_DTYPE)
+    routes = messages["route"][np.isin(messages["kind"], _RESTORING_KINDS)]
+    return bool(np.any((routes >= direction_count) & (routes != NO_DIRECTION)))
+
+
 def check_range(name: str, value: int | None, minimum: int, maximum: int) -> None:
     if value is not None and not minimum <= value <= maximum:
         raise InputError(f"{name}={value} is out of range; use {minimum} to {maximum}")
 
 
+def check_texts(change: LineChange) -> None:
+    for name in ("change_id", "actor", "reason"):
+        check_range(f"length of {name}", len(getattr(change, name)), 0, MAX_TEXT_LENGTH)
+
+
 def check_change(change: LineChange, lines: OwnedLines) -> None:
     """Raise InputError unless `change` can be applied."""
+    check_texts(change)
     if change.direction not in lines.initial_limits_kw:
         raise InputError(
             f"direction={change.direction} is not exported by this region; "
             "send the change to the region at the start of the direction"
         )
-    for name in ("change_id", "actor", "reason"):
-        check_range(f"length of {name}", len(getattr(change, name)), 0, MAX_TEXT_LENGTH)
     if isinstance(change, ConfirmLimits) and change.recovery_epoch != lines.get_recovery_epoch():
         raise InputError(
             f"recovery_epoch={change.recovery_epoch} is not the region's latest recovery; check "
@@ -100,8 +115,8 @@ def check_change(change: LineChange, lines: OwnedLines) -> None:
         check_range("site_index", change.site_index, 0, (1 << SITE_INDEX_BITS) - 1)
         if attested_directions.count(change.direction) >= MAX_ATTESTATION_COUNT:
             raise InputError(
-                f"the direction holds {MAX_ATTESTATION_COUNT} attestations; repeat the change once "
-                "the oldest have expired"
+                f"the direction holds {MAX_ATTESTATION_COUNT} attestations; repeat the change with "
+                "a new change_id once the oldest have expired"
             )
         return
     change_count = sum(
@@ -113,8 +128,8 @@ def check_change(change: LineChange, lines: OwnedLines) -> None:
     is_awaited = isinstance(change, ConfirmLimits) and lines.is_unconfirmed(change.direction)
     if change_count >= MAX_CHANGE_COUNT and not is_awaited:
         raise InputError(
-            f"the direction holds {MAX_CHANGE_COUNT} line changes; repeat the change once some "
-            "have decided no interval for a day"
+            f"the direction holds {MAX_CHANGE_COUNT} line changes; repeat the change with a new "
+            "change_id once some have decided no interval for a day"
         )
     if isinstance(change, ConfirmLimits):
         return
