@@ -51,7 +51,6 @@ def events(monkeypatch):
     monkeypatch.setattr("cerise.client.async_client.RegionChannel", create_channel)
     monkeypatch.setattr(AsyncClient, "_acknowledge_shifts", acknowledge_shifts)
     monkeypatch.setattr("cerise.client.revocations._RETRY_SECONDS", 0.02)
-    monkeypatch.setattr("cerise.client.blocking._CHILD_DELAY_SECONDS", 0.02, raising=False)
     return queue
 
 
@@ -92,23 +91,83 @@ def test_replacement_is_acknowledged_only_if_the_call_returns(credentials, event
     assert read_event(events) == "acknowledgement"
 
 
-def test_child_without_a_call_receives_revocations(credentials, events):
-    def run_parent():
-        if not os.fork():
-            time.sleep(5)
-            os._exit(0)
-        exit_event.wait(30)
-        os._exit(0)
+def request_shift(client, shift_id=OLD_ID):
+    start = datetime.now(UTC) + timedelta(hours=1)
+    end = start + timedelta(minutes=5)
+    client.request_shift(
+        ShiftRequest(
+            source="north", destination="south", power_kw=1, start=start, end=end, id=shift_id
+        )
+    )
 
-    exit_event = CONTEXT.Event()
-    with Client(*credentials, on_revocation=lambda _: events.put("callback")):
-        parent = CONTEXT.Process(target=run_parent, daemon=True)
-        parent.start()
-        assert [read_event(events), read_event(events)] == ["callback"] * 2
-        time.sleep(0.2)
-        assert events.empty()
-        exit_event.set()
+
+@contextlib.contextmanager
+def fork_worker(function):
+    """Call `function` in a child, which then stays alive."""
+    worker = CONTEXT.Process(target=lambda: (function(), time.sleep(60)), daemon=True)
+    worker.start()
+    try:
+        yield worker
+    finally:
+        worker.kill()
+        worker.join()
+
+
+def assert_no_event(events, seconds=0.3):
+    time.sleep(seconds)
+    assert events.empty()
+
+
+def test_child_without_a_call_receives_no_revocation(credentials, events):
+    with (
+        Client(*credentials, on_revocation=lambda _: events.put("callback")),
+        fork_worker(lambda: None),
+    ):
+        assert_no_event(events, 2)
+
+
+def test_child_acknowledges_once_its_parent_has_closed(credentials, events):
+    with (
+        Client(*credentials, on_revocation=lambda _: events.put("callback")) as client,
+        fork_worker(lambda: client.subscribe([])),
+    ):
+        assert read_event(events) == "callback"
+        assert_no_event(events)
+        client.close()
         assert read_event(events) == "acknowledgement"
+
+
+def test_child_acknowledges_in_a_region_without_its_parent(credentials, events):
+    def receive_revocation():
+        client.subscribe(["south"])
+        push_revocation(client, "south")
+
+    with (
+        Client(*credentials, on_revocation=lambda _: None) as client,
+        fork_worker(receive_revocation),
+    ):
+        assert read_event(events) == "acknowledgement"
+        assert_no_event(events)
+
+
+def test_child_does_not_write_to_a_reused_descriptor(credentials, events, tmp_path):
+    def reuse_descriptor():
+        os.dup2(file.fileno(), client._ownership_file.descriptor)
+        request_shift(client)
+        events.put("response")
+
+    with (
+        (tmp_path / "log").open("w+b") as file,
+        Client(*credentials, on_revocation=lambda _: None) as client,
+        fork_worker(reuse_descriptor),
+    ):
+        assert {read_event(events), read_event(events)} == {"response", "acknowledgement"}
+        assert not file.read()
+
+
+def push_revocation(client, source="north"):
+    thread, revocation = client._get_thread(), Shift(OLD_ID, "revoked", "curtailed", source=source)
+    thread._loop.call_soon_threadsafe(thread.client._revocations.handle_revocation, revocation)
 
 
 @pytest.mark.parametrize("is_own_shift", [False, True])
@@ -176,19 +235,10 @@ def test_call_during_close_raises(credentials, monkeypatch):
     assert errors
 
 
-@pytest.mark.xfail(
-    reason="a parent does not know its children's shifts", raises=AssertionError, strict=True
-)
 def test_parent_does_not_acknowledge_its_childs_shift(credentials, events):
     def book_shift():
-        start = datetime.now(UTC) + timedelta(hours=1)
-        end = start + timedelta(minutes=5)
-        client.request_shift(
-            ShiftRequest(
-                source="north", destination="south", power_kw=1, start=start, end=end, id=OLD_ID
-            )
-        )
-        time.sleep(30)
+        request_shift(client)
+        events.put("response")
 
     def stop_load(_shift):
         events.put("callback")
@@ -197,14 +247,25 @@ def test_parent_does_not_acknowledge_its_childs_shift(credentials, events):
 
     process_id = os.getpid()
     with Client(*credentials, on_revocation=stop_load) as client:
-        child = CONTEXT.Process(target=book_shift, daemon=True)
-        child.start()
-        read_event(events)
-        thread = client._get_thread()
-        revocation = Shift(OLD_ID, "revoked", "curtailed", source="north")
-        thread._loop.call_soon_threadsafe(thread.client._revocations.handle_revocation, revocation)
-        read_event(events)
-        with contextlib.suppress(AssertionError):
-            wait_until(lambda: not events.empty(), 5)
-        child.kill()
-    assert events.empty()
+        with fork_worker(book_shift):
+            assert {read_event(events), read_event(events)} == {"callback", "response"}
+            push_revocation(client)
+            assert read_event(events) == "callback"
+            assert_no_event(events, 1)
+        assert read_event(events) == "acknowledgement"
+
+
+def test_shift_that_two_processes_requested_waits_for_both_callbacks(credentials, events):
+    def stop_load(_shift):
+        events.put("callback")
+        if os.getpid() == process_id:
+            stop_event.wait(10)
+
+    process_id, stop_event = os.getpid(), threading.Event()
+    with Client(*credentials, on_revocation=stop_load) as client:
+        request_shift(client)
+        with fork_worker(lambda: request_shift(client)):
+            assert [read_event(events), read_event(events)] == ["callback"] * 2
+            assert_no_event(events)
+            stop_event.set()
+            assert read_event(events) == "acknowledgement"

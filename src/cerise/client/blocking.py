@@ -8,22 +8,18 @@ import functools
 import inspect
 import os
 import threading
-from collections import OrderedDict
 from collections.abc import Callable, Coroutine, Iterable, Sequence
 from pathlib import Path
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 from cerise.client.async_client import DEFAULT_TIMEOUT_SECONDS, AsyncClient
-from cerise.client.forks import ForkSelector, child_callbacks, fork_lock
+from cerise.client.forks import ForkSelector, fork_lock
+from cerise.client.ownership import OwnershipFile, ShiftOwnership
 from cerise.client.revocations import ResultDelivery, ShiftKey, current_delivery
 from cerise.concurrency import cancel_tasks
 from cerise.config.alliance import Alliance
 from cerise.protocol.codes import Kind
-from cerise.protocol.shifts import RequestFields, Shift, parse_shift_id
-
-# A child first needs time to call `exec`, or to close the descriptors that it inherited.
-_CHILD_DELAY_SECONDS = 1.0
-_MAX_REQUESTED_COUNT = 1 << 18
+from cerise.protocol.shifts import RequestFields, Shift, format_shift_id
 
 _Parameters = ParamSpec("_Parameters")
 _Result = TypeVar("_Result")
@@ -63,31 +59,44 @@ async def _run_callback(callback: Callable[[Shift], object], shift: Shift) -> No
     await asyncio.wrap_future(future)
 
 
-class _ChildClient(AsyncClient):
-    """A forked process's client. While the parent runs, it acknowledges only its own shifts.
+class _ProcessClient(AsyncClient):
+    """One process's client. It acknowledges only the shifts that the process owns.
 
-    Its callback has a copy of the parent's state, and may return while the parent's load runs.
+    The callback of another process has a copy of its state, and may return while the load runs.
     """
 
-    def follow_parent(self, parent: AsyncClient, parent_process_id: int | None) -> None:
-        """Inherit from `parent`. `parent_process_id` is None if it was closed before the fork."""
-        self.adopt_alliance(parent.alliance)
-        self._subscribed_indexes |= parent._subscribed_indexes
-        self._parent_process_id = parent_process_id
-        self._requested_ids: OrderedDict[tuple[int, int], None] = OrderedDict()
+    _ownership: ShiftOwnership | None = None
+
+    def track_ownership(self, file: OwnershipFile) -> None:
+        self._ownership = ShiftOwnership(file)
         self._revocations.can_acknowledge = self._can_acknowledge
 
+    def inherit_state(self, parent: AsyncClient) -> None:
+        self.adopt_alliance(parent.alliance)
+        self._subscribed_indexes |= parent._subscribed_indexes
+
+    async def close(self) -> None:
+        await super().close()
+        if self._ownership is not None:
+            self._ownership.release_locks()
+            self._ownership = None
+
     def _can_acknowledge(self, key: ShiftKey) -> bool:
-        return (
-            os.getppid() != self._parent_process_id or parse_shift_id(key[1]) in self._requested_ids
-        )
+        region_index = self._tracker.codec.get_region_index(key[0] or "")
+        return self._ownership is not None and self._ownership.can_acknowledge(region_index, key[1])
+
+    def _subscribe_region(self, region_index: int) -> None:
+        if self._ownership is not None:
+            self._ownership.record_subscription(region_index)
+        super()._subscribe_region(region_index)
 
     async def _resolve_requests(self, requests: Sequence[tuple[int, RequestFields]]) -> list[Shift]:
-        for _, fields in requests:
-            if fields[5] == Kind.RESERVE:
-                self._requested_ids[fields[0], fields[1]] = None
-        while len(self._requested_ids) > _MAX_REQUESTED_COUNT:
-            self._requested_ids.popitem(last=False)
+        if self._ownership is not None:
+            for region_index, fields in requests:
+                if fields[5] == Kind.RESERVE:
+                    self._ownership.record_request(region_index, format_shift_id(*fields[:2]))
+                elif fields[5] == Kind.ACKNOWLEDGE_REVOCATION:
+                    self._ownership.record_stop(region_index, format_shift_id(*fields[:2]))
         return await super()._resolve_requests(requests)
 
 
@@ -155,7 +164,7 @@ class Client:
     """AsyncClient on a background thread. Any number of threads may call it.
 
     `on_revocation` runs on a worker thread, so it may call the client. A forked process opens its
-    own connections. While its parent runs, it acknowledges only the shifts that it requested.
+    own connections. It does so at its first call, and only then receives revocations.
     """
 
     def __init__(
@@ -173,15 +182,8 @@ class Client:
         }
         # A forked child keeps its parent's entry, whose finalizers would disturb shared sockets.
         self._threads_by_process: dict[int, _ClientThread] = {}
-        self._process_id = os.getpid()
-        self._parent_process_id: int | None = None
-        with fork_lock:
-            thread = self._threads_by_process[os.getpid()] = _ClientThread(
-                AsyncClient(*self._arguments, **self._options)
-            )
-            if on_revocation is not None:
-                child_callbacks.add(self._handle_fork)
-        thread.entry.result()
+        self._ownership_file = None if on_revocation is None else OwnershipFile()
+        self._start_thread().entry.result()
 
     request_shift = _create_blocking_method(AsyncClient.request_shift)
     request_shifts = _create_blocking_method(AsyncClient.request_shifts)
@@ -206,8 +208,6 @@ class Client:
 
     def close(self) -> None:
         """Close the connections and stop the thread. Calls in progress raise CancelledError."""
-        with fork_lock:
-            child_callbacks.discard(self._handle_fork)
         if thread := self._threads_by_process.get(os.getpid()):
             thread.stop()
 
@@ -218,24 +218,17 @@ class Client:
         self.close()
 
     def _get_thread(self) -> _ClientThread:
-        return self._threads_by_process.get(os.getpid()) or self._start_child_thread()
+        return self._threads_by_process.get(os.getpid()) or self._start_thread()
 
-    def _start_child_thread(self) -> _ClientThread:
+    def _start_thread(self) -> _ClientThread:
         with fork_lock:
             if os.getpid() not in self._threads_by_process:
-                *_, parent_thread = self._threads_by_process.values()
-                client = _ChildClient(*self._arguments, **self._options)
-                client.follow_parent(parent_thread.client, self._parent_process_id)
+                client = _ProcessClient(*self._arguments, **self._options)
+                if parent_thread := next(reversed(self._threads_by_process.values()), None):
+                    client.inherit_state(parent_thread.client)
+                if self._ownership_file is not None:
+                    if not self._ownership_file.is_open:
+                        self._ownership_file = OwnershipFile()
+                    client.track_ownership(self._ownership_file)
                 self._threads_by_process[os.getpid()] = _ClientThread(client)
             return self._threads_by_process[os.getpid()]
-
-    def _handle_fork(self) -> None:
-        def receive_revocations() -> None:
-            with fork_lock:
-                if self._handle_fork in child_callbacks:
-                    self._start_child_thread()
-
-        self._parent_process_id, self._process_id = self._process_id, os.getpid()
-        timer = threading.Timer(_CHILD_DELAY_SECONDS, receive_revocations)
-        timer.daemon = True
-        timer.start()

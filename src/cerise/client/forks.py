@@ -8,12 +8,11 @@ import contextlib
 import os
 import selectors
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 
 # A fork waits until no other thread holds it.
 fork_lock = threading.RLock()
-# Called in the child after each fork.
-child_callbacks: set[Callable[[], None]] = set()
+_fork_depth = 0
 _selectors: set["ForkSelector"] = set()
 
 
@@ -44,6 +43,11 @@ class ForkSelector(selectors.DefaultSelector):
             self.lock.acquire()
 
 
+def get_fork_depth() -> int:
+    """Return the number of forks between the process that imported this module and this one."""
+    return _fork_depth
+
+
 def _suspend_loops() -> None:
     fork_lock.acquire()
     for selector in _selectors:
@@ -59,10 +63,10 @@ def _resume_loops() -> None:
 
 
 def _initialize_child() -> None:
+    global _fork_depth
+    _fork_depth += 1
     _selectors.clear()
     fork_lock.release()
-    for callback in list(child_callbacks):
-        callback()
 
 
 os.register_at_fork(

@@ -47,6 +47,13 @@ def read_listen_address(directory: NodeDirectory) -> ListenAddress | None:
     return None
 
 
+def find_lock_holder(descriptor: int, offset: int = 0, length: int = 0) -> int | None:
+    """Return the ID of another process with a POSIX lock in the range. Length 0 is unbounded."""
+    query = _FLOCK.pack(fcntl.F_WRLCK, os.SEEK_SET, offset, length, 0)
+    lock_type, *_, pid = _FLOCK.unpack(fcntl.fcntl(descriptor, fcntl.F_GETLK, query))
+    return None if lock_type == fcntl.F_UNLCK else int(pid)
+
+
 def get_lock_holder(directory: NodeDirectory) -> int | None:
     """Return the ID of the process that holds `directory`, or None.
 
@@ -54,19 +61,16 @@ def get_lock_holder(directory: NodeDirectory) -> int | None:
     """
     try:
         with directory.lock_path.open("rb") as file:
-            query = _FLOCK.pack(fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0)
-            lock_type, *_, pid = _FLOCK.unpack(fcntl.fcntl(file, fcntl.F_GETLK, query))
+            pid = find_lock_holder(file.fileno())
     except FileNotFoundError:
         return None
-    if lock_type == fcntl.F_UNLCK:
-        return None
-    if pid <= 0:
+    if pid is not None and pid <= 0:
         # Such a value would make `os.kill` signal a whole process group.
         raise InputError(
             f"{directory.path} is in use by a process in another container or on another machine; "
             "run the command there"
         )
-    return int(pid)
+    return pid
 
 
 @contextmanager

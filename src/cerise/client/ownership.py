@@ -1,0 +1,131 @@
+"""Decides which of the processes that share a forked `Client` may acknowledge a shift.
+
+A shift's owners are the processes that requested it. If none of them has an open client, they are
+the subscribers to its region with the lowest fork depth. Only an owner acknowledges, and only once
+the callback has returned in every other process that requested the shift.
+
+The processes inherit a file in memory. Each records its requests in a table of that file, and holds
+POSIX locks on one byte for the table and on one for each subscription. A child does not inherit
+these locks, and the kernel releases them when the process ends.
+"""
+
+import contextlib
+import fcntl
+import hashlib
+import itertools
+import os
+import weakref
+import zlib
+from collections.abc import Iterator
+
+from cerise.client.forks import get_fork_depth
+from cerise.runtime.lock import find_lock_holder
+
+# A table is a hash table whose buckets are ring buffers. It retains about 200,000 requests.
+_ENTRY_SIZE = 16
+_BUCKET_SIZE = 256 * _ENTRY_SIZE
+_BUCKET_COUNT = 1024
+_TABLE_SIZE = _BUCKET_COUNT * _BUCKET_SIZE
+
+
+def _encode_entry(process_id: int, region_index: int, shift_id: str, is_stopped: bool) -> bytes:
+    text = f"{process_id} {region_index} {shift_id} {is_stopped}"
+    return hashlib.blake2s(text.encode(), digest_size=_ENTRY_SIZE).digest()
+
+
+def _get_bucket_offset(table_index: int, shift_id: str) -> int:
+    return table_index * _TABLE_SIZE + zlib.crc32(shift_id.encode()) % _BUCKET_COUNT * _BUCKET_SIZE
+
+
+def _get_subscription_offset(region_index: int) -> int:
+    """Return the lock offset for fork depth 0. A table's lock offset is its index."""
+    return (region_index + 1) << 32
+
+
+class OwnershipFile:
+    """The inherited file. It stays open while it is referenced, for later forks."""
+
+    def __init__(self) -> None:
+        self.descriptor = os.memfd_create("cerise-client")
+        self._status = os.fstat(self.descriptor)
+        weakref.finalize(self, self._close_descriptor, self.descriptor, self._status).atexit = False
+
+    @property
+    def is_open(self) -> bool:
+        """False in a daemon that has closed its inherited descriptors."""
+        return self._is_same_file(self.descriptor, self._status)
+
+    @staticmethod
+    def _is_same_file(descriptor: int, status: os.stat_result) -> bool:
+        try:
+            return os.path.samestat(os.fstat(descriptor), status)
+        except OSError:
+            return False
+
+    @classmethod
+    def _close_descriptor(cls, descriptor: int, status: os.stat_result) -> None:
+        if cls._is_same_file(descriptor, status):
+            os.close(descriptor)
+
+
+class ShiftOwnership:
+    """One process's table and locks in `file`."""
+
+    def __init__(self, file: OwnershipFile) -> None:
+        self._file = file
+        self._process_id = os.getpid()
+        self._region_indexes: set[int] = set()
+        self._write_offsets: dict[int, int] = {}
+        for self._table_index in itertools.count():
+            with contextlib.suppress(BlockingIOError, PermissionError):
+                fcntl.lockf(file.descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, self._table_index)
+                break
+
+    def record_subscription(self, region_index: int) -> None:
+        if region_index not in self._region_indexes:
+            offset = _get_subscription_offset(region_index) + get_fork_depth()
+            fcntl.lockf(self._file.descriptor, fcntl.LOCK_SH, 1, offset)
+            self._region_indexes.add(region_index)
+
+    def record_request(self, region_index: int, shift_id: str) -> None:
+        """Call this before the request is sent."""
+        bucket_offset = _get_bucket_offset(self._table_index, shift_id)
+        offset = self._write_offsets.get(bucket_offset, 0)
+        entry = _encode_entry(self._process_id, region_index, shift_id, is_stopped=False)
+        os.pwrite(self._file.descriptor, entry, bucket_offset + offset)
+        self._write_offsets[bucket_offset] = (offset + _ENTRY_SIZE) % _BUCKET_SIZE
+
+    def record_stop(self, region_index: int, shift_id: str) -> bool:
+        """Record that this process runs no load under the shift. Return whether it requested it."""
+        running_entry = _encode_entry(self._process_id, region_index, shift_id, is_stopped=False)
+        stopped_entry = _encode_entry(self._process_id, region_index, shift_id, is_stopped=True)
+        offset = _get_bucket_offset(self._table_index, shift_id)
+        bucket = os.pread(self._file.descriptor, _BUCKET_SIZE, offset)
+        if running_entry in bucket:
+            bucket = bucket.replace(running_entry, stopped_entry)
+            os.pwrite(self._file.descriptor, bucket, offset)
+        return stopped_entry in bucket
+
+    def can_acknowledge(self, region_index: int, shift_id: str) -> bool:
+        """Call this only after the callback has returned: it also records the stop."""
+        descriptor, depth = self._file.descriptor, get_fork_depth()
+        is_owner = (
+            self.record_stop(region_index, shift_id)
+            or depth == 0
+            or find_lock_holder(descriptor, _get_subscription_offset(region_index), depth) is None
+        )
+        return is_owner and not any(
+            _encode_entry(process_id, region_index, shift_id, is_stopped=False)
+            in os.pread(descriptor, _BUCKET_SIZE, _get_bucket_offset(table_index, shift_id))
+            for table_index, process_id in self._list_other_tables()
+        )
+
+    def release_locks(self) -> None:
+        fcntl.lockf(self._file.descriptor, fcntl.LOCK_UN)
+
+    def _list_other_tables(self) -> Iterator[tuple[int, int]]:
+        """Yield the table index and the ID of each other process that has an open client."""
+        descriptor = self._file.descriptor
+        for table_index in range(os.fstat(descriptor).st_size // _TABLE_SIZE + 1):
+            if (process_id := find_lock_holder(descriptor, table_index, 1)) is not None:
+                yield table_index, process_id
