@@ -40,11 +40,15 @@ def get_text(browser, element_id):
     return " ".join(browser.find_element(By.ID, element_id).text.split())
 
 
+def write_min_free_disk(cluster, name, min_free_disk_mib):
+    path = cluster.get_node_directory(name).settings_path
+    settings = json.loads(path.read_text()) | {"min_free_disk_mib": min_free_disk_mib}
+    path.write_text(json.dumps(settings))
+
+
 def set_min_free_disk(cluster, names, min_free_disk_mib):
     for name in names:
-        path = cluster.get_node_directory(name).settings_path
-        settings = json.loads(path.read_text()) | {"min_free_disk_mib": min_free_disk_mib}
-        path.write_text(json.dumps(settings))
+        write_min_free_disk(cluster, name, min_free_disk_mib)
         cluster.restart_node(name)
 
 

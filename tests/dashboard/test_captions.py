@@ -222,6 +222,18 @@ def test_rounds_name_refused_and_faulty_operators(page):
     assert "Missing: cedar." in text and "Last learned: 1970-01-02 00:00 UTC (round 5)" in text
 
 
+def test_round_without_any_contribution_blames_no_operator(page):
+    summary = {"phase": "aborted", "opened_ms": 1000, "finished_ms": 2000}
+    changes = {
+        "nodes": [{"role": "operator", "index": 0}],
+        "rounds": {"rounds": [summary | {"contributor_indexes": [], "refusals": {}}]},
+    }
+
+    text = page.execute_async_script(RENDER_SCRIPT, "training", "renderTraining", changes, "rounds")
+
+    assert "No contribution arrived." in text and "op0" not in text
+
+
 def test_nodes_that_are_behind_are_named_without_a_fault(page):
     changes = {"behind_names": ["north-replica-1", "south-gateway-0"]}
 

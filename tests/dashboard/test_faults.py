@@ -136,8 +136,10 @@ def test_health_is_readable_while_calls_await_a_leader(cluster):
     token = issue_test_token(cluster, TokenRole.VIEWER)
     cluster.kill_node("north-gateway-1", *(f"north-replica-{index}" for index in range(3)))
 
-    with ThreadPoolExecutor(9) as executor, Client(cluster.path, token) as client:
-        client.timeout_seconds = 2
+    with (
+        ThreadPoolExecutor(9) as executor,
+        Client(cluster.path, token, timeout_seconds=2) as client,
+    ):
         calls = [executor.submit(call_api, cluster, token, "GET", "/v1/lines") for _ in range(9)]
         assert "8 calls in progress" in next(as_completed(calls)).result()[1]["detail"]
         assert client.get_health("north").replicas == [None] * 3

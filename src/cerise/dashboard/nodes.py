@@ -16,6 +16,7 @@ NodeState = Literal[
     "down",
     "unreachable",
     "not answering",
+    "low on disk",
     "refusing your token",
     "cut off from its replicas",
     "cut off from its leader",

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import time
+from collections import Counter
 from collections.abc import Awaitable
 from pathlib import Path
 from typing import TypeVar
@@ -18,7 +19,7 @@ from cerise.errors import UnavailableError
 from cerise.identity.principal import read_unverified_principal
 from cerise.identity.tls import create_site_context, get_server_name
 from cerise.protocol.codes import INTERVAL_MS
-from cerise.protocol.health import LATENCY_BOUNDS_SECONDS
+from cerise.protocol.health import LATENCY_BOUNDS_SECONDS, DiskReport
 from cerise.protocol.lines import LineStatus
 from cerise.rounds.distribution.protocol import SITES_PATH
 from cerise.rounds.records import RoundReport
@@ -26,6 +27,7 @@ from cerise.transport.http.client import HttpsConnection
 
 _TIMEOUT_SECONDS = 1.0
 _ROUNDS_TARGET = "/v1/rounds?limit=8"
+_DISKS_TARGET = "/v1/disks"
 _MAX_DOCUMENT_BYTES = 1 << 20
 
 Result = TypeVar("Result")
@@ -123,9 +125,10 @@ class StateReader:
         self._regions = RegionReader(directory, token, prober)
         self._alliance = self._regions.alliance
         self._tls_context = create_site_context(self._alliance)
-        self._connections: dict[str, HttpsConnection] = {}
+        # By node name and target, because a connection carries one request at a time.
+        self._connections: dict[tuple[str, str], HttpsConnection] = {}
         self._operator_index = read_unverified_principal(token).operator_index
-        self._gateway_index = 0
+        self._gateway_index_by_target: Counter[str] = Counter()
         self._refresh: asyncio.Task[DashboardState] | None = None
 
     async def read_state(self) -> DashboardState:
@@ -145,14 +148,18 @@ class StateReader:
         training_nodes = [
             node for node in self._alliance.nodes if node.role not in (Role.GATEWAY, Role.REPLICA)
         ]
-        regions, training_states, rounds, sites, versions = await asyncio.gather(
+        regions, training_states, rounds, disks, sites, versions = await asyncio.gather(
             asyncio.gather(*map(self._regions.read_region, range(len(names)))),
             asyncio.gather(*map(self._prober.get_state, training_nodes)),
-            self._read_rounds(),
+            self._read_training_document(_ROUNDS_TARGET, RoundReport),
+            self._read_training_document(_DISKS_TARGET, DiskReport),
             self._read_sites(),
             self._prober.get_versions(self._alliance),
         )
         states = dict(zip(training_nodes, training_states, strict=True))
+        for node in training_nodes:
+            if disks and node.name in disks.low_disk_names and states[node] != "down":
+                states[node] = "low on disk"
         lines: list[LineStatus] = []
         for region in regions:
             states |= region.node_states
@@ -202,7 +209,9 @@ class StateReader:
                 return await self._fetch_document(node, SITES_PATH, SiteCounts)
         return None
 
-    async def _read_rounds(self) -> RoundReport | None:
+    async def _read_training_document(
+        self, target: str, document_type: type[Result]
+    ) -> Result | None:
         if not self._alliance.topology.aggregators:
             return None
         gateways = self._alliance.list_nodes(Role.GATEWAY)
@@ -210,17 +219,17 @@ class StateReader:
             async with asyncio.timeout(2 * _TIMEOUT_SECONDS):
                 for _ in gateways:
                     # Advanced first, so that the next refresh passes over a gateway that hangs.
-                    self._gateway_index += 1
-                    gateway = gateways[self._gateway_index % len(gateways)]
-                    if report := await self._fetch_document(gateway, _ROUNDS_TARGET, RoundReport):
-                        self._gateway_index -= 1
+                    self._gateway_index_by_target[target] += 1
+                    gateway = gateways[self._gateway_index_by_target[target] % len(gateways)]
+                    if report := await self._fetch_document(gateway, target, document_type):
+                        self._gateway_index_by_target[target] -= 1
                         return report
         return None
 
     async def _fetch_document(
         self, node: Node, target: str, document_type: type[Result]
     ) -> Result | None:
-        connection = self._connections.get(node.name)
+        connection = self._connections.get((node.name, target))
         if connection is None or connection.is_closed:
             connection = await _await_if_available(
                 HttpsConnection.open(
@@ -233,7 +242,7 @@ class StateReader:
             )
             if connection is None:
                 return None
-            self._connections[node.name] = connection
+            self._connections[node.name, target] = connection
         response = await connection.fetch(
             target, self._headers, _MAX_DOCUMENT_BYTES, _TIMEOUT_SECONDS
         )

@@ -22,3 +22,9 @@ class RegionHealth(msgspec.Struct, frozen=True):
     shed_count: int
     # One count for each of LATENCY_BOUNDS_SECONDS, and one for slower answers. Not cumulative.
     latency_counts: list[int]
+
+
+class DiskReport(msgspec.Struct, frozen=True):
+    """The aggregators and operators that recently reported less than `min_free_disk_mib`."""
+
+    low_disk_names: list[str]

@@ -60,6 +60,8 @@ class Update(msgspec.Struct, frozen=True):
     time_seconds: float
     # In the reply to a pull, the sender's revision. Release 0.3.0 ignores and omits it.
     revision: int | None = None
+    # Likewise, whether the sender has `min_free_disk_mib` free.
+    has_free_disk: bool = True
 
 
 def summarize_alliance(alliance: Alliance) -> Summary:
@@ -217,6 +219,7 @@ class GossipService:
             alliance.revoked_tokens if differs else (),
             time.time(),
             alliance.revision,
+            self._context.has_free_disk,
         )
         return msgspec.msgpack.encode(update)
 

@@ -19,7 +19,7 @@ export function isDeciding(health) {
 
 function getNodeState(node, state) {
   const replica = node.role === "replica" && state.health[node.region_index]?.replicas[node.index];
-  if (node.state !== "up") return ["bad", node.state];
+  if (node.state !== "up") return [node.state === "low on disk" ? "warning" : "bad", node.state];
   if (!replica) return ["muted", "up"];
   if (replica.rejection_cause === "disk_full") return ["warning", "low on disk"];
   if (replica.is_recovering) return ["warning", "recovering"];

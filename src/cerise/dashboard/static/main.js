@@ -49,7 +49,7 @@ function renderSummary(state, totals) {
     ["Refused a second", formatNumber(totals.refusedRate)],
     ["Answer time, p99", formatResponseTime(totals.p99Ms, state)],
     ["Regions deciding", `${regionCount} of ${state.region_names.length}`],
-    ["Nodes up", `${state.nodes.filter((node) => node.state === "up").length} of ${state.nodes.length}`],
+    ["Nodes up", `${state.nodes.filter((node) => ["up", "low on disk"].includes(node.state)).length} of ${state.nodes.length}`],
   ];
   if (state.is_training_enabled) {
     figures.push(["Latest model", formatNumber(state.rounds?.latest_model_round)]);

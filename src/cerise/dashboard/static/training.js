@@ -8,12 +8,15 @@ const PHASE_CLASSES = { published: "good", aborted: "bad" };
 // Names the operators that are not in the round's sum, or that made it fail.
 function describeOperators(round, absentIndexes, state) {
   const getName = (index) => state.operator_names[index] ?? `operator${index}`;
+  const isEmpty = !round.contributor_indexes.length && !Object.keys(round.refusals).length;
   const missingNames = round.sealed_ms || round.finished_ms ? absentIndexes.filter((index) => !(index in round.refusals)).map(getName) : [];
+  // If nothing arrived, the aggregators are as likely a cause as all of the operators.
+  const missingText = isEmpty ? "No contribution arrived." : `Missing: ${missingNames.join(", ")}.`;
   const faultyIndex = round.faulty_operator_index;
   const labels = [
     ...(faultyIndex == null ? [] : [createLabel("bad", `${getName(faultyIndex)} is the likely cause of the failed openings.`)]),
     ...Object.entries(round.refusals).map(([index, reason]) => createLabel("warning", `Refused ${getName(index)}: ${reason}.`)),
-    ...(missingNames.length ? [`Missing: ${missingNames.join(", ")}.`] : []),
+    ...(missingNames.length ? [missingText] : []),
   ];
   return labels.length ? labels : null;
 }

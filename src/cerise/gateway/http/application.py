@@ -1,5 +1,6 @@
 """Assembles the endpoints."""
 
+from cerise.gateway.http.disks import DiskEndpoints
 from cerise.gateway.http.lines import LineEndpoints
 from cerise.gateway.http.revocations import RevocationEndpoints
 from cerise.gateway.http.rounds import RoundEndpoints
@@ -21,6 +22,7 @@ def create_application(
         *RevocationEndpoints(services).list_endpoints(),
         *LineEndpoints(services).list_endpoints(),
         *rounds.list_endpoints(),
+        *DiskEndpoints(services.context).list_endpoints(),
     ]
     info = {
         "title": "Cerise Grid",
