@@ -54,3 +54,14 @@ def test_slow_answers_fail(kind, indexes, delay_seconds, expected_check):
     record = create_record(kind)
     record.responses["time"][indexes] += delay_seconds
     assert list_failed_checks(record) == [expected_check]
+
+
+@pytest.mark.parametrize("reason", [Reason.TIMEOUT, Reason.REGION_UNREACHABLE])
+@pytest.mark.parametrize("index", [50, 299])
+def test_refusal_outside_every_fault_fails(reason, index):
+    record = create_record("isolate-region")
+    record.requests["time"][299] += 60
+    record.responses["time"][299] += 60
+    record.observations.end += 60
+    record.responses["status"][index], record.responses["reason"][index] = Status.REFUSED, reason
+    assert list_failed_checks(record) == ["refusal_without_fault"]

@@ -138,9 +138,13 @@ class History:
             self.stop_load(shift.base)
 
     def excuse_lost_responses(self, region):
-        """Forget the refusals and cancellations that a forced recovery of `region` may lose."""
+        """Forget the refusals and cancellations that a forced recovery of `region` may lose.
+
+        Every region of the route has released a granted shift that was reported as `cancelled`.
+        """
         for shift in self.shifts.values():
-            if shift.source == region and not shift.is_running:
+            is_released = {Status.ACCEPTED, Status.CANCELLED} <= shift.statuses
+            if shift.source == region and not shift.is_running and not is_released:
                 shift.statuses, shift.first_response, shift.route = set(), None, ()
                 shift.grant = ()
 

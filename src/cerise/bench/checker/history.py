@@ -4,6 +4,7 @@ import numpy as np
 
 from cerise.bench.load.record import (
     ROUTE_PADDING,
+    Fault,
     Origin,
     Record,
     Rows,
@@ -25,6 +26,12 @@ def is_any(codes: Rows, *values: int) -> Rows:
     return table.take(codes)
 
 
+def overlaps_recovery(fault: Fault, sent_times: Rows, response_times: Rows) -> Rows:
+    """Return which exchanges may have been served from the lost log, or during the rebuild."""
+    is_recent = response_times > fault.start - _MAX_REPLICATION_LAG_SECONDS
+    return np.asarray(is_recent & (sent_times < fault.end))
+
+
 class ShiftHistory:
     """Arrays by shift number. A time is infinite if the event never happened."""
 
@@ -41,15 +48,18 @@ class ShiftHistory:
         self.recoveries = [
             each for each in self.observations.faults if each.kind == "forced-recovery"
         ]
-        self.has_lost_cancellation = np.zeros(self.size, bool)
+        # By response, whether it may come from a part of its source's log that was lost.
+        self.may_be_lost = np.zeros(len(responses), bool)
         for fault in self.recoveries:
-            # No other region knows of a refusal, or of a cancellation that found no shift.
-            is_lost = (responses["source"] == fault.regions[0]) & (responses["time"] < fault.end)
-            is_lost &= responses["time"] > fault.start - _MAX_REPLICATION_LAG_SECONDS
-            is_lost &= (responses["status"] == Status.REFUSED) | (responses["power_kw"] == 0)
-            self._statuses[is_lost] = 0
-            is_lost &= responses["status"] == Status.CANCELLED
-            self.has_lost_cancellation[responses["number"][is_lost]] = True
+            is_recent = overlaps_recovery(fault, responses["time"], responses["time"])
+            self.may_be_lost |= is_recent & (responses["source"] == fault.regions[0])
+        # No other region knows of a refusal, or of a cancellation that found no shift.
+        is_lost = (self._statuses == Status.REFUSED) | (responses["power_kw"] == 0)
+        is_lost &= self.may_be_lost
+        self.has_lost_cancellation = np.zeros(self.size, bool)
+        is_lost_cancellation = is_lost & (self._statuses == Status.CANCELLED)
+        self.has_lost_cancellation[responses["number"][is_lost_cancellation]] = True
+        self._statuses[is_lost] = 0
         # An expired ID is refused without a record. A lookup may then find nothing, and a
         # cancellation may leave a record without power, but the shift must never be granted.
         is_expired = (self._statuses == Status.REFUSED) & (responses["reason"] == Reason.EXPIRED)
@@ -69,6 +79,8 @@ class ShiftHistory:
         self.stored = select_rows(stored, stored["number"] < self.size)
         self.final_status = np.zeros(self.size, np.uint8)
         self.final_status[self.stored["number"]] = self.stored["status"]
+        self.is_accepted_by_peer = np.zeros(self.size, bool)
+        self.is_accepted_by_peer[list(self.observations.peer_accepted_numbers)] = True
 
         # A site may run a shift until it cancels it, acknowledges its revocation, or gets the
         # acceptance of its replacement.
@@ -82,22 +94,36 @@ class ShiftHistory:
         indexes = np.flatnonzero(record.responses["origin"] & Origin.RESULT.value)
         self.result_indexes.put(record.responses["request"][indexes], indexes, mode="clip")
 
-    def get_response_times(self, *statuses: Status) -> Rows:
-        """Return when each shift was first reported with one of `statuses`."""
-        return self._get_first_times(self.responses, is_any(self._statuses, *statuses))
+    def get_response_times(self, *statuses: Status, is_included: Rows | bool = True) -> Rows:
+        """Return when each shift first had one of `statuses`, in the included `responses`."""
+        selection = is_any(self._statuses, *statuses) & is_included
+        return self._get_first_times(self.responses, selection)
+
+    def count_source_recoveries(self, response_times: Rows) -> Rows:
+        """Return how many recoveries of each shift's source may have lost what it then reported."""
+        counts = np.zeros(self.size, np.uint16)
+        for fault in self.recoveries:
+            is_source = self.shifts["source"] == fault.regions[0]
+            counts += is_source & overlaps_recovery(fault, self.reserve_time, response_times)
+        return counts
+
+    def is_on_route(self, rows: Rows, region: int) -> Rows:
+        """Return which of `rows` have a route that starts in, crosses or ends in `region`."""
+        lines = self.observations.topology.lines
+        indexes = [index for index, line in enumerate(lines) if region in line.region_indexes]
+        return np.asarray(np.isin(rows["route"] // 2, indexes).any(axis=1))
 
     def find_lost_acceptances(self) -> Rows:
         """Return which shifts were accepted just before their source lost its log, and are stored
-        without that acceptance. No other region had heard of it, so nothing could restore it.
+        without that acceptance. No other region listed it, so nothing could restore it.
         """
         is_lost = np.zeros(self.size, bool)
         for fault in self.recoveries if self.record.stored is not None else ():
             rows = select_rows(self.stored, self.stored["source"] == fault.regions[0])
             numbers = rows["number"][rows["decided_timestamp"] == 0]
             times = self.accept_time[numbers]
-            is_recent = times > fault.start - _MAX_REPLICATION_LAG_SECONDS
-            is_lost[numbers[is_recent & (times < fault.end)]] = True
-        return is_lost
+            is_lost[numbers[overlaps_recovery(fault, times, times)]] = True
+        return is_lost & ~self.is_accepted_by_peer
 
     def get_response_field(self, field: str, indexes: Rows, default: float = 0) -> Rows:
         """Return `field` of `record.answers[indexes]`, and `default` for the index -1."""

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 import numpy as np
 
 from cerise.bench.checker.attestation_checks import compute_release_times
-from cerise.bench.checker.history import ShiftHistory, is_any
+from cerise.bench.checker.history import ShiftHistory, is_any, overlaps_recovery
 from cerise.bench.checker.line_loads import (
     EVENT_DTYPE,
     apply_events,
@@ -117,11 +117,14 @@ def check_closures_and_quotas(history: ShiftHistory) -> Iterator[Violation]:
     is_unheard = was_accepted & np.isinf(history.accept_time[stored["number"]])
     powers_kw[stored["number"][is_unheard]] = stored["power_kw"][is_unheard]
     # It cannot pass its power on once its site knows that it is cancelled.
-    cancelled_times = history.get_response_times(Status.CANCELLING, Status.CANCELLED)
+    cancelled_times = np.minimum(
+        history.get_response_times(Status.CANCELLING, is_included=~history.may_be_lost),
+        history.get_response_times(Status.CANCELLED),
+    )
     has_ended = cancelled_times[history.replaced] < history.reserve_time[history.replacements]
     is_new_load[history.replacements] &= (
         powers_kw[history.replacements] > powers_kw[history.replaced]
-    ) | (has_ended & np.isinf(history.accept_time[history.replaced]))
+    ) | has_ended
     end_times: dict[object, float] = {}
     for update in reversed(observations.line_updates):
         end_time = end_times.get(_get_setting(update), np.inf)
@@ -254,7 +257,17 @@ def check_refusals(history: ShiftHistory) -> Iterator[Violation]:
     is_wrong |= (rows["reason"] == Reason.CAPACITY) & (rows["free_kw"] >= needed_kw)
     is_wrong |= has_free_capacity(rows["limiting_interval"], 1)
     # A region that rebuilds refuses transit shifts as `line_closed`.
-    is_wrong &= (rows["reason"] != Reason.LINE_CLOSED) | (not history.recoveries)
+    for fault in history.recoveries:
+        directions = [
+            index
+            for index, each in enumerate(observations.topology.list_directions())
+            if each.source == fault.regions[0]
+        ]
+        is_wrong &= ~(
+            (rows["reason"] == Reason.LINE_CLOSED)
+            & is_any(rows["route"][:, 1:], *directions).any(axis=1)
+            & overlaps_recovery(fault, history.reserve_time[rows["number"]], rows["time"])
+        )
     yield from report_shifts("unfounded_refusal", rows["number"][is_wrong])
 
     shifts, grants = history.shifts, history.grants
@@ -264,10 +277,28 @@ def check_refusals(history: ShiftHistory) -> Iterator[Violation]:
     yield from report_shifts("unfounded_choice", shifts["number"][is_wrong])
 
     stored = history.stored
-    other_causes = [Reason.REPLACED, *(Reason.REGION_RECOVERED for _ in history.recoveries)]
-    is_revoked = (stored["status"] == Status.REVOKED) & ~is_any(stored["reason"], *other_causes)
-    rows = select_rows(stored, is_revoked)
+    rows = select_rows(stored, stored["status"] == Status.REVOKED)
+    recovered = select_rows(rows, rows["reason"] == Reason.REGION_RECOVERED)
+    rows = select_rows(rows, ~is_any(rows["reason"], Reason.REPLACED, Reason.REGION_RECOVERED))
     limit_updates = {each.start: each for each in observations.line_updates if each.kind == "limit"}
     for update in limit_updates.values():
         rows = select_rows(rows, ~_overlaps_update(rows, update))
-    yield from report_shifts("unfounded_revocation", rows["number"])
+    numbers = recovered["number"][~_is_revoked_by_recovery(history, recovered)]
+    yield from report_shifts("unfounded_revocation", np.append(rows["number"], numbers))
+
+
+def _is_revoked_by_recovery(history: ShiftHistory, rows: Rows) -> Rows:
+    """Return which of `rows` may have lost their decision or revocation in a forced recovery."""
+    numbers = rows["number"]
+    is_undecided = np.zeros(len(rows), bool)
+    for fault in history.recoveries:
+        is_undecided |= history.is_on_route(rows, fault.regions[0]) & overlaps_recovery(
+            fault, history.reserve_time[numbers], history.accept_time[numbers]
+        )
+    is_undecided &= ~history.is_accepted_by_peer[numbers]
+    # The acknowledgement of a lost revocation restores it without its reason.
+    has_other_reason = history.responses["reason"] != Reason.REGION_RECOVERED
+    revoked_times = history.get_response_times(Status.REVOKED, is_included=has_other_reason)
+    np.minimum.at(revoked_times, history.replaced, history.accept_time[history.replacements])
+    is_restored = np.isfinite(revoked_times) & (history.count_source_recoveries(revoked_times) > 0)
+    return np.asarray(is_undecided | is_restored[numbers])

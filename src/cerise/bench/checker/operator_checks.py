@@ -13,25 +13,26 @@ _KW_INTERVALS_PER_MWH = 12_000
 
 
 def check_events(history: ShiftHistory) -> Iterator[Violation]:
-    """The feed has each acceptance and each ending once. A forced recovery repeats events."""
+    """The feed has each acceptance and each ending once, and again if a recovery restored it."""
     has_lost_acceptance = history.find_lost_acceptances()
     for operator_index, events in history.observations.events_by_operator.items():
         numbers, is_acceptance = np.array(events, np.int64).reshape(-1, 2).T
         is_own = history.shifts["site_key"] >> SITE_INDEX_BITS == operator_index
         was_accepted = is_own & np.isfinite(history.accept_time)
         is_booked = history.final_status == Status.ACCEPTED
+        is_refused = history.final_status == Status.REFUSED
         # A request whose earlier cancellation was lost is decided again.
         last_indexes = np.full((2, history.size), -1)
         last_indexes[is_acceptance, numbers] = np.arange(len(numbers))
         is_decided_again = history.has_lost_cancellation & (last_indexes[0] < last_indexes[1])
         is_decided_again &= history.accept_time > history.cancel_time
-        for kind, is_required, is_forbidden in (
-            (1, was_accepted & ~has_lost_acceptance, history.final_status == Status.REFUSED),
-            (0, was_accepted & ~is_booked, is_booked & ~is_decided_again),
+        for kind, times, is_required, is_forbidden in (
+            (1, history.accept_time, was_accepted & ~has_lost_acceptance, is_refused),
+            (0, history.end_time, was_accepted & ~is_booked, is_booked & ~is_decided_again),
         ):
             counts = np.bincount(numbers[is_acceptance == kind], minlength=history.size)
             is_wrong = np.where(counts, is_forbidden | ~is_own, is_required)
-            is_wrong |= (counts > 1) & (not history.recoveries)
+            is_wrong |= counts > 1 + history.count_source_recoveries(times)
             yield from report_shifts("event_feed", np.flatnonzero(is_wrong))
 
 

@@ -5,7 +5,13 @@ from collections.abc import Iterator
 import numpy as np
 
 from cerise.bench.checker.disks import compute_booking_digest
-from cerise.bench.checker.history import ENDED_STATUSES, RECORDED_STATUSES, ShiftHistory, is_any
+from cerise.bench.checker.history import (
+    ENDED_STATUSES,
+    RECORDED_STATUSES,
+    ShiftHistory,
+    is_any,
+    overlaps_recovery,
+)
 from cerise.bench.checker.violations import Violation, report_shifts
 from cerise.bench.load.record import NO_GATEWAY, ROUTE_PADDING, Origin, Rows, select_rows
 from cerise.protocol.codes import InvalidField, Kind, Reason, Status
@@ -38,7 +44,12 @@ def check_responses(history: ShiftHistory) -> Iterator[Violation]:
         (responses["status"] == Status.REJECTED)
         & (is_invalid | is_any(responses["reason"], *_TEMPORARY_REASONS))
     )
-    is_expected |= (responses["reason"] == Reason.REBUILDING) & bool(history.recoveries)
+    for fault in history.recoveries:
+        is_expected |= (
+            (responses["reason"] == Reason.REBUILDING)
+            & (requests["source"][indexes] == fault.regions[0])
+            & overlaps_recovery(fault, requests["time"][indexes], responses["time"])
+        )
     yield from report_shifts("answer_status", responses["number"][~is_expected])
 
 
@@ -107,12 +118,9 @@ def check_decisions(history: ShiftHistory) -> Iterator[Violation]:
     is_stale |= is_any(responses["reason"], Reason.NOT_FOUND, Reason.INVALID) & (
         history.get_response_times(*RECORDED_STATUSES)[numbers] < sent_time
     )
-    # A rebuilt region asks the others to release a cancelled shift again.
-    is_stale |= (
-        (status == Status.CANCELLING)
-        & (not history.recoveries)
-        & (history.get_response_times(Status.CANCELLED)[numbers] < sent_time)
-    )
+    # A source that has lost a cancellation asks the other regions to release the shift again.
+    final_times = history.get_response_times(Status.CANCELLED, is_included=~history.may_be_lost)
+    is_stale |= (status == Status.CANCELLING) & (final_times[numbers] < sent_time)
     yield from report_shifts("stale_answer", numbers[is_stale])
     is_cancellation = (
         history.record.requests["kind"].take(responses["request"], mode="clip") == Kind.CANCEL
@@ -171,12 +179,7 @@ def check_disks(history: ShiftHistory) -> Iterator[Violation]:
     record = history.record
     for audit_time, numbers_by_region in record.disk_audits:
         for region, numbers in enumerate(numbers_by_region):
-            line_indexes = [
-                index
-                for index, line in enumerate(record.observations.topology.lines)
-                if region in line.region_indexes
-            ]
-            is_on_route = np.isin(history.grants["route"] // 2, line_indexes).any(axis=1)
+            is_on_route = history.is_on_route(history.grants, region)
             is_missing = (history.accept_time < audit_time) & is_on_route
             is_missing[numbers[numbers < history.size]] = False
             yield from report_shifts("not_on_majority", np.flatnonzero(is_missing))

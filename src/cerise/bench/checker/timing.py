@@ -108,6 +108,11 @@ class Timeline(Outcomes):
                 period = self.select_period(fault.start - 1, self._get_aftermath_end(fault))
                 is_overdue[period] &= ~np.isin(self.source[period], fault.regions)
         yield from report_shifts("gateway_deadline", numbers[is_overdue])
+        is_unfounded = self._is_unreachable.copy()
+        for fault in self._faults:
+            is_earlier = self.time + self.latency < fault.start - 1
+            is_unfounded &= is_earlier | (self.time > self._get_aftermath_end(fault))
+        yield from report_shifts("refusal_without_fault", numbers[is_unfounded])
         for fault in self._faults:
             end = self._get_aftermath_end(fault)
             if any(f is not fault and f.start < end and fault.start < f.end for f in self._faults):

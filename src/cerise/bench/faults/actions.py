@@ -126,6 +126,7 @@ class FaultActions:
         yield
         self._session.run_call(control_room.suspend_changes(region))
         with self.kill_nodes(group):
+            self._session.record_peer_acceptances(region)
             # The new leader sends each revocation once, possibly as soon as it starts.
             self._session.load.set_phase("recovered")
             restore_copy()

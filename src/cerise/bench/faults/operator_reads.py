@@ -10,7 +10,8 @@ from cerise.bench.faults.control_room import create_client, retry_call
 from cerise.bench.load.record import STORED_DTYPE, Observations, Rows, concatenate_rows, select_rows
 from cerise.client import AsyncClient
 from cerise.identity.principal import TokenRole
-from cerise.protocol.control import ShiftFilter
+from cerise.protocol.codes import Status
+from cerise.protocol.control import ListShifts, ShiftFilter, ShiftPage
 from cerise.protocol.shifts import parse_shift_id
 
 _EVENT_POLL_SECONDS = 0.5
@@ -58,6 +59,27 @@ class OperatorReader:
                     totals = await retry_call(partial(client.read_totals, region.name, period))
                     energies_mwh[index] += sum(total.energy_mwh for total in totals)
         return energies_mwh
+
+    async def record_peer_acceptances(self, source: int) -> None:
+        """Note which shifts of the stopped region `source` its neighbors list as accepted."""
+        observations, topology = self._observations, self._observations.topology
+
+        for index, direction in enumerate(topology.list_directions()):
+            if direction.source != source:
+                continue
+            owner_index = direction.owner_index
+            async with create_client(self._directory, TokenRole.CONTROL, owner_index) as client:
+                # Unlike an export, a listing does not await the outcomes of the stopped region.
+                channel = client._get_channel(direction.destination)
+                page = ShiftPage(b"", b"", has_more=True)
+                while page.has_more:
+                    call = ListShifts(filter=ShiftFilter(direction=index), cursor=page.next_cursor)
+                    timeout_seconds = client.timeout_seconds
+                    page = await retry_call(partial(channel.call, call, ShiftPage, timeout_seconds))
+                    rows = np.frombuffer(page.rows, STORED_DTYPE)
+                    is_own = (rows["marker"] == observations.marker) & (rows["source"] == source)
+                    numbers = rows["number"][is_own & (rows["status"] == Status.ACCEPTED)]
+                    observations.peer_accepted_numbers.update(numbers.tolist())
 
     async def read_shifts(self) -> Rows:
         """Return the run's shifts, refused ones included, as their source regions list them."""

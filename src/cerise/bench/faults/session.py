@@ -126,6 +126,9 @@ class ClientSession:
         yield
         self.run_call(self.control_room.restore_all_lines())
 
+    def record_peer_acceptances(self, source: int) -> None:
+        self.run_call(self._reader.record_peer_acceptances(source))
+
     def finish_run(self) -> Record:
         """End the load, once every fault is repaired, and record what the cluster then holds."""
         observations, failures = self.observations, self.observations.recovery_failures

@@ -278,6 +278,8 @@ class Observations(msgspec.Struct, kw_only=True):
     attested_numbers: list[int] = []
     # The shift number of each other event, and whether it is an acceptance.
     events_by_operator: dict[int, list[tuple[int, bool]]] = {}
+    # The shifts that another region listed as accepted while their source's log was lost.
+    peer_accepted_numbers: set[int] = set()
     # By operator, the settlement total of the run's intervals.
     settled_mwh: list[float] = []
     models: ModelRecord = msgspec.field(default_factory=ModelRecord)
