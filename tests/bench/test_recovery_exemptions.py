@@ -18,8 +18,8 @@ def create_recovery(region, start_seconds=9.5):
     return Fault("forced-recovery", start_seconds, start_seconds + 3, regions=(region,))
 
 
-def create_repeated_event(count=2):
-    return create_record(create_request(START_MS), events_by_operator={0: [(0, True)] * count})
+def create_repeated_event():
+    return create_record(create_request(START_MS), events_by_operator={0: [(0, True)] * 2})
 
 
 def create_reverted_cancellation(lookup_ms=200):
@@ -78,11 +78,17 @@ def test_recovery_excuses_only_its_region_and_period(
     assert count_violations(record) == ({} if is_excused else {check: 1})
 
 
-def test_recovery_repeats_an_event_only_once():
-    record = create_repeated_event(3)
-    record.observations.faults = [create_recovery(NORTH)]
+@pytest.mark.parametrize(("release_ms", "expected"), [(20_000, {}), (11_000, {"event_feed": 1})])
+def test_old_ending_is_repeated_only_for_a_lost_release(release_ms, expected):
+    record = create_record(
+        create_request(START_MS),
+        create_request(START_MS + 100, Status.CANCELLING, **CANCEL),
+        create_request(release_ms, Status.CANCELLED, **CANCEL),
+        faults=[create_recovery(NORTH, 19.5)],
+        events_by_operator={0: [(0, True), (0, False), (0, False)]},
+    )
 
-    assert count_violations(record) == {"event_feed": 1}
+    assert count_violations(record) == expected
 
 
 def test_cancellation_is_final_once_it_is_reported_after_the_recovery():

@@ -113,10 +113,14 @@ def test_lost_writes_and_inflated_limits_are_found(find_violations, tmp_path, mo
     assert {"not_on_majority", "acceptance_lost", "limit_change_lost", "limit_exceeded"} <= checks
 
 
+@pytest.mark.parametrize("is_control_run", [False, True], ids=["planted", "control"])
 def test_wrong_attestations_late_repairs_and_a_stopped_majority_are_found(
-    find_violations, tmp_path, monkeypatch
+    find_violations, tmp_path, monkeypatch, is_control_run
 ):
-    monkeypatch.setattr(actions, "RECOVERY_TIMEOUT_SECONDS", 3.0)
+    """Correct servers pass the same steps under the same timeout."""
+    if is_control_run:
+        (tmp_path / "control-run").touch()
+    monkeypatch.setattr(actions, "RECOVERY_TIMEOUT_SECONDS", 20.0)
     attest_revocations = ControlRoom._attest_revocations
 
     def attest_first_line(scenario):
@@ -166,6 +170,9 @@ def test_wrong_attestations_late_repairs_and_a_stopped_majority_are_found(
         limit_gap_seconds=1e6,
     )
 
+    if is_control_run:
+        assert violations == []
+        return
     assert {"released_early", "attestation_lost"} <= {each.check for each in violations}
     failures = " ".join(each.detail for each in violations if each.check == "no_recovery")
     assert "were not repaired" in failures

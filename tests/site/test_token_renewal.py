@@ -58,6 +58,11 @@ def convert_metrics(families):
     }
 
 
+def sum_booked_kw(shifts, setpoint):
+    start = datetime.fromisoformat(setpoint["start"])
+    return sum(each.power_kw for each in shifts if each.start <= start < each.end)
+
+
 class SiteProcess:
     """A data center in north, for which south is cheaper."""
 
@@ -121,12 +126,17 @@ class SiteProcess:
         window = {"release": format_time(now), "deadline": format_time(now + 7200)}
         self.call_api("jobs", {"jobs": [job | window]})
         wait_until(lambda: self.get_remote_kw() == 100 * self.job_count)
+        setpoints = self.call_api("setpoints")["setpoints"]
         with Client(self.cluster.path, self.directory.load_token()) as client:
             shifts = client.list_shifts("north").shifts
+        # The listing omits the shifts of an interval that has ended.
+        now = datetime.now(UTC)
+        for setpoint in setpoints:
+            if now < datetime.fromisoformat(setpoint["end"]):
+                remote_kw = round(sum(load["power_kw"] for load in setpoint["remote_loads"]))
+                assert sum_booked_kw(shifts, setpoint) >= remote_kw, setpoint
         # The running interval's power depends on how far into it the job arrived.
-        start = datetime.fromisoformat(self.call_api("setpoints")["setpoints"][-1]["start"])
-        running = [each for each in shifts if each.start <= start < each.end]
-        assert sum(each.power_kw for each in running) >= 100 * self.job_count
+        assert sum_booked_kw(shifts, setpoints[-1]) >= 100 * self.job_count
 
     def run_past_expiry(self):
         """Check that the load stays in south until the gateways refuse the present token."""

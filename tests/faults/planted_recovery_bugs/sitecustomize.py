@@ -57,7 +57,7 @@ def _get_replica_name():
 
 
 install_hooks()
-if _get_replica_name():
+if _get_replica_name() and not (MARKER_DIRECTORY / "control-run").exists():
     _acknowledge_instead_of_attesting()
     _delay_repairs()
     signal.signal(signal.SIGCONT, _stall_after_pause)

@@ -99,13 +99,13 @@ class ShiftHistory:
         selection = is_any(self._statuses, *statuses) & is_included
         return self._get_first_times(self.responses, selection)
 
-    def count_source_recoveries(self, response_times: Rows) -> Rows:
-        """Return how many recoveries of each shift's source may have lost what it then reported."""
-        counts = np.zeros(self.size, np.uint16)
+    def find_recovered_shifts(self, response_times: Rows) -> Rows:
+        """Return which shifts' sources may have lost what they reported at `response_times`."""
+        is_recovered = np.zeros(self.size, bool)
         for fault in self.recoveries:
             is_source = self.shifts["source"] == fault.regions[0]
-            counts += is_source & overlaps_recovery(fault, self.reserve_time, response_times)
-        return counts
+            is_recovered |= is_source & overlaps_recovery(fault, self.reserve_time, response_times)
+        return is_recovered
 
     def is_on_route(self, rows: Rows, region: int) -> Rows:
         """Return which of `rows` have a route that starts in, crosses or ends in `region`."""

@@ -300,5 +300,5 @@ def _is_revoked_by_recovery(history: ShiftHistory, rows: Rows) -> Rows:
     has_other_reason = history.responses["reason"] != Reason.REGION_RECOVERED
     revoked_times = history.get_response_times(Status.REVOKED, is_included=has_other_reason)
     np.minimum.at(revoked_times, history.replaced, history.accept_time[history.replacements])
-    is_restored = np.isfinite(revoked_times) & (history.count_source_recoveries(revoked_times) > 0)
+    is_restored = np.isfinite(revoked_times) & history.find_recovered_shifts(revoked_times)
     return np.asarray(is_undecided | is_restored[numbers])

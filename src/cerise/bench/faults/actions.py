@@ -3,9 +3,10 @@
 import os
 import random
 import shutil
+import tempfile
 import threading
 import time
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -27,6 +28,7 @@ from cerise.errors import UnavailableError
 _FENCE_SECONDS = 2.0
 _POLL_SECONDS = 0.02
 _PAGE_SIZE = 4096
+_SEALED_FILE_SUFFIXES = (".shifts", ".records")
 
 
 def _corrupt_page(directory: Path, generator: random.Random) -> Path | None:
@@ -51,16 +53,25 @@ class FaultActions:
         self, cluster: LocalCluster, network: WideAreaNetwork, session: ClientSession
     ) -> None:
         self.disk_audits: list[tuple[float, list[Rows]]] = []
-        # By node, how many exits the faults so far explain.
-        self.explained_exit_counts: Counter[str] = Counter()
-        # A replica whose event loop needs a page of one of these sets the file aside and exits.
-        self.corrupt_file_names: set[str] = set()
-        self._corrupted_node_names: set[str] = set()
+        # By node, the corrupted files that have not explained an exit yet.
+        self._corrupt_file_names: defaultdict[str, list[str]] = defaultdict(list)
+        # The content of each sealed file before `corrupt_disk` first changed it.
+        self._original_contents: dict[Path, bytes] = {}
         self._cluster = cluster
         self._alliance = cluster.alliance
         self.block_links = network.block_links
         self.curtail_all_lines = session.curtail_all_lines
         self._session = session
+
+    def excuse_exit(self, node_name: str, log_tail: str) -> bool:
+        """Return whether the node's error names a file that a fault corrupted, once for each."""
+        names = self._corrupt_file_names[node_name]
+        errors = [line for line in log_tail.splitlines() if "is damaged" in line]
+        for name in names:
+            if any(name in error for error in errors):
+                names.remove(name)
+                return True
+        return False
 
     @contextmanager
     def kill_nodes(self, nodes: list[Node]) -> Iterator[None]:
@@ -185,8 +196,9 @@ class FaultActions:
             directory = self._cluster.get_node_directory(node.name).raft_directory / "files"
             while not (path := _corrupt_page(directory, generator)) and time.monotonic() < deadline:
                 time.sleep(_POLL_SECONDS)
-            paths += filter(None, [path])
-        self.corrupt_file_names.update(path.name for path in paths)
+            if path is not None:
+                paths.append(path)
+                self._corrupt_file_names[node.name].append(path.name)
         yield
         while paths := [path for path in paths if path.exists()]:
             if time.monotonic() > deadline:
@@ -213,8 +225,9 @@ class FaultActions:
                 else:
                     path.write_bytes(content)
                 # A node that finds the corruption while it runs exits, as documented.
-                self.explained_exit_counts[node.name] += 1
-                self._corrupted_node_names.add(node.name)
+                self._corrupt_file_names[node.name].append(path.name)
+                if path.suffix in _SEALED_FILE_SUFFIXES:
+                    self._original_contents.setdefault(path, data)
             yield
 
     @contextmanager
@@ -253,14 +266,20 @@ class FaultActions:
         return restore_copy
 
     def _read_majority(self, region: int) -> Rows:
-        """A disk with a corrupt page that awaits its repair is taken to have had every shift."""
-        nodes, disks = self._alliance.list_nodes(Role.REPLICA, region), []
-        for node in nodes:
-            directory = self._cluster.get_node_directory(node.name).raft_directory
-            try:
-                disks.append(read_shift_numbers(directory, self._session.observations.marker))
-            except UnavailableError:
-                if node.name not in self._corrupted_node_names:
-                    raise
+        nodes = self._alliance.list_nodes(Role.REPLICA, region)
+        disks = list(map(self._read_disk, nodes))
         numbers, copy_counts = np.unique(np.concatenate(disks), return_counts=True)
-        return numbers[copy_counts + len(nodes) - len(disks) > len(nodes) // 2]
+        return numbers[copy_counts > len(nodes) // 2]
+
+    def _read_disk(self, node: Node) -> Rows:
+        """A corrupted file may await its repair, so a copy of the disk has its original content."""
+        directory = self._cluster.get_node_directory(node.name).raft_directory
+        with tempfile.TemporaryDirectory(prefix="cerise-audit-") as temporary_name:
+            copy_directory = Path(temporary_name, "raft")
+            shutil.copytree(directory.absolute(), copy_directory, copy_function=os.symlink)
+            for path, content in self._original_contents.items():
+                if path.is_relative_to(directory):
+                    copy_path = copy_directory / path.relative_to(directory)
+                    copy_path.unlink(missing_ok=True)
+                    copy_path.write_bytes(content)
+            return read_shift_numbers(copy_directory, self._session.observations.marker)

@@ -75,12 +75,10 @@ class FaultCatalog:
         """Choose the target of a fault of `kind`. Leaders are those of this moment."""
         if kind == "retry-storm":
             nodes = self._alliance.list_nodes(Role.GATEWAY)
-            return PlannedFault(
-                nodes, self._actions.repeat_requests(), frozenset(["sites"]), "sites"
-            )
+            return PlannedFault(nodes, self._actions.repeat_requests(), frozenset([kind]), "sites")
         if kind == "mass-curtailment":
             action = self._actions.curtail_all_lines(generator)
-            return PlannedFault([], action, frozenset(["sites"]), "lines")
+            return PlannedFault([], action, frozenset([kind]), "lines")
         if kind == "long-outage":
             outage = generator.choice(("kill-region", "isolate-region", "pause", "kill-all"))
             fault = self.plan_fault(outage, generator)

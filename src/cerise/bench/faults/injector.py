@@ -98,9 +98,7 @@ class FaultInjector:
         if self._cluster.get_pid(name) is not None:
             return
         log = self._cluster.get_node_directory(name).log_path.read_text(errors="replace")
-        if self._actions.explained_exit_counts[name] > 0:
-            self._actions.explained_exit_counts[name] -= 1
-        elif self._actions.corrupt_file_names.isdisjoint(log[-400:].split()):
+        if not self._actions.excuse_exit(name, log[-400:]):
             self._observations.recovery_failures.append(f"{name} exited: {log[-400:]}")
         self._cluster.start_node(name, wait=False)
 

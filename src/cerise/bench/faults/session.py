@@ -120,9 +120,9 @@ class ClientSession:
     @contextmanager
     def curtail_all_lines(self, generator: random.Random) -> Iterator[None]:
         """Curtail and attest, while the sites are slow to acknowledge their revocations."""
-        self.load.set_phase("slow-stop")
+        self.load.set_slow_stops(is_enabled=True)
         self.run_call(self.control_room.curtail_all_lines(generator))
-        self.load.set_phase("load")
+        self.load.set_slow_stops(is_enabled=False)
         yield
         self.run_call(self.control_room.restore_all_lines())
 

@@ -40,7 +40,7 @@ from cerise.protocol.codes import SITE_INDEX_BITS, Kind
 
 # In a storm, every site reconnects and then sends each request five times. `recovered` follows a
 # forced recovery. `verify` looks up a sample of the shifts, and `exit` writes the log.
-Phase = Literal["connect", "load", "storm", "slow-stop", "recovered", "drain", "verify", "exit"]
+Phase = Literal["connect", "load", "storm", "recovered", "drain", "verify", "exit"]
 
 _KIND_BY_ACTION = np.full(len(Action), Kind.RESERVE, np.uint8)
 _KIND_BY_ACTION[Action.CANCEL] = Kind.CANCEL
@@ -81,6 +81,7 @@ class RunStart(msgspec.Struct, frozen=True):
 class Command(msgspec.Struct, frozen=True):
     phase: Phase
     start: RunStart | None = None
+    has_slow_stops: bool = False
 
 
 def issue_site_tokens(cluster_directory: Path, connection_keys: Iterable[int]) -> dict[int, str]:
@@ -131,6 +132,7 @@ class Generator:
         self.alliance = load_alliance(Path(plan.cluster_directory))
         self.start = RunStart()
         self.phase: Phase | None = None
+        self._has_slow_stops = False
         topology, workload = self.alliance.topology, plan.workload
         sites = np.array(plan.partition.sites, np.int64)
         keys = compute_site_keys(sites, len(topology.operators)) << 8 | sites % len(
@@ -162,19 +164,20 @@ class Generator:
         """How long a site may keep running a revoked shift before it acknowledges."""
         if self.plan.workload is None or self.plan.workload.mix is not Mix.CONTENDED:
             return 0.0
-        return 5.0 if self.phase == "slow-stop" else 0.5
+        return 5.0 if self._has_slow_stops else 0.5
 
     def must_delay_stop(self, connection_key: int) -> bool:
-        """Almost half of the sites run their revoked shifts until `slow-stop` ends.
+        """Almost half of the sites run their revoked shifts until `has_slow_stops` is unset.
 
         A line that is released early then shows in a reading, however late that reading is taken.
         """
         # A prime modulus decorrelates this from the site's region and operator.
-        return self.phase == "slow-stop" and connection_key % 11 < 5
+        return self._has_slow_stops and connection_key % 11 < 5
 
     def execute_command(self, command: Command) -> None:
         """Enter the command's phase. Repeating a command has no effect."""
         previous_phase, self.phase = self.phase, command.phase
+        self._has_slow_stops = command.has_slow_stops
         if command.start is not None:
             self.start = command.start
             self._start_chunks(self._iterate_load())

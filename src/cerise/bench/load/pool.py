@@ -29,7 +29,9 @@ class LoadPool:
     """The generators end with `stack`. Methods may be called from any thread."""
 
     def __init__(self, stack: ExitStack, plans: Sequence[GeneratorPlan]) -> None:
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()
+        self._phase: Phase = "connect"
+        self._has_slow_stops = False
         self._plans = plans
         self._workers = []
         for plan in plans:
@@ -44,9 +46,16 @@ class LoadPool:
 
     def set_phase(self, phase: Phase, start: RunStart | None = None) -> list[GeneratorStatus]:
         with self._lock:
+            self._phase = phase
             for worker in self._workers:
-                worker.send_message(Command(phase, start))
+                worker.send_message(Command(phase, start, self._has_slow_stops))
             return [worker.receive_message(GeneratorStatus) for worker in self._workers]
+
+    def set_slow_stops(self, *, is_enabled: bool) -> None:
+        """Set whether sites are slow to acknowledge revocations, and keep the phase."""
+        with self._lock:
+            self._has_slow_stops = is_enabled
+            self.set_phase(self._phase)
 
     def connect_sites(self, phase: Phase = "connect") -> None:
         """Return once every site is connected. Raise UnavailableError if that stops advancing."""

@@ -1,0 +1,32 @@
+# The fault checker excused more than the faults explain
+
+Found by an independent reviewer (a model), who read how earlier test failures had been answered and passed forged records to the checker.
+
+| Symptom | Fix |
+| --- | --- |
+| One forced recovery excused every repeated event, `cancelled` turning into `cancelling`, `rebuilding`, `line_closed` and `region_recovered` of a run | Each needs the recovered region as the shift's source or on its route, and an exchange that overlaps the recovery |
+| Every acceptance of the lost log counted as unknown to other regions | While the region is down, its neighbors list their accepted shifts. Those must be restored |
+| A "replacement" of an accepted and cancelled shift could ignore closures and quotas | It counts as new load, unless a recovery may have lost the `cancelling` |
+| An unreadable disk counted as holding every shift | The audit reads a copy with the original content of the corrupted file |
+| `corrupt-disk` excused one exit for any cause, and `corrupt-page` any number on any node | The error must name a file that was corrupted on that node, once for each |
+| `timeout` and `region_unreachable` passed without a fault | `--check-times` reports `refusal_without_fault` |
+| The simulator forgot cancelled shifts at a recovery | It keeps those that were accepted and then `cancelled` |
+| Retry storms and mass curtailments could not overlap | Slow acknowledgements are a flag beside the generator's phase |
+| A timeout of 3 s could have reported the planted recovery bugs on correct servers too | The timeout is 20 s, and a control run without the bugs must report nothing |
+| The token renewal test compared only the last setpoint with the shifts | It compares every setpoint that has not ended |
+
+**Cause.** Each exemption was added for one failed run, with the simplest condition that passed it.
+
+**Failed attempts.** Real runs refuted three narrower rules. A rebuilding region's `line_closed` names no direction, so the
+route decides. A rebuild can repeat an ending twice, so the number of repetitions is not bounded. It also repeats an
+older ending whose release was lost.
+
+**Found on the way, and open.** If a cancellation races a replacement and the source loses both, the rebuild can restore the
+replacement first. It then pushes `revoked (replaced)` for a shift that was `cancelled`, and the feed has that event too. The
+cancellation is restored before the rebuild ends, so the export is right. A fix must defer the base's ending until its route has
+reported, which changes a replicated rule. `test_rebuild_pushes_no_revocation_of_a_cancelled_shift` is expected to fail.
+
+**Cost.** A forced recovery's outage includes one listing for each line of the region. The planted-bug tests take about a minute longer.
+
+**Tests.** `tests/bench/test_recovery_exemptions.py`, `tests/faults/test_actions.py`, `tests/faults/test_timing.py` and
+`tests/reservations/simulation/test_history.py`.
