@@ -6,6 +6,7 @@ from pathlib import Path
 
 from cerise.bench.faults.hooks import install_hooks
 from cerise.raft.storage import ring_syncer
+from cerise.raft.storage.end_marker import END_MARKER_NAME
 from cerise.raft.storage.syncer import ThreadSyncer
 
 MARKER_PATH = Path(os.environ["MARKER_DIRECTORY"], "drop-writes")
@@ -18,7 +19,9 @@ def _acknowledge_without_writing():
     write_buffers, start_snapshot = os.pwritev, Snapshotter.start_snapshot_if_due
 
     def drop_log_write(descriptor, buffers, offset, flags=0):
-        if MARKER_PATH.exists() and os.path.realpath(f"/proc/self/fd/{descriptor}")[-4:] == ".log":
+        # An end marker beyond the log's end would let the replica detect the loss by itself.
+        is_log = os.path.realpath(f"/proc/self/fd/{descriptor}").endswith((".log", END_MARKER_NAME))
+        if MARKER_PATH.exists() and is_log:
             return sum(map(len, buffers))
         return write_buffers(descriptor, buffers, offset, flags)
 
