@@ -26,6 +26,9 @@ replacement first. It then pushes `revoked (replaced)` for a shift that was `can
 cancellation is restored before the rebuild ends, so the export is right. A fix must defer the base's ending until its route has
 reported, which changes a replicated rule. `test_rebuild_pushes_no_revocation_of_a_cancelled_shift` is expected to fail.
 
+**Also.** The test of planted lost writes left north without a leader, because replicas now detect such a loss by their end
+marker. The planted bug drops that write too. The killed-leader and slow-machine benchmarks run at the shipped timers again.
+
 **Cost.** A forced recovery's outage includes one listing for each line of the region. The planted-bug tests take about a minute longer.
 
 **Tests.** `tests/bench/test_recovery_exemptions.py`, `tests/faults/test_actions.py`, `tests/faults/test_timing.py` and

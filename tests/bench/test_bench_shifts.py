@@ -43,7 +43,9 @@ def run_benchmark(*options: object) -> dict[str, Any]:
 
 def test_own_cluster_with_delay_and_killed_leader(tmp_path: Path) -> None:
     topology_path = tmp_path / "topology.toml"
-    topology_path.write_text(format_topology(("north", "south"), operator_count=0))
+    topology_path.write_text(
+        format_topology(("north", "south"), operator_count=0, has_long_timeouts=False)
+    )
 
     report = run_benchmark(
         *("--topology", topology_path, "--rate", 200, "--sites", 20, "--duration", 3),
@@ -69,7 +71,9 @@ def test_other_checkout_with_a_store_a_flood_and_a_slow_machine(tmp_path: Path) 
     topology_path, marker_path = tmp_path / "topology.toml", tmp_path / "started-nodes"
     settings = "[reservations]\nsnapshot_interval_seconds = 0.5"
     topology_path.write_text(
-        format_topology(("north", "south"), operator_count=0, settings=settings)
+        format_topology(
+            ("north", "south"), operator_count=0, settings=settings, has_long_timeouts=False
+        )
     )
     # Without __init__.py the installed package takes precedence, and its kernels are compiled.
     (tmp_path / "src" / "cerise").mkdir(parents=True)
