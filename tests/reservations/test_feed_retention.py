@@ -83,3 +83,17 @@ def test_cancellation_in_another_region_is_no_event():
     north, central, south = grid.regions
     central.submit(grid.book_shift(north, south, 1), Kind.CANCEL)
     assert create_job(central.machine, ReadEvents())().rows == b""
+
+
+def test_reader_without_a_deletion_mark_can_continue():
+    grid = create_grid()
+    machine = grid.regions[CENTRAL].machine
+    book_retained_shift(grid, CENTRAL, 1)
+    grid.decide(grid.regions[CENTRAL], grid.create_request(SOUTH, 2))
+    delete_past_rows(grid)
+    for power_kw in (3, 4):
+        book_retained_shift(grid, CENTRAL, power_kw)
+
+    first_page = create_job(machine, ReadEvents(limit=1))()
+
+    assert create_job(machine, ReadEvents(cursor=first_page.next_cursor))().rows

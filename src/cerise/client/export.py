@@ -1,6 +1,5 @@
 """Converts stored shifts to Arrow tables, without Python per row."""
 
-import time
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from datetime import datetime
@@ -19,7 +18,6 @@ from cerise.protocol.codes import (
     INTERVAL_SECONDS,
     SITE_INDEX_BITS,
     TIMESTAMP_COUNTER_BITS,
-    Flag,
     Reason,
     Status,
 )
@@ -103,7 +101,7 @@ class ExportQuery:
     def create_table(self, codec: ShiftCodec, page: ShiftPage) -> pa.Table:
         """Return the selected rows of a page from `scan_pages`, with SHIFT_SCHEMA."""
         rows = np.frombuffer(page.rows, SHIFT_DTYPE)
-        is_selected, energy_mwh = self._measure_rows(rows, _read_release_times(page))
+        is_selected, energy_mwh = self._measure_rows(rows, _read_line_release_times(page))
         terms = np.frombuffer(page.terms, TERMS_DTYPE).compress(is_selected) if page.terms else None
         rows, released_ms = rows.compress(is_selected), _read_release_times(page)[is_selected]
         releases = released_ms, self._measure_held(rows, released_ms)
@@ -112,7 +110,7 @@ class ExportQuery:
     def measure_page(self, page: ShiftPage) -> tuple[Records, list[NDArray[np.float64]]]:
         """Return the selected rows, and their reserved, cancelled, replaced and held MWh."""
         rows = np.frombuffer(page.rows, SHIFT_DTYPE)
-        is_selected, energy_mwh = self._measure_rows(rows, _read_release_times(page))
+        is_selected, energy_mwh = self._measure_rows(rows, _read_line_release_times(page))
         rows, released_ms = rows.compress(is_selected), _read_release_times(page)[is_selected]
         start_ms, end_ms, window_end_ms = _get_spans_ms(rows)
         unused_mwh = self._measure_energy(rows, np.maximum(start_ms, end_ms), window_end_ms)
@@ -141,9 +139,6 @@ class ExportQuery:
         if self.moment is not None:
             moment_ms = _convert_to_ms(self.moment, 0)
             held_end_ms = np.maximum(end_ms, np.minimum(released_ms, window_end_ms))
-            if moment_ms >= time.time_ns() // 1_000_000:
-                # The owner of the exported line has freed it, although other lines may be held.
-                held_end_ms = np.where(rows["flags"] & Flag.ATTESTED.value, end_ms, held_end_ms)
             is_selected = was_accepted & (start_ms <= moment_ms) & (moment_ms < held_end_ms)
         return is_selected, self._measure_energy(rows, start_ms, end_ms) * was_accepted
 
@@ -160,6 +155,15 @@ def _read_release_times(page: ShiftPage) -> NDArray[np.int64]:
     if page.released_ms:
         return np.frombuffer(page.released_ms, "<i8")
     return np.zeros(len(page.rows) // SHIFT_DTYPE.itemsize, np.int64)
+
+
+def _read_line_release_times(page: ShiftPage) -> NDArray[np.int64]:
+    """Return when each revoked shift left the exported line, or else its last line."""
+    released_ms = _read_release_times(page)
+    if not page.attested_ms:
+        return released_ms
+    attested_ms = np.frombuffer(page.attested_ms, "<i8")
+    return np.where(attested_ms > 0, attested_ms, released_ms)
 
 
 def _get_spans_ms(rows: Records) -> tuple[NDArray[np.int64], ...]:

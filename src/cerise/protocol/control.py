@@ -214,7 +214,8 @@ class ReadEvents(Call, frozen=True, kw_only=True):
     filter: ShiftFilter = ShiftFilter()
     cursor: int | None = 0
     limit: int = MAX_PAGE_ROW_COUNT
-    deletion_mark: int = 0
+    # None from release 0.3.0, which returns no mark, and so starts after the last deleted event.
+    deletion_mark: int | None = None
 
 
 class ReadTotals(Call, frozen=True, kw_only=True):
@@ -262,6 +263,8 @@ class ShiftPage(msgspec.Struct, frozen=True):
     # For each row as little-endian int64, when a revoked shift released its last line, or
     # NOT_RELEASED_MS. Otherwise 0. It is empty if all are 0.
     released_ms: bytes = b""
+    # In the same form, when the owner of the filter's line direction attested the shift.
+    attested_ms: bytes = b""
 
 
 class EventPage(msgspec.Struct, frozen=True):

@@ -366,21 +366,31 @@ def test_entry_carries_the_row_of_a_paired_shift(grid, monkeypatch, read_budget,
     assert [store.blocking_read_count for store in stores] == counts
 
 
-@pytest.mark.parametrize("gap_seconds", [0, 0.005])
-def test_new_shift_follows_its_sites_replacement_of_a_sealed_one(grid, old_shift, gap_seconds):
+def test_new_shift_follows_its_sites_replacement_of_a_sealed_one(grid, old_shift):
     stall_reads(grid.groups[NORTH].nodes, 0.01)
     leader = grid.groups[NORTH].get_leader().application
     responses = record_responses(leader)
     replacement = grid.create_shift(NORTH, SOUTH, 400_000, replaces=old_shift.request)
     new_shift = grid.create_shift(NORTH, SOUTH, 2)
 
-    leader.handle_requests(0, replacement.request.tobytes())
-    if gap_seconds:
-        grid.simulation.run_for(gap_seconds)
-    leader.handle_requests(0, new_shift.request.tobytes())
+    leader.handle_requests(0, replacement.request.tobytes() + new_shift.request.tobytes())
     grid.simulation.run_for(0.5)
 
     reasons = {each["power_kw"].item(): each["reason"] for each in responses}
     # The second is shed if the read takes longer than `max_wait_seconds`.
     assert reasons[2] in (Reason.CAPACITY, Reason.CONTENDED, Reason.OVERLOADED)
     assert reasons[400_000] == Reason.NONE
+
+
+def test_replacement_of_a_sealed_shift_delays_only_the_rest_of_its_batch(grid, old_shift):
+    stall_reads(grid.groups[NORTH].nodes, 1.0)
+    earlier = grid.create_shift(NORTH, SOUTH, 1)
+    replacement = grid.create_shift(NORTH, SOUTH, 2, replaces=old_shift.request)
+    leader = grid.groups[NORTH].get_leader().application
+    leader.handle_requests(0, earlier.request.tobytes() + replacement.request.tobytes())
+    grid.simulation.run_for(0.01)
+
+    later = grid.request_shift(NORTH, SOUTH, 1)
+    grid.simulation.run_for(0.06)
+
+    assert earlier.statuses == later.statuses == {Status.ACCEPTED}

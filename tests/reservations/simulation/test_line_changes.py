@@ -3,7 +3,6 @@
 import asyncio
 from datetime import UTC, datetime, timedelta
 from types import SimpleNamespace
-from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -56,8 +55,8 @@ def get_line_status(grid, start_interval=None):
     return describe_lines(grid.alliance.topology, report)[-1]
 
 
-def create_booked_grid():
-    grid = SimulatedGrid(0)
+def create_booked_grid(**options):
+    grid = SimulatedGrid(0, **options)
     grid.acknowledges_revocations = False
     shift = grid.request_shift(NORTH, SOUTH, 300_000)
     grid.simulation.run_for(0.5)
@@ -303,8 +302,7 @@ def test_export_at_omits_a_shift_only_from_its_attested_line():
 
     def count_rows(direction, region):
         page = call_leader(grid, ScanShifts(filter=query.create_filter(direction)), region=region)
-        with mock.patch("time.time_ns", return_value=grid.get_time_ms() * 1_000_000):
-            return len(query.measure_page(page)[0])
+        return len(query.measure_page(page)[0])
 
     assert count_rows(NORTH_TO_CENTRAL, NORTH) == 0
     assert count_rows(None, NORTH) == count_rows(CENTRAL_TO_SOUTH, CENTRAL) == 1
@@ -329,5 +327,32 @@ def test_late_copy_of_an_invalid_change_stays_invalid(monkeypatch, changes_leade
     if changes_leader:
         grid.groups[CENTRAL].get_leader().crash()
         grid.simulation.run_for(2)
+
+    assert isinstance(call_leader(grid, change), InputError)
+
+
+def test_export_at_lists_a_shift_until_its_attestation():
+    grid = SimulatedGrid(0)
+    grid.acknowledges_revocations = False
+    shift = grid.request_shift(NORTH, SOUTH, 300_000, start_interval=START_INTERVAL)
+    grid.simulation.run_for(0.5)
+    call_leader(grid, create_change(SetLimit, limit_kw=0, curtail=True))
+    grid.simulation.run_for(2)
+    attestation_ms = grid.get_time_ms()
+    call_leader(grid, create_change(AttestStopped, operator_index=0, site_index=shift.site_key))
+    grid.simulation.run_for(2)
+    page = call_leader(grid, ScanShifts(filter=ShiftFilter(direction=CENTRAL_TO_SOUTH)))
+
+    moments = (datetime.fromtimestamp(attestation_ms / 1000 + offset, UTC) for offset in (-1, 1))
+
+    assert [len(ExportQuery(moment=each).measure_page(page)[0]) for each in moments] == [1, 0]
+
+
+def test_attestation_of_an_unrevoked_shift_is_invalid_before_activation():
+    grid, shift = create_booked_grid(active_version=4)
+    isolate_region(grid, NORTH)
+    call_leader(grid, create_change(SetLimit, limit_kw=0, curtail=True))
+    grid.simulation.run_for(1)
+    change = create_change(AttestStopped, operator_index=0, site_index=shift.site_key)
 
     assert isinstance(call_leader(grid, change), InputError)

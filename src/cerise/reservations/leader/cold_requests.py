@@ -74,9 +74,6 @@ class _SiteQueues:
         # The sites that are not served until the caller removes them.
         self.busy_site_keys: set[int] = set()
 
-    def list_site_keys(self) -> list[int]:
-        return [*self._queues, *self.busy_site_keys]
-
     def add_requests(self, site_key: int, expiry_seconds: float, requests: bytes) -> bytes:
         """Return those of `requests` for which there is no free capacity."""
         queue = self._queues.get(site_key) or _SiteQueue()
@@ -177,31 +174,46 @@ class ColdRequests:
         self._group_count = self._unreleased_count = 0
         # (timeout, rows) of the submitted requests that may still await a participant.
         self._unreleased: list[tuple[float, Records]] = []
+        # The site whose waiting batch continues in the next payload.
+        self._split_site_key: int | None = None
         self._is_closed = False
 
     def close(self) -> None:
         """Drop all requests. The gateways send them to the next leader."""
         self._is_closed = True
 
-    def exchange_requests(self, payload: bytearray) -> bytearray:
-        """Take new requests. Return those, new or earlier, that can enter the log now."""
+    def exchange_requests(self, payload: bytearray, *, is_split: bool) -> bytearray:
+        """Take new requests. Return those, new or earlier, that can enter the log now.
+
+        `is_split` means that the next payload continues this one.
+        """
         if payload:
             requests = view_records(memoryview(payload), REQUEST_DTYPE)
             rows, indexes = self._reader.find_request_rows(requests)
             unread = self._reader.attach_rows_in_memory(rows)
-            waiting_site_keys = self._reservations.list_site_keys()
-            if len(unread) > 0 or waiting_site_keys:
+            if len(unread) > 0 or self._split_site_key is not None:
                 is_cold = np.zeros(len(requests), np.bool_)
                 is_cold[indexes[unread]] = True
-                # A site's requests for shifts enter the log in their order.
-                is_reservation, site_keys = requests["kind"] == Kind.RESERVE, requests["site_key"]
-                waiting_site_keys += site_keys[is_cold & is_reservation].tolist()
-                is_cold |= is_reservation & np.isin(site_keys, waiting_site_keys)
+                self._mark_rest_of_batches(requests, is_cold, is_split=is_split)
                 payload = bytearray(view_bytes(requests.compress(~is_cold)))
                 self._queue_requests(requests.compress(is_cold))
         if self._ready_requests:
             payload, self._ready_requests = self._ready_requests + payload, bytearray()
         return payload
+
+    def _mark_rest_of_batches(
+        self, requests: Records, is_cold: NDArray[np.bool_], *, is_split: bool
+    ) -> None:
+        """Mark the reservations that follow a cold one of their site, so that none overtakes it."""
+        is_reservation, site_keys = requests["kind"] == Kind.RESERVE, requests["site_key"]
+        indexes = np.flatnonzero(is_cold & is_reservation)[::-1]
+        first_index_by_site = dict(zip(site_keys[indexes].tolist(), indexes.tolist(), strict=True))
+        if self._split_site_key is not None:
+            first_index_by_site[self._split_site_key] = 0
+        for site_key, index in first_index_by_site.items():
+            is_cold[index:] |= is_reservation[index:] & (site_keys[index:] == site_key)
+        is_open = is_split and is_cold[-1] and is_reservation[-1]
+        self._split_site_key = int(site_keys[-1]) if is_open else None
 
     def _queue_requests(self, cold: Records) -> None:
         expiry_seconds = self._host.get_monotonic_seconds() + self._max_wait_seconds

@@ -14,11 +14,11 @@ from cerise.reservations.leader.leader import RegionLeader
 from cerise.reservations.node.line_service import (
     check_not_invalid,
     prepare_change,
-    report_invalid_change,
     report_lines,
     serve_change,
 )
 from cerise.reservations.node.replica import Replica
+from cerise.reservations.node.stopped_loads import report_invalid_change
 from cerise.reservations.queries.jobs import Query, create_job, select_undecided_shifts
 from cerise.reservations.queries.scheduler import Caller, Reply
 from cerise.reservations.state.state_machine import StateMachine

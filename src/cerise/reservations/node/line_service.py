@@ -51,18 +51,6 @@ def check_not_invalid(
         raise UnavailableError("an earlier change is being committed; repeat the call")
 
 
-def report_invalid_change(
-    leader: RegionLeader, change: control.LineChange, error: InputError, reply: Reply
-) -> None:
-    """Reply with `error` once no later state of the region can admit a copy of `change`."""
-    if change.preview:
-        reply(error)
-    else:
-        leader.submit_invalid_change(
-            change, lambda is_done: reply(error if is_done else UnavailableError(LEADER_CHANGED))
-        )
-
-
 def prepare_change(
     machine: StateMachine, leader: RegionLeader, change: control.LineChange
 ) -> control.LineChange:

@@ -9,7 +9,8 @@ from collections.abc import Callable
 import msgspec
 import numpy as np
 
-from cerise.errors import UnavailableError
+from cerise.config.cluster_version import CLUSTER_VERSION_5
+from cerise.errors import InputError, UnavailableError
 from cerise.protocol import control
 from cerise.protocol.codes import SITE_INDEX_BITS, TIMESTAMP_COUNTER_BITS, Flag, Kind
 from cerise.protocol.records import Records
@@ -38,6 +39,18 @@ class _Unacknowledged(msgspec.Struct):
     unrevoked_count: int
 
 
+def report_invalid_change(
+    leader: RegionLeader, change: control.LineChange, error: InputError, reply: Reply
+) -> None:
+    """Reply with `error` once no later state of the region can admit a copy of `change`."""
+    if change.preview:
+        reply(error)
+    else:
+        leader.submit_invalid_change(
+            change, lambda is_done: reply(error if is_done else UnavailableError(LEADER_CHANGED))
+        )
+
+
 def acknowledge_for_site(
     machine: StateMachine, leader: RegionLeader, change: control.AcknowledgeSite, reply: Reply
 ) -> None:
@@ -58,6 +71,13 @@ def attest_for_site(
     """Record `change`, and have the source of each covered shift free the direction."""
 
     def submit_attestation(found: _Unacknowledged) -> None:
+        if found.unrevoked_count and not is_repetition and machine.log_version < CLUSTER_VERSION_5:
+            error = InputError(
+                f"{found.unrevoked_count} curtailed shifts are not yet revoked by their source "
+                "region; attest with a new change_id once they are, or after `member activate`"
+            )
+            report_invalid_change(leader, change, error, reply)
+            return
         rows, directives = found.rows[:_MAX_DIRECTIVE_KEY_COUNT], []
         for source in np.unique(rows["source"]).tolist():
             source_rows = rows.compress(rows["source"] == source)

@@ -14,12 +14,18 @@ from cerise.errors import InputError
 from cerise.protocol import control
 from cerise.protocol.codes import INTERVAL_SECONDS, TIMESTAMP_COUNTER_BITS, Flag, Status
 from cerise.protocol.records import SHIFT_DTYPE, Records, view_bytes
+from cerise.reservations.kernels.attestation import convert_records_to_revocations
 from cerise.reservations.kernels.scanning import ANY, MAX_INTEGER, REFUSED_MASK, Selection
 from cerise.reservations.kernels.source_times import encode_release_times, move_times_to_timestamps
 from cerise.reservations.queries.events import read_events
 from cerise.reservations.queries.scheduler import Job
 from cerise.reservations.queries.settlement import read_totals_page
-from cerise.reservations.records import ATTESTATION_STATUS, convert_to_public, encode_terms
+from cerise.reservations.records import (
+    ATTESTATION_STATUS,
+    KEY_DTYPE,
+    convert_to_public,
+    encode_terms,
+)
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.state.validation import check_range
 from cerise.reservations.store.sealed_file import MIN_KEY, Key
@@ -103,24 +109,42 @@ def _create_scan_job(machine: StateMachine, call: control.ScanShifts, selection:
             f"from {_format_time_after(zone.max_timestamp)}, so pass at least that time as --since"
         )
     read_page = machine.store.create_page_reader(selection, start_key)
-    return partial(_read_shift_page, read_page, is_for_line=selection.direction != ANY)
+    return partial(_read_shift_page, read_page, selection.direction)
 
 
 def _read_shift_page(
-    read_page: Callable[[], tuple[Records, Key | None]], *, is_for_line: bool
+    read_page: Callable[[], tuple[Records, Key | None]], direction: int
 ) -> control.ShiftPage:
     rows, next_key = read_page()
-    if not is_for_line:
-        # The flag concerns only the line that this region owns.
-        rows["flags"] &= ~np.uint8(Flag.ATTESTED)
-    if (is_record := rows["status"] == ATTESTATION_STATUS).any():
-        rows = rows.compress(~is_record)
     move_times_to_timestamps(rows)
+    is_record = rows["status"] == ATTESTATION_STATUS
+    records, rows = rows.compress(is_record), rows.compress(~is_record) if is_record.any() else rows
     cursor = b"" if next_key is None else control.SCAN_CURSOR.pack(*next_key)
     shifts = bytes(view_bytes(convert_to_public(rows, SHIFT_DTYPE)))
     return control.ShiftPage(
-        shifts, cursor, next_key is not None, encode_terms(rows), encode_release_times(rows)
+        shifts,
+        cursor,
+        next_key is not None,
+        encode_terms(rows),
+        encode_release_times(rows),
+        b"" if direction == ANY else _encode_attestation_times(rows, records, direction),
     )
+
+
+def _encode_attestation_times(rows: Records, records: Records, direction: int) -> bytes:
+    is_attested = rows["flags"] & Flag.ATTESTED.value != 0
+    if len(records) == 0 and not is_attested.any():
+        return b""
+    _, directions = convert_records_to_revocations(records)
+    records, key_fields = records.compress(directions == direction), list(KEY_DTYPE.names or ())
+    timestamp_by_key = dict(
+        zip(records[key_fields].tolist(), records["ended_timestamp"].tolist(), strict=True)
+    )
+    # A record follows its shift closely, but may be on the next page.
+    timestamps = rows["ended_timestamp"] * is_attested
+    for index in np.flatnonzero(rows["status"] == Status.REVOKED):
+        timestamps[index] = timestamp_by_key.get(rows[key_fields][index].item(), timestamps[index])
+    return bytes((timestamps >> TIMESTAMP_COUNTER_BITS).tobytes())
 
 
 def _create_events_job(
@@ -134,11 +158,13 @@ def _create_events_job(
     deletion_mark = 0
     if zone := machine.store.find_deleted_zone(selection):
         deletion_mark = _compute_deletion_mark(machine, selection)
-        if call.cursor != 0 and deletion_mark > call.deletion_mark:
+        if call.cursor != 0 and deletion_mark > (call.deletion_mark or 0):
             raise InputError(
                 "events after this cursor were deleted after their retention; there is data from "
                 f"{_format_time_after(zone.max_timestamp)}, so pass that or a later time as since"
             )
+        if call.deletion_mark is None:
+            selection = selection._replace(after_timestamp=zone.max_timestamp)
     old_timestamp = machine.store.file_set.max_unfiltered_timestamp
     is_wide = selection.operator_index == ANY and machine.store.has_many_live_rows
     if is_wide and selection.after_timestamp < old_timestamp:
