@@ -9,7 +9,7 @@ sums approached its mean gradient: cosine 0.57 after a day and 0.80 after 91.
   and can hide it, so from cluster version 5 holders also refuse a sum with gradients of fewer than 6 active operators. With 10 instead of
   6, one absent operator could abort a round.
 - **No new field.** Release 0.3.0 refuses unknown header fields, and would take steps on noise for a withheld update's activity.
-  Scaled by 2^-60, the activity is both the flag and a zero to the old step rule, so withholding needs no activation.
+  Scaled by 2^-60, the activity is both the flag and a zero to the old step rule. Withholding still [needs the activation](bug-upgrade-exposes-last-operator.md).
 - **Round kinds** no longer depend on an operator's opt-in, or operators would disagree about the quorum. They change whenever sites can start.
   Otherwise yesterday's starters would form the quorum of an operator that starts today.
 - **Considered.** Administrators could declare their operators ready, and share one calendar. That needs an upgrade step, changes the

@@ -63,7 +63,23 @@ def start_alliance(data_operator_count, active_version=5, operator_count=10):
         yield alliance
 
 
-@pytest.mark.parametrize(("data_operator_count", "active_version"), [(1, 4), (1, 5), (5, 5)])
+@pytest.mark.parametrize(
+    ("data_operator_count", "active_version"),
+    [
+        pytest.param(
+            1,
+            4,
+            marks=pytest.mark.xfail(
+                reason="Before cluster version 5 is active, an operator that trains alone has the "
+                "only gradient in every sum.",
+                raises=AssertionError,
+                strict=True,
+            ),
+        ),
+        (1, 5),
+        (5, 5),
+    ],
+)
 def test_sums_have_no_gradient_while_few_operators_train(
     gradient_count_by_round, data_operator_count, active_version
 ):
@@ -117,3 +133,40 @@ def test_gradient_on_a_checkpoint_stays_out_of_an_ordinary_sum(
         run_rounds(alliance, 5)
 
         assert max(gradient_count_by_round.values()) == pytest.approx(10, abs=1)
+
+
+def test_upgraded_operators_cover_one_that_never_withholds(gradient_count_by_round, monkeypatch):
+    compute_update = process.MonitoredTrainer.compute_update
+
+    def compute_update_by_release(trainer, *arguments):
+        producer = trainer._trainer
+        if producer._data_directory == alliance.operators[0].directory:
+            # Release 0.3.0 has no gradient quorum.
+            producer.quorum.is_gradient_permitted = lambda _: True
+        return compute_update(trainer, *arguments)
+
+    monkeypatch.setattr(process.MonitoredTrainer, "compute_update", compute_update_by_release)
+    with start_alliance(9, active_version=4) as alliance:
+        run_rounds(alliance, 5)
+
+        assert list(gradient_count_by_round.values())[-2:] == pytest.approx([9, 9], abs=1)
+
+
+def test_failing_trainers_do_not_form_the_quorum(gradient_count_by_round, monkeypatch):
+    compute_gradient = gradient.compute_gradient
+
+    def fail_for_broken_units(layout, parameters, units, *arguments):
+        if any(unit.name == "broken" for unit in units):
+            raise RuntimeError
+        return compute_gradient(layout, parameters, units, *arguments)
+
+    monkeypatch.setattr(gradient, "compute_gradient", fail_for_broken_units)
+    with start_alliance(1) as alliance:
+        _, load = generate_history("a", "north", alliance.manifest.start_time_seconds, 1, 30)
+        for operator in alliance.operators[1:]:
+            store = HistoryStore(operator.directory / "history")
+            store.append_series([dataclasses.replace(load, name="broken")])
+        run_rounds(alliance, 6)
+
+        assert len(gradient_count_by_round) >= 4
+        assert max(gradient_count_by_round.values()) < 0.8

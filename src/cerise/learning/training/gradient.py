@@ -71,17 +71,17 @@ class UpdateMechanism:
             return _normalize_gradient(self._compute_gradient(state, units, random), state)
         # A call that outlasts its timeout must not share the stream of the noise.
         window_random = random if timeout_seconds is None else SecureRandom()
-        gradient = self._runner.run_call(
+        result = self._runner.run_call(
             partial(self._sum_gradients, state, units, window_random), timeout_seconds
         )
-        if gradient is None:
+        if result is None:
             _logger.error(
                 "the trainer has not returned in time, so the update is only noise",
                 timeout_seconds=timeout_seconds,
                 correction="give the operator more processor time, or restart a hung trainer",
             )
-            # Counting the units would add this operator to the gradient quorum.
-            units = ()
+        # Counting a unit without a gradient would add this operator to the gradient quorum.
+        gradient, unit_count = result or (None, 0)
         if gradient is None or not is_gradient_permitted:
             gradient = np.zeros_like(state.parameters)
         norm = math.sqrt(gradient @ gradient)
@@ -89,7 +89,7 @@ class UpdateMechanism:
         # A projection onto a ball brings no two sums further apart, so the sensitivity stays 1.
         if norm > (max_norm := bounds.MAX_SIGNAL_NORM * deviation):
             gradient *= np.float32(max_norm / norm)
-        noised = np.append(gradient, np.float32(COUNT_WEIGHT * len(units)))
+        noised = np.append(gradient, np.float32(COUNT_WEIGHT * unit_count))
         random.add_gaussian_noise(noised, deviation)
         activity = self._activity_by_round_kind[round_kind] = update_activity(
             self._activity_by_round_kind.get(round_kind, 0.0), float(noised[-1]) / deviation
@@ -101,15 +101,17 @@ class UpdateMechanism:
 
     def _sum_gradients(
         self, state: ModelState, units: Sequence[HourlySeries], random: SecureRandom
-    ) -> FloatArray:
-        gradient = self._try_gradient(state, units, random)
-        if gradient is None:
-            # A missing update would reveal that the unit which causes the failure was sampled.
-            gradient = np.zeros_like(state.parameters)
-            for unit in units:
-                if (term := self._try_gradient(state, [unit], random)) is not None:
-                    gradient += term
-        return gradient
+    ) -> tuple[FloatArray, int]:
+        """Return the sum, and the number of `units` for which the trainer did not fail."""
+        if (gradient := self._try_gradient(state, units, random)) is not None:
+            return gradient, len(units)
+        # A missing update would reveal that the unit which causes the failure was sampled.
+        gradient, unit_count = np.zeros_like(state.parameters), 0
+        for unit in units:
+            if (term := self._try_gradient(state, [unit], random)) is not None:
+                gradient += term
+                unit_count += 1
+        return gradient, unit_count
 
     def _try_gradient(
         self, state: ModelState, units: Sequence[HourlySeries], random: SecureRandom

@@ -107,14 +107,11 @@ def create_upload(session: RoundSession) -> Upload | None:
     services, cipher = session.services, session.cipher
     # A random choice never equals the recorded one, so the trainer runs once per round at most.
     services.record.record_choice("contribution", session.round_number, os.urandom(16))
-    # A gradient on a checkpoint must not enter an ordinary sum. Before version 5, holders would
-    # not notice if such updates left too few gradients in it.
-    if (
-        session.is_parent_substituted
-        and services.gradient_quorum is not None
-        and services.active_version >= CLUSTER_VERSION_5
-    ):
-        services.gradient_quorum.withheld_round = session.round_number
+    if (quorum := services.gradient_quorum) is not None:
+        quorum.is_enforced = services.active_version >= CLUSTER_VERSION_5
+        # A gradient on a checkpoint must not enter an ordinary sum.
+        if session.is_parent_substituted:
+            quorum.withheld_round = session.round_number
     update = services.trainer.compute_update(session.parent.state, session.round_number)
     if update is None:
         return None
