@@ -77,3 +77,26 @@ def test_readings_that_arrive_during_the_review_are_reviewed_later(operator, mon
     monkeypatch.setattr(NameReview, "review_names", review_and_forward)
 
     assert [operator.run_round(), operator.run_round()] == [1, 1]
+
+
+@pytest.mark.parametrize("end_day", [40, 70])
+def test_removal_of_a_site_does_not_release_its_successor(operator, end_day):
+    operator.run_round()
+    operator.forward_readings("site-2", 35, end_day)
+    operator.run_round()
+
+    operator.store.remove_series(["site-1"])
+    operator.forward_readings("site-2", 35, 70)
+
+    assert [operator.run_round(), operator.run_round()] == [1, 1]
+    operator.store.confirm_meters(["site-2"])
+    assert operator.run_round() == 2
+
+
+def test_confirmation_outlasts_a_removal(operator):
+    operator.run_round()
+    operator.forward_readings("site-2", 35, 70)
+    operator.store.remove_series(["site-1"])
+    operator.store.confirm_meters(["site-2"])
+
+    assert operator.run_round() == 2

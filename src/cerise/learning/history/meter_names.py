@@ -58,6 +58,9 @@ class MeterNames:
     def list_unconfirmed(self) -> set[str]:
         return self._list_stored("unconfirmed") | self._list_stored("disjoint")
 
+    def list_confirmed(self) -> set[str]:
+        return self._list_stored("confirmed")
+
     def get_trained_by(self) -> str | None:
         """Return the ID of the operator that has trained on the store, if one has."""
         row = self._connection.execute("SELECT operator_id FROM trained_by").fetchone()
@@ -84,7 +87,7 @@ class MeterNames:
         A meter that is given another site number stops under the old one. Writes only a change.
         """
         new_names = new_names - self._list_stored("unconfirmed")
-        confirmed = new_names & self._list_stored("confirmed")
+        confirmed = new_names & self.list_confirmed()
         names = set(
             list_disjoint_names(self._connection, new_names - confirmed, known_names | confirmed)
         )
@@ -93,7 +96,10 @@ class MeterNames:
         self._connection.executemany("INSERT INTO disjoint VALUES (?)", zip(names - previous))
 
     def has_lost_meter(self) -> bool:
-        return self._has_marker(_LOST_METER) or self._has_marker(_MISSING_METER)
+        return self._has_marker(_LOST_METER) or self.has_missing_meter()
+
+    def has_missing_meter(self) -> bool:
+        return self._has_marker(_MISSING_METER)
 
     def record_lost_meter(self) -> None:
         """Make every later forwarded name unconfirmed."""
@@ -101,7 +107,7 @@ class MeterNames:
 
     def set_missing_meter(self, is_missing: bool) -> None:
         """Make new forwarded names unconfirmed while `is_missing`. Writes only a change."""
-        if is_missing != self._has_marker(_MISSING_METER):
+        if is_missing != self.has_missing_meter():
             (self.mark_unconfirmed if is_missing else self.mark_confirmed)([_MISSING_METER])
 
     def record_additions(self, previous: dict[str, str], is_forwarded: bool) -> None:

@@ -63,8 +63,10 @@ class NameReview:
         operator_id, trained_by = self._membership.operator_id, names.get_trained_by()
         started_ids = {key for key, first in first_rounds.items() if first <= round_number}
         is_meter_missing = not started_ids.issubset(id_by_name.values())
-        if is_meter_missing and not names.has_lost_meter():
-            names.mark_unconfirmed(filter(is_forwarded_name, unknown_names))
+        if is_meter_missing and not names.has_missing_meter():
+            names.mark_unconfirmed(
+                filter(is_forwarded_name, unknown_names - names.list_confirmed())
+            )
         names.set_missing_meter(is_meter_missing)
         if trained_by == operator_id:
             return
