@@ -125,3 +125,17 @@ def test_register_in_rows_with_another_unit_replaces_nothing(store, tmp_path, ce
     with pytest.raises(InputError, match="register"):
         import_rows(cells)
     assert store.read_series("a").values.tolist() == [105] * 3
+
+
+def test_temporary_channel_is_required_only_where_configured(store):
+    member = create_nem12("E1", E1="A A").replace(
+        "\n900", f"\n200,{NMI},E1E2,1,E1,N1,M1,kWh,30,\n{format_nem12_day('20250102', 1)}\n900"
+    )
+    import_members(store, member, create_nem12(E2=" A"))
+    assert store.read_series(NMI).values.tolist() == [2] * 48 + [4] * 48 + [2] * 48
+
+
+def test_added_channel_is_required_from_its_first_reading(store):
+    report = import_members(store, create_nem12("E1", E1="AAA"), create_nem12(E2=" AN"))
+    assert store.read_series(NMI).values.tolist() == [2] * 48 + [4] * 48
+    assert "lack channel E2" in report.skipped_names[0]

@@ -60,20 +60,30 @@ def _sum_parts(path: Path, site_name: str, parts: Sequence[Series], skipped: lis
             replace(part, interval_seconds=step_seconds, values=values),
             values_by_channel[part.channel][extent],
         )
-        # Channels that have readings at the same time belong together, even if none says so.
-        overlapping = (
-            each.channel
-            for each in parts
-            if each.first_start < part.end and part.first_start < each.end
-        )
-        for channel in sorted({*part.required_channels, *overlapping}):
+    for part in parts:
+        has_value = np.zeros(length, bool)
+        offset = (part.first_start - start) // step_seconds
+        values = part.resample(step_seconds).values
+        has_value[offset : offset + len(values)] = ~np.isnan(values)
+        first_index_by_channel = dict.fromkeys(part.required_channels, 0)
+        if part.channel in part.required_channels:
+            # A channel that the configuration omits was added when it first has a value beside it.
+            for channel, values in values_by_channel.items():
+                if (is_concurrent := has_value & ~np.isnan(values)).any():
+                    first_index_by_channel.setdefault(channel, int(is_concurrent.argmax()))
+        else:
+            # Without a configuration, channels whose periods overlap belong together.
+            for each in parts:
+                if each.first_start < part.end and part.first_start < each.end:
+                    first_index_by_channel[each.channel] = 0
+        for channel, first_index in sorted(first_index_by_channel.items()):
             if channel not in is_required:
                 raise InputError(
                     f"{path}: the meter has the channel {f'{site_name} {channel}'!r}, but the "
                     "file has no data for it; request all E channels, or select the channels to "
                     "add up with --series"
                 )
-            is_required[channel][extent] |= ~np.isnan(values)
+            is_required[channel][first_index:] |= has_value[first_index:]
     total = np.where(np.any(list(is_required.values()), axis=0), 0.0, np.nan)
     for channel, values in values_by_channel.items():
         total += np.where(is_required[channel], values, 0)
