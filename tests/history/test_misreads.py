@@ -261,3 +261,19 @@ def test_known_production_header_is_left_out(store):
         import_values(store, create_table("start_utc,Kulutus,Tuotanto", "5,1"), unit="kWh")
         == [5] * 3
     )
+
+
+@pytest.mark.parametrize("missing_hours", [(60, 61), range(44, 56), range(30, 100)])
+def test_daily_register_with_a_gap_is_refused(store, missing_hours):
+    hours = [hour for hour in range(240) if hour not in missing_hours]
+    lines = [f"{int(START) + 3600 * hour},{hour % 24 + 1}" for hour in hours]
+    with pytest.raises(InputError, match="cumulative"):
+        import_lines(store, ["timestamp,a [kWh]", *lines])
+
+
+@pytest.mark.parametrize("direction", [1, -1])
+def test_rows_sorted_by_local_time_are_refused(store, direction):
+    times = ["01:30", "02:00", "02:00", "02:30", "02:30", "03:00"][::direction]
+    lines = [f"2025-10-26 {text},{index}" for index, text in enumerate(times)]
+    with pytest.raises(InputError, match="not in time order"):
+        import_lines(store, ["time,a [kW]", *lines], ReadOptions(timezone="Europe/Berlin"))

@@ -22,7 +22,7 @@ _MIN_DAY_LENGTH = 23
 
 def is_cumulative(values: Values) -> bool:
     """Return whether `values` only rise, apart from pauses, corrections, dropouts and resets."""
-    if _resets_periodically(values[~np.isnan(values)]):
+    if _resets_periodically(values):
         return True
     values = values[values > 0]
     steps = np.diff(values)
@@ -38,12 +38,16 @@ def is_cumulative(values: Values) -> bool:
 
 def _resets_periodically(values: Values) -> bool:
     """Return whether `values` rise, apart from at most one reset a day to about one rise."""
+    indices = np.flatnonzero(~np.isnan(values))
+    values = values[indices]
     steps = np.diff(values)
     rises, fall_indices = steps[steps > 0], np.flatnonzero(steps < 0)
     if not len(fall_indices) or len(rises) < max(_MIN_RISES_PER_RESET * len(fall_indices), 20):
         return False
-    is_daily = (np.diff(fall_indices) >= _MIN_DAY_LENGTH).all()
-    return bool(is_daily and values[fall_indices + 1].max() <= 2 * rises.max())
+    # A reset can be anywhere in a gap, and the register rises during the rest of it.
+    before, after = indices[fall_indices], indices[fall_indices + 1]
+    is_daily = (after[1:] - before[:-1] > _MIN_DAY_LENGTH).all()
+    return bool(is_daily and (values[fall_indices + 1] <= 2 * rises.max() * (after - before)).all())
 
 
 class RegisterDetector:

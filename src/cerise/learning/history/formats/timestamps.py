@@ -117,7 +117,7 @@ class ParsedTimestamps:
         for direction, later_rows in ((1, pairs[:, 1]), (-1, pairs[:, 0])):
             times = result.copy()
             times[later_rows] = self.latest[indices[later_rows]]
-            if any((direction * np.diff(each[is_near]) >= 0).all() for each in (times, result)):
+            if (direction * np.diff(times[is_near]) >= 0).all():
                 break
         else:
             if not np.array_equal(values[pairs[:, 0]], values[pairs[:, 1]], equal_nan=True):
