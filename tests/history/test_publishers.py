@@ -272,3 +272,10 @@ def test_invalid_export_gets_a_message_naming_the_cause(
 ) -> None:
     with pytest.raises(InputError, match=message):
         read_text(tmp_path, text)
+
+
+@pytest.mark.parametrize("text", ["00.30Z", "00:00.5Z"])
+def test_entsoe_fraction_of_an_hour_or_minute_is_refused(tmp_path: Path, text: str) -> None:
+    document = format_entsoe(("PT60M", 0, {1: 5})).replace("00:00Z", text)
+    with pytest.raises(InputError, match="is not a time"):
+        read_text(tmp_path, document)

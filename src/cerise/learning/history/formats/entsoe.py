@@ -94,7 +94,8 @@ def _get_time(period: Element, path: str) -> int:
         moment = datetime.fromisoformat(text)
     except ValueError:
         moment = None
-    if moment is None or moment.tzinfo is None:
+    # `fromisoformat` takes a fraction of an hour or minute, as in `14.30`, for one of a second.
+    if moment is None or moment.tzinfo is None or re.search(r"(?<!:\d\d:\d\d)[.,]", text):
         raise InputError(f"{path}={text[:40]!r} is not a time such as 2025-01-31T23:00Z")
     return int(moment.timestamp())
 
