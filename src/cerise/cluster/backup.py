@@ -14,7 +14,6 @@ from cerise.config.alliance import Role
 from cerise.config.layout import NodeDirectory
 from cerise.errors import InputError, StorageError
 from cerise.files import write_file_atomically
-from cerise.learning.privacy.ledger import set_ledger_outdated
 from cerise.raft.storage import backup as raft_backup
 from cerise.runtime.copying import copy_file, create_directory_atomically
 from cerise.runtime.lock import check_data_owner, lock_node_directory
@@ -136,6 +135,9 @@ def _restore_subdirectory(backup_path: Path, index: BackupIndex, prefix: str, ta
                 copy_path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
                 copy_file(backup_path / name, copy_path)
         if index.node_name.startswith(f"{Role.OPERATOR}-"):
+            # `cerise node run` must limit NumPy's threads before it is imported.
+            from cerise.learning.privacy.ledger import set_ledger_outdated
+
             set_ledger_outdated(path / "data/".removeprefix(prefix), True)
         if (backup_path / raft_name).exists():
             group = _format_group(index.cluster_id, index.node_name)

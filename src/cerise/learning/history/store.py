@@ -300,7 +300,7 @@ class HistoryStore:
         (version,) = connection.execute("PRAGMA user_version").fetchone()
         if version == 0:
             connection.execute("PRAGMA page_size = 16384")
-            connection.execute("PRAGMA journal_mode = WAL")
+            _enable_write_ahead_log(connection)
             connection.execute("BEGIN IMMEDIATE")
             # Another process may have created the tables before this transaction began.
             if connection.execute("PRAGMA user_version").fetchone() == (0,):
@@ -314,6 +314,20 @@ class HistoryStore:
             )
         for statement in meter_names.SCHEMA:
             connection.execute(statement)
+
+
+def _enable_write_ahead_log(connection: sqlite3.Connection) -> None:
+    """SQLite does not apply the connection's timeout while another one creates the database."""
+    deadline_seconds = time.monotonic() + LOCK_TIMEOUT_SECONDS
+    while True:
+        try:
+            connection.execute("PRAGMA journal_mode = WAL")
+        except sqlite3.OperationalError as error:
+            if error.sqlite_errorcode != sqlite3.SQLITE_BUSY or time.monotonic() > deadline_seconds:
+                raise
+            time.sleep(0.01)
+        else:
+            return
 
 
 def _decode_summary(row: tuple[str, str, str, str, int, int, int, int]) -> SeriesSummary:
