@@ -6,6 +6,7 @@ import itertools
 import json
 import shlex
 import time
+from collections import defaultdict
 from datetime import UTC, datetime
 
 import numpy as np
@@ -24,7 +25,7 @@ from tests.site.support import AdjustableClocks
 from tests.support.clusters import issue_test_token, run_cerise
 from tests.support.event_loop import run_in_loop, wait_until_true
 
-_test_numbers = itertools.count(1)
+_test_numbers_by_cluster = defaultdict(lambda: itertools.count(1))
 
 
 def convert_time(seconds):
@@ -35,7 +36,7 @@ class Harness:
     """A data center in north that can move 2 MW. Times count from an hour of its own."""
 
     def __init__(self, cluster, path):
-        number = next(_test_numbers)
+        number = next(_test_numbers_by_cluster[cluster.path])
         self.cluster, self.path = cluster, path
         # Every test must fit into the booking horizon of 48 hours.
         self.start = (int(time.time()) // 3600 + 2 * number) * 3600
