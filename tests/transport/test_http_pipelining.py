@@ -85,3 +85,18 @@ async def test_busy_caller_delays_no_other():
     await wait_until_true(lambda: len(callers) == 210)
 
     assert callers[:40].count(b"other") == 10
+
+
+@run_in_loop
+async def test_large_concurrent_requests_wait_for_earlier_responses():
+    requests = []
+    route = Route("GET", "/batch", requests.append, max_body_bytes=50_000, is_concurrent=True)
+    connection = HttpApplication([route], bytes).create_connection(mock.Mock())
+    request = encode_request(b"/batch", headers=b"content-length: 50000\r\n") + bytes(50_000)
+    connection.handle_data(5 * request)
+    await wait_until_true(lambda: len(requests) >= 2)
+    await asyncio.sleep(0.05)
+    assert len(requests) == 2
+
+    requests[0].respond(Response(b""))
+    await wait_until_true(lambda: len(requests) == 3)

@@ -37,6 +37,9 @@ MAX_PIPELINED_COUNT = 64
 # The body of a request that failed routing or authentication is discarded up to this size before
 # the error is sent, since many clients read nothing until they have sent everything.
 _MAX_DISCARDED_BYTES = 1 << 20
+# Concurrent requests overlap only while their bodies total this much. Otherwise one connection
+# could submit more work at once than an idle server admits.
+_MAX_CONCURRENT_BODY_BYTES = 128 << 10
 _FEED_BYTES = 4096
 _WRITE_BYTES = 65_536
 _CHALLENGE = (("www-authenticate", "Bearer"),)
@@ -46,7 +49,15 @@ _SCHEME_AND_AUTHORITY = re.compile(rb"\Ahttps?://[^/]*/?", re.IGNORECASE)
 class _Exchange(Generic[PrincipalT]):
     """A parsed request or its error, and then its response."""
 
-    __slots__ = ("accepts_chunks", "is_concurrent", "item", "keeps_alive", "omits_body", "result")
+    __slots__ = (
+        "accepts_chunks",
+        "body_size",
+        "is_concurrent",
+        "item",
+        "keeps_alive",
+        "omits_body",
+        "result",
+    )
 
     def __init__(
         self,
@@ -58,6 +69,7 @@ class _Exchange(Generic[PrincipalT]):
         # None once it has started.
         self.item: tuple[Route[PrincipalT], Request[PrincipalT]] | CeriseError | None = item
         self.is_concurrent = isinstance(item, tuple) and item[0].is_concurrent
+        self.body_size = len(item[1].body) if isinstance(item, tuple) else 0
         self.keeps_alive = keeps_alive
         self.omits_body = method == b"HEAD"
         self.accepts_chunks = version == "1.1"
@@ -347,6 +359,8 @@ class HttpConnection(Generic[PrincipalT]):
                 and started[-1].is_concurrent
                 and started[-1].keeps_alive
                 and len(started) < MAX_PIPELINED_COUNT
+                and sum(each.body_size for each in started) + self._queue[0].body_size
+                <= _MAX_CONCURRENT_BODY_BYTES
             )
         ):
             return self._start_request
