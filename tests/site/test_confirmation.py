@@ -159,3 +159,58 @@ async def test_disconnected_daemon_withdraws_remote_load_that_has_not_started(ha
         disconnect_client(monkeypatch, harness.daemon.site._requester.client)
 
         await asyncio.wait_for(harness.wait_for_load(0, 2000, 0), 8)
+
+
+@run_in_loop
+async def test_disconnected_daemon_withdraws_remote_load_that_was_not_applied(harness, monkeypatch):
+    async with harness.run_daemon():
+        await harness.daemon.site.start_synchronization()
+        harness.failure_path.touch()
+        harness.set_time(20)
+        await wait_until_true(lambda: harness.daemon.site.decided_until > harness.start)
+        job = replace(harness.create_job(0, 600), energy_kwh=2000 * 560 / 3600)
+        await harness.post_jobs(job)
+        await wait_until_true(lambda: (harness.read_load_kw(100) or (0, 0))[1])
+        await asyncio.sleep(0.2)
+
+        disconnect_client(monkeypatch, harness.daemon.site._requester.client)
+
+        await asyncio.wait_for(wait_until_true(lambda: not harness.read_load_kw(100)[1]), 5)
+
+
+@run_in_loop
+async def test_revocation_is_acknowledged_while_the_setpoints_keep_changing(harness, monkeypatch):
+    async def change_setpoints(setpoints):
+        await asyncio.sleep(0.05)
+        applied.append(setpoints)
+        *earlier, last = site._state.commitments
+        site._state.commitments = [*earlier, replace(last, power_kw=last.power_kw - 1)]
+
+    async with harness.run_daemon():
+        await harness.start_remote_load(600)
+        site, applied = harness.daemon.site, []
+        (shift,) = await harness.list_shifts()
+        monkeypatch.setattr(site._equipment, "_apply_setpoints", change_setpoints)
+        await change_setpoints([])
+        site.start_synchronization()
+        await asyncio.sleep(0.01)
+
+        await asyncio.wait_for(site._handle_revocation(shift), 5)
+
+        assert shift.id not in [load.shift_id for each in applied[-1] for load in each.remote_loads]
+
+
+@run_in_loop
+async def test_early_decision_is_confirmed_again_before_its_start(harness):
+    async with harness.run_daemon(jobs=[harness.create_job(0, 600)]):
+        site = harness.daemon.site
+        harness.set_time(-40)
+        await harness.wait_for_load(0, 0, 2000)
+        await asyncio.sleep(0.2)
+        await site.reconcile_shifts()
+        await site.start_synchronization()
+        await end_shift_without_push(harness)
+
+        harness.set_time(-14)
+
+        await asyncio.wait_for(harness.wait_for_load(0, 2000, 0), 8)

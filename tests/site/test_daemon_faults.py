@@ -253,3 +253,20 @@ async def test_job_without_spare_time_is_decided_a_command_timeout_earlier(
         await depot.wait_until(lambda: site.decided_until == START + (600 if expected_kw else 300))
         await site.start_synchronization()
         assert depot.get_power_kw(300) == pytest.approx(expected_kw)
+
+
+@run_in_loop
+async def test_first_slow_command_delivers_a_job_without_spare_time(depot, monkeypatch):
+    async def run_command(_command, _path):
+        if depot.seconds == 225:
+            depot.seconds += 45
+
+    monkeypatch.setattr("cerise.site.apply_command.ApplyCommand.run_command", run_command)
+    depot.create_files(apply_command=("true",))
+    async with depot.run_daemon() as site:
+        await depot.post_job(create_job(50, 600, 300, 600))
+        depot.seconds = 225
+        await depot.wait_for_power(400, 600)
+
+        assert depot.seconds == 270
+        assert site.list_jobs()[0].delivered_kwh == pytest.approx(50)

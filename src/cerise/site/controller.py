@@ -175,6 +175,11 @@ class Site:
         return self._state.failing_since is not None
 
     @property
+    def is_equipment_current(self) -> bool:
+        """Whether the equipment has confirmed the present setpoints."""
+        return self._equipment.is_current
+
+    @property
     def needs_gateway(self) -> bool:
         """Whether the site can hold a shift."""
         return bool(self.settings.movable_kw or self._state.bookings)
@@ -334,6 +339,12 @@ class Site:
             await self._reconcile_bookings(finds_orphans=True)
         self.start_synchronization()
 
+    async def confirm_shifts(self) -> None:
+        """Look up the site's shifts, and bring the load of any that is not accepted home."""
+        async with self._planning_lock:
+            await self._requester.confirm_bookings()
+        self.start_synchronization()
+
     def start_synchronization(self) -> asyncio.Task[None]:
         """Apply the setpoints in the background, and then release the capacity they do not use."""
         self.changes.notify_waiters()
@@ -465,7 +476,8 @@ class Site:
             self._on_shift(shift)
             self._start_task(self._replace_shift(booking))
         # `replace_token` cancels this callback, which must not interrupt the equipment.
-        await asyncio.shield(self._start_task(self._publish_setpoints()))
+        self._start_task(self._publish_setpoints())
+        await self._equipment.wait_for_application()
 
     async def _replace_shift(self, revoked: Booking) -> None:
         async with self._planning_lock:

@@ -267,6 +267,7 @@ class SiteDaemon:
         The listing has a random phase, so that the sites of a region do not all list at once.
         It is repeated after a reconnection, because an acknowledged revocation is not pushed.
         After a disconnection it fails, which keeps decided remote load from starting.
+        A decision may be early, so its shifts are confirmed again shortly before their load starts.
         """
         site, step = self.site, self.settings.interval_seconds
         phase_seconds = random.uniform(0.1, 0.8) * step
@@ -279,20 +280,29 @@ class SiteDaemon:
             if is_connected and site.has_unconfirmed_shifts and retry_time == math.inf:
                 retry_time = time.monotonic() + _LISTING_RETRY_SECONDS * random.uniform(0.5, 1)
             is_link_changed = is_connected != was_connected and (
-                site.has_shifts if is_connected else self._has_future_remote_load(now)
+                site.has_shifts if is_connected else self._has_unstarted_remote_load(now)
             )
             was_connected = is_connected
             is_periodic = (now - phase_seconds) // step > (previous - phase_seconds) // step
             if is_periodic or is_link_changed or time.monotonic() >= retry_time:
                 await site.reconcile_shifts()
                 retry_time = math.inf
+            elif any(
+                each.remote_loads
+                and previous < each.start.timestamp() - DECISION_LEAD_SECONDS <= now
+                for each in site.get_setpoints()
+            ):
+                await site.confirm_shifts()
             elif any(previous < each.end.timestamp() <= now for each in site.get_setpoints()):
                 site.start_synchronization()
             previous = now
 
-    def _has_future_remote_load(self, now: float) -> bool:
-        setpoints = self.site.get_setpoints()
-        return any(each.remote_loads and each.start.timestamp() > now for each in setpoints)
+    def _has_unstarted_remote_load(self, now: float) -> bool:
+        is_applied = self.site.is_equipment_current
+        return any(
+            each.remote_loads and (each.start.timestamp() > now or not is_applied)
+            for each in self.site.get_setpoints()
+        )
 
     def _get_inputs_time_ns(self) -> int:
         return _get_file_time_ns(self.directory.inputs_path)

@@ -9,6 +9,7 @@ from datetime import datetime
 import msgspec
 import structlog
 
+from cerise.concurrency import ChangeSignal
 from cerise.site.freshness import FallbackReason
 from cerise.site.state import Booking, Commitment
 
@@ -80,6 +81,9 @@ class Equipment:
         self._on_failed = on_failed
         self._unknown_until = unknown_until
         self._lock = asyncio.Lock()
+        # The number of attempts so far, and the number of the last successful one.
+        self._attempt_count = self._applied_attempt_number = 0
+        self._signal = ChangeSignal()
         # The clock steps so far, and those before the start of the last successful attempt.
         self._step_count = self._applied_step_count = 0
         self._applied: tuple[list[Commitment], list[Setpoint]] | None = None
@@ -117,8 +121,15 @@ class Equipment:
             if replaced_id in load_ends:
                 load_ends[shift_id] = load_ends[replaced_id]
 
+    async def wait_for_application(self) -> None:
+        """Return once `publish_setpoints` has applied the present setpoints or later ones."""
+        attempt_count = self._attempt_count
+        await self._signal.wait_until(
+            lambda: self._applied_attempt_number > attempt_count or self.is_current
+        )
+
     async def publish_setpoints(self) -> None:
-        """Return once `apply_setpoints` has succeeded with the present setpoints or later ones."""
+        """Call `apply_setpoints` until it has succeeded with setpoints that are still current."""
         async with self._lock:
             while (update := self._create_update()) != self._applied:
                 commitments, setpoints = update
@@ -130,6 +141,7 @@ class Equipment:
                 for shift_id, end in load_ends.items():
                     self._load_ends[shift_id] = max(end, self._load_ends.get(shift_id, 0))
                 self._applied, step_count = None, self._step_count
+                self._attempt_count += 1
                 try:
                     await self._apply_setpoints(setpoints)
                 except Exception as error:
@@ -141,6 +153,9 @@ class Equipment:
                     self._applied_step_count = step_count
                     self._applied, self._load_ends, self._unknown_until = update, load_ends, 0
                     self._on_applied(list(map(record_remote_power, commitments, setpoints)))
+                    self._applied_attempt_number = self._attempt_count
+                    self._signal.notify_waiters()
+            self._signal.notify_waiters()
 
     def _create_update(self) -> tuple[list[Commitment], list[Setpoint]]:
         commitments = self._get_commitments()
