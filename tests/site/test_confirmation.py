@@ -214,3 +214,34 @@ async def test_early_decision_is_confirmed_again_before_its_start(harness):
         harness.set_time(-14)
 
         await asyncio.wait_for(harness.wait_for_load(0, 2000, 0), 8)
+
+
+@pytest.mark.parametrize("is_unreachable", [False, True])
+@run_in_loop
+async def test_retry_starts_no_load_under_an_ended_shift(harness, monkeypatch, is_unreachable):
+    async def apply_setpoints(setpoints):
+        if is_failing:
+            raise OSError("the equipment does not answer")
+        applied.append(setpoints)
+
+    async with harness.run_daemon(jobs=[harness.create_job(0, 600)]):
+        site, applied, is_failing = harness.daemon.site, [], True
+        await site.start_synchronization()
+        monkeypatch.setattr(site._equipment, "_apply_setpoints", apply_setpoints)
+        harness.set_time(-14)
+        await wait_until_true(lambda: site.is_equipment_failing)
+        await asyncio.sleep(0.2)
+        await site.reconcile_shifts()
+        assert site.get_setpoints()[-1].remote_loads
+        await end_shift_without_push(harness)
+        if is_unreachable:
+            # The connection has not timed out yet.
+            disconnect_client(monkeypatch, site._requester.client)
+            monkeypatch.setattr(site._requester.client, "is_connected", lambda _: True)
+        # A lookup that preceded the cancellation is followed by one more call.
+        await asyncio.sleep(0.3)
+
+        is_failing = False
+        await wait_until_true(lambda: applied)
+
+        assert not any(each.remote_loads for each in applied[0])

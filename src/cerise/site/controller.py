@@ -109,6 +109,7 @@ class Site:
             self._record_application,
             self._record_failure,
             unknown_until=max(state.decided_until, (int(self._get_time()) // step + 2) * step),
+            before_retry=self._verify_used_shifts,
         )
         self._requester = ShiftRequester(
             self._create_client(token), self._bookings, self._equipment, self._save_state, on_shift
@@ -424,6 +425,16 @@ class Site:
     async def _publish_setpoints(self) -> None:
         self.changes.notify_waiters()
         await self._equipment.publish_setpoints()
+
+    async def _verify_used_shifts(self) -> None:
+        """Keep a retry from starting load under a shift that has ended since the decision.
+
+        It takes no `_planning_lock`, whose holder may be waiting for the equipment.
+        """
+        now = self._get_time()
+        setpoints = [each for each in self.get_setpoints() if each.end.timestamp() > now]
+        shift_ids = {load.shift_id for each in setpoints for load in each.remote_loads}
+        await asyncio.gather(*map(self._requester.verify_booking, shift_ids))
 
     def _record_application(self, applied: list[Commitment]) -> None:
         now = self._get_time()

@@ -63,6 +63,7 @@ class Equipment:
     """Applies the setpoints of `get_commitments`, and calls `on_applied` or `on_failed`.
 
     Until the first success, the equipment may follow a former process until `unknown_until`.
+    `before_retry` runs between a failure and the creation of the next attempt's setpoints.
     """
 
     def __init__(
@@ -73,12 +74,14 @@ class Equipment:
         on_applied: Callable[[list[Commitment]], None],
         on_failed: Callable[[], None],
         unknown_until: int,
+        before_retry: Callable[[], Awaitable[None]] | None = None,
     ) -> None:
         self._apply_setpoints = apply_setpoints
         self._get_commitments = get_commitments
         self._create_setpoint = create_setpoint
         self._on_applied = on_applied
         self._on_failed = on_failed
+        self._before_retry = before_retry
         self._unknown_until = unknown_until
         self._lock = asyncio.Lock()
         # The number of attempts so far, and the number of the last successful one.
@@ -148,6 +151,8 @@ class Equipment:
                     _logger.error("setpoints_not_applied", reason=repr(error))
                     self._on_failed()
                     await asyncio.sleep(_RETRY_SECONDS)
+                    if self._before_retry is not None:
+                        await self._before_retry()
                     continue
                 if step_count == self._step_count:
                     self._applied_step_count = step_count

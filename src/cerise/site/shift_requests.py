@@ -1,6 +1,7 @@
 """Requests, lists, shrinks and cancels a site's shifts. Its calls must not overlap."""
 
 import asyncio
+import contextlib
 import math
 from collections.abc import Callable, Collection, Iterable, Sequence
 from datetime import UTC, datetime
@@ -70,6 +71,18 @@ class ShiftRequester:
             for shift_id, booking in self._bookings.by_id.items()
             if booking.status in ("accepted", "unconfirmed") and shift_id not in confirmed_ids
         )
+
+    async def verify_booking(self, shift_id: str) -> None:
+        """Make an accepted booking `unconfirmed` unless a lookup finds its shift accepted.
+
+        It may overlap other calls, because it neither accepts nor removes a booking.
+        """
+        with contextlib.suppress(CeriseError):
+            if (await self.client.get_shift(shift_id, self._bookings.region)).status == "accepted":
+                return
+        booking = self._bookings.by_id.get(shift_id)
+        if booking is not None and booking.status == "accepted":
+            booking.status = "unconfirmed"
 
     def revoke_replaced_booking(self, shift_id: str) -> None:
         """Stop using the shift that the revoked `shift_id` replaced, if its response is pending."""
