@@ -6,7 +6,7 @@ import pytest
 
 from tests.site.test_accounts import create_job, stopped_cluster
 from tests.site.test_bookings import harness
-from tests.site.test_confirmation import create_flexible_job
+from tests.site.test_confirmation import create_flexible_job, end_shift_without_push
 from tests.site.test_daemon_faults import depot
 from tests.site.test_freshness import Machine
 from tests.support.event_loop import run_in_loop, wait_until_true
@@ -71,3 +71,17 @@ async def test_first_slow_command_makes_no_job_late(depot, monkeypatch):
 
         (progress,) = site.list_jobs()
         assert not progress.is_admitted or progress.delivered_kwh == pytest.approx(30)
+
+
+@pytest.mark.xfail(reason="another program's cancellation is not pushed", raises=AssertionError)
+@run_in_loop
+async def test_running_load_comes_home_when_another_program_cancels_its_shift(harness):
+    async with harness.run_daemon():
+        await harness.start_remote_load(600)
+        await asyncio.sleep(0.2)
+        await harness.daemon.site.reconcile_shifts()
+
+        await end_shift_without_push(harness)
+        await asyncio.sleep(2)
+
+        assert harness.read_load_kw(100) == (2000, 0)
