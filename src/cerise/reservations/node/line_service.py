@@ -190,9 +190,12 @@ def _report_direction(
         if record.change.direction == direction:
             lists_by_type.get(type(record.change), records).append(record)
     pending_change_ids = lines.list_pending_change_ids(direction)
+    recycled_change_ids = lines.list_recycled_curtailment_ids(direction)
     site_keys = []
-    if lines.ledger.cells["curtailing_kw"][owned_index].any():
+    if recycled_change_ids or lines.ledger.cells["curtailing_kw"][owned_index].any():
         site_keys = sites.list_site_keys(direction)
+    if site_keys:
+        pending_change_ids |= recycled_change_ids
     quotas = enumerate(lines.ledger.quota_kw[owned_index].tolist())
     return control.DirectionReport(
         direction=direction,

@@ -226,6 +226,23 @@ class OwnedLines:
                     is_over[start:end] = False
         return change_ids
 
+    def list_recycled_curtailment_ids(self, direction: int) -> set[str]:
+        """Return the IDs of the curtailments of intervals that may not have ended but have no cell.
+
+        A step of log time by more than PAST_INTERVAL_COUNT intervals recycles those cells.
+        """
+        end_interval = self.current_interval - PAST_INTERVAL_COUNT
+        change_ids = set()
+        for record in (
+            self.records.values() if self.first_unfinished_interval < end_interval else ()
+        ):
+            change = record.change
+            if isinstance(change, SetLimit) and change.curtail and change.direction == direction:
+                start, end = _get_range(record)
+                if max(start, self.first_unfinished_interval) < min(end, end_interval):
+                    change_ids.add(change.change_id)
+        return change_ids
+
     def evaluate_change(self, change: LineChange, timestamp: int) -> ChangeResult:
         """Return the result that `change` would have, or has now if it was already applied."""
         record = self.records.get(change.change_id)
