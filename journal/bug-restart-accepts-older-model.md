@@ -7,3 +7,4 @@ KT15, recorded in the [security review](security-review.md). Dishonest aggregato
 - **Not fixed.** Aggregators can still present a certified model whose round they call aborted. They decide the outcome after the certificate exists, so no signature can show it.
 - **Cost.** If a forced recovery loses a publication that at most 4 operators saw, a restart no longer takes them back. docs/rounds.md has the step.
 - **Test.** `tests/rounds/simulation/test_model_recovery.py::test_restarted_operators_refuse_an_older_model`
+- **Open.** Operators adopt such a model without a warning. It is still the certified sum of at least 10 updates. A fix would make the certificate itself the publication, so that a certified round cannot abort; it was not built. Expected failure: `tests/rounds/simulation/test_open_bugs.py::test_operators_refuse_the_model_of_a_round_that_is_reported_as_aborted`.

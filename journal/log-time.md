@@ -75,8 +75,8 @@ What it assumes, and so what can still go wrong:
 - Drift is not a step. Wall clocks that all drift together lead log time by up to 1%, or 14 minutes a day.
 - A log that was discarded has no earlier time to measure a step from, so the revocations that its rebuild
   restores do not expire for two days. At first they did ([consensus-review.md](consensus-review.md)).
-- After a step of over 21 h the ledger has recycled the intervals, so `line show` no longer lists a change as
-  pending. Its revocations stay, and repeating the change is still rejected by step 3.
+- After a step of over 21 h the ledger has recycled the intervals, so `line show` takes a change's state
+  [from the open shifts](bug-long-step-hides-pending-limit.md). Its revocations stay, and repeating the change is still rejected by step 3.
 
 ### Options
 | Option | Outcome |

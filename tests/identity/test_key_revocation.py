@@ -345,3 +345,18 @@ def test_removing_a_node_revokes_its_key(tmp_path: Path) -> None:
     expected = sorted(node.key_fingerprint for node in nodes if node.name.endswith("gateway-1"))
     assert len(expected) == 3
     assert list(revised.revoked_key_fingerprints) == expected
+
+
+@pytest.mark.xfail(
+    reason="KR55: the old manifest lists the stolen key", raises=AssertionError, strict=False
+)
+@run_in_loop
+async def test_stale_client_sends_no_token_to_a_replaced_gateway(
+    replacement: Replacement, stale_directory: Path
+) -> None:
+    with contextlib.closing(OldGateway(replacement.old_cluster)) as gateway:
+        async with AsyncClient(stale_directory, replacement.token, timeout_seconds=2) as client:
+            with contextlib.suppress(UnavailableError):
+                await client.get_health("south")
+
+    assert replacement.token.encode() not in gateway.received

@@ -281,3 +281,24 @@ async def test_site_adopts_a_newer_signed_manifest(idle_cluster: LocalCluster) -
         await ModelFollower(view, issue_test_token(idle_cluster)).poll_operator()
     assert view.alliance.revision == alliance.revision > 0
     assert manifests == [(idle_cluster.path / "alliance.json").read_bytes()]
+
+
+@pytest.mark.xfail(
+    reason="KT27: the operator's clock sets the lowest version", raises=AssertionError, strict=True
+)
+@run_in_loop
+async def test_operator_that_starts_with_a_slow_clock_confirms_no_lower_version(
+    idle_cluster: LocalCluster,
+) -> None:
+    follower = create_follower(idle_cluster)
+    async with serve_models(idle_cluster) as server:
+        await publish_model(idle_cluster, server, 99)
+        await follower.poll_operator()
+
+    # Neither disk has version 99, and the aggregators hide it.
+    restored = create_follower(idle_cluster)
+    async with serve_models(idle_cluster, start_round=98) as server:
+        await publish_model(idle_cluster, server, 98)
+        await restored.poll_operator()
+
+    assert (select_version(follower), select_version(restored)) == (99, "unconfirmed")
