@@ -235,3 +235,12 @@ def test_restored_directory_issues_a_valid_site_token_offline(grid, authority):
     token = run_cerise("token", "issue", "--cluster", authority, *options).stdout
 
     assert not is_revoked(grid.path, token)
+
+
+def test_revocation_by_id_ignores_the_case_of_the_operator_name(grid):
+    options = ("--cluster", grid.path, "--operator", "OP0")
+    issued = run_cerise_json("token", "issue", *options, "--role", "control")
+
+    run_cerise("token", "revoke", *options, "--id", issued["id"])
+
+    assert is_revoked(grid.path, issued["token"])

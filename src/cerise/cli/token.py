@@ -390,7 +390,10 @@ def revoke_token(
         is_issuer_known = issuer_index is not None
         if issuer_index is not None:
             issuer_name = alliance.topology.operators[issuer_index].name
-            if operator_name not in (None, issuer_name):
+            if (
+                operator_name is not None
+                and alliance.topology.get_operator_index(operator_name) != issuer_index
+            ):
                 raise InputError(
                     f"token {token_id} is of operator {issuer_name!r}, not {operator_name!r}; "
                     f"pass --operator {issuer_name}"
