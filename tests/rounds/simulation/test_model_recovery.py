@@ -9,8 +9,10 @@ from cerise.config.topology_file import load_topology
 from cerise.learning.model.layout import ModelLayout
 from cerise.rounds.aggregator.server import CallDispatcher
 from cerise.rounds.certificates import verify_model_certificate
+from cerise.rounds.operator import certifier, contributor
 from cerise.rounds.operator.checkpoints import CheckpointStore, Vote
 from cerise.rounds.roster import create_roster
+from cerise.rounds.signing import VerificationError
 from tests.rounds.simulation.alliance import SETTINGS, simulate_alliance
 from tests.rounds.simulation.manifests import ManifestUpdates
 from tests.rounds.simulation.scenario import wait_for_model, wait_for_progress
@@ -186,3 +188,33 @@ def test_restarted_operators_refuse_an_older_model(monkeypatch):
             with operator.loop.enter_loop():
                 status = alliance.status_callback_by_name[operator.name]()
             assert status["model_round"] == newest.round_number
+
+
+@pytest.mark.xfail(
+    reason="The signature of a holder that sent no update is dropped if its departure was in "
+    "transit, which can leave a published model with nine.",
+    raises=AssertionError,
+    strict=True,
+)
+def test_late_departure_of_a_signer_without_an_update_keeps_the_model_valid(monkeypatch):
+    create_upload, certify_model = contributor.create_upload, certifier.certify_model
+
+    def upload_unless_first(session):
+        return create_upload(session) if session.services.signer.operator_index else None
+
+    async def certify_unless_last(session, *arguments):
+        if session.services.signer.operator_index != 10:
+            await certify_model(session, *arguments)
+
+    monkeypatch.setattr(contributor, "create_upload", upload_unless_first)
+    monkeypatch.setattr(certifier, "certify_model", certify_unless_last)
+    updates = ManifestUpdates(monkeypatch)
+    with simulate_alliance(0, 3, 11) as alliance:
+        model = alliance.checker.model_by_round[wait_for_model(alliance)]
+
+        set_members(alliance, updates, range(1, 11), {0: -2})
+
+        try:
+            verify_model_certificate(model.certificate, create_roster(alliance.manifest))
+        except VerificationError as error:
+            raise AssertionError(error) from None
