@@ -125,7 +125,7 @@ def show_budget(directory: NodeDirectory) -> None:
         if is_outdated:
             return (
                 "The spent budget is unknown until the running operator has obtained its current "
-                "ledger from the aggregators."
+                "ledger in a training round."
             )
         if epsilon_spent is None:
             return 'Differential privacy is off (unit = "none"): no budget limits the updates.'

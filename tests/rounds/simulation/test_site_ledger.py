@@ -166,6 +166,12 @@ def test_ledger_is_restored_without_a_quorum(alliance) -> None:
     run_rounds(alliance, 1)
 
     assert len(load_ledger(operator.directory).schedule.first_round_by_site) == 1
+    # The aggregators may have been restored too, which only the other operators' receipts show.
+    assert is_ledger_outdated(operator.directory)
+
+    alliance.operators[1].start()
+    run_rounds(alliance, 4)
+
     assert not is_ledger_outdated(operator.directory)
 
 

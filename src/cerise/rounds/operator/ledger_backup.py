@@ -58,9 +58,10 @@ class LedgerBackup:
             set_ledger_outdated(data_directory, True)
 
     async def restore_at_start(self, links: AggregatorLinks) -> None:
-        """Obtain the aggregators' copy even if no round opens, so that reports are current.
+        """Obtain the aggregators' copy even if no round opens.
 
-        It runs until cancelled.
+        The ledger stays marked as outdated, because the copy may be from a backup too. This runs
+        until cancelled.
         """
         while True:
             async with self._lock:
@@ -77,6 +78,7 @@ class LedgerBackup:
         # This runs in every round, because the file can also be replaced under a running process.
         async with self._lock:
             await self._restore_copy(links, max(attested_round, self._signed_round))
+            await asyncio.to_thread(set_ledger_outdated, self._data_directory, self.is_missing)
 
     async def _restore_copy(self, links: AggregatorLinks, attested_round: int) -> None:
         try:
@@ -94,7 +96,6 @@ class LedgerBackup:
                 last_round = ledger.last_round
         self.is_missing = last_round < attested_round
         self._confirmation.is_current = not self.is_missing
-        await asyncio.to_thread(set_ledger_outdated, self._data_directory, self.is_missing)
         if self.is_missing:
             _logger.error(
                 "no current privacy ledger, so every site counts as spent",
