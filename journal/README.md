@@ -124,60 +124,233 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 
 ## Bugs
 
+- [An acknowledgement was applied without effect](bug-acknowledge-applied-without-effect.md)
+- [`line acknowledge` called an unfreed shift acknowledged](bug-acknowledge-counts-unfreed-shift.md)
 - [`line acknowledge` failed on a region's second line](bug-acknowledge-second-line.md)
+- [Acknowledged revocations were listed again](bug-acknowledged-revocation-returns.md)
+- [Added operators that did not run stopped training](bug-added-operators-stop-training.md)
+- [Aggregator clocks that were ahead stop training](bug-aggregator-clocks-ahead-stop-training.md)
 - [An attestation was applied without effect](bug-attest-applied-without-effect.md)
 - [The authority's backup lost signing keys](bug-authority-restore-loses-signing-keys.md)
+- [A backup included old key shares](bug-backup-includes-old-key-shares.md)
 - [A backup omitted the model checkpoints](bug-backup-omits-checkpoints.md)
+- [An operator's backup omitted the latest model](bug-backup-omits-latest-model.md)
+- [A batch was decided out of order](bug-batch-decided-out-of-order.md)
+- [A late revision discharged an empty battery bank](bug-battery-revision-exceeds-capacity.md)
+- [A busy site withheld its acknowledgement](bug-busy-site-withholds-acknowledgement.md)
+- [Cancelled energy wrapped around](bug-cancelled-energy-overflows.md)
+- [A rebuilt region exported `cancelled` shifts as `cancelling`](bug-cancelled-shift-returns-to-cancelling.md)
+- [Overload outlasts a burst if all clients ignore their pauses](bug-careless-clients-prolong-overload.md)
+- [A key replacement never spread from the new node](bug-carried-replacement-never-spreads.md)
+- [A gradient on a checkpoint could enter an ordinary sum](bug-checkpoint-gradient-in-ordinary-sum.md)
+- [The child of a closed parent never acknowledged](bug-child-of-closed-parent-never-acknowledges.md)
 - [Accept clock ranges across a clock change](bug-clock-ranges-read-as-offsets.md)
+- [`close` left other threads' calls blocked](bug-close-hangs-concurrent-calls.md)
+- [A closed client booked shifts and dropped their revocations](bug-closed-client-books-without-revocations.md)
+- [`loop.close()` lost the subscriptions](bug-closed-event-loop-loses-subscriptions.md)
 - [A lower collection timeout aborted every round](bug-collection-timeout-not-adopted.md)
+- [Log time follows a drift of all wall clocks](bug-common-drift-is-followed.md)
 - [Check a region's price under the write lock](bug-concurrent-imports-store-two-prices.md)
 - [An `async def` callback was acknowledged without running](bug-coroutine-callback-acknowledged-unrun.md)
 - [One corrupt revocation blocked all later ones](bug-corrupt-entry-blocks-revocations.md)
+- [A corrupt first page of a sealed file was never repaired](bug-corrupt-header-page-not-repaired.md)
+- [A corrupt last block of a log lost an applied limit](bug-corrupt-last-block-loses-limit.md)
+- [One corrupt page on each of two replicas stopped the region](bug-corrupt-pages-discard-majority.md)
+- [A corrupt sole survivor can be recovered only without its log](bug-corrupt-sole-survivor-loses-log.md)
+- [Different corrupt pages of totals were never repaired](bug-corrupt-totals-never-repaired.md)
+- [A cursor skipped another region's deleted events](bug-cursor-skips-deleted-events.md)
+- [A repeated curtailment counted no shifts](bug-curtailment-count-after-retry.md)
+- [A curtailment revoked a shift that fitted](bug-curtailment-revokes-fitting-shift.md)
+- [A curtailment revoked the older shift](bug-curtailment-revokes-older-shift.md)
+- [A participant that is cut off beyond retention misses an ending](bug-cut-off-participant-misses-ending.md)
+- [A daily register with a gap was stored as interval energy](bug-daily-register-with-gap.md)
+- [The dashboard showed figures where it had none](bug-dashboard-figures-for-unknown-values.md)
+- [The dashboard said "Healthy" beside a gateway that rejected everything](bug-dashboard-healthy-beside-cut-off-gateway.md)
+- [The dashboard said that a region without followers decides](bug-dashboard-leader-without-majority.md)
+- [The dashboard named only eight faulty nodes](bug-dashboard-names-eight-nodes.md)
+- [The dashboard did not name aggregators and operators that are low on disk](bug-dashboard-omits-low-disks.md)
+- [The dashboard did not show each node's version](bug-dashboard-omits-versions.md)
+- [The dashboard opened for a revoked token while the cluster was stopped](bug-dashboard-opens-for-revoked-token.md)
+- [The dashboard took its p99 from one gateway of each region](bug-dashboard-reads-one-gateway.md)
+- [A default token outlived its predecessor's revocation](bug-default-token-outlives-revocation.md)
 - [A departed node's directory blocked `member install`](bug-departed-operator-blocks-install.md)
 - [A departure just after a key generation stopped training](bug-departure-voids-key-epoch.md)
 - [A dry run invalidated a backup](bug-dry-run-invalidates-backup.md)
-- [Running operators ignored enabled training (open)](bug-enabled-training-not-adopted.md)
+- [An early decision started a cancelled shift](bug-early-decision-starts-cancelled-shift.md)
+- [A cancellation with the body `{}` got 413](bug-empty-object-too-large.md)
+- [Running operators ignored `[training] enabled = true`](bug-enabled-training-not-adopted.md)
+- [An ENTSO-E time such as 14.30 was read as 14:00](bug-entsoe-fractional-time.md)
+- [The feed omitted a retained shift's events](bug-events-of-retained-shift-lost.md)
+- [`export --at` listed a shift on a line that it had left](bug-export-at-lists-attested-shift.md)
 - [`export --at` omitted held shifts](bug-export-at-omits-held-shifts.md)
+- [An export omitted an added region](bug-export-omits-added-region.md)
 - [Failing callbacks blocked the others](bug-failing-callbacks-starve-others.md)
+- [Failing trainers formed the gradient quorum](bug-failing-trainers-expose-operator.md)
+- [A feasible job missed its admission](bug-feasible-job-misses-admission.md)
+- [A finished shift was revoked](bug-finished-shift-revoked.md)
 - [A recovered round log was behind the operators](bug-forced-recovery-needs-operator-restart.md)
+- [A forced recovery refused or moved an accepted shift](bug-forced-recovery-refuses-accepted-shift.md)
 - [Training never resumed after a forced recovery of five aggregators](bug-forced-recovery-strands-model.md)
+- [A fork during a handshake blocked the child](bug-fork-during-handshake-deadlocks.md)
 - [A fork lost the subscriptions](bug-forked-client-loses-subscriptions.md)
+- [A forked process acknowledged another one's running load](bug-forked-worker-acknowledges-running-load.md)
+- [A former member's key counted in every later certificate](bug-former-member-certifies-models.md)
 - [One line's changes blocked its region's other lines](bug-full-audit-trail.md)
+- [`force-recover --discard-log` could not be repeated](bug-full-disk-discard-log-cannot-repeat.md)
+- [A full disk ended the site daemon](bug-full-disk-ends-daemon.md)
+- [A replica's memory grew while its disk was full](bug-full-disk-grows-memory.md)
 - [A full disk kept a revoked token valid](bug-full-disk-keeps-revoked-token.md)
+- [A node at the limit dropped a reported revocation](bug-full-node-drops-revocation.md)
 - [Do not read GMT/BST headers as UTC](bug-header-overrides-timezone-option.md)
+- [A follower with a hung disk made the leader keep 16 GiB of log](bug-hung-follower-holds-log.md)
 - [A hung trainer leaked one model in every round](bug-hung-trainer-leaks-models.md)
+- [An idle worker ran the callback and could not exit](bug-idle-worker-callback-blocks-exit.md)
+- [An inactive tariff register dropped readings](bug-inactive-tariff-register-drops-readings.md)
+- [`--include-refused` hid retained events](bug-include-refused-hides-events.md)
 - [An interrupted `member apply` could not be repeated](bug-interrupted-apply-cannot-repeat.md)
 - [An interrupted call acknowledged a replaced shift](bug-interrupted-replacement-acknowledged.md)
+- [An isolated region adopts slow clocks after an outage](bug-isolated-region-adopts-slow-clocks.md)
+- [A killed backup left private keys in a hidden directory](bug-killed-backup-leaves-keys.md)
+- [A daily register, hour 25 and a production column were misread](bug-known-import-misreads.md)
+- [Large plans are slow and approximate](bug-large-plans-are-approximate.md)
 - [A late departure invalidated published models](bug-late-manifest-voids-models.md)
+- [Late samples overwrote their neighbors, or were not stored](bug-late-samples-overwrite-or-vanish.md)
+- [A leader that could not write or read its files kept leading](bug-leader-without-storage-keeps-leading.md)
+- [A late departure of a signer without an update voids a model](bug-leaver-without-update-voids-model.md)
+- [A flipped bit in the ledger granted a second budget](bug-ledger-bit-flip-refunds-budget.md)
+- [A limit reads `applied` if the region and its caller are both ahead](bug-limit-applied-when-caller-is-ahead.md)
+- [A large listing pinned the gateway's memory](bug-listing-pins-gateway-memory.md)
+- [The listings of all sites were never measured](bug-listings-of-all-sites-unmeasured.md)
+- [After a step of over 21 hours, `line show` marked nothing as pending](bug-long-step-hides-pending-limit.md)
+- [A restart beside an absent member stopped the group](bug-long-timers-skip-fence.md)
+- [Long training showed in the upload's time](bug-long-training-shows-in-upload-time.md)
+- [A lost cancellation was reported as done](bug-lost-cancellation-reported-done.md)
 - [Revocations stopped with the main thread](bug-main-thread-exit-stops-revocations.md)
+- [`14.30` was read as 14:00](bug-malformed-time-misread.md)
+- [The poll for revoked keys asked only one other gateway](bug-manifest-poll-one-gateway.md)
+- [Many line changes stalled a region in every interval](bug-many-changes-stall-region.md)
 - [Store a gap where a channel's value is missing](bug-missing-channel-counts-as-zero.md)
 - [Refuse NEM12 files that lack a configured channel](bug-nem12-channel-correction-replaces-sum.md)
 - [A network outage got a correct operator suspended](bug-network-outage-blames-operator.md)
+- [A new site's first reading got a 500](bug-new-history-is-locked.md)
 - [A new event loop lost the subscriptions](bug-next-event-loop-loses-subscriptions.md)
+- [A NEM12 import stored nothing and succeeded](bug-null-channel-import-stores-nothing.md)
+- [The previous manifest hid a new region](bug-old-manifest-hides-region.md)
 - [One failed link between aggregators aborted the round](bug-one-failed-link-aborts-round.md)
-- [An operator that trains alone reveals its mean gradient (open)](bug-operator-trains-alone.md)
+- [One site's HTTP requests stalled the gateways](bug-one-site-stalls-gateways.md)
+- [Four privacy bugs that stay open](bug-open-privacy-limits.md)
+- [A step of the operator's clock stopped its site](bug-operator-clock-step-stops-site.md)
+- [The operator kept one meter's load as the site's total](bug-operator-keeps-partial-meter-total.md)
+- [An operator that trained alone revealed its mean gradient](bug-operator-trains-alone.md)
+- [An outdated authority reactivated an operator](bug-outdated-authority-reactivates-operator.md)
+- [Days in two files of an archive were stored twice](bug-overlapping-nem12-members-are-added.md)
+- [A shift stayed at full power for its last interval](bug-partly-used-shift-stays-booked.md)
+- [Log time stays behind after an unreported pause of all machines](bug-paused-alliance-stays-behind.md)
+- [A pending attestation freed a later revocation](bug-pending-attestation-frees-later-revocation.md)
 - [A line above its limit read open](bug-pending-limit-shown-as-open.md)
+- [Pipelined batches overloaded an idle gateway](bug-pipelined-batches-overload-idle-gateway.md)
+- [Pipelined shift requests missed the deadline](bug-pipelined-requests-miss-deadline.md)
+- [One posted job ended the daemon at every start](bug-posted-job-prevents-daemon-start.md)
+- [Posted or imported readings did not revise the plan](bug-posted-readings-do-not-revise-plan.md)
+- [Posted readings changed intervals that they did not cover](bug-posted-readings-rewrite-history.md)
+- [A preview listed nothing, or described another change](bug-preview-without-curtail-lists-nothing.md)
 - [Keep a stored price in its region](bug-price-import-moves-other-region.md)
 - [Do not take a total price for a SMARD column](bug-private-price-taken-for-smard.md)
+- [Progress was credited to an expired job](bug-progress-goes-to-expired-job.md)
+- [A progress report took away an admission](bug-progress-report-revokes-admission.md)
 - [A raised limit started early](bug-raised-limit-starts-early.md)
 - [Some exceptions ended the delivery of revocations](bug-raising-callback-not-repeated.md)
+- [A read error stops every replay that needs the page (open)](bug-read-error-stops-replay.md)
+- [A rebuild waits for every other region](bug-rebuild-needs-every-region.md)
+- [A rebuild settles a replaced shift for too long](bug-rebuild-settles-replaced-shift-late.md)
+- [A reconnected site started load under a revoked shift](bug-reconnected-site-starts-revoked-shift.md)
+- [A recovered apply_command started a released shift](bug-recovered-command-starts-released-shift.md)
+- [A recovered round log reported a published round as aborted](bug-recovered-log-reports-published-round-aborted.md)
+- [Cancellations erased a recovered total](bug-recovered-total-drops-after-cancellation.md)
+- [Two recoveries settled a shift twice](bug-recoveries-count-old-shifts-twice.md)
+- [A recovery erased the shifts to an added region](bug-recovery-erases-shifts-to-added-region.md)
+- [A forced recovery loses decisions that no other region had received](bug-recovery-loses-unreported-decisions.md)
+- [A recovery from backups older than a line overloaded it](bug-recovery-omits-added-line.md)
 - [A client that was entered again dropped revocations](bug-reentered-client-drops-revocations.md)
 - [A refused limit was applied later](bug-refused-limit-applied-later.md)
+- [A refused limit with a partial interval was applied later](bug-refused-partial-limit-applied-later.md)
+- [A region whose log time is ahead needs a rebuild](bug-region-ahead-needs-rebuild.md)
 - [A site's new token was already revoked](bug-reissued-site-token-is-revoked.md)
+- [Another region's tombstone read as a shift's cancellation](bug-rejected-cancellation-reads-cancelled.md)
+- [A rejected cancellation took effect](bug-rejected-cancellation-takes-effect.md)
+- [A relative time raised a limit early](bug-relative-time-raises-limit-early.md)
+- [Relaxing a job took away its admission](bug-relaxed-job-loses-admission.md)
+- [A revocation that reached only copies of nodes reported success](bug-remote-keys-revocation-reports-success.md)
+- [Removing a site lowered the reported epsilon of an alliance of 0.1.0](bug-removal-lowers-block-epsilon.md)
+- [A removal released a renumbered site](bug-removal-releases-renumbered-site.md)
 - [Enable secure_delete for every history write](bug-remove-leaves-readings-in-file.md)
+- [A rename crashed the operator](bug-rename-crashes-operator.md)
 - [Renewal left default tokens that could not be revoked](bug-renewal-orphans-default-tokens.md)
+- [A renumbered site got a second budget](bug-renumbered-site-second-budget.md)
+- [Repeated single runs credited intervals that they dropped](bug-repeated-once-credits-dropped-interval.md)
 - [`member approve --replace` kept the stolen key](bug-replace-keeps-stolen-key.md)
+- [A replaced node's directory blocked the others](bug-replaced-node-blocks-install.md)
+- [A replaced operator got revoked default tokens](bug-replaced-operator-gets-revoked-tokens.md)
+- [A transit line counted a replacement twice](bug-replacement-counts-twice-after-attestation.md)
+- [Calls on a later event loop raised RuntimeError](bug-replacement-event-bound-to-old-loop.md)
+- [Restarted operators accepted an older model as the latest](bug-restart-accepts-older-model.md)
+- [`cluster restart` hung after an address change](bug-restart-hangs-after-address-change.md)
+- [A restarted region accepted a revoked token](bug-restarted-region-accepts-revoked-token.md)
+- [Restoring current backups refunded a budget](bug-restored-backups-refund-budget.md)
+- [A restored ledger copy was reported as current](bug-restored-copy-reports-old-epsilon.md)
 - [A restored gateway accepted a revoked token](bug-restored-gateway-accepts-revoked-token.md)
+- [A restored operator issued revoked tokens](bug-restored-operator-issues-revoked-token.md)
 - [`round retry` did not extend a collecting round](bug-retry-keeps-collection-deadline.md)
+- [A row's revision wrapped around](bug-revision-wrap.md)
+- [A partial list of revocations looked complete](bug-revocation-list-incomplete.md)
+- [Revoking another operator's token ID reported success](bug-revoke-id-of-other-operator.md)
+- [`token revoke --id` refused the issuer's name in another case](bug-revoke-id-operator-case.md)
 - [A revoked token completed a request](bug-revoked-token-completes-request.md)
+- [A rollback of a region's disks lost a limit undetected](bug-rollback-loses-limit-undetected.md)
+- [A group whose machines were rolled back looks intact](bug-rolled-back-group-looks-intact.md)
+- [Rounds starved on a busy machine](bug-rounds-starve-on-busy-machine.md)
+- [Row order swapped the autumn hours](bug-row-order-swaps-autumn-hour.md)
+- [Prices in a second currency stopped the daemon](bug-second-currency-disables-site.md)
 - [One site's cancellations blocked a stream](bug-shared-id-half.md)
+- [A short retention turned merging off](bug-short-retention-stops-merging.md)
+- [Lowering interval_minutes withdrew the running setpoint](bug-shorter-interval-drops-setpoints.md)
+- [A power loss could lose a site's new directories](bug-site-directories-not-synced.md)
+- [One slow aggregator aborted every round](bug-slow-aggregator-stops-training.md)
+- [A slow apply_command made an admitted job late](bug-slow-apply-makes-admitted-job-late.md)
+- [A snapshot download collapsed on a slow link](bug-slow-link-stalls-snapshot-download.md)
 - [An operator's slow clock destroyed a site's token](bug-slow-operator-clock-destroys-token.md)
+- [A site with an old disk can use a lower model version](bug-slow-operator-clock-lowers-model-version.md)
+- [One slow clock caused a key generation in every round](bug-slow-operator-clock-rotates-keys.md)
+- [A slow site clock left gaps between setpoints](bug-slow-site-clock-leaves-gaps.md)
+- [A follower's download stopped the leader's merges](bug-snapshot-download-stops-merging.md)
+- [A table sorted by local time swapped the autumn hours](bug-sorted-table-swaps-autumn-hour.md)
+- [The spent epsilon fell to 0 after a restart or restore](bug-spent-epsilon-falls-to-zero.md)
 - [An outdated authority reinstated a revoked key](bug-stale-authority-reports-in-force.md)
 - [Read headers that name a start as interval starts](bug-start-header-read-as-end.md)
+- [Stated intervals were ignored](bug-stated-interval-is-ignored.md)
+- [An abandoned apply_command moved load after the acknowledgement](bug-surviving-apply-command-overloads-line.md)
+- [A callback that failed in a TaskGroup was not repeated](bug-task-group-callback-not-repeated.md)
+- [A temporary NEM12 channel made gaps of other days](bug-temporary-channel-drops-other-days.md)
+- [A trainer that called `sys.exit` ended its operator](bug-trainer-exit-ends-operator.md)
 - [An acknowledgement counted shifts that it did not free](bug-transit-acknowledgement.md)
+- [A transit line's export omitted an accepted shift](bug-transit-export-omits-accepted-shift.md)
+- [A transit region ended its rebuild before the source](bug-transit-rebuild-ends-before-source.md)
 - [Two stopped aggregators aborted the round](bug-two-aggregators-before-seal.md)
 - [Refuse dates that may start with a two-digit year](bug-two-digit-year-guessed.md)
+- [Two models of one round could be certified with 16 to 18 holders](bug-two-models-above-15-holders.md)
+- [Before activation, a restart did not resume training after a forced recovery](bug-unactivated-recovery-strands-model.md)
+- [An uncertain replacement stayed open for 60 s](bug-uncertain-replacement-stays-open.md)
 - [`?preview=true` curtailed for real](bug-unknown-query-parameter-ignored.md)
+- [A shift that only read `unknown` was billed, and exports waited](bug-unknown-shift-billed-early.md)
+- [A corrupt file made a running node ignore revocations](bug-unparsable-file-keeps-revoked-token.md)
+- [A bad jobs.toml prevented a restart](bug-unparsable-jobs-file-prevents-restart.md)
 - [A revocation that reached no node reported success](bug-unpublished-revocation-reports-success.md)
+- [A leader that its clients could not reach kept leading](bug-unreachable-leader-keeps-leading.md)
 - [A node started with a corrupt manifest](bug-unverified-manifest.md)
+- [An upgrade exposed the last operator of 0.3.0](bug-upgrade-exposes-last-operator.md)
 - [The rolling upgrade test failed for four hours in every 36](bug-upgrade-test-time-of-day.md)
+- [The fault checker excused more than the faults explain](bug-weakened-checks.md)
+- [Every region of a route loses the same shift](bug-whole-route-loses-shift.md)
+- [A region stops if its leader fails while a wiped replica refills](bug-wipe-then-leader-loss-stops-region.md)
+- [With exactly 10 holders, a wrong public-key share stopped training for an epoch](bug-wrong-key-share-with-ten-holders.md)
+- [A site under 8 days old used a degraded model unchecked](bug-young-site-uses-degraded-model.md)
