@@ -314,6 +314,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [One site's cancellations blocked a stream](bug-shared-id-half.md)
 - [A short retention turned merging off](bug-short-retention-stops-merging.md)
 - [Lowering interval_minutes withdrew the running setpoint](bug-shorter-interval-drops-setpoints.md)
+- [One corrupt sum suspended an honest operator](bug-single-failure-blames-operator.md)
 - [A power loss could lose a site's new directories](bug-site-directories-not-synced.md)
 - [One slow aggregator aborted every round](bug-slow-aggregator-stops-training.md)
 - [A slow apply_command made an admitted job late](bug-slow-apply-makes-admitted-job-late.md)

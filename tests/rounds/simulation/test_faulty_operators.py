@@ -137,17 +137,29 @@ def test_key_that_ten_holders_cannot_use_is_replaced(monkeypatch: pytest.MonkeyP
     assert (last.epoch, last.phase) == (2, "published")
 
 
-@pytest.mark.xfail(reason="the search assumes a steady fault", raises=AssertionError, strict=True)
-def test_single_failure_blames_no_other_operator() -> None:
-    search, operators = FaultSearch(), set(range(11))
-    search.record_failure(0, operators)
-    faulty_index = search.suspects[-1]
-
-    blamed = {
+def list_blamed_indexes(search: FaultSearch, operators: set[int]) -> set[int | None]:
+    return {
         search.record_success(
             number, operators - search.select_exclusions(number, operators).keys()
         )
-        for number in range(1, 8)
+        for number in range(2, 9)
     }
 
-    assert blamed <= {None, faulty_index}
+
+@pytest.mark.parametrize("operator_count", range(10, 19))
+def test_single_failure_blames_no_operator(operator_count: int) -> None:
+    search, operators = FaultSearch(), set(range(operator_count))
+    search.record_failure(1, operators)
+
+    assert list_blamed_indexes(search, operators) == {None}
+    assert not search.select_exclusions(9, operators)
+
+
+@pytest.mark.xfail(reason="the search assumes a steady fault", raises=AssertionError, strict=True)
+def test_two_failures_blame_no_other_operator() -> None:
+    search, operators = FaultSearch(), set(range(14))
+    search.record_failure(0, operators)
+    faulty_index = search.suspects[-1]
+    search.record_failure(1, operators - search.select_exclusions(1, operators).keys())
+
+    assert list_blamed_indexes(search, operators) <= {None, faulty_index}

@@ -30,6 +30,8 @@ class FaultSearch(msgspec.Struct):
     isolated: list[int] = []
     # An entry remains after its end, until a sum with that operator is published.
     suspensions: dict[int, Suspension] = {}
+    # From cluster version 5: only one sum has failed, so the fault may have been transient.
+    is_unconfirmed: bool = False
 
     def select_exclusions(self, round_number: int, contributors: Collection[int]) -> dict[int, str]:
         """Return the contributors to leave out, with the reasons. At least 10 remain."""
@@ -41,22 +43,27 @@ class FaultSearch(msgspec.Struct):
         }
         group = self.suspects[:MAX_DISHONEST_COUNT]
         if self.isolated:
-            tested = self.suspects[: len(self.suspects) // 2]
+            tested = self.suspects[: max(len(self.suspects) // 2, 1)]
             group = [index for index in self.isolated if index not in tested]
         for index in filter(contributors.__contains__, group):
             reasons.setdefault(index, "left out to find the cause of a sum that failed to open")
         return dict(list(reasons.items())[: max(len(contributors) - THRESHOLD, 0)])
 
-    def record_failure(self, round_number: int, contributors: Collection[int]) -> int | None:
+    def record_failure(
+        self, round_number: int, contributors: Collection[int], needs_confirmation: bool = True
+    ) -> int | None:
         """Narrow or start a search after a failure. Return an operator that it identifies."""
         self.suspects = [index for index in self.suspects if index in contributors]
+        self.is_unconfirmed = False
         if not self.suspects:
             self.isolated = []
             # Each search has another order, so that several faulty operators come into one group.
             ordered = sorted(
                 contributors, key=lambda index: compute_digest(f"{round_number} {index}".encode())
             )
-            self.suspects = [index for index in ordered if index in self.suspensions] or ordered
+            suspended = [index for index in ordered if index in self.suspensions]
+            self.suspects = suspended or ordered
+            self.is_unconfirmed = needs_confirmation and not suspended
         return self._suspend_last_suspect(round_number)
 
     def record_success(self, round_number: int, contributors: Collection[int]) -> int | None:
@@ -72,7 +79,7 @@ class FaultSearch(msgspec.Struct):
         return self._suspend_last_suspect(round_number)
 
     def _suspend_last_suspect(self, round_number: int) -> int | None:
-        if len(self.suspects) != 1 or not self.isolated:
+        if len(self.suspects) != 1 or not self.isolated or self.is_unconfirmed:
             return None
         (index,), self.suspects, self.isolated = self.suspects, [], []
         round_count = _FIRST_SUSPENSION_ROUND_COUNT

@@ -302,7 +302,9 @@ def _add_opening_failure(state: LogState, signed: Signed, time_ms: int) -> None:
     failures[signed.operator_index] = statement.reason
     if len(failures) > MAX_DISHONEST_COUNT and active.find_certificate() is None:
         ((cause, _),) = Counter(failures.values()).most_common(1)
-        faulty_index = state.fault_search.record_failure(statement.round_number, active.headers)
+        faulty_index = state.fault_search.record_failure(
+            statement.round_number, active.headers, state.entry_version >= CLUSTER_VERSION_5
+        )
         _update_summary(active, faulty_operator_index=faulty_index)
         reason = f"{len(failures)} holders could not open the sum: {cause}"
         _finish_round(state, active, time_ms, phase="aborted", abort_reason=reason)
