@@ -109,7 +109,7 @@ def test_hint_is_exact_up_to_a_ceiling_that_bounds_its_size(seed, operator_count
 
     assert is_valid_hint(encoded[CENTRAL_TO_SOUTH])
     positions = np.arange(first, first + HORIZON_INTERVAL_COUNT) & RING_MASK
-    free_kw, has_allowance, allowed_kw = (array[CENTRAL_TO_SOUTH] for array in hints)
+    free_kw, has_allowance, allowed_kw = (array[CENTRAL_TO_SOUTH] for array in hints[:3])
     actual_kw = np.minimum(free_kw, np.where(has_allowance[:, None], allowed_kw, free_kw))
     expected_kw = np.minimum(2000 - used_kw.sum(axis=0), 1000 - used_kw)
     assert np.array_equal(

@@ -1,11 +1,14 @@
 """The default share of a line direction for an operator and for a site."""
 
+import pytest
+
 from cerise.config.sharing import SharingSettings
 from cerise.protocol.codes import INTERVAL_MS, Kind, Reason
 from cerise.protocol.control import SetQuota
 from cerise.reservations.kernels.site_usage import count_site_rows
+from cerise.reservations.state.batch import create_configuration
 from tests.reservations.scripted import START_INTERVAL, ScriptedGrid
-from tests.reservations.support import CENTRAL_TO_SOUTH, SOUTH, create_change
+from tests.reservations.support import CENTRAL_TO_SOUTH, SOUTH, create_alliance, create_change
 
 # The first interval that starts more than 6 hours ahead.
 FAR = START_INTERVAL + 73
@@ -85,3 +88,68 @@ def test_rows_of_sites_without_bookings_are_freed():
 
     assert count_site_rows(central.machine.lines.ledger) == 2
     assert [book_maximum_kw(grid, central, FAR + 1, site_key=key) for key in (1, 2, 3)] == [1, 1, 2]
+
+
+def apply_sharing(grid, **settings):
+    revision = grid.regions[0].machine.configuration.revision + 1
+    alliance = create_alliance(revision=revision, sharing=SharingSettings(**settings))
+    for region in grid.regions:
+        region.commit(configuration=create_configuration(alliance, region.index))
+
+
+@pytest.mark.parametrize("is_sealed", [False, True])
+@pytest.mark.parametrize("settings", [{}, {"site_percent": 20, "beyond_hours": 12}])
+def test_new_site_share_counts_earlier_shifts(settings, is_sealed):
+    grid = create_grid(**settings)
+    north, central, south = grid.regions
+    earlier = grid.book_shift(north, south, 15, start_interval=FAR)
+    grid.book_shift(central, south, 50, start_interval=FAR + 1)
+    if is_sealed:
+        central.restore_snapshot(central.take_snapshot())
+
+    apply_sharing(grid, site_percent=20)
+
+    assert [book_maximum_kw(grid, central, interval) for interval in (FAR, FAR + 1)] == [5, 0]
+    grid.decide(north, earlier, Kind.CANCEL)
+    assert book_maximum_kw(grid, central, FAR) == 15
+
+
+def test_new_site_share_counts_a_replacement_once_and_a_hold():
+    grid = create_grid()
+    north, central, south = grid.regions
+    base = grid.book_shift(north, south, 15, start_interval=FAR, interval_count=2)
+    grid.book_shift(north, south, 12, start_interval=FAR + 1, interval_count=2, replaces=base)
+    central.submit(grid.create_request(SOUTH, 1, FAR, 3))
+    central.take_snapshot()
+
+    apply_sharing(grid, site_percent=20)
+
+    assert [book_maximum_kw(grid, central, FAR + offset) for offset in range(3)] == [4, 4, 7]
+    grid.decide(north, base, Kind.ACKNOWLEDGE_REVOCATION)
+    assert [book_maximum_kw(grid, central, FAR + offset) for offset in range(3)] == [15, 3, 0]
+
+
+def test_restored_site_share_counts_the_changes_since_its_removal():
+    grid = create_grid(site_percent=20)
+    _, central, south = grid.regions
+    cancelled = grid.book_shift(central, south, 15, start_interval=FAR)
+    grid.book_shift(central, south, 1, start_interval=FAR)
+    apply_sharing(grid)
+    grid.decide(central, cancelled, Kind.CANCEL)
+    grid.book_shift(central, south, 2, start_interval=FAR)
+
+    apply_sharing(grid, site_percent=20)
+
+    assert book_maximum_kw(grid, central, FAR) == 17
+
+
+def test_version_5_counts_the_shifts_that_version_4_omitted(monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr("tests.reservations.scripted.FORMAT_VERSION", 4)
+        grid = create_grid()
+        _, central, south = grid.regions
+        grid.book_shift(central, south, 15, start_interval=FAR, interval_count=2)
+        apply_sharing(grid, site_percent=20)
+        assert book_maximum_kw(grid, central, FAR) == 20
+
+    assert book_maximum_kw(grid, central, FAR + 1) == 5

@@ -23,6 +23,8 @@ from cerise.reservations.kernels.messages import apply_messages, receive_message
 from cerise.reservations.kernels.rebuilding import resend_totals, revoke_undecided_shifts
 from cerise.reservations.kernels.reference import create_reference
 from cerise.reservations.kernels.requests import apply_requests
+from cerise.reservations.kernels.site_hints import encode_site_ranges
+from cerise.reservations.kernels.site_recount import add_site_usage, subtract_site_overlaps
 from cerise.reservations.kernels.source_times import move_times_to_timestamps
 from cerise.reservations.records import (
     KEY_DTYPE,
@@ -53,6 +55,8 @@ def load_kernels() -> None:
     put_holds_in_doubt(machine.arrays)
     rows = sort_current_rows(select_rows(machine.store.live_rows, scanning.Selection()))
     revoke_undecided_shifts(machine.arrays, rows)
+    add_site_usage(machine.arrays, rows)
+    subtract_site_overlaps(machine.arrays, rows)
     send_final_markers(machine.arrays)
     send_change_markers(machine.arrays)
     move_times_to_timestamps(rows)
@@ -63,6 +67,7 @@ def load_kernels() -> None:
     # The machine owns no direction to encode.
     runs = np.empty(0, RUN_DTYPE)
     encode_runs.compile((typeof(machine.arrays), int64, int64, typeof(runs)))  # type: ignore[attr-defined]
+    encode_site_ranges(machine.arrays, 0, hints.site_ranges[0])
     planning.add_route_hints(machine.routing.routes, create_reference(hints), keys)
     planning.estimate_work(machine.routing.routes, keys, np.empty(0, np.int64))
     planning.find_awaited_regions(

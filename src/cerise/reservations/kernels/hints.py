@@ -20,15 +20,20 @@ from cerise.reservations.kernels.capacity import (
     get_credit_kw,
     measure_free_capacity,
 )
-from cerise.reservations.kernels.layout import RING_LENGTH, RING_MASK, Hints, State
+from cerise.reservations.kernels.layout import (
+    HINTED_INTERVAL_COUNT,
+    RING_LENGTH,
+    RING_MASK,
+    Hints,
+    State,
+)
 from cerise.reservations.kernels.memory import Record, fill_slice
 from cerise.reservations.kernels.shifts import count_hops, get_end_interval, get_operator_index
+from cerise.reservations.kernels.site_hints import find_site_ranges, subtract_site_hold
 
 RUN_DTYPE = np.dtype([("index", "<u2"), ("power_kw", "<i4")])
 MAX_RUN_COUNT = 1536
 TABLE_SIZE = (1 + MAX_OPERATOR_COUNT) * RING_LENGTH
-# A hint covers the booking horizon of a region whose current interval differs by one.
-_COVERED_INTERVAL_COUNT = HORIZON_INTERVAL_COUNT + 3
 
 
 @compile_loop_kernel
@@ -59,7 +64,7 @@ def _encode_row(state: State, direction: int, row: int, ceiling_kw: Any, runs: R
     count, run_kw = 0, MAX_POWER_KW
     for position in range(RING_LENGTH):
         offset = (position - first_interval) & RING_MASK
-        if offset >= _COVERED_INTERVAL_COUNT:
+        if offset >= HINTED_INTERVAL_COUNT:
             continue
         free_kw, _, allowed_kw = measure_free_capacity(account, first_interval + offset)
         if account.cells[position].closed:
@@ -102,6 +107,11 @@ def appears_to_fit(hints: Hints, route: Any, request: Record) -> bool:
             position = interval & RING_MASK
             if request.power_kw > min(free_kw[position], allowed_kw[position]):
                 return False
+        for index in find_site_ranges(hints, route[hop], request):
+            site_range = hints.site_ranges[route[hop], index]
+            overlaps = site_range.start_interval < end and start < site_range.end_interval
+            if overlaps and request.power_kw > site_range.allowed_kw:
+                return False
     return True
 
 
@@ -121,6 +131,7 @@ def subtract_hold(state: State, shift: Record, base_index: int, power_kw: Any) -
     for hop in range(1, count_hops(shift.route)):
         direction = shift.route[hop] + 0
         credit = find_credit(state, base_index, direction)
+        subtract_site_hold(hints, direction, shift, credit, power_kw)
         for interval in range(shift.start_interval, get_end_interval(shift)):
             added_kw = max(power_kw - get_credit_kw(credit, interval), 0)
             hints.free_kw[direction, interval & RING_MASK] -= added_kw

@@ -5,6 +5,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from cerise.protocol.codes import HORIZON_INTERVAL_COUNT
 from cerise.protocol.records import Records
 from cerise.reservations.kernels.reference import create_reference
 
@@ -13,6 +14,8 @@ from cerise.reservations.kernels.reference import create_reference
 RING_LENGTH = 1024
 RING_MASK = RING_LENGTH - 1
 PAST_INTERVAL_COUNT = 256
+# A hint covers the booking horizon of a region whose current interval differs by one.
+HINTED_INTERVAL_COUNT = HORIZON_INTERVAL_COUNT + 3
 NO_QUOTA_KW = 2**62
 # Bits of a cell's `closed`. They share the field so that a request tests both at once.
 CLOSED_BIT = 1
@@ -126,6 +129,11 @@ SEGMENT_DTYPE = np.dtype(
 # A hash slot. `row_number` is the row's index plus 1, or 0 in an empty slot.
 SLOT_DTYPE = np.dtype([("row_number", "<u4"), ("fingerprint", "<u4")])
 
+# What a site's share allows in each interval of a half-open range.
+SITE_RANGE_DTYPE = np.dtype(
+    [("site_key", "<u4"), ("start_interval", "<u4"), ("end_interval", "<u4"), ("allowed_kw", "<i4")]
+)
+
 BACKOFF_DTYPE = np.dtype([("level", "<i8"), ("collision_time_ms", "<i8")])
 OUTPUT_COUNTS_DTYPE = np.dtype([("revocation_count", "<i8"), ("hold_count", "<i8")])
 
@@ -167,6 +175,9 @@ class Hints(NamedTuple):
     # Where this is False, the row of `allowed_kw` is undefined.
     has_allowance: NDArray[np.bool_]  # [direction, operator]
     allowed_kw: NDArray[np.int32]  # [direction, operator, ring position]
+    # See `site_hints.py`. Only the first `site_range_counts[direction]` of a row are defined.
+    site_ranges: Records  # [direction, range index]
+    site_range_counts: NDArray[np.int64]
 
 
 class SearchCache(NamedTuple):

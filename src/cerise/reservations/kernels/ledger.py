@@ -92,7 +92,7 @@ def set_status(state: State, shift: Record, status: int, flags: int) -> None:
 def set_booking(state: State, shift: Record, status: Any, flags: Any, power_kw: Any) -> None:
     """Change the shift's status, flags and power, and with them its capacity and timestamps."""
     registers = state.registers[0]
-    old_usage = _measure_usage(shift)
+    old_usage = _measure_usage(state, shift)
     registers.open_count -= is_open(shift)
     old_status = shift.status
     shift.status = status
@@ -108,34 +108,49 @@ def set_booking(state: State, shift: Record, status: Any, flags: Any, power_kw: 
             shift.ended_timestamp = take_timestamp(state)
 
     direction = find_owned_direction(state.ledger, shift)
-    if direction < 0 or _measure_usage(shift) == old_usage:
+    if direction < 0 or _measure_usage(state, shift) == old_usage:
         if is_paired(shift) and registers.entry_version >= CLUSTER_VERSION_5:
             _unpair_if_released(state, shift)
         return
     if old_status == 0 and registers.site_share_percent < UNLIMITED_PERCENT:
-        shift.counts_for_site = get_end_interval(shift) > registers.first_shared_interval
-    if is_paired(shift) or shift.counts_for_site:
+        shift.counts_for_site = _is_under_site_share(state, shift)
+    if is_paired(shift) or _counts_for_site(state, shift):
         _update_shared_usage(state, shift, direction, old_usage)
     else:
         start, end = clip_to_ring(state, shift.start_interval, get_end_interval(shift))
-        change = _subtract_usage(_measure_usage(shift), old_usage, Usage(0, 0, 0, 0, 0))
+        change = _subtract_usage(_measure_usage(state, shift), old_usage, Usage(0, 0, 0, 0, 0))
         _add_usage(state.ledger, shift, direction, start, end, change)
 
 
 @compile_subroutine
-def _holds_owned_line(shift: Record) -> Any:
+def _is_under_site_share(state: State, shift: Record) -> Any:
+    registers = state.registers[0]
+    has_site_share = registers.site_share_percent < UNLIMITED_PERCENT
+    return has_site_share and get_end_interval(shift) > registers.first_shared_interval
+
+
+@compile_subroutine
+def holds_owned_line(shift: Record) -> Any:
     return is_holding(shift) and not shift.flags & ATTESTED_FLAG
 
 
 @compile_subroutine
-def _measure_usage(shift: Record) -> Usage:
-    power_kw = np.int64(shift.power_kw) if _holds_owned_line(shift) else 0
+def _counts_for_site(state: State, shift: Record) -> Any:
+    # `recount_site_usage` counts shifts without changing their rows.
+    if state.registers[0].entry_version >= CLUSTER_VERSION_5:
+        return _is_under_site_share(state, shift)
+    return shift.counts_for_site != 0
+
+
+@compile_subroutine
+def _measure_usage(state: State, shift: Record) -> Usage:
+    power_kw = np.int64(shift.power_kw) if holds_owned_line(shift) else 0
     return Usage(
         power_kw,
         0 if shift.status == Status.PENDING else power_kw,
         power_kw if shift.status == Status.ACCEPTED else 0,
         0 if shift.flags & CURTAILING_FLAG else power_kw,
-        power_kw if shift.counts_for_site else 0,
+        power_kw if _counts_for_site(state, shift) else 0,
     )
 
 
@@ -187,7 +202,7 @@ def _unpair_if_released(state: State, shift: Record) -> None:
         and is_holding(shift)
         and get_attested_mask(shift) != (1 << count_hops(shift.route)) - 1
     )
-    if not (_holds_owned_line(shift) or holds_other_line):
+    if not (holds_owned_line(shift) or holds_other_line):
         set_paired_shift(state, _load_paired_shift(state, shift), np.uint64(0), np.uint64(0))
         set_paired_shift(state, shift, np.uint64(0), np.uint64(0))
 
@@ -195,13 +210,13 @@ def _unpair_if_released(state: State, shift: Record) -> None:
 @compile_cold_subroutine
 def _update_shared_usage(state: State, shift: Record, direction: int, old_usage: Usage) -> None:
     """Book the change of a shift that is paired, or that counts toward its site's share."""
-    usage = _measure_usage(shift)
+    usage = _measure_usage(state, shift)
     change = overlap_change = _subtract_usage(usage, old_usage, Usage(0, 0, 0, 0, 0))
     overlap_start = overlap_end = 0
     if is_paired(shift):
         paired_shift = _load_paired_shift(state, shift)
         if find_owned_direction(state.ledger, paired_shift) == direction:
-            overlap_change = _subtract_usage(usage, old_usage, _measure_usage(paired_shift))
+            overlap_change = _subtract_usage(usage, old_usage, _measure_usage(state, paired_shift))
             overlap_start, overlap_end = (
                 paired_shift.start_interval + 0,
                 get_end_interval(paired_shift),

@@ -151,3 +151,12 @@ def mix_word(digest: Any, word: Any) -> Any:
 def fill_slice(values: Any, value: Any) -> None:
     for index in range(len(values)):
         values[index] = value
+
+
+@compile_subroutine
+def find_maximum(values_kw: Any) -> Any:
+    """Return the largest of the int32 `values_kw`, or 0 if none is positive."""
+    max_kw = np.int32(0)
+    for index in range(len(values_kw)):
+        max_kw = max(max_kw, values_kw[index])
+    return max_kw

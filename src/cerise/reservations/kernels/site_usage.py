@@ -1,7 +1,7 @@
 """The rows of `CapacityLedger.site_kw`, one for each site and direction that needs one.
 
 `site_entries` is sorted, and has one entry for each row:
-`(site_key << 8 | direction) << _ROW_BITS | row index`, or _UNUSED_ENTRY. Unused rows come last.
+`(site_key << 8 | direction) << _ROW_BITS | row index`, or UNUSED_ENTRY. Unused rows come last.
 """
 
 from typing import Any
@@ -14,7 +14,7 @@ from cerise.reservations.kernels.memory import Record
 
 _ROW_BITS = 23
 _ROW_MASK = (1 << _ROW_BITS) - 1
-_UNUSED_ENTRY = 2**63 - 1
+UNUSED_ENTRY = 2**63 - 1
 
 
 @compile_subroutine
@@ -35,6 +35,12 @@ def _create_entry(shift: Record, direction: int) -> Any:
 
 
 @compile_subroutine
+def unpack_entry(entry: Any) -> tuple[Any, Any, Any]:
+    """Return the site key, direction and row index of a used `entry`."""
+    return entry >> _ROW_BITS >> 8, entry >> _ROW_BITS & 0xFF, entry & _ROW_MASK
+
+
+@compile_subroutine
 def find_site_row(ledger: CapacityLedger, shift: Record, direction: int) -> Any:
     """Return the row index for the shift's site and `direction`, or -1."""
     entry, entries = _create_entry(shift, direction), ledger.site_entries
@@ -48,7 +54,7 @@ def find_site_row(ledger: CapacityLedger, shift: Record, direction: int) -> Any:
 def allocate_site_row(ledger: CapacityLedger, shift: Record, direction: int) -> int:
     """Return a new row's index, for a site and direction that have none."""
     entry, entries = _create_entry(shift, direction), ledger.site_entries
-    index, row_index = _bisect_entries(ledger, entry), _bisect_entries(ledger, _UNUSED_ENTRY)
+    index, row_index = _bisect_entries(ledger, entry), _bisect_entries(ledger, UNUSED_ENTRY)
     if row_index == len(entries):
         raise OverflowError("the table of site usage is full")
     for later_index in range(row_index, index, -1):
@@ -58,7 +64,7 @@ def allocate_site_row(ledger: CapacityLedger, shift: Record, direction: int) -> 
 
 
 def count_site_rows(ledger: CapacityLedger) -> int:
-    return int(ledger.site_entries.searchsorted(_UNUSED_ENTRY))
+    return int(ledger.site_entries.searchsorted(UNUSED_ENTRY))
 
 
 def dump_site_rows(ledger: CapacityLedger) -> tuple[bytes, bytes]:
@@ -74,7 +80,7 @@ def load_site_rows(
     entries = np.frombuffer(dump[0], np.int64)
     site_kw = np.zeros((len(entries) + spare_count, RING_LENGTH), np.int32)
     site_kw[: len(entries)] = np.frombuffer(dump[1], np.int32).reshape(-1, RING_LENGTH)
-    entries = np.append(entries, np.full(spare_count, _UNUSED_ENTRY))
+    entries = np.append(entries, np.full(spare_count, UNUSED_ENTRY))
     return ledger._replace(site_entries=entries, site_kw=site_kw)
 
 
@@ -85,4 +91,4 @@ def free_empty_site_rows(ledger: CapacityLedger) -> None:
     ledger.site_kw[: len(kept)] = ledger.site_kw[kept & _ROW_MASK]
     ledger.site_kw[len(kept) : count] = 0
     entries[: len(kept)] = kept & ~_ROW_MASK | np.arange(len(kept))
-    entries[len(kept) :] = _UNUSED_ENTRY
+    entries[len(kept) :] = UNUSED_ENTRY

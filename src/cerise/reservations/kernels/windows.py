@@ -18,8 +18,9 @@ from cerise.reservations.kernels.capacity import (
 )
 from cerise.reservations.kernels.hints import get_hint_rows
 from cerise.reservations.kernels.layout import RING_LENGTH, RING_MASK, State
-from cerise.reservations.kernels.memory import Record, fill_slice
+from cerise.reservations.kernels.memory import Record, fill_slice, find_maximum
 from cerise.reservations.kernels.shifts import get_operator_index
+from cerise.reservations.kernels.site_hints import find_site_ranges
 
 _NOT_COMPUTED = -1
 # A loop whose length is a multiple of this has no scalar remainder. The rows are long enough.
@@ -69,7 +70,7 @@ def find_route_power(
         other_kw = search.line_kw[measure, route[hop]]
         for index in range(count):
             route_kw[index] = min(route_kw[index], other_kw[index])
-    max_kw = _find_maximum(route_kw[: windows.start_count])
+    max_kw = find_maximum(route_kw[: windows.start_count])
     return np.int64(max_kw) if max_kw >= required_kw else 0
 
 
@@ -86,14 +87,6 @@ def find_start(state: State, windows: Windows, power_kw: Any, first_index: Any) 
 @compile_subroutine
 def _round_up(count: Any) -> Any:
     return (count + _VECTOR_LENGTH - 1) & -_VECTOR_LENGTH
-
-
-@compile_subroutine
-def _find_maximum(values_kw: Any) -> Any:
-    max_kw = np.int32(0)
-    for index in range(len(values_kw)):
-        max_kw = max(max_kw, values_kw[index])
-    return max_kw
 
 
 @compile_cold_subroutine
@@ -118,7 +111,7 @@ def _compute_line_windows(state: State, windows: Windows, direction: int, measur
         for index in range(_round_up(count)):
             target_kw[index] = min(source_kw[index], later_kw[index])
         source_kw, target_kw, width = target_kw, source_kw, width + step
-    search.max_kw[measure, direction] = _find_maximum(source_kw[:count])
+    search.max_kw[measure, direction] = find_maximum(source_kw[:count])
 
 
 @compile_subroutine
@@ -159,6 +152,11 @@ def _read_hint(state: State, windows: Windows, direction: int, free_capacity_kw:
         free_capacity_kw[: RING_LENGTH - position], free_kw[position:], allowed_kw[position:]
     )
     _merge_rows(free_capacity_kw[RING_LENGTH - position :], free_kw, allowed_kw)
+    for range_index in find_site_ranges(state.routing.hints, direction, windows.shift):
+        site_range = state.routing.hints.site_ranges[direction, range_index]
+        end_index = min(site_range.end_interval - first_interval, len(free_capacity_kw))
+        for index in range(max(site_range.start_interval - first_interval, 0), end_index):
+            free_capacity_kw[index] = min(free_capacity_kw[index], max(site_range.allowed_kw, 0))
     credit = find_credit(state, windows.base_index, direction)
     first_index = max(credit.start_interval - first_interval, 0)
     credited_kw = free_capacity_kw[first_index : max(credit.end_interval - first_interval, 0)]

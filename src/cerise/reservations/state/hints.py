@@ -4,6 +4,7 @@ from collections.abc import Iterable, Mapping
 
 import numpy as np
 
+from cerise.config.cluster_version import CLUSTER_VERSION_5
 from cerise.config.topology import MAX_OPERATOR_COUNT
 from cerise.protocol.codes import MAX_POWER_KW
 from cerise.protocol.records import view_bytes, view_records
@@ -14,9 +15,13 @@ from cerise.reservations.kernels.hints import (
     encode_runs,
     load_runs,
 )
-from cerise.reservations.kernels.layout import RING_LENGTH, Hints, State
+from cerise.reservations.kernels.layout import RING_LENGTH, SITE_RANGE_DTYPE, Hints, State
+from cerise.reservations.kernels.site_hints import MAX_SITE_RANGE_COUNT, encode_site_ranges
 
 _FIRST_RUN_LENGTH_FORMAT = 4
+# If a hint has site ranges, a run with this index separates them from the runs before.
+_SEPARATOR_INDEX = 0xFFFF
+_SEPARATOR = np.array([(_SEPARATOR_INDEX, 0)], RUN_DTYPE).tobytes()
 
 
 def create_hints(direction_count: int) -> Hints:
@@ -25,19 +30,37 @@ def create_hints(direction_count: int) -> Hints:
         np.full((direction_count, RING_LENGTH), MAX_POWER_KW, np.int32),
         np.zeros((direction_count, MAX_OPERATOR_COUNT), np.bool_),
         np.empty((direction_count, MAX_OPERATOR_COUNT, RING_LENGTH), np.int32),
+        # `subtract_site_hold` splits ranges.
+        np.empty((direction_count, 2 * MAX_SITE_RANGE_COUNT), SITE_RANGE_DTYPE),
+        np.zeros(direction_count, np.int64),
     )
 
 
 def encode_hints(state: State, directions: Iterable[int], operator_count: int) -> dict[int, bytes]:
     """Return the hint of each of the owned `directions`."""
     runs = np.empty(MAX_RUN_COUNT, RUN_DTYPE)
-    return {
-        direction: runs[: encode_runs(state, direction, operator_count, runs)].tobytes()
-        for direction in directions
-    }
+    ranges, hints = np.empty(MAX_SITE_RANGE_COUNT, SITE_RANGE_DTYPE), {}
+    for direction in directions:
+        hints[direction] = runs[: encode_runs(state, direction, operator_count, runs)].tobytes()
+        if range_count := encode_site_ranges(state, direction, ranges):
+            hints[direction] += _SEPARATOR + ranges[:range_count].tobytes()
+    return hints
 
 
-def is_valid_hint(hint: bytes) -> bool:
+def _split_hint(hint: bytes, format_version: int) -> tuple[bytes, bytes]:
+    """Return the runs and the site ranges of `hint`."""
+    indexes = np.frombuffer(hint, RUN_DTYPE, len(hint) // RUN_DTYPE.itemsize)["index"]
+    offsets = np.flatnonzero(indexes == _SEPARATOR_INDEX) * RUN_DTYPE.itemsize
+    if format_version < CLUSTER_VERSION_5 or len(offsets) == 0:
+        return hint, b""
+    return hint[: offsets[0]], hint[offsets[0] + len(_SEPARATOR) :]
+
+
+def is_valid_hint(hint: bytes, format_version: int = CLUSTER_VERSION_5) -> bool:
+    hint, ranges = _split_hint(hint, format_version)
+    range_count, remainder = divmod(len(ranges), SITE_RANGE_DTYPE.itemsize)
+    if remainder or range_count > MAX_SITE_RANGE_COUNT:
+        return False
     if len(hint) % RUN_DTYPE.itemsize or len(hint) > MAX_RUN_COUNT * RUN_DTYPE.itemsize:
         return False
     indexes = np.frombuffer(hint, RUN_DTYPE)["index"]
@@ -49,10 +72,26 @@ def load_hints(hints: Hints, encoded: Mapping[int, bytes], format_version: int) 
         if direction >= len(hints.free_kw):
             continue
         if format_version >= _FIRST_RUN_LENGTH_FORMAT:
-            free_kw, has_allowance, allowed_kw = (array[direction] for array in hints)
-            load_runs(free_kw, has_allowance, allowed_kw, view_records(hint, RUN_DTYPE))
+            free_kw, has_allowance, allowed_kw = (array[direction] for array in hints[:3])
+            runs, ranges = _split_hint(hint, format_version)
+            load_runs(free_kw, has_allowance, allowed_kw, view_records(runs, RUN_DTYPE))
+            load_site_ranges(hints, direction, ranges)
         else:
             hints.free_kw[direction] = np.frombuffer(hint, "<i4")
+
+
+def load_site_ranges(hints: Hints, direction: int, ranges: bytes) -> None:
+    view_bytes(hints.site_ranges[direction])[: len(ranges)] = ranges
+    hints.site_range_counts[direction] = len(ranges) // SITE_RANGE_DTYPE.itemsize
+
+
+def dump_site_ranges(hints: Hints) -> dict[int, bytes]:
+    """Return the site ranges of each direction that has any."""
+    return {
+        direction: hints.site_ranges[direction, :count].tobytes()
+        for direction, count in enumerate(hints.site_range_counts.tolist())
+        if count > 0
+    }
 
 
 def dump_allowances(hints: Hints) -> bytes:

@@ -15,7 +15,12 @@ from cerise.reservations.kernels.site_usage import dump_site_rows, load_site_row
 from cerise.reservations.records import ROW_DTYPE
 from cerise.reservations.state import version_2
 from cerise.reservations.state.batch import Configuration, check_format_version
-from cerise.reservations.state.hints import dump_allowances, load_allowances
+from cerise.reservations.state.hints import (
+    dump_allowances,
+    dump_site_ranges,
+    load_allowances,
+    load_site_ranges,
+)
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.state.streams import StreamImage
 from cerise.reservations.state.version_2_files import OldFileInfo, convert_files
@@ -51,8 +56,9 @@ class Image(msgspec.Struct, frozen=True, array_like=True):
     # By peer, the files of the messages that precede those in `streams`.
     outbox_files: list[list[FileInfo]] = []
     remote_allowances: bytes = b""
-    # Release 0.3.0 ignores this element.
+    # Release 0.3.0 ignores the elements from here on.
     refused_limits: list[tuple[LineChange, Excess]] = []
+    remote_site_ranges: dict[int, bytes] = {}
 
 
 def create_image(machine: StateMachine) -> Image:
@@ -77,6 +83,7 @@ def create_image(machine: StateMachine) -> Image:
         dump_site_rows(lines.ledger),
         remote_allowances=dump_allowances(machine.routing.hints),
         refused_limits=lines.refused_limits.list_refusals(),
+        remote_site_ranges=dump_site_ranges(machine.routing.hints),
     )
 
 
@@ -123,6 +130,8 @@ def restore_machine(
         view_bytes(machine.routing.hints.free_kw.reshape(-1))[:] = image.remote_free_kw
         view_bytes(machine.routing.backoffs)[:] = image.backoffs
         load_allowances(machine.routing.hints, image.remote_allowances)
+        for direction, ranges in image.remote_site_ranges.items():
+            load_site_ranges(machine.routing.hints, direction, ranges)
     else:
         open_rows = version_2.convert_rows(image.open_rows)
         version_2.load_cells(lines.ledger, image.cells, open_rows, lines.current_interval)

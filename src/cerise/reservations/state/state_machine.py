@@ -3,6 +3,8 @@
 Applying reads nothing but the batch and its log time, so every replica reaches the same state.
 """
 
+import math
+
 import numpy as np
 
 from cerise.config.cluster_version import CLUSTER_VERSION_5, MIN_CLUSTER_VERSION
@@ -63,9 +65,11 @@ from cerise.reservations.state.hints import create_hints, load_hints
 from cerise.reservations.state.lines import OwnedLines
 from cerise.reservations.state.losses import close_loss, open_loss
 from cerise.reservations.state.refused_limits import INVALID_EXCESS
+from cerise.reservations.state.site_shares import recount_site_usage
 from cerise.reservations.state.streams import Streams
 from cerise.reservations.store.file_set import FileSet
 from cerise.reservations.store.retention import StoreTimes
+from cerise.reservations.store.sealed_file import UnreadableFileError
 from cerise.reservations.store.shift_store import (
     FrozenTable,
     ShiftStore,
@@ -221,6 +225,7 @@ class StateMachine:
         """Apply `batch`, for which the live table has room. Return the results of its changes."""
         # The batch's own version does not tell which release the previous leader ran.
         inherits_holds = batch.starts_term and self.permits_early_responses
+        first_counted_interval = self._get_first_counted_interval()
         if self.get_register("entry_version") < CLUSTER_VERSION_5 <= batch.format_version:
             self._set_register("unreported_mask", self.get_register("rebuilding_mask"))
         self._set_register("entry_version", batch.format_version)
@@ -232,6 +237,11 @@ class StateMachine:
             inherit_holds(self.arrays)
         previous_interval = self.lines.current_interval
         self._advance_time(time_ms)
+        if self._get_first_counted_interval() < first_counted_interval:
+            try:
+                recount_site_usage(self)
+            except UnreadableFileError as error:
+                error.file.discard_corrupt()
         operation_count = batch.count_operations()
         has_new_epoch = batch.epoch > self.streams.epochs[self.region]
         is_rebuilding = has_new_epoch or self.get_register("rebuilding_mask") != 0
@@ -281,6 +291,13 @@ class StateMachine:
             self.store.discard_corrupt_file()
             raise
         return results
+
+    def _get_first_counted_interval(self) -> float:
+        """Return the interval from which site usage must include every shift, or infinity."""
+        has_site_share = self.configuration.sharing.site_percent < UNLIMITED_PERCENT
+        if has_site_share and self.log_version >= CLUSTER_VERSION_5:
+            return self.get_register("first_shared_interval")
+        return math.inf
 
     def _advance_time(self, time_ms: int) -> None:
         settings = self.configuration

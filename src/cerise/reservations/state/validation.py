@@ -49,7 +49,7 @@ def check_stream_frame(frame: StreamFrame, peer: int, machine: StateMachine) -> 
     for direction, hint in (frame.hints or {}).items():
         if (
             not 0 <= direction < NO_DIRECTION
-            or not is_valid_hint(hint)
+            or not is_valid_hint(hint, frame.log_version)
             or (direction < len(directions) and directions[direction][0] != peer)
         ):
             raise ProtocolError(f"region {peer} sent an invalid hint for direction={direction}")
