@@ -10,3 +10,5 @@ participant then settled a lost reduced grant at the requested power (KR6), and 
 - **Cost and limits.** An acceptance waits for a third commit. The inheritance, with these four bugs, stays until version 5 is activated.
 - **Tests.** `tests/reservations/simulation/test_early_responses.py::test_new_leader_refuses_a_shift_whose_participant_is_cut_off` and `test_answer_follows_the_commit`.
   The simulator no longer excuses a wrong settled power at version 5. For version 4, `last_votes.py` models the answers of 0.3.0.
+- **Case.** It required an `unknown` answer, which no longer occurs. Its replacement requires that a follower has applied the hold before the kill, and that the decision follows the kill.
+  Release 0.3.0 settles 18.7 s early and serves no export; now the new leader refuses the shift 0.19 s after the kill, and the export works.

@@ -33,3 +33,19 @@ marker. The planted bug drops that write too. The killed-leader and slow-machine
 
 **Tests.** `tests/bench/test_recovery_exemptions.py`, `tests/faults/test_actions.py`, `tests/faults/test_timing.py` and
 `tests/reservations/simulation/test_history.py`.
+
+## Review of the replacements
+
+A second reviewer (a model) compared the changed tests with their earlier versions.
+
+| Gap | Repair |
+| --- | --- |
+| A `cancelling` near a recovery excused a replacement from closures even if the cancellation survived. Release 0.3.0 reported that for an unheard acceptance | The excuse does not apply to a base that is stored as `cancelled` |
+| No test ran the listing of a neighbor's acceptances | `test_neighbor_lists_the_acceptances_of_a_stopped_region` |
+| The corrupt-page test prevented the new handover, so its original steps no longer ran | It runs with and without a handover |
+| The general simulations ran only at cluster version 5 | `tests/reservations/simulation/test_cluster_version_4.py` |
+| Seed 34700059 reached no inherited hold, as in 0.3.0 already | `test_ending_of_a_restored_inherited_hold_is_settled_once` is a script that asserts its state |
+
+The planted recovery bugs last until their timeout has passed, so 20 s finds them as 3 s did.
+The script reaches an accepted and ended hold that still awaits a vote. After a recovery that vote is always yes, so the script
+still passes without the `was_accepted` condition in `stop_counting_votes`.

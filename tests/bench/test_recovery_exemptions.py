@@ -18,6 +18,23 @@ def create_recovery(region, start_seconds=9.5):
     return Fault("forced-recovery", start_seconds, start_seconds + 3, regions=(region,))
 
 
+def store_last_responses(record, row_count):
+    record.stored = np.zeros(row_count, STORED_DTYPE)
+    for name in set(STORED_DTYPE.names) & set(record.responses.dtype.names):
+        record.stored[name] = record.responses[name][-row_count:]
+
+
+def create_replacement_after_cancellation(status, faults):
+    closure = LineUpdate("closure", CENTRAL_TO_SOUTH, 2, 1, 1, sent_time=0.1, in_force_time=0.12)
+    return create_record(
+        create_request(0),
+        create_request(50, status, **CANCEL),
+        create_request(150, replaces=0),
+        line_updates=[closure],
+        faults=faults,
+    )
+
+
 def create_repeated_event():
     return create_record(create_request(START_MS), events_by_operator={0: [(0, True)] * 2})
 
@@ -116,9 +133,7 @@ def test_rebuild_must_restore_an_acceptance_that_a_peer_listed(peer_accepted_num
     record.observations.faults = [create_recovery(NORTH)]
     record.observations.events_by_operator = {0: [(0, False)]}
     record.observations.peer_accepted_numbers = peer_accepted_numbers
-    record.stored = np.zeros(1, STORED_DTYPE)
-    for name in set(STORED_DTYPE.names) & set(record.responses.dtype.names):
-        record.stored[name] = record.responses[name][-1]
+    store_last_responses(record, 1)
 
     assert count_violations(record) == expected
 
@@ -135,13 +150,14 @@ def test_rebuild_must_restore_an_acceptance_that_a_peer_listed(peer_accepted_num
 def test_closure_binds_the_replacement_of_a_shift_that_was_accepted_and_cancelled(
     status, faults, is_excused
 ):
-    closure = LineUpdate("closure", CENTRAL_TO_SOUTH, 2, 1, 1, sent_time=0.1, in_force_time=0.12)
-    record = create_record(
-        create_request(0),
-        create_request(50, status, **CANCEL),
-        create_request(150, replaces=0),
-        line_updates=[closure],
-        faults=faults,
-    )
+    record = create_replacement_after_cancellation(status, faults)
 
     assert count_violations(record) == ({} if is_excused else {"closure_ignored": 1})
+
+
+def test_closure_binds_a_replacement_if_the_cancellation_survived_the_recovery():
+    record = create_replacement_after_cancellation(Status.CANCELLING, [create_recovery(NORTH, 0)])
+    store_last_responses(record, 2)
+    record.stored["status"][0] = Status.CANCELLED
+
+    assert count_violations(record).get("closure_ignored") == 1

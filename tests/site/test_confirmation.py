@@ -51,7 +51,8 @@ async def test_no_load_starts_under_an_unconfirmed_shift(harness, monkeypatch, i
         await end_shift_without_push(harness)
         if is_disconnected:
             disconnect_client(monkeypatch, site._requester.client)
-        (ended_id,) = site._state.bookings
+        ((ended_id, booking),) = site._state.bookings.items()
+        assert booking.start == site.decided_until == harness.start
 
         harness.set_time(-14)
         await wait_until_true(lambda: site.decided_until > harness.start)

@@ -38,9 +38,9 @@ def _step_clocks(grid):
         confirm_time(grid, grid.groups.index(group), offset_ms)
 
 
-def run_clock_scenario(seed):
+def run_clock_scenario(seed, **options):
     """Raise AssertionError on a violation, and otherwise return counts of what happened."""
-    grid = SimulatedGrid(seed, limit_kw=1000, lines=TRIANGLE if seed % 3 == 0 else CHAIN)
+    grid = SimulatedGrid(seed, limit_kw=1000, lines=TRIANGLE if seed % 3 == 0 else CHAIN, **options)
     simulation = grid.simulation
     # In every other run the sites are offline for revocations, and keep their loads running.
     grid.acknowledges_revocations = seed % 2 == 0

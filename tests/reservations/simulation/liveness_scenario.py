@@ -36,12 +36,13 @@ def _require_acceptances(grid):
     raise InvariantError(f"seed={grid.simulation.seed}: no progress between regions {pairs}")
 
 
-def run_random_scenario(seed) -> Counter[str]:
+def run_random_scenario(seed, **options) -> Counter[str]:
     grid = SimulatedGrid(
         seed,
         lines=TRIANGLE if seed % 3 else CHAIN,
         replica_count=5 if seed % 7 == 6 else 3,
         snapshot_interval_seconds=0.4,
+        **options,
     )
     _generate_requests(grid, grid.simulation.now + _LOAD_SECONDS)
     faults = MinorityFaults(grid.simulation, mean_gap_seconds=(0.02, 0.06)[seed % 2])

@@ -133,13 +133,15 @@ def skip_row_jobs(run_job, queue, *arguments):
         run_job(queue, *arguments)
 
 
-def test_corrupt_page_delays_only_the_shifts_on_it(grid, old_shift):
+@pytest.mark.parametrize("can_hand_over", [False, True])
+def test_corrupt_page_delays_only_the_shifts_on_it(grid, old_shift, can_hand_over):
     other_shift = grid.request_shift(NORTH, SOUTH, 1)
     grid.simulation.run_for(2.5)
-    host = grid.groups[SOUTH].get_leader().application.host
-    # The leader would otherwise hand over to a follower, whose page is intact.
+    leader = grid.groups[SOUTH].get_leader()
+    host = leader.application.host
+    # The leader hands over to a follower, whose page is intact, unless its disk is nearly full.
     for node in grid.groups[SOUTH].nodes:
-        node.is_disk_nearly_full = not node.raft.is_leader
+        node.is_disk_nearly_full = not (can_hand_over or node.raft.is_leader)
     grid.simulation.run_for(0.05)
     call_member, host.call_member = host.call_member, lambda _index, _request, reply: reply(None)
     (file,) = (
@@ -156,8 +158,11 @@ def test_corrupt_page_delays_only_the_shifts_on_it(grid, old_shift):
     grid.simulation.run_for(0.05)
 
     statuses = [shift.last_status for shift in (old_shift, other_shift, new_shift)]
-    assert statuses == [Status.CANCELLING, Status.CANCELLED, Status.ACCEPTED]
+    old_status = Status.CANCELLED if can_hand_over else Status.CANCELLING
+    assert statuses == [old_status, Status.CANCELLED, Status.ACCEPTED]
     host.call_member = call_member
+    # After a handover no shift awaits the repair, so `check_final_state` must.
+    leader.is_corrupted = can_hand_over
     grid.check_final_state()
     assert old_shift.last_status == Status.CANCELLED
 

@@ -8,11 +8,10 @@ from cerise.protocol.control import ReadEvents, ShiftFilter
 from cerise.protocol.records import SHIFT_DTYPE, view_records
 from cerise.reservations.kernels.inheritance import inherit_holds
 from cerise.reservations.queries.jobs import create_job
-from tests.reservations.exports import read_export
-from tests.reservations.recovery import recover_without_loss
+from tests.reservations.exports import check_totals, read_export
+from tests.reservations.recovery import force_recovery, recover_without_loss, resend_records
 from tests.reservations.scripted import ScriptedGrid
 from tests.reservations.simulation.grid import SimulatedGrid
-from tests.reservations.simulation.scenario import run_random_scenario
 from tests.reservations.simulation.test_early_responses import accept_and_lose_votes, heal_and_check
 from tests.reservations.support import CENTRAL, CENTRAL_TO_SOUTH, NORTH, NORTH_TO_CENTRAL, SOUTH
 
@@ -116,5 +115,28 @@ def test_recovered_participant_repeats_the_power_that_it_granted():
 
 
 def test_ending_of_a_restored_inherited_hold_is_settled_once():
-    # In this seed, a report ends an inherited hold, and its votes stop counting after a snapshot.
-    assert run_random_scenario(34700059, has_early_responses=True)["forced_recovery"] == 1
+    """A report adds the acceptance to an ended hold, whose last vote follows a snapshot."""
+    grid = ScriptedGrid()
+    north, _, south = grid.regions
+    request = grid.create_request(SOUTH, 1000)
+    north.submit(request)
+    inherit_holds(north.machine.arrays)
+    north.submit(request, Kind.CANCEL)
+    snapshot = north.take_snapshot()
+    grid.exchange_messages()
+    force_recovery(north, snapshot)
+    resend_records(grid, excluded=[south])
+    (row,) = north.machine.store.live_rows
+    assert row["missing_vote_mask"] and row["decided_timestamp"] and row["ended_timestamp"]
+    north.take_snapshot()
+    call = ReadEvents(filter=ShiftFilter(), cursor=0)
+    first_page = create_job(north.machine, call)()
+
+    resend_records(grid)
+
+    second_page = create_job(north.machine, replace(call, cursor=first_page.next_cursor))()
+    rows = view_records(first_page.rows + second_page.rows, SHIFT_DTYPE)
+    assert rows["status"].tolist() == [Status.ACCEPTED, Status.CANCELLED]
+    assert grid.count_open_shifts() == 0
+    for region in grid.regions:
+        check_totals(region.machine)

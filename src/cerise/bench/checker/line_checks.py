@@ -117,9 +117,10 @@ def check_closures_and_quotas(history: ShiftHistory) -> Iterator[Violation]:
     is_unheard = was_accepted & np.isinf(history.accept_time[stored["number"]])
     powers_kw[stored["number"][is_unheard]] = stored["power_kw"][is_unheard]
     # It cannot pass its power on once its site knows that it is cancelled.
-    cancelled_times = np.minimum(
-        history.get_response_times(Status.CANCELLING, is_included=~history.may_be_lost),
-        history.get_response_times(Status.CANCELLED),
+    is_durable = ~history.may_be_lost | (history.responses["status"] == Status.CANCELLED)
+    is_durable |= history.final_status[history.responses["number"]] == Status.CANCELLED
+    cancelled_times = history.get_response_times(
+        Status.CANCELLING, Status.CANCELLED, is_included=is_durable
     )
     has_ended = cancelled_times[history.replaced] < history.reserve_time[history.replacements]
     is_new_load[history.replacements] &= (
