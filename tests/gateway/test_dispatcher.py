@@ -13,6 +13,7 @@ from cerise.gateway.kernels.layout import SLOT_COUNT
 from cerise.gateway.senders import Sender
 from cerise.protocol.codes import Flag, InvalidField, Kind, Reason, Status
 from cerise.protocol.records import REQUEST_DTYPE, RESPONSE_DTYPE, Records, create_responses
+from cerise.protocol.replica_wire import CONTINUES_BATCH_MASK
 from cerise.protocol.wire import REQUEST_RECORD, RESPONSE_RECORD, ShiftResponse
 from cerise.transport.batch.segments import NO_DESCRIPTOR, NO_OWNER
 
@@ -401,3 +402,16 @@ def test_answer_for_a_closed_connection_is_not_written_to_its_descriptor() -> No
 
     assert descriptors == [NO_DESCRIPTOR, 9]
     assert (harness.sender.index, successor.index) == (NO_OWNER, 1)
+
+
+def test_only_the_later_requests_of_an_ordered_batch_are_marked() -> None:
+    harness = Harness()
+    records = b"".join(
+        REQUEST_RECORD.pack(7, tag, tag, 100, 5, 1, Kind.RESERVE, 2) for tag in range(3)
+    )
+
+    harness.dispatcher.submit_requests(harness.sender, records, harness.now, is_ordered=True)
+    harness.submit_requests(range(3, 5))
+
+    is_marked = harness.sent[0]["route_mask"] == CONTINUES_BATCH_MASK
+    assert is_marked.tolist() == [False, True, True, False, False]

@@ -93,11 +93,18 @@ class Dispatcher:
         return other_count
 
     def submit_requests(
-        self, sender: Sender, records: bytes, now: float, record_size: int = REQUEST_RECORD.size
+        self,
+        sender: Sender,
+        records: bytes,
+        now: float,
+        record_size: int = REQUEST_RECORD.size,
+        *,
+        is_ordered: bool = False,
     ) -> None:
         """Queue whole records for `flush_requests`, or reject them at once.
 
-        If not all are admitted, the urgent ones may be.
+        If not all are admitted, the urgent ones may be. With `is_ordered`, the leader decides them
+        in order even if one awaits a disk read.
         """
         self._copy_window()
         admitted_count, output_count, has_shed = requests.submit_records(
@@ -106,6 +113,7 @@ class Dispatcher:
             np.frombuffer(records, _WORD),
             record_size // 4,
             now,
+            is_ordered,
         )
         self._finish_submission(admitted_count, output_count, has_shed, now)
 
@@ -218,7 +226,7 @@ def load_kernels() -> None:
     words = typeof(np.frombuffer(b"", _WORD))
     for kernel, signature in (
         (requests.submit_segments, (states, segments, words, int64, float64)),
-        (requests.submit_records, (states, int64, words, int64, float64)),
+        (requests.submit_records, (states, int64, words, int64, float64, boolean)),
         (requests.collect_requests, (states,)),
         (requests.collect_repeats, (states, float64)),
         (responses.handle_responses, (states, words, float64, float64)),

@@ -10,6 +10,8 @@ from enum import IntEnum
 import msgspec
 
 MAX_REQUESTS_PER_FRAME = 16_384
+# A gateway's `route_mask` for a request that must be decided after the one before it. Otherwise 0.
+CONTINUES_BATCH_MASK = 1
 # The transport call that carries a `control.ControlCall` and its result, in MessagePack.
 CONTROL_CALL_METHOD = 48
 

@@ -8,7 +8,7 @@ import pytest
 
 from cerise.protocol.codes import Kind, Reason, Status
 from cerise.protocol.records import RESPONSE_DTYPE
-from cerise.protocol.replica_wire import FrameKind
+from cerise.protocol.replica_wire import CONTINUES_BATCH_MASK, FrameKind
 from cerise.reservations.store.kernels.pages import PAGE_SIZE
 from tests.reservations.simulation.grid import SimulatedGrid
 from tests.reservations.simulation.nodes import SimulatedHost
@@ -377,8 +377,9 @@ def test_new_shift_follows_its_sites_replacement_of_a_sealed_one(grid, old_shift
     responses = record_responses(leader)
     replacement = grid.create_shift(NORTH, SOUTH, 400_000, replaces=old_shift.request)
     new_shift = grid.create_shift(NORTH, SOUTH, 2)
+    second_item = change_fields(new_shift.request, route_mask=CONTINUES_BATCH_MASK)
 
-    leader.handle_requests(0, replacement.request.tobytes() + new_shift.request.tobytes())
+    leader.handle_requests(0, replacement.request.tobytes() + second_item.tobytes())
     grid.simulation.run_for(0.5)
 
     reasons = {each["power_kw"].item(): each["reason"] for each in responses}

@@ -303,7 +303,7 @@ class ShiftEndpoints:
     def _submit_requests(self, sender: Sender, requests: list[RequestFields]) -> None:
         kind, records = pack_requests(requests, first_tag=0)
         self._services.dispatcher.submit_requests(
-            sender, records, time.monotonic(), REQUEST_SIZES[kind]
+            sender, records, time.monotonic(), REQUEST_SIZES[kind], is_ordered=True
         )
         self._services.request_flush()
 

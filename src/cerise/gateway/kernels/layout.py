@@ -53,6 +53,7 @@ FLAGS_OFFSET = _get_offset("flags")
 VALIDATION_ERROR_OFFSET = _get_offset("validation_error")
 # The two bytes before it, in the word after the tag, are set by the replica.
 OPTIONS_OFFSET = _get_offset("max_delay_intervals", REQUEST_DTYPE)
+ROUTE_MASK_OFFSET = _get_offset("route_mask", REQUEST_DTYPE)
 
 # The second word of a frame's header.
 REQUESTS_HEADER, FLEXIBLE_REQUESTS_HEADER, RESPONSES_HEADER, RECEIPT_HEADER = (

@@ -27,6 +27,7 @@ from cerise.gateway.kernels.layout import (
     OPTIONS_OFFSET,
     REQUEST_WORD_COUNT,
     REQUESTS_HEADER,
+    ROUTE_MASK_OFFSET,
     SITE_KEY_WORD,
     SLOT_MASK,
     TAG_MASK,
@@ -43,7 +44,7 @@ from cerise.gateway.kernels.outputs import (
 )
 from cerise.protocol.codes import Kind, Reason, Status
 from cerise.protocol.overload import PAUSE_OFFSET
-from cerise.protocol.replica_wire import MAX_REQUESTS_PER_FRAME
+from cerise.protocol.replica_wire import CONTINUES_BATCH_MASK, MAX_REQUESTS_PER_FRAME
 from cerise.protocol.wire import (
     FLEXIBLE_REQUEST_RECORD,
     MAX_RECORDS_PER_FRAME,
@@ -195,6 +196,17 @@ def submit_segments(
     return other_count, state.open_count - open_count, state.segment_count, state.has_shed != 0
 
 
+@compile_checked_subroutine
+def _mark_batch(state: State, first_sequence: int) -> None:
+    """Mark the requests that were admitted from `first_sequence` on, except the first."""
+    mask = int64(0)
+    for sequence in range(first_sequence, state.next_sequence):
+        slot = sequence & SLOT_MASK
+        if state.sequences[slot] == sequence:
+            add_to_field(state.forwarded_records[slot], int64(ROUTE_MASK_OFFSET), mask)
+            mask = int64(CONTINUES_BATCH_MASK)
+
+
 @compile_checked_kernel
 def submit_records(
     states: Any,
@@ -202,13 +214,16 @@ def submit_records(
     words: Words,
     record_word_count: int,
     now: float,
+    is_ordered: bool,
 ) -> tuple[int, int, bool]:
     """Submit records as one frame. Return the last three results of `submit_segments`."""
     state = states[0]
     start_call(state)
     decay_usages(state, now)
-    open_count = state.open_count
+    open_count, first_sequence = state.open_count, state.next_sequence
     _submit_frame(state, sender_index, words, record_word_count, now)
+    if is_ordered:
+        _mark_batch(state, first_sequence)
     group_responses(state)
     return state.open_count - open_count, state.segment_count, state.has_shed != 0
 

@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 from cerise.protocol.codes import Kind
 from cerise.protocol.overload import KIND_OFFSET, URGENT_KINDS
 from cerise.protocol.records import REQUEST_DTYPE, Records, view_bytes, view_records
-from cerise.protocol.replica_wire import FrameKind
+from cerise.protocol.replica_wire import CONTINUES_BATCH_MASK, FrameKind
 from cerise.raft.member.member import RaftMember
 from cerise.reservations.host import ReplicaHost
 from cerise.reservations.kernels import residency
@@ -73,6 +73,10 @@ class _SiteQueues:
         self.request_count = 0
         # The sites that are not served until the caller removes them.
         self.busy_site_keys: set[int] = set()
+
+    def has_site(self, site_key: int) -> bool:
+        """Return whether the site has queued requests or is busy."""
+        return site_key in self._queues or site_key in self.busy_site_keys
 
     def add_requests(self, site_key: int, expiry_seconds: float, requests: bytes) -> bytes:
         """Return those of `requests` for which there is no free capacity."""
@@ -174,8 +178,8 @@ class ColdRequests:
         self._group_count = self._unreleased_count = 0
         # (timeout, rows) of the submitted requests that may still await a participant.
         self._unreleased: list[tuple[float, Records]] = []
-        # The site whose waiting batch continues in the next payload.
-        self._split_site_key: int | None = None
+        # `site_key << 8 | gateway_index` of each sender whose latest reservation was queued.
+        self._waiting_keys: set[int] = set()
         self._is_closed = False
 
     def close(self) -> None:
@@ -191,29 +195,32 @@ class ColdRequests:
             requests = view_records(memoryview(payload), REQUEST_DTYPE)
             rows, indexes = self._reader.find_request_rows(requests)
             unread = self._reader.attach_rows_in_memory(rows)
-            if len(unread) > 0 or self._split_site_key is not None:
+            if len(unread) > 0 or self._waiting_keys:
                 is_cold = np.zeros(len(requests), np.bool_)
                 is_cold[indexes[unread]] = True
-                self._mark_rest_of_batches(requests, is_cold, is_split=is_split)
+                self._mark_rest_of_batches(requests, is_cold)
                 payload = bytearray(view_bytes(requests.compress(~is_cold)))
                 self._queue_requests(requests.compress(is_cold))
         if self._ready_requests:
             payload, self._ready_requests = self._ready_requests + payload, bytearray()
         return payload
 
-    def _mark_rest_of_batches(
-        self, requests: Records, is_cold: NDArray[np.bool_], *, is_split: bool
-    ) -> None:
-        """Mark the reservations that follow a cold one of their site, so that none overtakes it."""
-        is_reservation, site_keys = requests["kind"] == Kind.RESERVE, requests["site_key"]
-        indexes = np.flatnonzero(is_cold & is_reservation)[::-1]
-        first_index_by_site = dict(zip(site_keys[indexes].tolist(), indexes.tolist(), strict=True))
-        if self._split_site_key is not None:
-            first_index_by_site[self._split_site_key] = 0
-        for site_key, index in first_index_by_site.items():
-            is_cold[index:] |= is_reservation[index:] & (site_keys[index:] == site_key)
-        is_open = is_split and is_cold[-1] and is_reservation[-1]
-        self._split_site_key = int(site_keys[-1]) if is_open else None
+    def _mark_rest_of_batches(self, requests: Records, is_cold: NDArray[np.bool_]) -> None:
+        """Mark the reservations that follow a cold one in its batch, so that none overtakes it."""
+        # A batch can span payloads, with the requests of other gateways and sites in between.
+        waiting_keys = {key for key in self._waiting_keys if self._reservations.has_site(key >> 8)}
+        is_reservation = requests["kind"] == Kind.RESERVE
+        keys = requests["site_key"].astype(np.int64) << 8 | requests["gateway_index"]
+        affected_keys = list(waiting_keys.union(keys[is_cold & is_reservation].tolist()))
+        indexes = np.flatnonzero(is_reservation & np.isin(keys, affected_keys))
+        is_continuation = requests["route_mask"] == CONTINUES_BATCH_MASK
+        for index, key in zip(indexes.tolist(), keys[indexes].tolist(), strict=True):
+            if is_cold[index] or (is_continuation[index] and key in waiting_keys):
+                is_cold[index] = True
+                waiting_keys.add(key)
+            else:
+                waiting_keys.discard(key)
+        self._waiting_keys = waiting_keys
 
     def _queue_requests(self, cold: Records) -> None:
         expiry_seconds = self._host.get_monotonic_seconds() + self._max_wait_seconds
