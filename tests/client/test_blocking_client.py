@@ -91,12 +91,18 @@ def test_replacement_is_acknowledged_only_if_the_call_returns(credentials, event
     assert read_event(events) == "acknowledgement"
 
 
-def request_shift(client, shift_id=OLD_ID):
+def request_shift(client, shift_id=OLD_ID, replaces=None):
     start = datetime.now(UTC) + timedelta(hours=1)
     end = start + timedelta(minutes=5)
     client.request_shift(
         ShiftRequest(
-            source="north", destination="south", power_kw=1, start=start, end=end, id=shift_id
+            source="north",
+            destination="south",
+            power_kw=1,
+            start=start,
+            end=end,
+            id=shift_id,
+            replaces=replaces,
         )
     )
 
@@ -269,3 +275,28 @@ def test_shift_that_two_processes_requested_waits_for_both_callbacks(credentials
             assert_no_event(events)
             stop_event.set()
             assert read_event(events) == "acknowledgement"
+
+
+@pytest.mark.parametrize("trigger", ["eviction", "replacement"])
+def test_parent_waits_for_the_callback_of_the_requester(credentials, events, monkeypatch, trigger):
+    def book_shifts():
+        request_shift(client)
+        for _ in range(300 if trigger == "eviction" else 0):
+            request_shift(client, create_shift_id())
+        events.put("response")
+
+    def stop_load(_shift):
+        if os.getpid() != process_id:
+            stop_event.wait(30)
+
+    monkeypatch.setattr("cerise.client.ownership._BUCKET_COUNT", 1)
+    process_id, stop_event = os.getpid(), CONTEXT.Event()
+    with Client(*credentials, on_revocation=stop_load) as client, fork_worker(book_shifts):
+        assert read_event(events) == "response"
+        if trigger == "eviction":
+            push_revocation(client)
+        else:
+            request_shift(client, create_shift_id(), replaces=OLD_ID)
+        assert_no_event(events, 1)
+        stop_event.set()
+        assert read_event(events) == "acknowledgement"

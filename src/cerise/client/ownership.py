@@ -7,6 +7,9 @@ the callback has returned in every other process that requested the shift.
 The processes inherit a file in memory. Each records its requests in a table of that file, and holds
 POSIX locks on one byte for the table and on one for each subscription. A child does not inherit
 these locks, and the kernel releases them when the process ends.
+
+A process that has evicted entries holds another lock for each region of its requests. An owner that
+did not request a shift also waits for the callback in these processes.
 """
 
 import contextlib
@@ -17,6 +20,7 @@ import os
 import weakref
 import zlib
 from collections.abc import Iterator
+from typing import Literal
 
 from cerise.client.forks import get_fork_depth
 from cerise.runtime.lock import find_lock_holder
@@ -26,10 +30,12 @@ _ENTRY_SIZE = 16
 _BUCKET_SIZE = 256 * _ENTRY_SIZE
 _BUCKET_COUNT = 1024
 _TABLE_SIZE = _BUCKET_COUNT * _BUCKET_SIZE
+# "notified" is "stopped" for a shift whose request is not in the table.
+_EntryState = Literal["running", "stopped", "notified"]
 
 
-def _encode_entry(process_id: int, region_index: int, shift_id: str, is_stopped: bool) -> bytes:
-    text = f"{process_id} {region_index} {shift_id} {is_stopped}"
+def _encode_entry(process_id: int, region_index: int, shift_id: str, state: _EntryState) -> bytes:
+    text = f"{process_id} {region_index} {shift_id} {state}"
     return hashlib.blake2s(text.encode(), digest_size=_ENTRY_SIZE).digest()
 
 
@@ -40,6 +46,10 @@ def _get_bucket_offset(table_index: int, shift_id: str) -> int:
 def _get_subscription_offset(region_index: int) -> int:
     """Return the lock offset for fork depth 0. A table's lock offset is its index."""
     return (region_index + 1) << 32
+
+
+def _get_eviction_offset(region_index: int, table_index: int) -> int:
+    return _get_subscription_offset(region_index) + (1 << 31) + table_index
 
 
 class OwnershipFile:
@@ -75,6 +85,8 @@ class ShiftOwnership:
         self._file = file
         self._process_id = os.getpid()
         self._region_indexes: set[int] = set()
+        self._requested_indexes: set[int] = set()
+        self._evicted_indexes: set[int] = set()
         self._write_offsets: dict[int, int] = {}
         for self._table_index in itertools.count():
             with contextlib.suppress(BlockingIOError, PermissionError):
@@ -89,39 +101,67 @@ class ShiftOwnership:
 
     def record_request(self, region_index: int, shift_id: str) -> None:
         """Call this before the request is sent."""
-        bucket_offset = _get_bucket_offset(self._table_index, shift_id)
-        offset = self._write_offsets.get(bucket_offset, 0)
-        entry = _encode_entry(self._process_id, region_index, shift_id, is_stopped=False)
-        os.pwrite(self._file.descriptor, entry, bucket_offset + offset)
-        self._write_offsets[bucket_offset] = (offset + _ENTRY_SIZE) % _BUCKET_SIZE
+        self._requested_indexes.add(region_index)
+        self._append_entry(region_index, shift_id, "running")
 
     def record_stop(self, region_index: int, shift_id: str) -> bool:
         """Record that this process runs no load under the shift. Return whether it requested it."""
-        running_entry = _encode_entry(self._process_id, region_index, shift_id, is_stopped=False)
-        stopped_entry = _encode_entry(self._process_id, region_index, shift_id, is_stopped=True)
+        running_entry = _encode_entry(self._process_id, region_index, shift_id, "running")
+        stopped_entry = _encode_entry(self._process_id, region_index, shift_id, "stopped")
         offset = _get_bucket_offset(self._table_index, shift_id)
         bucket = os.pread(self._file.descriptor, _BUCKET_SIZE, offset)
         if running_entry in bucket:
             bucket = bucket.replace(running_entry, stopped_entry)
             os.pwrite(self._file.descriptor, bucket, offset)
-        return stopped_entry in bucket
+        if stopped_entry in bucket:
+            return True
+        if (
+            region_index in self._evicted_indexes
+            and _encode_entry(self._process_id, region_index, shift_id, "notified") not in bucket
+        ):
+            self._append_entry(region_index, shift_id, "notified")
+        return False
 
     def can_acknowledge(self, region_index: int, shift_id: str) -> bool:
-        """Call this only after the callback has returned: it also records the stop."""
-        descriptor, depth = self._file.descriptor, get_fork_depth()
-        is_owner = (
-            self.record_stop(region_index, shift_id)
-            or depth == 0
-            or find_lock_holder(descriptor, _get_subscription_offset(region_index), depth) is None
-        )
-        return is_owner and not any(
-            _encode_entry(process_id, region_index, shift_id, is_stopped=False)
-            in os.pread(descriptor, _BUCKET_SIZE, _get_bucket_offset(table_index, shift_id))
-            for table_index, process_id in self._list_other_tables()
+        """Call this only after the callback or replacement has returned: it records the stop."""
+        is_requester = self.record_stop(region_index, shift_id)
+        return (is_requester or self._has_lowest_depth(region_index)) and not any(
+            self._may_run_load(table, region_index, shift_id, is_requester)
+            for table in self._list_other_tables()
         )
 
     def release_locks(self) -> None:
         fcntl.lockf(self._file.descriptor, fcntl.LOCK_UN)
+
+    def _append_entry(self, region_index: int, shift_id: str, state: _EntryState) -> None:
+        descriptor = self._file.descriptor
+        bucket_offset = _get_bucket_offset(self._table_index, shift_id)
+        offset = self._write_offsets.get(bucket_offset, 0)
+        if offset >= _BUCKET_SIZE:
+            for index in self._requested_indexes - self._evicted_indexes:
+                lock_offset = _get_eviction_offset(index, self._table_index)
+                fcntl.lockf(descriptor, fcntl.LOCK_SH, 1, lock_offset)
+                self._evicted_indexes.add(index)
+        entry = _encode_entry(self._process_id, region_index, shift_id, state)
+        os.pwrite(descriptor, entry, bucket_offset + offset % _BUCKET_SIZE)
+        self._write_offsets[bucket_offset] = offset + _ENTRY_SIZE
+
+    def _has_lowest_depth(self, region_index: int) -> bool:
+        """Return whether no subscriber to the region has a lower fork depth."""
+        offset, depth = _get_subscription_offset(region_index), get_fork_depth()
+        return depth == 0 or find_lock_holder(self._file.descriptor, offset, depth) is None
+
+    def _may_run_load(
+        self, table: tuple[int, int], region_index: int, shift_id: str, ignores_evictions: bool
+    ) -> bool:
+        """Return whether to wait for the process of `table`, an item of `_list_other_tables`."""
+        descriptor, (table_index, process_id) = self._file.descriptor, table
+        bucket = os.pread(descriptor, _BUCKET_SIZE, _get_bucket_offset(table_index, shift_id))
+        for state in ("running", "stopped", "notified"):
+            if _encode_entry(process_id, region_index, shift_id, state) in bucket:
+                return state == "running"
+        lock_offset = _get_eviction_offset(region_index, table_index)
+        return not ignores_evictions and find_lock_holder(descriptor, lock_offset, 1) is not None
 
     def _list_other_tables(self) -> Iterator[tuple[int, int]]:
         """Yield the table index and the ID of each other process that has an open client."""

@@ -215,8 +215,8 @@ class RevocationHandler:
                 self.handle_revocation(shift)
 
     def _acknowledge_replacement(self, key: ShiftKey, successor_key: ShiftKey) -> None:
-        self._successors.setdefault(key, successor_key)
-        self._queue_acknowledgement(key)
+        if self._acknowledge_or_postpone(key):
+            self._successors.setdefault(key, successor_key)
 
     async def _poll_deliveries(self) -> None:
         while self._undelivered:
@@ -284,11 +284,16 @@ class RevocationHandler:
             # The delay occupies no worker, so failing callbacks cannot block the others.
             self.start_task(key, lambda: self._repeat_callback(callback, shift))
         else:
-            if self.can_acknowledge(key):
-                self._queue_acknowledgement(key)
-            else:
-                self._postponed_keys.add(key)
-                self.start_task(self._acknowledge_postponed, self._acknowledge_postponed)
+            self._acknowledge_or_postpone(key)
+
+    def _acknowledge_or_postpone(self, key: ShiftKey) -> bool:
+        """Return whether the acknowledgement was queued."""
+        if self.can_acknowledge(key):
+            self._queue_acknowledgement(key)
+            return True
+        self._postponed_keys.add(key)
+        self.start_task(self._acknowledge_postponed, self._acknowledge_postponed)
+        return False
 
     async def _acknowledge_postponed(self) -> None:
         while self._postponed_keys:
