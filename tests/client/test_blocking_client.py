@@ -300,3 +300,28 @@ def test_parent_waits_for_the_callback_of_the_requester(credentials, events, mon
         assert_no_event(events, 1)
         stop_event.set()
         assert read_event(events) == "acknowledgement"
+
+
+def test_child_with_the_creators_process_id_starts_a_thread(credentials, events):
+    def call_client():
+        with mock.patch("os.getpid", return_value=process_id):
+            client.subscribe([])
+        events.put("response")
+
+    process_id = os.getpid()
+    with Client(*credentials) as client, fork_worker(call_client):
+        assert read_event(events) == "response"
+
+
+def test_parent_subscribes_to_the_region_of_an_ended_worker(credentials, events):
+    def subscribe_region():
+        client.subscribe(["south"])
+        events.put("response")
+
+    with Client(*credentials, on_revocation=lambda _: None) as client:
+        list_subscriptions = client._get_thread().client._list_subscriptions
+        with fork_worker(subscribe_region):
+            assert read_event(events) == "response"
+            time.sleep(1.5)
+            assert list_subscriptions() == ["north"]
+        wait_until(lambda: list_subscriptions() == ["north", "south"], 10)

@@ -1,13 +1,16 @@
 """Commands and clients that start from the previous manifest see an added region."""
 
+import asyncio
 import shutil
 
 import pytest
 
-from cerise.client import Client
+from cerise.client import AsyncClient, Client
 from cerise.cluster.local import LocalCluster
 from cerise.config.alliance import load_alliance
+from cerise.errors import UnknownNameError
 from cerise.identity.principal import TokenRole
+from cerise.protocol.control import ShiftFilter
 from tests.gateway.support import TIMEOUT_SECONDS, allocate_start, create_request
 from tests.support.clusters import (
     format_topology,
@@ -83,3 +86,45 @@ def test_lookup_finds_the_shift(grid, run_command):
 def test_export_has_the_new_region(run_command, options):
     rows = run_command(TokenRole.OPERATOR, "shift", "export", *options)["rows"]
     assert [(row["source"], row["energy_mwh"]) for row in rows] == [("east", 1.0)]
+
+
+def test_client_subscribes_to_the_new_region(grid):
+    cluster, old_path, *_ = grid
+    token = issue_test_token(cluster)
+    with Client(
+        load_alliance(old_path),
+        token,
+        on_revocation=lambda _: None,
+        timeout_seconds=TIMEOUT_SECONDS,
+    ) as client:
+        client.subscribe(iter(["east"]))
+        wait_until(lambda: client._get_thread().client.is_connected("east"))
+        with pytest.raises(UnknownNameError):
+            client.subscribe(["west"])
+
+
+@pytest.mark.xfail(
+    raises=UnknownNameError, strict=True, reason="a synchronous method cannot fetch the manifest"
+)
+def test_async_client_subscribes_to_the_new_region(grid):
+    async def subscribe_region():
+        async with AsyncClient(
+            load_alliance(old_path), token, on_revocation=lambda _: None
+        ) as client:
+            client.subscribe(["east"])
+
+    cluster, old_path, *_ = grid
+    token = issue_test_token(cluster)
+    asyncio.run(subscribe_region())
+
+
+def test_scan_accepts_the_new_name(grid):
+    async def scan_region():
+        async with AsyncClient(
+            load_alliance(old_path), token, timeout_seconds=TIMEOUT_SECONDS
+        ) as client:
+            return [page async for page in client.scan_pages("east", ShiftFilter())]
+
+    cluster, old_path, *_ = grid
+    token = issue_test_token(cluster, TokenRole.OPERATOR)
+    assert len(asyncio.run(scan_region())) == 1

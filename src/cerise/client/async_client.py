@@ -348,7 +348,7 @@ class AsyncClient:
         self, region: str, shift_filter: control.ShiftFilter
     ) -> AsyncIterator[control.ShiftPage]:
         """Like `scan_shifts`, with the terms of each page's rows."""
-        channel = self._get_channel(self._tracker.codec.get_region_index(region))
+        channel = self._get_channel(await self._resolve_region_index(region))
         page = control.ShiftPage(b"", b"", has_more=True)
         while page.has_more:
             call = control.ScanShifts(filter=shift_filter, cursor=page.next_cursor)
@@ -375,6 +375,10 @@ class AsyncClient:
         """Return the state of the region's replicas, and the counters of one of its gateways."""
         channel = self._get_channel(self._tracker.codec.get_region_index(region))
         return await channel.call(control.GetStatus(), RegionHealth, self.timeout_seconds)
+
+    @_repeat_for_new_names
+    async def _resolve_region_index(self, region: str) -> int:
+        return self._tracker.codec.get_region_index(region)
 
     def _select_regions(self, source: str | None) -> Sequence[int]:
         """Also ask their gateways for the manifest, which then arrives before any response."""

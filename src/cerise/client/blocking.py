@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 from cerise.client.async_client import DEFAULT_TIMEOUT_SECONDS, AsyncClient
-from cerise.client.forks import ForkSelector, fork_lock
+from cerise.client.forks import ForkSelector, fork_lock, get_fork_depth
 from cerise.client.ownership import OwnershipFile, ShiftOwnership
 from cerise.client.revocations import ResultDelivery, ShiftKey, current_delivery
 from cerise.concurrency import cancel_tasks
@@ -23,6 +23,12 @@ from cerise.protocol.shifts import RequestFields, Shift, format_shift_id
 
 _Parameters = ParamSpec("_Parameters")
 _Result = TypeVar("_Result")
+_ADOPTION_POLL_SECONDS = 1.0
+
+
+def _get_process_key() -> tuple[int, int]:
+    """Distinguish this process from its ancestors. It may reuse the ID of one that has ended."""
+    return os.getpid(), get_fork_depth()
 
 
 def _create_blocking_method(
@@ -75,11 +81,32 @@ class _ProcessClient(AsyncClient):
         self.adopt_alliance(parent.alliance)
         self._subscribed_indexes |= parent._subscribed_indexes
 
+    async def __aenter__(self) -> Self:
+        await super().__aenter__()
+        self._revocations.start_task(self._adopt_regions, self._adopt_regions)
+        return self
+
+    async def subscribe_regions(self, regions: Iterable[str]) -> None:
+        """Like `subscribe`, but look for a newer manifest before a name is refused."""
+        for name in regions:
+            self._subscribe_region(await self._resolve_region_index(name))
+
     async def close(self) -> None:
         await super().close()
         if self._ownership is not None:
             self._ownership.release_locks()
             self._ownership = None
+
+    async def _adopt_regions(self) -> None:
+        """Subscribe to the regions whose subscribers have all ended or closed their clients."""
+        while (ownership := self._ownership) is not None:
+            await asyncio.sleep(_ADOPTION_POLL_SECONDS)
+            for index in ownership.list_adoptable_regions(self._principal.region_index):
+                if index >= len(self.alliance.topology.regions):
+                    await self.refresh_manifest()
+                elif self._revocations.callback is not None:
+                    # It is None during `close`, which a subscription would undo.
+                    self._subscribe_region(index)
 
     def _can_acknowledge(self, key: ShiftKey) -> bool:
         region_index = self._tracker.codec.get_region_index(key[0] or "")
@@ -103,7 +130,7 @@ class _ProcessClient(AsyncClient):
 class _ClientThread:
     """Runs an AsyncClient's event loop."""
 
-    def __init__(self, client: AsyncClient) -> None:
+    def __init__(self, client: _ProcessClient) -> None:
         self.client = client
         self._selector = ForkSelector()
         self._loop = asyncio.SelectorEventLoop(self._selector)
@@ -181,7 +208,7 @@ class Client:
             "timeout_seconds": timeout_seconds,
         }
         # A forked child keeps its parent's entry, whose finalizers would disturb shared sockets.
-        self._threads_by_process: dict[int, _ClientThread] = {}
+        self._threads_by_process: dict[tuple[int, int], _ClientThread] = {}
         self._ownership_file = None if on_revocation is None else OwnershipFile()
         self._start_thread().entry.result()
 
@@ -198,17 +225,12 @@ class Client:
 
     def subscribe(self, regions: Iterable[str]) -> None:
         """See `AsyncClient.subscribe`."""
-
         thread = self._get_thread()
-
-        async def subscribe_regions() -> None:
-            thread.client.subscribe(regions)
-
-        thread.run_coroutine(subscribe_regions())
+        thread.run_coroutine(thread.client.subscribe_regions(regions))
 
     def close(self) -> None:
         """Close the connections and stop the thread. Calls in progress raise CancelledError."""
-        if thread := self._threads_by_process.get(os.getpid()):
+        if thread := self._threads_by_process.get(_get_process_key()):
             thread.stop()
 
     def __enter__(self) -> Self:
@@ -218,11 +240,11 @@ class Client:
         self.close()
 
     def _get_thread(self) -> _ClientThread:
-        return self._threads_by_process.get(os.getpid()) or self._start_thread()
+        return self._threads_by_process.get(_get_process_key()) or self._start_thread()
 
     def _start_thread(self) -> _ClientThread:
         with fork_lock:
-            if os.getpid() not in self._threads_by_process:
+            if _get_process_key() not in self._threads_by_process:
                 client = _ProcessClient(*self._arguments, **self._options)
                 if parent_thread := next(reversed(self._threads_by_process.values()), None):
                     client.inherit_state(parent_thread.client)
@@ -230,5 +252,5 @@ class Client:
                     if not self._ownership_file.is_open:
                         self._ownership_file = OwnershipFile()
                     client.track_ownership(self._ownership_file)
-                self._threads_by_process[os.getpid()] = _ClientThread(client)
-            return self._threads_by_process[os.getpid()]
+                self._threads_by_process[_get_process_key()] = _ClientThread(client)
+            return self._threads_by_process[_get_process_key()]

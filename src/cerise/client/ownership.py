@@ -8,6 +8,8 @@ The processes inherit a file in memory. Each records its requests in a table of 
 POSIX locks on one byte for the table and on one for each subscription. A child does not inherit
 these locks, and the kernel releases them when the process ends.
 
+The file's header has a flag for each region to which any process has subscribed.
+
 A process that has evicted entries holds another lock for each region of its requests. An owner that
 did not request a shift also waits for the callback in these processes.
 """
@@ -23,6 +25,7 @@ from collections.abc import Iterator
 from typing import Literal
 
 from cerise.client.forks import get_fork_depth
+from cerise.config.topology import MAX_REGION_COUNT
 from cerise.runtime.lock import find_lock_holder
 
 # A table is a hash table whose buckets are ring buffers. It retains about 200,000 requests.
@@ -30,6 +33,9 @@ _ENTRY_SIZE = 16
 _BUCKET_SIZE = 256 * _ENTRY_SIZE
 _BUCKET_COUNT = 1024
 _TABLE_SIZE = _BUCKET_COUNT * _BUCKET_SIZE
+# At least MAX_REGION_COUNT. It keeps the buckets aligned to pages.
+_HEADER_SIZE = _BUCKET_SIZE
+_MAX_DEPTH = 1 << 31
 # "notified" is "stopped" for a shift whose request is not in the table.
 _EntryState = Literal["running", "stopped", "notified"]
 
@@ -40,7 +46,8 @@ def _encode_entry(process_id: int, region_index: int, shift_id: str, state: _Ent
 
 
 def _get_bucket_offset(table_index: int, shift_id: str) -> int:
-    return table_index * _TABLE_SIZE + zlib.crc32(shift_id.encode()) % _BUCKET_COUNT * _BUCKET_SIZE
+    bucket_index = zlib.crc32(shift_id.encode()) % _BUCKET_COUNT
+    return _HEADER_SIZE + table_index * _TABLE_SIZE + bucket_index * _BUCKET_SIZE
 
 
 def _get_subscription_offset(region_index: int) -> int:
@@ -49,7 +56,7 @@ def _get_subscription_offset(region_index: int) -> int:
 
 
 def _get_eviction_offset(region_index: int, table_index: int) -> int:
-    return _get_subscription_offset(region_index) + (1 << 31) + table_index
+    return _get_subscription_offset(region_index) + _MAX_DEPTH + table_index
 
 
 class OwnershipFile:
@@ -97,7 +104,24 @@ class ShiftOwnership:
         if region_index not in self._region_indexes:
             offset = _get_subscription_offset(region_index) + get_fork_depth()
             fcntl.lockf(self._file.descriptor, fcntl.LOCK_SH, 1, offset)
+            os.pwrite(self._file.descriptor, b"\x01", region_index)
             self._region_indexes.add(region_index)
+
+    def list_adoptable_regions(self, home_index: int) -> list[int]:
+        """Return the regions that lost all subscribers, if no open client has a lower fork depth.
+
+        Every open client subscribes to the region `home_index`.
+        """
+        if not (self._file.is_open and self._has_lowest_depth(home_index)):
+            return []
+        descriptor = self._file.descriptor
+        return [
+            index
+            for index, flag in enumerate(os.pread(descriptor, MAX_REGION_COUNT, 0))
+            if flag
+            and index not in self._region_indexes
+            and find_lock_holder(descriptor, _get_subscription_offset(index), _MAX_DEPTH) is None
+        ]
 
     def record_request(self, region_index: int, shift_id: str) -> None:
         """Call this before the request is sent."""
