@@ -1,4 +1,7 @@
-"""A forced recovery applies a cut-off leader's entries, which its successor had replaced."""
+"""A forced recovery applies a cut-off leader's entries, which its successor had replaced.
+
+That takes a disk from before cluster version 5, whose entries record no commit index.
+"""
 
 import pytest
 
@@ -225,3 +228,21 @@ def test_committed_time_replaces_that_of_an_uncommitted_cancellation():
     resend_records(grid)
 
     assert read_export(north.machine) == expected
+
+
+@pytest.mark.xfail(reason="no merge removes an ending", raises=AssertionError, strict=True)
+def test_uncommitted_acceptance_of_a_refused_replacement_keeps_the_old_shift():
+    grid = ScriptedGrid()
+    north, _, south = grid.regions
+    base = grid.book_shift(north, south, 300_000)
+    replacement = grid.create_request(SOUTH, 1000, replaces=base)
+    north.submit(replacement)
+    with Survivor(north) as survivor:
+        collect_votes(grid)
+    north.time_out(replacement)
+    grid.exchange_messages()
+
+    survivor.force_recovery()
+    resend_records(grid)
+
+    assert north.get_status(base) == Status.ACCEPTED

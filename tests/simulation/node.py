@@ -12,7 +12,14 @@ from cerise.raft.core.log import HardState, LogWrite
 from cerise.raft.core.messages import BaseMessage, DiskState, Message
 from cerise.raft.driver.loop import RaftLoop
 from cerise.raft.member.member import RaftMember
-from cerise.raft.storage.force_recovery import create_forced_state
+from cerise.raft.storage.force_recovery import (
+    MAX_CACHED_BYTES,
+    CommitRecordDecoder,
+    create_forced_state,
+    create_forced_write,
+)
+from cerise.raft.storage.snapshots import SnapshotStore
+from cerise.raft.storage.startup import load_state
 from tests.simulation.checker import CheckedApplication
 from tests.simulation.disk import DiskImage, SimulatedCrash, SimulatedDisk
 
@@ -206,13 +213,14 @@ class SimulatedNode:
             data[offset] ^= 1
             self.files[name] = bytes(self.simulation.random.choice([data, data[:offset]]))
 
-    def force_recover(self) -> None:
+    def force_recover(self, decode_commit_record: CommitRecordDecoder | None = None) -> None:
         """Do what `cerise node force-recover` does to a stopped node."""
         self.crash()
         self.disk.image.log_corruption = None
-        writes = self.disk.image.writes
+        hard_state, log, *_ = load_state(self.disk, SnapshotStore(self.disk), MAX_CACHED_BYTES)
         now_seconds = self.get_wall_time_ms() / 1000
-        writes.append(LogWrite(create_forced_state(writes[-1].hard_state, now_seconds)))
+        hard_state = create_forced_state(hard_state, now_seconds)
+        self.disk.image.writes.append(create_forced_write(hard_state, log, decode_commit_record))
         self.has_lost_data = False
 
     def _run(

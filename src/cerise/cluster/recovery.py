@@ -70,13 +70,19 @@ def recover_group(
     peers = [peer for peer in _list_members(context) if peer != node]
     if discard_log and node.role is not Role.REPLICA:
         raise InputError(f"no other group can rebuild the log of {node.name}; omit --discard-log")
+    # It imports Numba, which would delay the other `cerise node` commands.
+    from cerise.reservations.state.batch import decode_commit_record
+
     with lock_node_directory(directory):
         check_data_owner(directory)
         if is_confirmed:
             asyncio.run(_check_peers_are_stopped(context, peers))
             asyncio.run(_install_latest_manifest(context))
         report = force_recover(
-            directory.raft_directory, is_dry_run=not is_confirmed, discard_log=discard_log
+            directory.raft_directory,
+            is_dry_run=not is_confirmed,
+            discard_log=discard_log,
+            decode_commit_record=decode_commit_record if node.role is Role.REPLICA else None,
         )
     return report, [peer.name for peer in peers]
 

@@ -12,6 +12,7 @@ from cerise.protocol.codes import INTERVAL_MS, Kind, Status
 from cerise.reservations.records import (
     join_rows,
 )
+from cerise.reservations.state.batch import decode_commit_record
 from cerise.reservations.store.sealed_file import SealedFile, UnreadableFileError
 from tests.reservations.exports import check_totals
 from tests.reservations.simulation.clients import ControlRoom, Gateway, History, SiteShift
@@ -168,7 +169,7 @@ class SimulatedGrid:
         # Answers that the lost log has already sent arrive before the recovery begins.
         self.simulation.run_for(4 * self.simulation.network.local_latency_seconds)
         survivor.restore_old_disk(old_disk)
-        survivor.force_recover()
+        survivor.force_recover(decode_commit_record)
         survivor.start()
         group.checker.discard_entries_after(survivor.raft.state.log.base.log_index)
         for node in group.nodes:

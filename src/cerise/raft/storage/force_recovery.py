@@ -2,25 +2,42 @@
 
 import shutil
 import time
+from collections.abc import Callable
 from pathlib import Path
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from cerise.errors import StorageError
 from cerise.files import sync_directory
-from cerise.raft.core.log import HardState
-from cerise.raft.core.messages import DiskState
+from cerise.raft.core.log import HardState, LogWrite, RaftLog
+from cerise.raft.core.messages import MAX_ENTRY_BYTES, DiskState, Record
 from cerise.raft.storage.directory import MemberDirectory
 from cerise.raft.storage.inspection import (
     CorruptFileError,
     StorageReport,
     check_log_exists,
-    inspect_storage,
+    read_storage,
 )
-from cerise.raft.storage.segments import append_hard_state, replay_segments
+from cerise.raft.storage.segments import append_hard_state, append_write, replay_segments
 
 # 2025-01-01T00:00:00Z. Epochs counted in seconds from here fit 31 bits until 2093.
 _EPOCH_ORIGIN_SECONDS = 1_735_689_600
+# Enough for the last payload and the empty entries after it.
+MAX_CACHED_BYTES = 4 * MAX_ENTRY_BYTES
+
+
+class CommitRecord(NamedTuple):
+    """What the payload of an entry records of the entries before it."""
+
+    # The commit index of the leader that proposed the entry.
+    commit_index: int
+    # A payload that records the same index and decides nothing.
+    empty_payload: bytes
+
+
+# Returns None for a payload that records no commit index.
+CommitRecordDecoder = Callable[[bytes], CommitRecord | None]
 
 
 def create_forced_state(hard_state: HardState, now_seconds: float) -> HardState:
@@ -32,14 +49,38 @@ def create_forced_state(hard_state: HardState, now_seconds: float) -> HardState:
     return replace(hard_state, epoch=epoch, disk_state=DiskState.FORCED)
 
 
+def create_forced_write(
+    hard_state: HardState, log: RaftLog, decode_commit_record: CommitRecordDecoder | None
+) -> LogWrite:
+    """Return a write of `hard_state` that drops the entries which `log` does not show as committed.
+
+    A later leader may have replaced them, and have told its clients the opposite.
+    """
+    records, _ = log.get_records(log.first_cached_index, MAX_CACHED_BYTES)
+    payload = next((record.payload for record in reversed(records) if record.payload), None)
+    commit_record = decode_commit_record(payload) if decode_commit_record and payload else None
+    if commit_record is None:
+        return LogWrite(hard_state)
+    # A snapshot has only committed entries.
+    end = log.get_position(max(commit_record.commit_index, log.base.log_index))
+    # Without this entry, a repeated recovery would find an earlier commit index.
+    record = Record(end.term, end.time_ms, commit_record.empty_payload)
+    return LogWrite(hard_state, end.log_index, end.term, [record])
+
+
 def force_recover(
-    path: Path, *, is_dry_run: bool = False, discard_log: bool = False
+    path: Path,
+    *,
+    is_dry_run: bool = False,
+    discard_log: bool = False,
+    decode_commit_record: CommitRecordDecoder | None = None,
 ) -> StorageReport:
     """Declare the stopped member's directory `path` authoritative, and return what it holds.
 
     Whatever the group acknowledged after `last_index` is lost. Every other slot must then start
     with an empty directory; the group elects a leader once all of them run. With `discard_log`
-    the log and the snapshot are set aside, and the new epoch starts empty.
+    the log and the snapshot are set aside, and the new epoch starts empty. With
+    `decode_commit_record` the log, and the report, end at the last entry known to be committed.
     """
     directory, replacement = MemberDirectory(path), MemberDirectory(path / "replacement")
     # An interrupted call may have set aside any part of the log and the snapshot.
@@ -51,8 +92,10 @@ def force_recover(
     directory.acquire()
     try:
         try:
-            report, hard_state = inspect_storage(
-                surviving_directory.path, verify_contents=not discard_log
+            report, hard_state, log = read_storage(
+                surviving_directory.path,
+                verify_contents=not discard_log,
+                max_cached_bytes=MAX_CACHED_BYTES,
             )
         except CorruptFileError as error:
             # Dropping the page could revive an older state of a shift, whose power is already free.
@@ -65,9 +108,17 @@ def force_recover(
                 f"{error}; choose another survivor, or start this node once so that it sets "
                 "the damaged part aside"
             ) from error
+        hard_state = create_forced_state(hard_state, time.time())
+        write = create_forced_write(hard_state, log, None if discard_log else decode_commit_record)
+        if write.records:
+            report = replace(
+                report,
+                last_term=write.previous_term,
+                last_index=write.previous_index,
+                last_time_ms=write.records[0].time_ms,
+            )
         if is_dry_run:
             return report
-        hard_state = create_forced_state(hard_state, time.time())
         if discard_log:
             replacement.create()
             append_hard_state(replacement.log_directory, hard_state)
@@ -82,7 +133,7 @@ def force_recover(
             sync_directory(path)
             shutil.rmtree(replacement.path)
         else:
-            append_hard_state(directory.log_directory, hard_state)
+            append_write(directory.log_directory, write)
         return replace(report, epoch=hard_state.epoch)
     finally:
         directory.release()

@@ -39,13 +39,20 @@ def inspect_storage(path: Path, *, verify_contents: bool = True) -> tuple[Storag
 
     Without `verify_contents`, the application's files may be corrupt or missing.
     """
+    return read_storage(path, verify_contents=verify_contents, max_cached_bytes=0)[:2]
+
+
+def read_storage(
+    path: Path, *, verify_contents: bool, max_cached_bytes: int
+) -> tuple[StorageReport, HardState, RaftLog]:
+    """Like `inspect_storage`, and also return the log with `max_cached_bytes` of its payloads."""
     directory = MemberDirectory(path)
     hard_state = HardState()
     log = RaftLog()
     for _, frames in replay_segments(directory.log_directory):
         for frame in frames:
             hard_state = frame.write.hard_state
-            log.replay_write(frame.write, max_cached_bytes=0)
+            log.replay_write(frame.write, max_cached_bytes)
     store = SnapshotStore(directory)
     try:
         metadata = store.read_metadata()
@@ -74,4 +81,4 @@ def inspect_storage(path: Path, *, verify_contents: bool = True) -> tuple[Storag
         snapshot_index=position.log_index,
         snapshot_file_count=len(files),
     )
-    return report, hard_state
+    return report, hard_state, log

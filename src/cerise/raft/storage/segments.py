@@ -122,16 +122,21 @@ def replay_segments(log_directory: Path) -> Iterator[tuple[Segment, list[Frame]]
 
 def append_hard_state(log_directory: Path, hard_state: HardState) -> None:
     """Record `hard_state` in a new segment of a log that no member has open."""
+    append_write(log_directory, LogWrite(hard_state))
+
+
+def append_write(log_directory: Path, write: LogWrite) -> None:
+    """Record `write` in a new segment of a log that no member has open."""
     sequence = 1
     frame_number = 0
     for segment, frames in replay_segments(log_directory):
         sequence = segment.header.sequence + 1
         if frames:
             frame_number = frames[-1].number + 1
-    # It may be past a lost end of the log, and would then override `hard_state` at the next start.
+    # It may be past a lost end of the log, and would then override the hard state at the next start.
     (log_directory / END_MARKER_NAME).unlink(missing_ok=True)
     segment = create_segment(log_directory, sequence, 2 * HEADER_BYTES)
-    frame = encode_frame(LogWrite(hard_state))
+    frame = encode_frame(write)
     seal_frame(frame, segment.header.salt, frame_number)
     descriptor = os.open(segment.path, os.O_WRONLY | os.O_DSYNC)
     try:

@@ -7,6 +7,7 @@ from collections.abc import Callable, Mapping, Sequence
 import numpy as np
 
 from cerise.config.alliance import Alliance, Role
+from cerise.config.cluster_version import CLUSTER_VERSION_5
 from cerise.protocol.codes import NO_DIRECTION, Kind, Reason, Status
 from cerise.protocol.control import ChangeResult, LineChange
 from cerise.protocol.records import (
@@ -108,6 +109,8 @@ class RegionLeader:
         self._is_periodic_entry_due = True
         # Messages that nobody awaits get an entry of their own only at this time.
         self._message_deadline_seconds = math.inf
+        # If no other entry has recorded the commit of the last operations by this time, one is due.
+        self._commit_record_deadline_seconds = math.inf
         self.update_alliance(alliance)
 
     def update_alliance(self, alliance: Alliance) -> None:
@@ -225,7 +228,7 @@ class RegionLeader:
         if self.clock_state == "unknown":
             return None
         include_empty, self._is_periodic_entry_due = self._is_periodic_entry_due, False
-        self._message_deadline_seconds = math.inf
+        self._message_deadline_seconds = self._commit_record_deadline_seconds = math.inf
         chunks, deferred_sequences, resumptions = self._take_messages(include_empty)
         directives = self._cold_directives.exchange_directives(self._directives)
         self._directives = []
@@ -263,6 +266,7 @@ class RegionLeader:
             resumptions,
             not self._has_proposed,
             self._invalid_changes,
+            self._raft.state.commit_index if self._entry_version >= CLUSTER_VERSION_5 else 0,
         )
         self._changes, self._invalid_changes = [], []
         self._has_proposed = True
@@ -287,6 +291,8 @@ class RegionLeader:
             self._change_callbacks.popleft()[1](result)
         for _ in batch.invalid_changes:
             self._invalid_callbacks.popleft()[1](True)
+        if batch.commit_index != 0 and (batch.invalid_changes or batch.count_operations() > 0):
+            self._commit_record_deadline_seconds = self._host.get_monotonic_seconds() + TICK_SECONDS
         self._has_applied = True
 
     def send_stream_messages(self) -> None:
@@ -326,7 +332,7 @@ class RegionLeader:
         if now >= self._next_hint_seconds:
             self._next_hint_seconds = now + _HINT_SECONDS
             self._send_hints()
-        if now >= self._next_periodic_entry_seconds:
+        if now >= min(self._next_periodic_entry_seconds, self._commit_record_deadline_seconds):
             self._next_periodic_entry_seconds = now + _PERIODIC_ENTRY_SECONDS
             self._is_periodic_entry_due = True
         if self._directives or self._is_periodic_entry_due or now >= self._message_deadline_seconds:

@@ -15,6 +15,7 @@ from cerise.protocol.records import (
     REQUEST_DTYPE,
 )
 from cerise.raft.core.clock import ClockReading
+from cerise.raft.storage.force_recovery import CommitRecord
 from cerise.reservations.records import (
     KEY_DTYPE,
     MESSAGE_DTYPE,
@@ -151,6 +152,9 @@ class Batch(msgspec.Struct, frozen=True, array_like=True, gc=False):
     starts_term: bool = False
     # Changes that the leader answers as invalid. Release 0.3.0 ignores this element.
     invalid_changes: list[LineChange] = []
+    # The leader's commit index when it proposed this entry, or 0 before cluster version 5. A forced
+    # recovery drops the entries after the last one recorded.
+    commit_index: int = 0
 
     def count_operations(self) -> int:
         """Return a bound on the batch's new live rows, revocations and messages to one peer."""
@@ -249,3 +253,14 @@ def decode_batch(payload: bytes) -> Batch:
     return replace(
         batch, requests=version_2.convert_requests(batch.requests), directives=directives
     )
+
+
+def decode_commit_record(payload: bytes) -> CommitRecord | None:
+    """Return what a forced recovery needs of the entry `payload`, if it has a commit index."""
+    batch = decode_batch(payload)
+    if batch.commit_index == 0:
+        return None
+    # The dropped entries may include the first one with the epoch or the configuration.
+    header = batch.format_version, batch.epoch, batch.configuration, batch.unreachable_mask
+    empty_batch = Batch(*header, [], [], [], memoryview(b""), commit_index=batch.commit_index)
+    return CommitRecord(batch.commit_index, encode_batch(empty_batch))

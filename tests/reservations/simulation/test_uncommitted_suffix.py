@@ -1,0 +1,136 @@
+"""A forced recovery applies no entry that the surviving disk does not show as committed."""
+
+import pytest
+
+from cerise.protocol.codes import Kind, Status
+from tests.reservations.exports import read_export
+from tests.reservations.simulation.grid import START_INTERVAL, SimulatedGrid
+from tests.reservations.support import CENTRAL, NORTH, change_fields
+
+
+@pytest.fixture(params=range(3))
+def grid(request):
+    return SimulatedGrid(request.param)
+
+
+def request_running_shift(grid, power_kw=300_000, **options):
+    return grid.request_shift(NORTH, CENTRAL, power_kw, START_INTERVAL, **options)
+
+
+def wait_until_prepare_is_sent(grid):
+    grid.simulation.run_for(0.012)
+    assert len(grid.get_machine(NORTH).select_pending_shifts()) == 1
+
+
+def partition_leader(grid):
+    """Partition north's leader from its followers only, and return it."""
+    group = grid.groups[NORTH]
+    leader = group.get_leader()
+    followers = [node.name for node in group.nodes if node is not leader]
+    grid.simulation.network.partition([leader.name], followers)
+    return leader
+
+
+def recover_north(grid, survivor):
+    grid.force_recovery(NORTH, survivor, survivor.copy_disk())
+    grid.simulation.network.heal()
+    grid.simulation.run_for(4)
+    machine = grid.get_machine(NORTH)
+    assert machine.streams.get_own_epoch() > 0
+    assert machine.get_register("rebuilding_mask") == 0
+
+
+def read_exports(grid):
+    return [read_export(machine) for machine in grid.list_newest_machines()]
+
+
+def test_uncommitted_acceptance_of_a_refused_replacement_keeps_the_old_shift(grid):
+    base = request_running_shift(grid)
+    grid.simulation.run_for(0.2)
+    replacement = request_running_shift(grid, 1000, replaces=base.request)
+    wait_until_prepare_is_sent(grid)
+    survivor = partition_leader(grid)
+    grid.simulation.network.partition(
+        [node.name for node in grid.groups[NORTH].nodes if node is not survivor],
+        [node.name for node in grid.groups[CENTRAL].nodes],
+    )
+    grid.simulation.run_for(2)
+    assert replacement.last_status == Status.REFUSED
+    expected = read_exports(grid)
+
+    grid.history.excuse_lost_responses(NORTH)
+    recover_north(grid, survivor)
+
+    assert base.statuses == {Status.ACCEPTED}
+    assert read_exports(grid) == expected
+
+
+def test_later_uncommitted_acceptance_of_a_paused_leader_changes_no_export(grid):
+    shift = request_running_shift(grid)
+    wait_until_prepare_is_sent(grid)
+    survivor = partition_leader(grid)
+    leader = survivor.application.leader
+    take_proposal = leader.take_proposal
+    # The pause falls between closing the batch with the vote and appending it.
+    payloads = []
+    leader.take_proposal = lambda: payloads.append(take_proposal())
+    grid.simulation.run_for(0.03)
+    survivor.pause()
+    grid.simulation.run_for(2)
+    assert shift.last_status == Status.ACCEPTED
+    expected = read_exports(grid)
+    survivor.raft.state.now = grid.simulation.now
+    for payload in filter(None, payloads):
+        survivor.raft.core.leader.append_entry(payload)
+    survivor.resume()
+    grid.simulation.run_for(0.1)
+
+    recover_north(grid, survivor)
+
+    assert read_exports(grid) == expected
+
+
+def test_shift_whose_vote_never_committed_is_not_settled(grid):
+    shift = request_running_shift(grid)
+    wait_until_prepare_is_sent(grid)
+    survivor = partition_leader(grid)
+    for node in grid.groups[NORTH].nodes:
+        if node is not survivor:
+            node.crash()
+    grid.simulation.run_for(2)
+    assert shift.statuses == set()
+
+    recover_north(grid, survivor)
+
+    assert read_exports(grid) == [{}, {}, {}]
+    assert shift.statuses == {Status.REVOKED}
+
+
+def test_uncommitted_cancellation_changes_no_export(grid):
+    shift = request_running_shift(grid)
+    grid.simulation.run_for(0.2)
+    survivor = partition_leader(grid)
+    cancellation = change_fields(shift.request, kind=Kind.CANCEL)
+    survivor.application.handle_requests(0, cancellation.tobytes())
+    grid.simulation.run_for(2)
+    grid.submit(shift, Kind.CANCEL)
+    grid.simulation.run_for(1)
+    assert shift.last_status == Status.CANCELLED
+    expected = read_exports(grid)
+
+    recover_north(grid, survivor)
+
+    assert read_exports(grid) == expected
+
+
+@pytest.mark.parametrize("slot", range(3))
+def test_every_disk_keeps_a_decision_that_is_50_ms_old(grid, slot):
+    """No other region stores a refusal by the first line."""
+    shift = request_running_shift(grid, 500_000)
+    grid.simulation.run_for(0.05)
+    assert shift.last_status == Status.REFUSED
+    survivor = grid.groups[NORTH].nodes[slot]
+
+    recover_north(grid, survivor)
+
+    assert grid.get_machine(NORTH).get_register("refused_count") == 1
