@@ -28,19 +28,3 @@ def test_acknowledgement_after_a_recovery_revokes_no_accepted_shift():
     request = grid.book_shift(north, central, 1000)
     recover_without_loss(grid, north)
     assert north.submit(request, Kind.ACKNOWLEDGE_REVOCATION)["status"] == Status.ACCEPTED
-
-
-@mark_known_issue("the replacement is restored before the earlier cancellation")
-def test_rebuild_pushes_no_revocation_of_a_cancelled_shift():
-    grid = ScriptedGrid()
-    north, central, south = grid.regions
-    base = grid.book_shift(central, north, 1000)
-    snapshot = central.take_snapshot()
-    central.submit(grid.create_request(south.index, 1000, replaces=base))
-    central.submit(base, Kind.CANCEL)
-    grid.time_ms += 10
-    grid.exchange_messages()
-    force_recovery(central, snapshot)
-    resend_records(grid, excluded=[north])
-    resend_records(grid)
-    assert (central.get_status(base), central.revocations) == (Status.CANCELLED, [])

@@ -231,3 +231,18 @@ def test_restored_shifts_are_curtailed_in_the_order_of_acceptance(grid, lost_ind
 
     statuses = [grid.regions[NORTH].get_status(request) for request in (older, newer)]
     assert statuses == [Status.ACCEPTED, Status.REVOKED]
+
+
+def test_rebuild_pushes_no_revocation_of_a_cancelled_shift():
+    grid = ScriptedGrid()
+    north, central, south = grid.regions
+    base = grid.book_shift(central, north, 1000)
+    snapshot = central.take_snapshot()
+    central.submit(grid.create_request(south.index, 1000, replaces=base))
+    central.submit(base, Kind.CANCEL)
+    grid.time_ms += 10
+    grid.exchange_messages()
+    force_recovery(central, snapshot)
+    resend_records(grid, excluded=[north])
+    resend_records(grid)
+    assert (central.get_status(base), central.revocations) == (Status.CANCELLED, [])

@@ -22,6 +22,7 @@ from cerise.reservations.kernels.shifts import (
     is_flexible,
     is_holding,
     is_inherited,
+    is_unacknowledged,
     view_as_revoked,
 )
 from cerise.reservations.kernels.source_times import attach_times
@@ -180,9 +181,16 @@ def copy_to_response(response: Record, shift: Record) -> None:
 
 
 @compile_subroutine
+def is_revocation_withheld(state: State, shift: Record) -> Any:
+    """Return whether the shift is replaced, but a report may still have an earlier cancellation."""
+    is_rebuilding = state.registers[0].rebuilding_mask != 0
+    return is_rebuilding and shift.reason == Reason.REPLACED and is_unacknowledged(shift)
+
+
+@compile_subroutine
 def _may_be_outdated(state: State, shift: Record) -> Any:
     """Return whether a report that the rebuild awaits may change the shift's decision."""
-    if shift.status == Status.REFUSED:
+    if shift.status == Status.REFUSED or is_revocation_withheld(state, shift):
         return True
     for hop in range(count_hops(shift.route)):
         if state.registers[0].rebuilding_mask >> state.routing.importers[shift.route[hop]] & 1:
@@ -228,7 +236,7 @@ def respond_without_shift(
 @compile_subroutine
 def announce_revocation(state: State, shift: Record) -> None:
     outputs = state.outputs
-    if len(outputs.responses) > 0:
+    if len(outputs.responses) > 0 and not is_revocation_withheld(state, shift):
         copy_to_response(outputs.revocations[outputs.counts[0].revocation_count], shift)
         outputs.counts[0].revocation_count += 1
 

@@ -15,6 +15,7 @@ from cerise.reservations.kernels.capacity import CheckResult
 from cerise.reservations.kernels.effects import (
     announce_revocation,
     finish_message,
+    is_revocation_withheld,
     repeat_outcome,
     repeat_to_participants,
     respond_to_waiter,
@@ -173,7 +174,7 @@ def checks_peers(state: State) -> Any:
 @compile_cold_subroutine
 def _merge_at_source(state: State, shift: Record, outcome: Outcome, had_waiter: bool) -> bool:
     """Merge `outcome` and pass the result on. Return whether the shift has changed."""
-    was_revoked = shift.status == Status.REVOKED
+    was_revoked = shift.status == Status.REVOKED and not is_revocation_withheld(state, shift)
     if not merge_outcome(state, shift, outcome):
         return False
     _publish_outcome(state, shift, had_waiter, was_revoked)

@@ -283,6 +283,7 @@ class RegionLeader:
                 self._send_records(
                     gateway_index, FrameKind.REVOCATIONS, outputs.revocations[:revocation_count]
                 )
+        self._revocations.track_rebuild()
         if batch.requests:
             arrival_seconds = self._intake.finish_requests(len(batch.requests))
             if hold_count > 0:

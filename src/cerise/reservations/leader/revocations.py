@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from cerise.protocol.codes import Flag, Status
+from cerise.protocol.codes import Flag, Reason, Status
 from cerise.protocol.records import RESPONSE_DTYPE, Records, view_bytes
 from cerise.protocol.replica_wire import FrameKind
 from cerise.reservations.host import ReplicaHost
@@ -78,6 +78,15 @@ class Revocations:
         self._waiting_gateway_indexes: set[int] = set()
         self._expiry: _Scan | None = None
         self._checked_interval = -1
+        self._is_rebuilding = machine.get_register("rebuilding_mask") != 0
+
+    def track_rebuild(self) -> None:
+        """Call after each entry. The end of a rebuild sends the revocations that it withheld."""
+        is_rebuilding = self._machine.get_register("rebuilding_mask") != 0
+        if self._is_rebuilding and not is_rebuilding:
+            for gateway_index in range(len(self._machine.outputs.responses)):
+                self.synchronize_gateway(gateway_index)
+        self._is_rebuilding = is_rebuilding
 
     def synchronize_gateway(self, gateway_index: int) -> None:
         """Replace the gateway's set, from the next pass on."""
@@ -93,7 +102,11 @@ class Revocations:
             self._send_frame(FrameKind.RESET_REVOCATIONS, b"")
         if self._replay is None:
             return
-        if len(rows := self._replay.take_rows()) > 0:
+        rows = self._replay.take_rows()
+        if self._is_rebuilding:
+            # See `is_revocation_withheld`.
+            rows = rows.compress(rows["reason"] != Reason.REPLACED)
+        if len(rows) > 0:
             self._send_frame(
                 FrameKind.REVOCATIONS, view_bytes(convert_to_public(rows, RESPONSE_DTYPE))
             )
