@@ -4,6 +4,7 @@
 
 - **Cause.** A forced recovery committed the survivor's whole log, including entries that a later leader had replaced. The peers were not involved: they receive only committed state.
 - **Fix, from cluster version 5.** Each entry of a region records its leader's commit index, so every disk and backup has one. `force-recover` ends the log there, or at the snapshot if that is later, and prints that position. The dropped entries are an ordinary loss, which the rebuild handles. If no entry follows the last operations within 10 to 20 ms, the leader adds an empty one to record their commit.
+- **Failed attempt.** Dropping the entries' log time too left an isolated region without a confirmed clock, if the last committed entry had no time. An empty entry now keeps it.
 - **Rejected on paper.** Another merge rule would have to remove an ending from rows, totals and the event feed, and cannot work if no peer has the refusal. A commit index in the end marker would be missing from backups.
 - **Cost.** An integer in each entry, and at most one empty entry for each 10 ms in a region with little traffic. A recovery also loses the entries that committed just before the disk's last write. Their shifts come back from the other regions, or are revoked and hold their lines.
 - **Open.** A disk or backup from before version 5 has no commit index, so it is applied whole. The old shift then reads `replaced`, and holds its lines until its site acknowledges. See the expected failures in `tests/reservations/test_uncommitted_entries.py`.

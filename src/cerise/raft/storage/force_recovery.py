@@ -63,9 +63,13 @@ def create_forced_write(
         return LogWrite(hard_state)
     # A snapshot has only committed entries.
     end = log.get_position(max(commit_record.commit_index, log.base.log_index))
-    # Without this entry, a repeated recovery would find an earlier commit index.
-    record = Record(end.term, end.time_ms, commit_record.empty_payload)
-    return LogWrite(hard_state, end.log_index, end.term, [record])
+    records = [
+        # Without this entry, a repeated recovery would find an earlier commit index.
+        Record(end.term, end.time_ms, commit_record.empty_payload),
+        # The time of the last entry confirms the wall clocks at the next start (`core/clock.py`).
+        Record(end.term, log.last_time_ms),
+    ]
+    return LogWrite(hard_state, end.log_index, end.term, records)
 
 
 def force_recover(
