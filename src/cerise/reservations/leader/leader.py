@@ -333,7 +333,8 @@ class RegionLeader:
         if now >= self._next_hint_seconds:
             self._next_hint_seconds = now + _HINT_SECONDS
             self._send_hints()
-        if now >= min(self._next_periodic_entry_seconds, self._commit_record_deadline_seconds):
+        self._is_periodic_entry_due |= now >= self._commit_record_deadline_seconds
+        if now >= self._next_periodic_entry_seconds:
             self._next_periodic_entry_seconds = now + _PERIODIC_ENTRY_SECONDS
             self._is_periodic_entry_due = True
         if self._directives or self._is_periodic_entry_due or now >= self._message_deadline_seconds:
