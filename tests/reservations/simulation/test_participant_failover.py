@@ -45,13 +45,15 @@ def test_slow_election_refuses_nothing(region):
 
 
 @pytest.mark.parametrize("region", [CENTRAL, SOUTH])
-def test_new_leader_with_a_backlog_refuses_nothing(region):
-    grid = SimulatedGrid(region)
+@pytest.mark.parametrize("seed", range(10))
+def test_new_leader_with_a_backlog_refuses_nothing(region, seed):
+    grid = SimulatedGrid(seed)
     group = grid.groups[region]
 
     def slow_down_successor():
         for node in group.nodes:
-            node.sync_seconds = 0.08
+            # Random durations with this mean can add up to more than the failover timeout.
+            node._draw_sync_seconds = lambda: 0.1
 
     def replace_leader():
         old_leader = group.get_leader()
