@@ -328,7 +328,10 @@ def plant_limit_in_force_before_acknowledgement(monkeypatch):
         (plant_double_release, "overloaded|ledger"),
         (plant_routing_on_local_state, "diverge"),
         (plant_snapshot_without_open_shifts, "diverge"),
-        (plant_forgetting_of_sealed_ids, "diverge|two decisions|an ended shift is booked"),
+        (
+            plant_forgetting_of_sealed_ids,
+            "diverge|two decisions|two reasons|an ended shift is booked",
+        ),
         (plant_limit_in_force_before_acknowledgement, "overloaded"),
     ],
 )

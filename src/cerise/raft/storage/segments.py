@@ -133,7 +133,7 @@ def append_write(log_directory: Path, write: LogWrite) -> None:
         sequence = segment.header.sequence + 1
         if frames:
             frame_number = frames[-1].number + 1
-    # It may be past a lost end of the log, and would then override the hard state at the next start.
+    # It may be past a lost end of the log, and would then override `write` at the next start.
     (log_directory / END_MARKER_NAME).unlink(missing_ok=True)
     segment = create_segment(log_directory, sequence, 2 * HEADER_BYTES)
     frame = encode_frame(write)
