@@ -2,6 +2,7 @@
 
 from typing import Any
 
+from cerise.config.cluster_version import CLUSTER_VERSION_5
 from cerise.jit import compile_cold_subroutine, compile_subroutine
 from cerise.protocol.codes import Kind, Reason, Status
 from cerise.reservations.kernels.capacity import CheckResult
@@ -183,7 +184,8 @@ def copy_to_response(response: Record, shift: Record) -> None:
 @compile_subroutine
 def is_revocation_withheld(state: State, shift: Record) -> Any:
     """Return whether the shift is replaced, but a report may still have an earlier cancellation."""
-    is_rebuilding = state.registers[0].rebuilding_mask != 0
+    registers = state.registers[0]
+    is_rebuilding = registers.rebuilding_mask != 0 and registers.entry_version >= CLUSTER_VERSION_5
     return is_rebuilding and shift.reason == Reason.REPLACED and is_unacknowledged(shift)
 
 
