@@ -139,3 +139,10 @@ def test_added_channel_is_required_from_its_first_reading(store):
     report = import_members(store, create_nem12("E1", E1="AAA"), create_nem12(E2=" AN"))
     assert store.read_series(NMI).values.tolist() == [2] * 48 + [4] * 48
     assert "lack channel E2" in report.skipped_names[0]
+
+
+@pytest.mark.parametrize("qualities", ["NAA", "NNA"])
+def test_null_first_days_of_an_unconfigured_channel_are_gaps(store, qualities):
+    report = import_members(store, create_nem12("E1", E1="AAA"), create_nem12(E2=qualities))
+    assert store.read_series(NMI).values.tolist() == [4] * 48 * qualities.count("A")
+    assert "lack channel E2" in report.skipped_names[0]

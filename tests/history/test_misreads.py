@@ -277,3 +277,16 @@ def test_rows_sorted_by_local_time_are_refused(store, direction):
     lines = [f"2025-10-26 {text},{index}" for index, text in enumerate(times)]
     with pytest.raises(InputError, match="not in time order"):
         import_lines(store, ["time,a [kW]", *lines], ReadOptions(timezone="Europe/Berlin"))
+
+
+@pytest.mark.parametrize(
+    ("day_count", "wrong_values"),
+    [(3, {36: 0}), (3, {36: 11.9}), (30, {36: 0, 37: 0, 38: 0, 250: 99, 400: 2})],
+)
+def test_daily_register_with_wrong_readings_is_refused(store, day_count, wrong_values):
+    lines = [
+        f"{int(START) + 3600 * hour},{wrong_values.get(hour, hour % 24 + 1)}"
+        for hour in range(24 * day_count)
+    ]
+    with pytest.raises(InputError, match="cumulative"):
+        import_lines(store, ["timestamp,a [kWh]", *lines])

@@ -50,10 +50,15 @@ def _sum_parts(path: Path, site_name: str, parts: Sequence[Series], skipped: lis
     length = (end - start) // step_seconds
     values_by_channel = {part.channel: np.full(length, np.nan) for part in parts}
     is_required = {channel: np.zeros(length, bool) for channel in values_by_channel}
+    has_record = {channel: np.zeros(length, bool) for channel in values_by_channel}
     for part in parts:
         values = part.resample(step_seconds).values
         extent = slice(
             (part.first_start - start) // step_seconds, (part.end - start) // step_seconds
+        )
+        # A part begins with a record, so its leading NaNs are null readings, not absent days.
+        has_record[part.channel][extent] |= ~np.isnan(values) | np.logical_and.accumulate(
+            np.isnan(values)
         )
         _merge_values(
             path,
@@ -67,9 +72,9 @@ def _sum_parts(path: Path, site_name: str, parts: Sequence[Series], skipped: lis
         has_value[offset : offset + len(values)] = ~np.isnan(values)
         first_index_by_channel = dict.fromkeys(part.required_channels, 0)
         if part.channel in part.required_channels:
-            # A channel that the configuration omits was added when it first has a value beside it.
-            for channel, values in values_by_channel.items():
-                if (is_concurrent := has_value & ~np.isnan(values)).any():
+            # A channel that the configuration omits was added at its first record beside it.
+            for channel in values_by_channel:
+                if (is_concurrent := has_value & has_record[channel]).any():
                     first_index_by_channel.setdefault(channel, int(is_concurrent.argmax()))
         else:
             # Without a configuration, channels whose periods overlap belong together.

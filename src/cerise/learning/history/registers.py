@@ -37,17 +37,22 @@ def is_cumulative(values: Values) -> bool:
 
 
 def _resets_periodically(values: Values) -> bool:
-    """Return whether `values` rise, apart from at most one reset a day to about one rise."""
+    """Return whether `values` rise, and most falls are daily resets to about one rise."""
     indices = np.flatnonzero(~np.isnan(values))
     values = values[indices]
     steps = np.diff(values)
     rises, fall_indices = steps[steps > 0], np.flatnonzero(steps < 0)
     if not len(fall_indices) or len(rises) < max(_MIN_RISES_PER_RESET * len(fall_indices), 20):
         return False
+    # A dropout or a correction is below both of its neighbors, which do not fall.
+    is_outlier = np.pad((steps[:-1] < 0) & (values[:-2] <= values[2:]), 1)
+    indices, values = indices[~is_outlier], values[~is_outlier]
+    fall_indices = np.flatnonzero(np.diff(values) < 0)
     # A reset can be anywhere in a gap, and the register rises during the rest of it.
     before, after = indices[fall_indices], indices[fall_indices + 1]
-    is_daily = (after[1:] - before[:-1] > _MIN_DAY_LENGTH).all()
-    return bool(is_daily and (values[fall_indices + 1] <= 2 * rises.max() * (after - before)).all())
+    is_reset = values[fall_indices + 1] <= 2 * rises.max() * (after - before)
+    is_reset[1:] &= after[1:] - before[:-1] > _MIN_DAY_LENGTH
+    return bool(2 * is_reset.sum() > len(is_reset))
 
 
 class RegisterDetector:

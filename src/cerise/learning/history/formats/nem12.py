@@ -4,6 +4,7 @@ import csv
 import functools
 import re
 from collections.abc import Iterable, Iterator
+from dataclasses import replace
 from datetime import datetime, timedelta, timezone
 
 import numpy as np
@@ -12,7 +13,7 @@ from cerise.errors import InputError
 from cerise.learning.history.formats.buffer import ReadingBuffer, SeriesKey
 from cerise.learning.history.formats.grid import build_series
 from cerise.learning.history.formats.publishers import NEM_OFFSET_HOURS
-from cerise.learning.history.options import ReadOptions
+from cerise.learning.history.options import MAX_SERIES_LENGTH, ReadOptions
 from cerise.learning.history.series import Series, SeriesKind, Timestamps, Values
 from cerise.learning.history.units import classify_unit, parse_unit
 
@@ -39,9 +40,23 @@ def read_nem12(lines: Iterable[str], separator: str, options: ReadOptions) -> It
                 for channel in {*key.required_channels, *null_channels.get(meter_point, ())}
                 if f"{meter_point} {channel}" not in other_names
             )
-            yield from build_series(
-                key._replace(required_channels=required_channels), *buffer.read_readings(key)
-            )
+            starts, values = buffer.read_readings(key)
+            channel_key = key._replace(required_channels=required_channels)
+            for series in build_series(channel_key, starts, values):
+                yield _prepend_null_readings(series, int(starts.min()))
+
+
+def _prepend_null_readings(series: Series, first_start: int) -> Series:
+    """Extend a load back to its first record, which shows that the channel existed then."""
+    if series.kind is not SeriesKind.LOAD:
+        return series
+    count = (series.first_start - first_start) // series.interval_seconds
+    if count + len(series.values) > MAX_SERIES_LENGTH:
+        raise InputError(
+            f"the records of {series.name!r} span more than {MAX_SERIES_LENGTH} intervals"
+        )
+    values = np.pad(series.values, (count, 0), constant_values=np.nan)
+    return replace(series, first_start=first_start, values=values)
 
 
 def _get_meter_point(key: SeriesKey) -> str:

@@ -1,0 +1,8 @@
+# A NEM12 channel's null first day counted as 0
+
+`null_channel_day_counts_as_zero`, found by an independent tester (a model). `--replace` then overwrote the correct sums.
+
+- **Cause.** Since [an earlier fix](bug-temporary-channel-drops-other-days.md), a channel that the configuration omits was required only from its first value.
+- **Fix.** It is required from its first record, null or not.
+- **Cost and limits.** None.
+- **Test.** `tests/history/test_channels.py::test_null_first_days_of_an_unconfigured_channel_are_gaps`
