@@ -415,14 +415,28 @@ async def _acknowledge_routes(
                 f"a shift that {result.line} has curtailed is not yet revoked by its source "
                 "region; repeat the command once the regions are connected"
             )
+    partial_results = {}
     for index, result in enumerate(() if change.preview else results):
         part = msgspec.structs.replace(change, change_id=f"{change.change_id}-{index}")
         first = last = await client.change_line(result.line, result.source, part)
         while last.status == "pending":
             last = await client.change_line(result.line, result.source, part)
-        if errors and first.shift_count < result.shift_count:
-            # Only its source frees a shift, and that may be a region which did not answer.
-            results[index] = msgspec.structs.replace(first, status="pending")
+        if first.shift_count < result.shift_count:
+            partial_results[index] = msgspec.structs.replace(first, status="pending")
+    # Only its source frees a shift, and the release must then reach each transit region.
+    deadline_seconds = time.monotonic() + (0 if errors else client.timeout_seconds)
+    preview = msgspec.structs.replace(change, preview=True)
+    for index, result in partial_results.items():
+        while (await client.change_line(result.line, result.source, preview)).shift_count:
+            if time.monotonic() >= deadline_seconds:
+                results[index] = result
+                errors.setdefault(
+                    result.source,
+                    f"{result.line} still holds a shift that its source region must release; "
+                    "repeat the command once the regions are connected",
+                )
+                break
+            await asyncio.sleep(_ATTESTATION_POLL_SECONDS)
     return results, errors
 
 

@@ -164,9 +164,10 @@ def acknowledge_routes(grid, site_index, silent_source=None):
         call = encode_change(topology, find_direction(topology, line, source), change)
         result = call_leader(grid, call, region=topology.get_region_index(source))
         assert not isinstance(result, InputError)
+        grid.simulation.run_for(0.2)
         return describe_result(topology, call, result)
 
-    client = SimpleNamespace(alliance=grid.alliance, change_line=change_line)
+    client = SimpleNamespace(alliance=grid.alliance, change_line=change_line, timeout_seconds=3)
     return asyncio.run(_acknowledge_routes(client, SiteAcknowledgement(site_index=site_index)))
 
 
@@ -356,3 +357,34 @@ def test_attestation_of_an_unrevoked_shift_is_invalid_before_activation():
     change = create_change(AttestStopped, operator_index=0, site_index=shift.site_key)
 
     assert isinstance(call_leader(grid, change), InputError)
+
+
+def test_attestation_frees_the_revoked_shifts_before_activation():
+    grid, _ = create_booked_grid(active_version=4)
+    grid.request_shift(CENTRAL, SOUTH, 7, start_interval=START_INTERVAL + 20)
+    grid.simulation.run_for(0.5)
+    isolate_region(grid, NORTH)
+    call_leader(grid, create_change(SetLimit, limit_kw=0, curtail=True))
+    grid.simulation.run_for(1)
+
+    result = call_leader(grid, create_change(AttestStopped, operator_index=0, site_index=None))
+    grid.simulation.run_for(1)
+
+    assert (result.status, result.shift_count) == ("pending", 1)
+    preview = create_change(AttestStopped, operator_index=0, site_index=None, preview=True)
+    assert call_leader(grid, preview).shift_count == 0
+
+
+@pytest.mark.parametrize("is_isolated", [False, True])
+def test_acknowledgement_is_pending_until_the_transit_line_is_free(is_isolated):
+    grid, shift = create_booked_grid()
+    call_leader(grid, create_change(SetLimit, limit_kw=0, curtail=True))
+    grid.simulation.run_for(1)
+    grid.history.stop_load(shift)
+    if is_isolated:
+        isolate_region(grid, NORTH)
+
+    results, errors = acknowledge_routes(grid, shift.site_key)
+
+    assert [each.status for each in results] == ["applied", "pending" if is_isolated else "applied"]
+    assert bool(errors) == is_isolated

@@ -35,7 +35,7 @@ class _Unacknowledged(msgspec.Struct):
 
     shift_count: int
     rows: Records
-    # Of `shift_count`, those that this region has curtailed and their source has yet to revoke.
+    # Those that this region has curtailed and their source has yet to revoke.
     unrevoked_count: int
 
 
@@ -71,7 +71,7 @@ def attest_for_site(
     """Record `change`, and have the source of each covered shift free the direction."""
 
     def submit_attestation(found: _Unacknowledged) -> None:
-        if found.unrevoked_count and not is_repetition and machine.log_version < CLUSTER_VERSION_5:
+        if found.unrevoked_count and not found.shift_count and not is_repetition:
             error = InputError(
                 f"{found.unrevoked_count} curtailed shifts are not yet revoked by their source "
                 "region; attest with a new change_id once they are, or after `member activate`"
@@ -84,7 +84,8 @@ def attest_for_site(
             directives += create_directives(Kind.ATTEST, source, source_rows)
         # Another source commits only after this region has, so a repetition reports its shifts.
         own_count = np.count_nonzero(rows["source"] == machine.region)
-        result = _create_result(found, is_complete=int(own_count) == found.shift_count)
+        is_complete = int(own_count) == found.shift_count and not found.unrevoked_count
+        result = _create_result(found, is_complete=is_complete)
         _commit_directives(leader, change, directives, lambda: reply(result), reply)
 
     # Repetitions must not fill the outbox of an unreachable source, which has the first request.
@@ -165,6 +166,9 @@ def _create_search(machine: StateMachine, change: _Declaration, source_mask: int
             site_key = change.operator_index << SITE_INDEX_BITS | change.site_index
             selection = selection._replace(site_key=site_key)
     view = create_current_open_view(machine, selection)
+    covers_unrevoked = (
+        isinstance(change, control.AcknowledgeSite) or machine.log_version >= CLUSTER_VERSION_5
+    )
 
     def find_unacknowledged() -> _Unacknowledged:
         shift_count, unrevoked_count, found_rows = 0, 0, join_rows([])
@@ -173,9 +177,9 @@ def _create_search(machine: StateMachine, change: _Declaration, source_mask: int
             rows = page.compress(is_covered & (page["ended_timestamp"] <= last_timestamp))
             flags = page["flags"] & (tested_flags | Flag.CURTAILING).value
             unrevoked = page.compress(flags == Flag.CURTAILING.value)
-            shift_count += len(rows) + len(unrevoked)
+            shift_count += len(rows) + covers_unrevoked * len(unrevoked)
             unrevoked_count += len(unrevoked)
-            if record is None:
+            if record is None and covers_unrevoked:
                 # The attestation follows the request to revoke them in their source's stream.
                 rows = join_rows([rows, unrevoked])
             if len(found_rows) <= _MAX_DIRECTIVE_KEY_COUNT:
