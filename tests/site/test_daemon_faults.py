@@ -154,6 +154,31 @@ async def test_shorter_interval_keeps_the_running_job(depot):
         assert depot.get_power_kw(30) == pytest.approx(360)
 
 
+@pytest.mark.parametrize("first_run", ["applied", "failed", "state_lost"])
+@run_in_loop
+async def test_load_of_a_longer_interval_may_run_until_a_success(depot, first_run):
+    depot.create_files(interval_minutes=60, apply_command=("true",))
+    failure = mock.patch("cerise.site.apply_command.ApplyCommand.run_command", side_effect=OSError)
+    with failure if first_run == "failed" else contextlib.nullcontext():
+        async with depot.run_daemon() as site:
+            await depot.wait_until(lambda: site.is_equipment_current or site.is_equipment_failing)
+    if first_run == "state_lost":
+        (depot.directory.data_directory / "state.json").unlink()
+    path = depot.directory.settings_path
+    path.write_text(path.read_text().replace("interval_minutes = 60", "interval_minutes = 5"))
+
+    for _ in range(3):
+        with failure:
+            async with depot.run_daemon() as site:
+                assert site._equipment.get_load_end("shift") >= START + 3600
+
+    async with depot.run_daemon() as site:
+        await site.start_synchronization()
+    with failure:
+        async with depot.run_daemon() as site:
+            assert site._equipment.get_load_end("shift") == START + 600
+
+
 @run_in_loop
 async def test_repeated_single_run_decides_the_same_interval(depot):
     depot.create_files()

@@ -114,6 +114,7 @@ class Accounts:
     def withdraw_commitments(self, start: int) -> None:
         """Remove the commitments after `start`, and their credit unless it is settled."""
         state = self._state
+        state.extend_unknown_until()
         self._add_credit(state.commitments, -1)
         state.commitments = _truncate_commitments(state.commitments, start)
         self._add_credit(state.commitments, 1)
@@ -127,7 +128,7 @@ class Accounts:
     def record_application(self, applied: list[Commitment], now: float) -> None:
         """Record that the equipment follows `applied` from `now`."""
         self.settle_energy(now)
-        self._state.applied = applied
+        self._state.applied, self._state.unknown_until = applied, 0
 
     def settle_energy(self, now: float) -> None:
         """Replace the credit for the commitments until `now` by that of what was applied."""

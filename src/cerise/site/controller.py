@@ -43,6 +43,7 @@ SHIFT_TIMEOUT_SECONDS = 2.0
 DECISION_LEAD_SECONDS = 15.0
 # Equipment that has failed for this long suspends the site's shifts.
 MAX_FAILURE_SECONDS = 60
+_MAX_INTERVAL_SECONDS = 3600
 _logger = structlog.get_logger(__name__)
 
 
@@ -101,14 +102,16 @@ class Site:
         self._accounts = self._workload.accounts
         self._bookings = Bookings(settings, state, self.region)
         self._bookings.is_suspended = self._is_failure_persistent()
-        step = settings.interval_seconds
+        # A former process whose state is lost may have had any interval.
+        step = settings.interval_seconds if state.commitments else _MAX_INTERVAL_SECONDS
+        state.extend_unknown_until((int(self._get_time()) // step + 2) * step)
         self._equipment = Equipment(
             apply_setpoints,
             lambda: state.commitments,
             self._create_setpoint,
             self._record_application,
             self._record_failure,
-            unknown_until=max(state.decided_until, (int(self._get_time()) // step + 2) * step),
+            unknown_until=state.unknown_until,
             before_retry=self._verify_used_shifts,
         )
         self._requester = ShiftRequester(

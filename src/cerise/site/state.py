@@ -72,11 +72,18 @@ class SiteState(msgspec.Struct):
     bookings: dict[str, Booking] = {}
     # The time of the equipment's first failure since its last success.
     failing_since: int | None = None
+    # Until its next success, the equipment may follow other setpoints that end by this time.
+    unknown_until: int = 0
 
     @property
     def decided_until(self) -> int:
         """The time at which the last decided interval ends, or 0."""
         return self.commitments[-1].end if self.commitments else 0
+
+    def extend_unknown_until(self, end: int = 0) -> None:
+        """Raise `unknown_until` to `end`, and to the end of the decided and applied commitments."""
+        ends = (each.end for each in self.commitments + self.applied)
+        self.unknown_until = max(self.unknown_until, end, *ends)
 
 
 def load_state(path: Path | None) -> SiteState:
