@@ -1,6 +1,6 @@
 # The leader guessed which requests form a batch
 
-Found by a developer (a model) who checked the [fix of batch order](bug-batch-decided-out-of-order.md), and reproduced in the simulator. While the base of a replacement was read from disk:
+Found by a developer (a model) who checked the [fix of batch order](bug-batch-decided-out-of-order.md), and reproduced in the simulator. An independent tester (a model) showed the second effect on a real cluster (`batch_overtakes_sealed_replacement`). While the base of a replacement was read from disk:
 
 1. The site's unrelated reservations waited too, if they reached the leader in the same payload.
 2. The rest of the replacement's batch overtook it, if the search queue had split the batch over several entries.

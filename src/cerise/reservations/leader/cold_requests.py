@@ -186,11 +186,8 @@ class ColdRequests:
         """Drop all requests. The gateways send them to the next leader."""
         self._is_closed = True
 
-    def exchange_requests(self, payload: bytearray, *, is_split: bool) -> bytearray:
-        """Take new requests. Return those, new or earlier, that can enter the log now.
-
-        `is_split` means that the next payload continues this one.
-        """
+    def exchange_requests(self, payload: bytearray) -> bytearray:
+        """Take new requests. Return those, new or earlier, that can enter the log now."""
         if payload:
             requests = view_records(memoryview(payload), REQUEST_DTYPE)
             rows, indexes = self._reader.find_request_rows(requests)

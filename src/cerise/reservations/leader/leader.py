@@ -235,8 +235,7 @@ class RegionLeader:
         now = self._host.get_monotonic_seconds()
         arrival_seconds, requests = self._intake.take_requests(now)
         requests = self._searches.exchange_requests(requests, now)
-        is_split = self._intake.has_requests()
-        if requests := self._cold_requests.exchange_requests(requests, is_split=is_split):
+        if requests := self._cold_requests.exchange_requests(requests):
             self._intake.record_proposal(len(requests), arrival_seconds, now)
         if self._intake.has_requests():
             self._raft.request_proposal()
