@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import gc
 import random
 import resource
 from collections import Counter
@@ -211,6 +212,8 @@ def test_file_that_cannot_be_opened_is_not_taken_for_corrupt(grid, tmp_path):
     north.restore_snapshot(snapshot)
     north.get_status(request)
     north.restore_snapshot(snapshot)
+    # The finalizer of an unreferenced temporary directory needs a descriptor.
+    gc.collect()
     limits = resource.getrlimit(resource.RLIMIT_NOFILE)
 
     resource.setrlimit(resource.RLIMIT_NOFILE, (0, limits[1]))
