@@ -297,4 +297,4 @@ def test_region_that_lost_entries_without_a_new_epoch_halts_its_streams(grid):
 
     north.send_to(central)
 
-    assert central.machine.streams.halted_regions == {NORTH}
+    assert central.machine.streams.halted_regions == {NORTH, CENTRAL, SOUTH}

@@ -393,3 +393,38 @@ def test_rollback_that_loses_a_line_change_stops_shifts(grid, source):
         grid.regions[source].submit(request)
         grid.exchange_messages()
         assert grid.regions[source].get_status(request) != Status.ACCEPTED
+
+
+def roll_back_lowered_limit(grid, excluded):
+    central = grid.regions[CENTRAL]
+    snapshot = central.take_snapshot()
+    central.commit(changes=[create_change(SetLimit, limit_kw=100_000)])
+    grid.exchange_messages(excluded)
+    central.restore_snapshot(snapshot)
+    grid.exchange_messages()
+
+
+@pytest.mark.parametrize("is_peer_recovered", [False, True])
+def test_rollback_that_one_peer_reveals_stops_shifts_on_every_line(grid, is_peer_recovered):
+    _, central, south = grid.regions
+    roll_back_lowered_limit(grid, excluded=[south])
+    if is_peer_recovered:
+        recover_without_loss(grid, south)
+
+    assert central.machine.streams.halted_regions >= {NORTH, SOUTH}
+    request = grid.create_request(SOUTH, 300_000)
+    central.submit(request)
+    grid.exchange_messages()
+    assert central.get_status(request) != Status.ACCEPTED
+
+    recover_without_loss(grid, central)
+    confirm_direction(central, CENTRAL_TO_SOUTH)
+    grid.book_shift(central, south, 1000)
+
+
+@pytest.mark.xfail(reason="no other log has the change", raises=AssertionError, strict=True)
+def test_rollback_of_a_change_that_reached_no_peer_stops_shifts(grid):
+    central = grid.regions[CENTRAL]
+    roll_back_lowered_limit(grid, excluded=[central])
+
+    assert grid.decide(central, grid.create_request(SOUTH, 300_000))["status"] != Status.ACCEPTED

@@ -329,6 +329,7 @@ class StateMachine:
     def _start_rebuilding(self, epoch: int, previous_interval: int) -> None:
         """Begin the first batch after a forced recovery, which may have lost committed entries."""
         self.streams.epochs[self.region] = epoch
+        self.streams.halted_regions.discard(self.region)
         open_loss(self.registers, previous_interval)
         # No confirmation names the new epoch, so this marks every direction as unconfirmed.
         self.lines.replay_changes()
@@ -392,9 +393,12 @@ class StateMachine:
         if chunk.epochs != streams.get_epochs(peer) or peer in streams.halted_regions:
             return
         acknowledged_sequence, next_sequence, received_sequence = streams.get_positions(peer)
-        # The peer has seen more than this log holds, so one of the two has lost committed entries.
+        # The peer has seen more than this log holds, so this log has lost committed entries.
         if chunk.received_sequence > next_sequence or chunk.trimmed_sequence > received_sequence:
             streams.halted_regions.add(peer)
+            if self.log_version >= CLUSTER_VERSION_5:
+                # The lost entries may have changed any of this region's lines.
+                streams.halted_regions.update(range(len(streams.epochs)))
             return
         if chunk.received_sequence > acknowledged_sequence:
             streams.trim_outbox(peer, chunk.received_sequence)

@@ -57,6 +57,7 @@ class Streams:
         # The highest group epoch of each region that this log has seen, its own included.
         self.epochs: list[int] = []
         # A halted stream has lost or altered messages, and carries none until an epoch rises.
+        # If this region is included, its own log lost entries, and only its own epoch counts.
         self.halted_regions: set[int] = set()
         # By peer and sequence, in order, the received messages that are not applied yet.
         self.deferred_units: list[dict[int, bytes]] = []
@@ -101,7 +102,8 @@ class Streams:
         view_bytes(self.outboxes.received_terms[peer : peer + 1])[:] = terms or bytes(MESSAGE_SIZE)
 
     def add_regions(self, region_count: int) -> None:
-        new_streams = [StreamImage(0, False, (0, 0, 0, 0, 0), b"", b"")] * (
+        is_halted = self._region in self.halted_regions
+        new_streams = [StreamImage(0, is_halted, (0, 0, 0, 0, 0), b"", b"")] * (
             region_count - len(self.epochs)
         )
         self.load_images(self.create_images() + new_streams)
@@ -127,7 +129,8 @@ class Streams:
         self.trim_outbox(peer, self.get_positions(peer)[1])
         self.outboxes.spilled_sequences[peer] = 0
         self.outboxes.streams[peer] = self.outboxes.received_terms[peer] = 0
-        self.halted_regions.discard(peer)
+        if self._region not in self.halted_regions:
+            self.halted_regions.discard(peer)
         # Like messages in flight, they have had no effect, and the rebuild replaces them.
         self.deferred_units[peer] = {}
 
