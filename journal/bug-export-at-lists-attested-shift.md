@@ -4,5 +4,5 @@
 
 - **Cause.** The fix of `export_at_omits_held_shifts` selected a shift until its last line was free.
 - **Fix.** A line's page has the time of each attestation, from its record. Comparing with the caller's clock failed for `--at now` (`export_at_now_lists_attested_shift`).
-- **Cost and limits.** If the record is on the next page, the shift counts until its revocation or, once acknowledged, its release.
+- **Cost and limits.** At first it [missed records on another page](bug-attestation-erases-past-export.md).
 - **Test.** `tests/reservations/simulation/test_line_changes.py::test_export_at_omits_a_shift_only_from_its_attested_line`

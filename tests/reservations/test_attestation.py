@@ -1,11 +1,12 @@
 """An owner frees its own line of an unacknowledged shift, and settlement shows what was held."""
 
+import numpy as np
 import pytest
 
 from cerise.config.sharing import SharingSettings
 from cerise.errors import InputError
 from cerise.protocol.codes import INTERVAL_MS, Flag, Kind, Reason, Status
-from cerise.protocol.control import AttestStopped, ScanShifts, SetLimit
+from cerise.protocol.control import AttestStopped, ScanShifts, SetLimit, ShiftFilter
 from cerise.protocol.records import SHIFT_DTYPE
 from cerise.reservations.leader.bulk_work import create_directives
 from cerise.reservations.node.stopped_loads import _create_search
@@ -318,3 +319,30 @@ def test_replacement_is_pending_until_every_line_of_its_base_is_free(release):
     grid.exchange_messages()
     grid.book_shift(north, south, 300, replaces=second)
     assert central.get_reserved_kw(CENTRAL_TO_SOUTH) == 300
+
+
+@pytest.mark.parametrize("is_sealed", [False, True])
+def test_every_page_has_the_attestation_times_of_its_shifts(grid, is_sealed):
+    north, central, _ = grid.regions
+    requests = [grid.create_request(SOUTH, 1, interval_count=12) for _ in range(50)]
+    for request in requests:
+        request["id_high"] = requests[0]["id_high"]
+        grid.decide(north, request)
+    set_minute(grid, 10)
+    curtail_line(grid)
+    set_minute(grid, 20)
+    attestation_ms = grid.time_ms
+    for request in requests:
+        attest_line(grid, CENTRAL, request)
+    if is_sealed:
+        restore_from_sealed_files(grid)
+
+    pages, line_filter = [], ShiftFilter(direction=CENTRAL_TO_SOUTH)
+    with shrink_store():
+        while not pages or pages[-1].next_cursor:
+            call = ScanShifts(filter=line_filter, cursor=pages[-1].next_cursor if pages else b"")
+            pages.append(create_job(central.machine, call)())
+
+    assert len(pages) > 2
+    times_ms = np.frombuffer(b"".join(page.attested_ms for page in pages), "<i8")
+    assert times_ms.tolist() == pytest.approx([attestation_ms] * len(requests), abs=1000)

@@ -140,7 +140,7 @@ def _encode_attestation_times(rows: Records, records: Records, direction: int) -
     timestamp_by_key = dict(
         zip(records[key_fields].tolist(), records["ended_timestamp"].tolist(), strict=True)
     )
-    # A record follows its shift closely, but may be on the next page.
+    # The record may not have arrived yet, and `ListShifts` selects no records.
     timestamps = rows["ended_timestamp"] * is_attested
     for index in np.flatnonzero(rows["status"] == Status.REVOKED):
         timestamps[index] = timestamp_by_key.get(rows[key_fields][index].item(), timestamps[index])

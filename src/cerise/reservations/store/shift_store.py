@@ -186,15 +186,15 @@ class ShiftStore:
     def create_page_reader(
         self, selection: Selection, start_key: Key
     ) -> Callable[[], tuple[Records, Key | None]]:
-        """Return a job like `StoreView.read_page`. A page of old IDs copies no recent live rows."""
+        """Return a job that reads a scan's page. A page of old IDs copies no recent live rows."""
         end_ms = self.file_set.max_unfiltered_id_time_ms + 1
         selection = selection._replace(min_id_time_ms=start_key[0] >> 16)
         if not self.has_many_live_rows or selection.min_id_time_ms >= end_ms:
-            return partial(self.create_view(selection).read_page, start_key)
+            return partial(self.create_view(selection).read_page_with_attestations, start_key)
         view = self.create_view(selection._replace(max_id_time_ms=end_ms))
 
         def read_page() -> tuple[Records, Key]:
-            rows, next_key = view.read_page(start_key)
+            rows, next_key = view.read_page_with_attestations(start_key)
             return rows, next_key or (end_ms << 16, 0, 0, 0)
 
         return read_page

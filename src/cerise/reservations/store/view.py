@@ -2,7 +2,7 @@
 
 import bisect
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from operator import itemgetter
 
 import numpy as np
@@ -11,8 +11,8 @@ from numpy.typing import NDArray
 from cerise.protocol.codes import Status
 from cerise.protocol.records import Records, join_records
 from cerise.reservations.kernels import scanning
-from cerise.reservations.kernels.scanning import REFUSED_MASK, Selection
-from cerise.reservations.records import ROW_DTYPE
+from cerise.reservations.kernels.scanning import ANY, REFUSED_MASK, Selection
+from cerise.reservations.records import ATTESTATION_STATUS, ROW_DTYPE
 from cerise.reservations.store.file_set import Catalog
 from cerise.reservations.store.sealed_file import MIN_KEY, Key, SealedFile, get_key
 
@@ -108,6 +108,27 @@ class StoreView:
         if len(rows) > max_count:
             return rows[:max_count], get_key(rows[max_count])
         return rows, end_key
+
+    def read_page_with_attestations(self, start_key: Key) -> tuple[Records, Key | None]:
+        """Like `read_page`, but a line's page also has all attestation records of its shifts.
+
+        A record has its shift's ID time, but all shifts of that millisecond may lie between them.
+        The added records are out of key order, and may be duplicates.
+        """
+        rows, next_key = self.read_page(start_key)
+        if self.selection.direction == ANY:
+            return rows, next_key
+        revoked_times_ms = rows["id_high"][rows["status"] == Status.REVOKED] >> 16
+        for time_ms in {key[0] >> 16 for key in (start_key, next_key) if key is not None}:
+            if time_ms in revoked_times_ms:
+                selection = self.selection._replace(
+                    min_id_time_ms=time_ms,
+                    max_id_time_ms=time_ms + 1,
+                    status_mask=1 << ATTESTATION_STATUS,
+                )
+                pages = replace(self, selection=selection).iterate_pages()
+                rows = join_records([rows, *pages], ROW_DTYPE)
+        return rows, next_key
 
     def iterate_pages(self) -> Iterator[Records]:
         """Yield all shifts."""
