@@ -552,3 +552,28 @@ def test_member_that_stalled_during_a_planned_stop_replaces_the_stopped_one():
     scenario.run_for(10.0)
 
     assert scenario.group.get_leader() is not None
+
+
+@pytest.mark.parametrize("options", [RaftOptions(), LONG_TIMERS, WIDE_AREA_OPTIONS])
+@pytest.mark.parametrize("fault", ["pause", "crash"])
+@pytest.mark.parametrize("has_newer_log", [False, True])
+def test_planned_stop_awaits_the_fence_of_a_lost_leader(has_newer_log, fault, options):
+    scenario = Scenario(options=options)
+    scenario.run_for(2.0)
+    leader, stopping, other = scenario.list_nodes_leader_first()
+    if has_newer_log:
+        scenario.network.isolate([other.name])
+        scenario.commit_payload(b"on two members")
+    getattr(leader, fault)()
+    scenario.network.heal()
+    scenario.network.isolate([leader.name])
+    stopping.raft.begin_stop()
+    scenario.run_until(
+        lambda: not (stopping.raft.core.leader or stopping.raft.core.is_stop_pending()),
+        timeout_seconds=2 * options.get_absence_seconds() + options.fence_before_stop_seconds,
+    )
+
+    assert has_fence(other, leader)
+    stopping.restart()
+    scenario.run_until(lambda: not stopping.raft.is_recovering, timeout_seconds=10.0)
+    scenario.commit_payload(b"resumed")

@@ -203,13 +203,17 @@ class RaftCore:
         if self.leader is not None:
             return self.leader.is_fence_pending
         state, follower = self.state, self.follower
-        if follower is None or self.leader_slot is None:
+        if state.member_count != FENCING_MEMBER_COUNT:
             return False
-        notice_seconds = _STOP_NOTICE_HEARTBEAT_COUNT * state.options.heartbeat_seconds
-        return follower.is_fence_pending or (
-            state.member_count == FENCING_MEMBER_COUNT
-            and state.now < state.stop_time + notice_seconds
-        )
+        options = state.options
+        if follower is None or self.leader_slot is None:
+            # The next leader needs this member for its election, and to fence its predecessor.
+            election_seconds = max(options.get_absence_seconds(), options.fence_before_stop_seconds)
+            deadline = max(state.stop_time, self.leader_contact_time) + election_seconds
+            return not state.is_recovering and state.now < deadline
+        notice_seconds = _STOP_NOTICE_HEARTBEAT_COUNT * options.heartbeat_seconds
+        response_time = max(state.stop_time, follower.start_time) + notice_seconds
+        return follower.is_fence_pending or follower.contact_time < response_time
 
     def needs_resumption(self) -> bool:
         """Whether elections keep failing although `attest_members` would let one succeed."""
@@ -299,9 +303,13 @@ class RaftCore:
             adopt_attestation(state, request)
             is_granted = election.is_log_current(state, request)
             campaign = self.campaign
+            if not is_granted and state.is_stopping and self.is_stop_pending():
+                # Without the third member, only this log can win, so it leads until the fence.
+                if state.is_hard_state_durable:
+                    self._start_campaign(is_pre_vote=True, incarnation_id_by_slot={})
             # Ranks apply only to the first attempt: in a partial partition the best-ranked member
             # may be unable to win, and must not block the others for ever.
-            if campaign is not None and campaign.is_pre_vote and self._attempt_count == 1:
+            elif campaign is not None and campaign.is_pre_vote and self._attempt_count == 1:
                 if election.outranks_candidate(state, request):
                     is_granted = False
                     campaign.send_request(request.slot)
@@ -358,6 +366,8 @@ class RaftCore:
         self.leader = Leader(state, election_result, votes)
         self.leader_slot = state.slot
         self._attempt_count = self._leaderless_term_count = 0
+        if state.is_stopping:
+            self.begin_stop()
 
     def _restart_election_timer(self) -> None:
         state = self.state

@@ -14,6 +14,7 @@ class Follower:
         self._state = state
         self.leader_slot = leader_slot
         self.contact_time = state.now
+        self.start_time = state.now
         self.is_fence_pending = False
         # Entries up to here equal the leader's. Later ones may be left over from an older term.
         self._verified_index = state.commit_index

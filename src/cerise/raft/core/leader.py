@@ -525,6 +525,8 @@ class Leader:
             # Its silence may just have begun, so a single planned stop awaits its next response.
             stop_time = state.stop_time if state.is_stopping else present.stop_time
             is_stop_planned = state.is_stopping != present.is_stopping
+            # A new leader does not know before the first response whether a follower is a voter.
+            self.is_fence_pending |= present.incarnation_id == 0
             self.is_fence_pending &= is_stop_planned and absent.contact_time <= stop_time
             return
         if not self.is_fence_pending or not fencing.is_fence_due(

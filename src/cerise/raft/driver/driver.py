@@ -228,6 +228,7 @@ class RaftDriver:
             and time.monotonic() < deadline
         ):
             await asyncio.sleep(_STOP_POLL_SECONDS)
+            was_leader |= member.core.leader is not None
 
     def _register_handlers(self, router: Router) -> None:
         router.add_frame_handler(_FRAME_KIND, self._handle_frame)

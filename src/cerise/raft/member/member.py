@@ -157,7 +157,7 @@ class RaftMember:
         self.state.dependencies = dependencies
 
     def begin_stop(self) -> None:
-        """Hand over leadership, if any, and never campaign again."""
+        """Hand over leadership, if any, and campaign only if no other member can win."""
         self.core.begin_stop()
         self.next_tick_time = 0.0
         self._request_step()
