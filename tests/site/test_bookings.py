@@ -388,3 +388,20 @@ async def test_revocation_that_spans_a_token_replacement_waits_for_the_equipment
         assert [each.status for each in await harness.list_shifts()] == ["revoked"]
         harness.failure_path.unlink()
         await harness.wait_for_bookings()
+
+
+@run_in_loop
+async def test_shift_is_released_only_after_its_load_has_ended_by_both_clocks(harness):
+    async with harness.run_daemon():
+        await harness.start_remote_load(3600)
+        site, clocks = harness.daemon.site, harness.clocks.create_clocks()
+        operator_offset = clocks.get_wall_seconds() - clocks.get_boot_seconds() + 150
+        site.clock._get_operator_offset = lambda: operator_offset
+        await site.align_with_clock()
+        await harness.post_jobs()
+        await site.start_synchronization()
+
+        assert await harness.list_bookings() == [(2000, 0, 300)]
+        assert harness.read_load_kw(30) == (0, 2000)
+        harness.set_time(230)
+        await harness.wait_for_bookings()

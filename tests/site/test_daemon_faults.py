@@ -15,7 +15,7 @@ from cerise.site.daemon import SiteDaemon
 from cerise.site.directory import DaemonSettings, SiteDirectory
 from cerise.site.freshness import Clocks
 from tests.site.test_accounts import START, create_job, stopped_cluster
-from tests.support.clusters import issue_test_token
+from tests.support.clusters import create_cluster, format_topology, issue_test_token
 from tests.support.event_loop import run_in_loop, wait_until_true
 
 __all__ = ["stopped_cluster"]
@@ -111,6 +111,71 @@ async def test_step_of_one_of_two_clocks_changes_no_setpoint(depot, machine, err
         await asyncio.sleep(0.3)
 
         assert site.get_setpoints() == setpoints and not depot.task.done()
+
+
+async def follow_operator(depot, error_seconds):
+    announce_time(depot, error_seconds)
+    await depot.daemon.site.align_with_clock()
+
+
+@pytest.mark.parametrize("event", ["none", "correction", "restart"])
+@run_in_loop
+async def test_fast_operator_clock_keeps_the_credited_setpoints(depot, event):
+    depot.create_files()
+    async with contextlib.AsyncExitStack() as stack:
+        site = await stack.enter_async_context(depot.run_daemon())
+        await depot.post_job(create_job(300, 300, 0, 7200))
+        await follow_operator(depot, 240)
+        await depot.post_job(create_job(200, 200, 0, 7200, "bus"))
+        depot.seconds = 20
+        if event == "correction":
+            await follow_operator(depot, 0)
+        elif event == "restart":
+            await stack.aclose()
+            site = await stack.enter_async_context(depot.run_daemon())
+        await depot.post_job(create_job(100, 100, 0, 7200, "car"))
+
+        assert [depot.get_power_kw(each) for each in (20, 249, 260)] == pytest.approx(
+            [300, 300, 600]
+        )
+        assert [each.delivered_kwh for each in site.list_jobs()[:2]] == pytest.approx(
+            [300 * 290 / 3600, 200 * 50 / 3600]
+        )
+
+
+@run_in_loop
+async def test_setpoints_cover_the_present_of_both_clocks(depot):
+    depot.create_files()
+    async with depot.run_daemon():
+        await depot.post_job(create_job(300, 300, 0, 7200))
+        for depot.seconds in range(10, 700, 50):
+            await follow_operator(depot, 280)
+            await depot.post_job(create_job(300, 300, 0, 7200))
+
+            assert depot.get_power_kw(depot.seconds) == pytest.approx(300)
+            assert depot.get_power_kw(depot.seconds + 280) == pytest.approx(300)
+
+
+@run_in_loop
+async def test_start_with_a_slow_clock_credits_no_past_time(depot, monkeypatch, tmp_path):
+    async def wait_for_first_poll(_follower, _timeout_seconds):
+        announce_time(depot, 0)
+
+    monkeypatch.setattr(
+        "cerise.site.follower.ModelFollower.wait_for_first_poll", wait_for_first_poll
+    )
+    depot.cluster = create_cluster(
+        tmp_path / "cluster", format_topology(operator_count=10, settings="[training]")
+    )
+    depot.create_files()
+    depot.write_job(create_job(500, 600, 0, 7200))
+    depot.seconds, depot.wall_error_seconds = 120, -50
+
+    async with depot.run_daemon() as site:
+        await follow_operator(depot, 0)
+        await depot.wait_for_power(130, 600)
+
+        assert site.list_jobs()[0].delivered_kwh == pytest.approx(30)
 
 
 @run_in_loop

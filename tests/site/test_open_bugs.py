@@ -7,7 +7,7 @@ import pytest
 from tests.site.test_accounts import create_job, stopped_cluster
 from tests.site.test_bookings import harness
 from tests.site.test_confirmation import create_flexible_job, end_shift_without_push
-from tests.site.test_daemon_faults import depot
+from tests.site.test_daemon_faults import depot, follow_operator
 from tests.site.test_freshness import Machine
 from tests.support.event_loop import run_in_loop, wait_until_true
 
@@ -21,6 +21,18 @@ def test_fresh_model_is_used_after_a_clock_correction():
     machine.receive_model(100)
 
     assert machine.select_version() == 100
+
+
+@pytest.mark.xfail(reason="a lasting lead is adopted", raises=AssertionError, strict=True)
+@run_in_loop
+async def test_operator_clock_that_stays_an_hour_ahead_stops_no_load(depot):
+    depot.create_files(interval_minutes=60)
+    async with depot.run_daemon():
+        for depot.seconds in (10, 610):
+            await follow_operator(depot, 3600)
+            await depot.post_job(create_job(900, 300, 0, 20_000))
+
+        assert depot.get_power_kw(620) == pytest.approx(300)
 
 
 @pytest.mark.xfail(reason="a failed call may have started the load", raises=AssertionError)

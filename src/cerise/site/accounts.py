@@ -108,7 +108,8 @@ class Accounts:
             else:
                 merged.append(each)
         self._add_credit(state.commitments, -1)
-        state.commitments = [each for each in merged if each.end > oldest_start]
+        retained_since = oldest_start - state.clock_uncertainty_seconds
+        state.commitments = [each for each in merged if each.end > retained_since]
         self._add_credit(state.commitments, 1)
 
     def withdraw_commitments(self, start: int) -> None:

@@ -26,25 +26,47 @@ class SchedulingClock:
         self._offset_seconds = self._read_wall_offset()
         # Added to the wall clock.
         self._correction_seconds = 0.0
+        self._min_time_seconds = -math.inf
         self._operator_offset: float | None = None
         # The boot time since which the operator's clock counts, or infinity after a step of it.
         self._operator_valid_since = math.inf
 
     def get_time_seconds(self) -> float:
         """Return the Unix time."""
+        return max(self._read_site_time() + self._correction_seconds, self._min_time_seconds)
+
+    def get_uncertainty_seconds(self) -> float:
+        """Return how far `get_time_seconds` is ahead if the operator's clock is the wrong one."""
+        if self._correction_seconds > _MAX_UNCONFIRMED_LEAD_SECONDS:
+            return 0.0
+        return max(self._correction_seconds, self._min_time_seconds - self._read_site_time())
+
+    def get_earliest_seconds(self) -> float:
+        """Return the earliest Unix time that the equipment may have."""
+        return self.get_time_seconds() - self.get_uncertainty_seconds()
+
+    def set_min_time(self, seconds: float) -> None:
+        """Make `seconds` the lower bound of `get_time_seconds` until the next adopted step."""
+        self._min_time_seconds = seconds
+
+    def adopt_step(self) -> bool:
+        """Follow both clocks. Return whether the time stepped by more than its uncertainty."""
+        operator_offset, previous_correction = self._get_operator_offset(), self._correction_seconds
+        has_stepped = self._adopt_wall_step(operator_offset)
+        if operator_offset is not None and self._update_correction(operator_offset):
+            correction_seconds = max(previous_correction, self._correction_seconds)
+            has_stepped |= correction_seconds > _MAX_UNCONFIRMED_LEAD_SECONDS
+        if has_stepped:
+            self._min_time_seconds = -math.inf
+        return has_stepped
+
+    def _read_site_time(self) -> float:
         wall_seconds = self._clocks.get_wall_seconds()
         boot_seconds = self._clocks.get_boot_seconds()
         if abs(wall_seconds - boot_seconds - self._offset_seconds) > CLOCK_TOLERANCE_SECONDS:
-            return boot_seconds + self._offset_seconds + self._correction_seconds
+            return boot_seconds + self._offset_seconds
         self._offset_seconds = wall_seconds - boot_seconds
-        return wall_seconds + self._correction_seconds
-
-    def adopt_step(self) -> bool:
-        """Follow a step of the wall clock, and a change of its correction. Return if so."""
-        operator_offset = self._get_operator_offset()
-        has_stepped = self._adopt_wall_step(operator_offset)
-        is_corrected = operator_offset is not None and self._update_correction(operator_offset)
-        return has_stepped or is_corrected
+        return wall_seconds
 
     def _adopt_wall_step(self, operator_offset: float | None) -> bool:
         """Follow a step of the wall clock, unless the operator contradicts it."""

@@ -98,6 +98,9 @@ class Site:
         )
         self.clock = SchedulingClock(clocks or Clocks(), self.follower.guard.get_operator_offset)
         self._get_time = self.clock.get_time_seconds
+        if uncertainty_seconds := state.clock_uncertainty_seconds:
+            latest_time = self._get_time() + uncertainty_seconds
+            self.clock.set_min_time(min(state.accounted_until, latest_time))
         self._workload = Workload(settings, state)
         self._accounts = self._workload.accounts
         self._bookings = Bookings(settings, state, self.region)
@@ -288,7 +291,7 @@ class Site:
                 )
             self._accounts.settle_energy(min(self._get_time(), start))
             shortfalls = self._workload.remove_expired_jobs(start)
-            self._bookings.remove_ended(start - step)
+            self._bookings.remove_ended(start - step - int(self.clock.get_uncertainty_seconds()))
             selection, schedule, synchronization = await self._commit_plan(start, start + step)
             self._is_listing_due = True
         # Equipment that fails to follow must not hold up later decisions.
@@ -363,7 +366,7 @@ class Site:
                 if booking.status != "revoked":
                     booking.status = "abandoned"
             await self._publish_setpoints()
-            await self._requester.cancel_abandoned(self._get_time())
+            await self._requester.cancel_abandoned(self.clock.get_earliest_seconds())
 
     def _adopt_clock_step(self) -> None:
         previous_time = int(self._get_time())
@@ -371,6 +374,10 @@ class Site:
             _logger.warning("clock_stepped", seconds=int(self._get_time()) - previous_time)
             self._accounts.restart_timeline(previous_time, int(self._get_time()))
             self._equipment.record_clock_step()
+        elif self._get_time() < previous_time:
+            # The setpoints until `accounted_until` are credited, so no revision may change them.
+            self.clock.set_min_time(min(self._state.accounted_until, previous_time))
+        self._state.clock_uncertainty_seconds = self.clock.get_uncertainty_seconds()
 
     async def _commit_plan(
         self, start: int, end: int
@@ -400,7 +407,7 @@ class Site:
         finds_orphans &= self.settings.kind == "data_center" and not self._bookings.is_reconciled
         if self.needs_gateway or finds_orphans:
             await self._requester.reconcile_bookings()
-            await self._requester.cancel_abandoned(self._get_time())
+            await self._requester.cancel_abandoned(self.clock.get_earliest_seconds())
             self._connect_client()
 
     async def _synchronize_equipment(self) -> None:
@@ -412,15 +419,17 @@ class Site:
                 return
 
     async def _release_unused(self) -> None:
-        now, decided = self._get_time(), self._state.commitments
+        now, decided = self.clock.get_earliest_seconds(), self._state.commitments
+        uncertainty_seconds = self.clock.get_uncertainty_seconds()
         if self._schedule is not None and self._state.bookings:
             # A caller in simulated time is ahead of the clock, and has run the earlier intervals.
-            since = max(now, self.decided_until - 2 * self.settings.interval_seconds)
+            oldest_start = self.decided_until - 2 * self.settings.interval_seconds
+            since = max(now, oldest_start - uncertainty_seconds)
             end = max(booking.end for booking in self._state.bookings.values())
             planned = self._schedule.list_commitments(end)
             timeline = decided + [each for each in planned if each.start >= self.decided_until]
             remaining = [each for each in timeline if each.end > since]
-            await self._requester.release_unused(remaining, since, now)
+            await self._requester.release_unused(remaining, since, now, uncertainty_seconds)
             self.is_behind_plan |= self._bookings.is_request_due
             self._bookings.is_request_due = False
         await self._requester.cancel_abandoned(now)
@@ -434,7 +443,7 @@ class Site:
 
         It takes no `_planning_lock`, whose holder may be waiting for the equipment.
         """
-        now = self._get_time()
+        now = self.clock.get_earliest_seconds()
         setpoints = [each for each in self.get_setpoints() if each.end.timestamp() > now]
         shift_ids = {load.shift_id for each in setpoints for load in each.remote_loads}
         await asyncio.gather(*map(self._requester.verify_booking, shift_ids))
@@ -465,7 +474,9 @@ class Site:
         self.changes.notify_waiters()
 
     def _create_setpoint(self, commitment: Commitment) -> Setpoint:
-        powers_kw = self._bookings.assign_remote_power(commitment, self._get_time())
+        powers_kw = self._bookings.assign_remote_power(
+            commitment, self.clock.get_earliest_seconds()
+        )
         bookings = self._state.bookings
         return Setpoint(
             datetime.fromtimestamp(commitment.start, UTC),

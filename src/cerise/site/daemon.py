@@ -36,7 +36,7 @@ from cerise.site.workload import HORIZON_SECONDS
 SETPOINTS_FORMAT_VERSION = 1
 # The clock is read again this often, because it may be set or the machine suspended.
 _POLL_SECONDS = 0.25
-# Time for the operator to confirm a model before the first decision.
+# Time for the operator to confirm a model and the time before the first decision.
 _WARM_UP_SECONDS = 2.0
 # Bounds the revisions that make up for a late `apply_command`, since each of them is late too.
 _MAX_CATCH_UP_COUNT = 2
@@ -200,9 +200,11 @@ class SiteDaemon:
     async def _decide_intervals(
         self, on_decision: Callable[[Decision], None], is_single: bool
     ) -> None:
-        site, is_warm, catch_up_count = self.site, False, 0
-        warm_up_end = time.monotonic() + _WARM_UP_SECONDS
+        site, catch_up_count = self.site, 0
         async with site:
+            if self.view.alliance.topology.training.enabled:
+                remaining_seconds = self._get_next_start() - site.clock.get_time_seconds()
+                await site.follower.wait_for_first_poll(min(_WARM_UP_SECONDS, remaining_seconds))
             while True:
                 await site.align_with_clock()
                 now = site.clock.get_time_seconds()
@@ -212,11 +214,6 @@ class SiteDaemon:
                 start, change_count = self._get_next_start(), self._change_count
                 has_setpoint = is_single or int(now) < site.decided_until
                 if has_setpoint and (is_single or self._is_decision_due(start - now, start)):
-                    if not is_warm:
-                        timeout_seconds = min(warm_up_end - time.monotonic(), start - now)
-                        await site.follower.wait_for_first_poll(timeout_seconds)
-                        is_warm = True
-                        continue
                     catch_up_count = 0
                     self._update_inputs(start)
                     on_decision(await site.decide_interval(start))
@@ -280,7 +277,7 @@ class SiteDaemon:
             if is_connected and site.has_unconfirmed_shifts and retry_time == math.inf:
                 retry_time = time.monotonic() + _LISTING_RETRY_SECONDS * random.uniform(0.5, 1)
             is_link_changed = is_connected != was_connected and (
-                site.has_shifts if is_connected else self._has_unstarted_remote_load(now)
+                site.has_shifts if is_connected else self._has_unstarted_remote_load()
             )
             was_connected = is_connected
             is_periodic = (now - phase_seconds) // step > (previous - phase_seconds) // step
@@ -293,12 +290,15 @@ class SiteDaemon:
                 for each in site.get_setpoints()
             ):
                 await site.confirm_shifts()
-            elif any(previous < each.end.timestamp() <= now for each in site.get_setpoints()):
+            elif any(
+                previous < each.end.timestamp() + site.clock.get_uncertainty_seconds() <= now
+                for each in site.get_setpoints()
+            ):
                 site.start_synchronization()
             previous = now
 
-    def _has_unstarted_remote_load(self, now: float) -> bool:
-        is_applied = self.site.is_equipment_current
+    def _has_unstarted_remote_load(self) -> bool:
+        now, is_applied = self.site.clock.get_earliest_seconds(), self.site.is_equipment_current
         return any(
             each.remote_loads and (each.start.timestamp() > now or not is_applied)
             for each in self.site.get_setpoints()

@@ -110,13 +110,16 @@ class ShiftRequester:
             requests.append(request)
         return await self._send_requests(requests)
 
-    async def release_unused(self, commitments: list[Commitment], since: float, now: float) -> None:
+    async def release_unused(
+        self, commitments: list[Commitment], since: float, now: float, uncertainty_seconds: float
+    ) -> None:
         """Give back the capacity after time `since` that `commitments` do not use.
 
         An unused shift is marked for cancellation. A partly used one is replaced, which cannot
         lose the part that is kept. The client acknowledges a replacement at once, so that of a
         running load waits until the equipment has confirmed its setpoints. While the bookings are
-        suspended, exactly the load that may be running is kept.
+        suspended, exactly the load that may be running is kept. The servers' time may be up to
+        `uncertainty_seconds` after `now`.
         """
         bookings, equipment = self._bookings, self._equipment
         if bookings.is_suspended:
@@ -125,9 +128,8 @@ class ShiftRequester:
             parts = bookings.compute_used_parts(commitments, since)
             covers_load = equipment.is_current
         # A replacement must not start in an interval that ends while it is being requested.
-        earliest_start = (
-            int(now + self.client.timeout_seconds) // INTERVAL_SECONDS * INTERVAL_SECONDS
-        )
+        latest_arrival = int(now + uncertainty_seconds + self.client.timeout_seconds)
+        earliest_start = latest_arrival // INTERVAL_SECONDS * INTERVAL_SECONDS
         requests = []
         for shift_id, booking in list(bookings.by_id.items()):
             if booking.status != "accepted" or booking.end <= since or bookings.is_token_refused:
