@@ -10,6 +10,7 @@ from functools import partial
 import numpy as np
 from msgspec.structs import replace
 
+from cerise.config.cluster_version import CLUSTER_VERSION_5
 from cerise.errors import InputError
 from cerise.protocol import control
 from cerise.protocol.codes import INTERVAL_SECONDS, TIMESTAMP_COUNTER_BITS, Flag, Status
@@ -155,7 +156,7 @@ def _create_events_job(
     selection = selection._replace(
         after_timestamp=timestamp if call.cursor is None else call.cursor
     )
-    deletion_mark = 0
+    deletion_mark: int | None = 0
     if zone := machine.store.find_deleted_zone(selection):
         deletion_mark = _compute_deletion_mark(machine, selection)
         if call.cursor != 0 and deletion_mark > (call.deletion_mark or 0):
@@ -163,7 +164,9 @@ def _create_events_job(
                 "events after this cursor were deleted after their retention; there is data from "
                 f"{_format_time_after(zone.max_timestamp)}, so pass that or a later time as since"
             )
-        if call.deletion_mark is None:
+        # A gateway of release 0.3.0 refuses a cursor with a deletion mark.
+        if call.deletion_mark is None or machine.log_version < CLUSTER_VERSION_5:
+            deletion_mark = None
             selection = selection._replace(after_timestamp=zone.max_timestamp)
     old_timestamp = machine.store.file_set.max_unfiltered_timestamp
     is_wide = selection.operator_index == ANY and machine.store.has_many_live_rows
