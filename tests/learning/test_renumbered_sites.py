@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 
+import numpy as np
 import pytest
 
 from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
@@ -99,4 +100,27 @@ def test_confirmation_outlasts_a_removal(operator):
     operator.store.remove_series(["site-1"])
     operator.store.confirm_meters(["site-2"])
 
+    assert operator.run_round() == 2
+
+
+def remove_hours(meter, missing_hours):
+    hours = (meter.first_start // 3600 + np.arange(len(meter.values))) % 24
+    return replace(meter, values=np.where(np.isin(hours, missing_hours), np.nan, meter.values))
+
+
+@pytest.mark.parametrize("old_gap", [range(0), range(7), range(4, 24)])
+@pytest.mark.parametrize("new_gap", [range(0), range(7), range(20)])
+def test_daily_gaps_do_not_hide_a_renumbered_site(tmp_path, old_gap, new_gap):
+    operator = Operator(tmp_path)
+    old_meter = remove_hours(METER, old_gap)
+    # The site number changes at noon, so both names can have readings on that day.
+    noon = (METER.first_start // 86_400 + 35) * 86_400 + 43_200
+    operator.forward_readings("site-1", 0, 70, old_meter.select_range(METER.first_start, noon))
+    assert operator.run_round() == 1
+
+    new_meter = remove_hours(OTHER_METER, new_gap).select_range(noon, START_SECONDS)
+    operator.forward_readings("site-2", 0, 70, new_meter)
+    assert operator.run_round() == 1
+
+    operator.forward_readings("site-1", 0, 70, old_meter)
     assert operator.run_round() == 2

@@ -7,6 +7,8 @@ from collections.abc import Collection
 import numpy as np
 from numpy.typing import NDArray
 
+from cerise.learning.features import EXAMPLE_HOURS
+
 _CHUNK_DAY_COUNT = 28
 # Above a half, so that two successive files cannot both cover the day on which they meet.
 _MIN_DAY_COVERAGE = 0.75
@@ -18,7 +20,8 @@ def list_disjoint_names(
     """Return the `new_names` that share no day with a known name, or with an accepted new one.
 
     The latest readings are accepted first, so that a closed meter excludes no current one.
-    A load that covers no day is ignored.
+    For a sparse load, which covers no day, each day with a reading counts, except its first and
+    last. It is ignored only if it has no reading, or is too short to train.
     """
     if not new_names:
         return []
@@ -28,27 +31,48 @@ def list_disjoint_names(
         if name in index_by_name:
             starts_by_index[index_by_name[name]].append(start)
 
+    def read_coverage(name: str, start: int) -> NDArray[np.float64]:
+        """Return the fraction with readings of each day of the chunk at `start`."""
+        coverage = np.zeros(_CHUNK_DAY_COUNT)
+        query = 'SELECT "values" FROM chunks WHERE name = ? AND start = ?'
+        for (data,) in connection.execute(query, (name, start)):
+            is_present = np.isfinite(np.frombuffer(data, "<f8")).reshape(_CHUNK_DAY_COUNT, -1)
+            coverage[:] = is_present.mean(axis=1)
+        return coverage
+
     @functools.cache
     def read_covered_days(start: int) -> NDArray[np.int64]:
         """Return a bit for each day of the chunk at `start`, for each name."""
         masks = np.zeros(len(index_by_name), np.int64)
-        query = 'SELECT "values" FROM chunks WHERE name = ? AND start = ?'
         for name, index in index_by_name.items():
-            for (data,) in connection.execute(query, (name, start)):
-                is_present = np.isfinite(np.frombuffer(data, "<f8")).reshape(_CHUNK_DAY_COUNT, -1)
-                is_covered = is_present.mean(axis=1) >= _MIN_DAY_COVERAGE
-                masks[index] = is_covered @ (1 << np.arange(_CHUNK_DAY_COUNT))
+            is_covered = read_coverage(name, start) >= _MIN_DAY_COVERAGE
+            masks[index] = is_covered @ (1 << np.arange(_CHUNK_DAY_COUNT))
         return masks
 
-    def has_covered_day(index: int) -> bool:
-        return any(read_covered_days(start)[index] for start in starts_by_index[index])
+    def include_load(name: str) -> bool:
+        """Return whether `name` is compared. Adds a sparse load's days to the cached masks."""
+        index = index_by_name[name]
+        if any(read_covered_days(start)[index] for start in starts_by_index[index]):
+            return True
+        query = 'SELECT 1 FROM series WHERE name = ? AND "end" - first_start > ?'
+        # Training rounds both ends of a load outward to whole hours.
+        if not connection.execute(query, (name, 3600 * (EXAMPLE_HOURS - 2))).fetchone():
+            return False
+        days = sorted(
+            (start, day_index)
+            for start in starts_by_index[index]
+            for day_index in np.flatnonzero(read_coverage(name, start)).tolist()
+        )
+        for start, day_index in days[1:-1]:
+            read_covered_days(start)[index] |= 1 << day_index
+        return bool(days)
 
     is_accepted = np.zeros(len(index_by_name), np.bool_)
-    is_accepted[: len(known_names)] = list(map(has_covered_day, range(len(known_names))))
+    is_accepted[: len(known_names)] = list(map(include_load, known_names))
     disjoint_names = []
     for (name,) in connection.execute('SELECT name FROM series ORDER BY "end" DESC, rowid'):
         index = index_by_name.get(name, -1)
-        if index < len(known_names) or not has_covered_day(index):
+        if index < len(known_names) or not include_load(name):
             continue
         is_disjoint = is_accepted.copy()
         for masks in map(read_covered_days, starts_by_index[index]):

@@ -1,0 +1,8 @@
+# A renumbered site with daily gaps got a second budget
+
+`renumbered_sparse_site_second_budget`, found by an independent tester (a model). A site that lacked 7 hours a day trained in 10 rounds instead of 5 after a new site number.
+
+- **Cause.** [The overlap check](bug-renumbered-site-second-budget.md) ignored a load without a day that is 75% covered, although such a load trains. Imports use the same check.
+- **Fix.** For such a load, every day with a reading counts, except its first and last, on which it may meet its other name.
+- **Cost.** A sparse meter that has stopped now makes later names unconfirmed, as any other does.
+- **Test.** `tests/learning/test_renumbered_sites.py::test_daily_gaps_do_not_hide_a_renumbered_site`
