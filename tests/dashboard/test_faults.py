@@ -76,6 +76,17 @@ def test_gateway_that_is_cut_off_from_the_leader_is_named(cluster, network, page
         wait_for_text(page, "health", "north-gateway-1 is cut off from its leader")
 
 
+def test_follower_that_is_cut_off_from_its_peers_is_named(cluster, network, page):
+    replicas = cluster.alliance.list_nodes(Role.REPLICA, NORTH)
+    leader_name = cluster.wait_for_leader(NORTH)
+    follower = next(each for each in replicas if each.name != leader_name)
+    peers = [each for each in replicas if each != follower]
+
+    with network.block_links([follower], peers):
+        wait_for_text(page, "health", f"{follower.name} is cut off from its leader")
+    wait_for_text(page, "health", "Healthy")
+
+
 def test_p99_covers_every_gateway(cluster, network, page):
     replicas = cluster.alliance.list_nodes(Role.REPLICA, NORTH)
     token = issue_test_token(cluster)

@@ -315,6 +315,8 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
     unconfirmed_lines: list[str] = []
     # Why this replica rejects every request, or would as the leader. Empty if it does not.
     rejection_cause: str = ""
+    # Whether this replica knows a leader. Release 0.3.0 does not report it.
+    has_leader: bool = True
 
 
 ControlCall = LineChange | ListLines | ScanShifts | ListShifts | ReadEvents | ReadTotals | GetStatus

@@ -23,6 +23,7 @@ function getNodeState(node, state) {
   if (!replica) return ["muted", "up"];
   if (replica.rejection_cause === "disk_full") return ["warning", "low on disk"];
   if (replica.is_recovering) return ["warning", "recovering"];
+  if (replica.has_leader === false && getLeader(state.health[node.region_index])) return ["warning", "cut off from its leader"];
   return replica.is_leader ? ["good", "leader"] : ["muted", "follower"];
 }
 

@@ -75,6 +75,7 @@ def get_status(replica: Replica) -> control.ReplicaStatus:
         refused_count=machine.get_register("refused_count"),
         open_count=machine.get_register("open_count"),
         rejection_cause=_find_rejection_cause(replica),
+        has_leader=replica.raft.leader_slot is not None,
         streams=[
             control.StreamStatus(
                 peer,
