@@ -11,7 +11,7 @@ from cerise.config.privacy import PrivacySettings
 from cerise.config.topology_file import load_topology
 from cerise.learning.history.store import HistoryStore
 from cerise.learning.synthetic import generate_history
-from cerise.learning.training import bounds, gradient
+from cerise.learning.training import bounds, gradient, update
 from cerise.learning.training.gradient_quorum import GradientQuorum
 from cerise.rounds.operator import certifier, process
 from tests.rounds.simulation import alliance as alliance_module
@@ -170,3 +170,65 @@ def test_failing_trainers_do_not_form_the_quorum(gradient_count_by_round, monkey
 
         assert len(gradient_count_by_round) >= 4
         assert max(gradient_count_by_round.values()) < 0.8
+
+
+@pytest.mark.parametrize(
+    "fails_for_every_input",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                reason="Trainers that start to fail only for sampled sites count in one more sum.",
+                raises=AssertionError,
+                strict=True,
+            ),
+        ),
+    ],
+)
+def test_trainers_that_start_to_fail_leave_no_single_gradient(
+    gradient_count_by_round, monkeypatch, fails_for_every_input
+):
+    compute_gradient, mechanisms = gradient.UpdateMechanism._compute_gradient, []
+
+    def fail_except_at_one_operator(mechanism, state, units, random):
+        mechanisms.append(mechanism)
+        has_site = any(unit.name == "a site 0" for unit in units)
+        if mechanism is not mechanisms[0] and (fails_for_every_input or has_site):
+            raise RuntimeError
+        return compute_gradient(mechanism, state, units, random)
+
+    # Only a custom trainer is probed. The fixture's `compute_gradient` never calls it.
+    monkeypatch.setattr(update, "load_trainer", lambda _: object())
+    with start_alliance(10) as alliance:
+        run_rounds(alliance, 5)
+        gradient_count_by_round.clear()
+        monkeypatch.setattr(
+            gradient.UpdateMechanism, "_compute_gradient", fail_except_at_one_operator
+        )
+        # Without noise, the sum shows its exact number of gradients.
+        monkeypatch.setattr(gradient.SecureRandom, "add_gaussian_noise", lambda *_: None)
+        run_rounds(alliance, 3)
+
+        assert max(gradient_count_by_round.values()) < 0.5
+
+
+def test_operators_that_missed_a_round_do_not_abort_the_next(gradient_count_by_round, monkeypatch):
+    participate_in_round = process.participation.participate_in_round
+
+    async def participate_unless_paused(session):
+        if session.services.signer.operator_index >= 2:
+            await participate_in_round(session)
+
+    with start_alliance(11, operator_count=14) as alliance:
+        run_rounds(alliance, 5)
+        with monkeypatch.context() as patch:
+            patch.setattr(process.participation, "participate_in_round", participate_unless_paused)
+            # Noise must not make an operator without sites active.
+            patch.setattr(gradient, "update_activity", lambda _, count: 2.0 if count > 10 else 0.01)
+            run_rounds(alliance, 1)
+        run_rounds(alliance, 2)
+
+        finished = alliance.get_leader_state().finished[-3:]
+        assert [summary.phase for summary in finished] == ["published"] * 3
+        assert list(gradient_count_by_round.values())[-3:] == pytest.approx([9, 0, 11], abs=1)

@@ -79,6 +79,15 @@ class GradientQuorum:
         count = sum(activity > _QUORUM_ACTIVITY for activity in current.values())
         self._active_count_by_round_kind[kind] = 0 if has_stopped else count
 
+    def discard_outdated_counts(self, published_round: int) -> None:
+        """Forget the count of each kind that had an unrecorded round up to `published_round`.
+
+        The other operators may withhold their gradients because of that round's manifest.
+        """
+        recorded_rounds = (number for number, _ in self._latest_by_round_kind.values())
+        for number in range(max(recorded_rounds, default=published_round) + 1, published_round + 1):
+            self._active_count_by_round_kind.pop(self._schedule.get_round_kind(number), None)
+
     def get_active_count(self, round_number: int) -> int:
         """Return the active operators of the latest recorded round of `round_number`'s kind."""
         return self._active_count_by_round_kind.get(self._schedule.get_round_kind(round_number), 0)

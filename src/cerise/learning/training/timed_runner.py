@@ -13,11 +13,16 @@ class TimedRunner:
     def __init__(self) -> None:
         self._thread: threading.Thread | None = None
 
+    @property
+    def is_running(self) -> bool:
+        """Whether an earlier call has timed out and not yet returned."""
+        return self._thread is not None and self._thread.is_alive()
+
     def run_call(
         self, call: Callable[[], _Result], timeout_seconds: float | None
     ) -> _Result | None:
         """Return the result of `call`, or None on a timeout or while an earlier call still runs."""
-        if self._thread is not None and self._thread.is_alive():
+        if self.is_running:
             return None
         if timeout_seconds is None:
             return call()

@@ -237,6 +237,9 @@ class Operator:
             await asyncio.to_thread(self._keys.erase_finished_epochs, round_number)
         key_share = await self._wait_for_key_share(round_number, epoch)
         parent, parent_digest = await wait_for_parent(self._services, round_number)
+        quorum, latest_model = self._services.gradient_quorum, self._services.mirror.latest_model
+        if quorum is not None and latest_model is not None:
+            quorum.discard_outdated_counts(latest_model[1].round_number)
         cipher = RoundCipher(
             key_share.public_key,
             create_update_format(self._context.alliance.topology.training),
