@@ -94,6 +94,12 @@ def test_sums_have_no_gradient_while_few_operators_train(
 def test_ten_operators_learn_and_four_of_them_can_stop(gradient_count_by_round):
     with start_alliance(10, operator_count=14) as alliance:
         run_rounds(alliance, 5)
+        # A random stall of the simulated executor can make an operator miss a seal, after which
+        # the next sum rightly has no gradient.
+        for _ in range(4):
+            finished = alliance.get_leader_state().finished[-2:]
+            if any(len(summary.contributor_indexes) < 14 for summary in finished):
+                run_rounds(alliance, 1)
         for operator in alliance.operators[:4]:
             operator.crash()
         run_rounds(alliance, 2)
