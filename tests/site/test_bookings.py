@@ -94,6 +94,12 @@ class Harness:
         self.daemon.replace_posted_jobs({"job"}, list(jobs))
         await self.daemon.wait_for_plan()
 
+    async def follow_operator(self, lead_seconds):
+        site, clocks = self.daemon.site, self.clocks.create_clocks()
+        operator_offset = clocks.get_wall_seconds() - clocks.get_boot_seconds() + lead_seconds
+        site.clock._get_operator_offset = lambda: operator_offset
+        await site.align_with_clock()
+
     async def request_unmarked_shift(self, power_kw):
         window = {"start": convert_time(self.start), "end": convert_time(self.start + 600)}
         request = ShiftRequest(source="north", destination="central", power_kw=power_kw, **window)
@@ -394,14 +400,26 @@ async def test_revocation_that_spans_a_token_replacement_waits_for_the_equipment
 async def test_shift_is_released_only_after_its_load_has_ended_by_both_clocks(harness):
     async with harness.run_daemon():
         await harness.start_remote_load(3600)
-        site, clocks = harness.daemon.site, harness.clocks.create_clocks()
-        operator_offset = clocks.get_wall_seconds() - clocks.get_boot_seconds() + 150
-        site.clock._get_operator_offset = lambda: operator_offset
-        await site.align_with_clock()
+        await harness.follow_operator(150)
         await harness.post_jobs()
-        await site.start_synchronization()
+        await harness.daemon.site.start_synchronization()
 
         assert await harness.list_bookings() == [(2000, 0, 300)]
         assert harness.read_load_kw(30) == (0, 2000)
         harness.set_time(230)
         await harness.wait_for_bookings()
+
+
+@run_in_loop
+async def test_replacement_keeps_the_running_interval_of_both_clocks(harness):
+    async with harness.run_daemon(interval_minutes=15):
+        await harness.start_remote_load(2700)
+        harness.set_time(100)
+        await harness.follow_operator(240)
+        await harness.post_jobs(harness.create_job(0, 900))
+        await harness.daemon.site.start_synchronization()
+
+        assert [each[:2] for each in await harness.list_bookings()] == [(2000, 0)]
+        harness.set_time(310)
+        await harness.daemon.site.reconcile_shifts()
+        await harness.wait_for_bookings((2000, 300, 900))
