@@ -3,9 +3,17 @@
 import pytest
 
 from cerise.protocol.codes import Kind, Status
+from cerise.protocol.control import SetLimit
+from cerise.reservations.node.line_service import serve_change
 from tests.reservations.exports import read_export
 from tests.reservations.simulation.grid import START_INTERVAL, SimulatedGrid
-from tests.reservations.support import CENTRAL, NORTH, change_fields
+from tests.reservations.support import (
+    CENTRAL,
+    NORTH,
+    NORTH_TO_CENTRAL,
+    change_fields,
+    create_change,
+)
 
 
 @pytest.fixture(params=range(3))
@@ -134,3 +142,42 @@ def test_every_disk_keeps_a_decision_that_is_50_ms_old(grid, slot):
     recover_north(grid, survivor)
 
     assert grid.get_machine(NORTH).get_register("refused_count") == 1
+
+
+def stop_other_follower(grid):
+    """Return north's leader and its remaining follower, which then has every committed entry."""
+    leader = grid.groups[NORTH].get_leader()
+    stopped, survivor = (node for node in grid.groups[NORTH].nodes if node is not leader)
+    stopped.crash()
+    grid.simulation.run_for(0.5)
+    return leader, survivor
+
+
+def test_limit_survives_a_recovery_just_after_its_response(grid):
+    leader, survivor = stop_other_follower(grid)
+    change, results = create_change(SetLimit, NORTH_TO_CENTRAL, limit_kw=100_000), []
+    serve_change(leader.application.machine, leader.application.leader, change, results.append)
+    grid.simulation.run_until(lambda: results)
+    leader.crash()
+
+    recover_north(grid, survivor)
+
+    assert results[0].status == "applied"
+    assert change.change_id in grid.get_machine(NORTH).lines.records
+
+
+@pytest.mark.xfail(
+    reason="a response precedes the record of its commit", raises=AssertionError, strict=True
+)
+def test_undelivered_acceptance_survives_a_recovery_just_after_its_response(grid):
+    leader, survivor = stop_other_follower(grid)
+    shift = request_running_shift(grid)
+    wait_until_prepare_is_sent(grid)
+    leader.application.leader.send_stream_messages = lambda: None
+    grid.simulation.run_until(lambda: shift.is_running)
+    leader.crash()
+
+    grid.history.excuse_lost_responses(NORTH)
+    recover_north(grid, survivor)
+
+    assert shift.statuses == {Status.ACCEPTED}

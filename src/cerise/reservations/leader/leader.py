@@ -111,6 +111,7 @@ class RegionLeader:
         self._message_deadline_seconds = math.inf
         # If no other entry has recorded the commit of the last operations by this time, one is due.
         self._commit_record_deadline_seconds = math.inf
+        self._commit_record_callbacks: deque[tuple[int, Callable[[bool], None]]] = deque()
         self.update_alliance(alliance)
 
     def update_alliance(self, alliance: Alliance) -> None:
@@ -151,13 +152,27 @@ class RegionLeader:
         self.queries.close()
         for _, callback in self._change_callbacks:
             callback(None)
-        for _, report_commit in self._invalid_callbacks:
+        for _, report_commit in (*self._invalid_callbacks, *self._commit_record_callbacks):
             report_commit(False)
         self._run_tick_callbacks(is_leading=False)
 
     def call_at_next_tick(self, callback: Callable[[bool], None]) -> None:
         """Call back with True at the next tick, or with False if leadership ends before it."""
         self._tick_callbacks.append(callback)
+
+    def call_after_commit_record(self, callback: Callable[[bool], None]) -> None:
+        """Call back with True once a forced recovery would keep every entry applied so far.
+
+        Call back with False if leadership ends before that.
+        """
+        if self._entry_version < CLUSTER_VERSION_5:
+            callback(True)
+        elif not self._raft.is_leader or self._raft.term != self.term:
+            callback(False)
+        else:
+            self._commit_record_callbacks.append((self._raft.state.commit_index, callback))
+            self._is_periodic_entry_due = True
+            self._raft.request_proposal()
 
     def _run_tick_callbacks(self, *, is_leading: bool) -> None:
         callbacks, self._tick_callbacks = self._tick_callbacks, []
@@ -291,6 +306,9 @@ class RegionLeader:
             self._change_callbacks.popleft()[1](result)
         for _ in batch.invalid_changes:
             self._invalid_callbacks.popleft()[1](True)
+        callbacks = self._commit_record_callbacks
+        while callbacks and callbacks[0][0] <= batch.commit_index:
+            callbacks.popleft()[1](True)
         if batch.commit_index != 0 and (batch.invalid_changes or batch.count_operations() > 0):
             self._commit_record_deadline_seconds = self._host.get_monotonic_seconds() + TICK_SECONDS
         self._has_applied = True

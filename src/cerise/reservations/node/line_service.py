@@ -1,6 +1,7 @@
 """Serves the calls that read and change line directions, on the leader."""
 
 from collections.abc import Callable
+from functools import partial
 
 import numpy as np
 from msgspec.structs import replace
@@ -25,7 +26,7 @@ from cerise.reservations.node.stopped_loads import (
     attest_for_site,
 )
 from cerise.reservations.queries.curtailed_sites import CurtailedSites
-from cerise.reservations.queries.scheduler import Caller, Job, Reply
+from cerise.reservations.queries.scheduler import Caller, Job, Reply, Result
 from cerise.reservations.records import VICTIM_DTYPE
 from cerise.reservations.state.lines import FUTURE_INTERVAL_COUNT
 from cerise.reservations.state.refused_limits import INVALID_EXCESS
@@ -78,6 +79,8 @@ def serve_change(
     machine: StateMachine, leader: RegionLeader, change: control.LineChange, reply: Reply
 ) -> None:
     """Preview or commit a change from `prepare_change`."""
+    if not change.preview:
+        reply = partial(_reply_after_commit_record, leader, reply)
     if isinstance(change, control.AcknowledgeSite):
         acknowledge_for_site(machine, leader, change, reply)
     elif isinstance(change, control.AttestStopped):
@@ -90,6 +93,12 @@ def serve_change(
     else:
         caller = Caller((None, change.direction))
         leader.queries.add_query(caller, lambda: _create_preview(machine, change), reply)
+
+
+def _reply_after_commit_record(leader: RegionLeader, reply: Reply, result: Result) -> None:
+    leader.call_after_commit_record(
+        lambda is_recorded: reply(result if is_recorded else UnavailableError(LEADER_CHANGED))
+    )
 
 
 def _commit_change(
