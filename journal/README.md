@@ -124,6 +124,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 
 ## Bugs
 
+- [`line acknowledge` reported a transit line that it had not freed](bug-acknowledge-applied-across-partition.md)
 - [An acknowledgement was applied without effect](bug-acknowledge-applied-without-effect.md)
 - [`line acknowledge` called an unfreed shift acknowledged](bug-acknowledge-counts-unfreed-shift.md)
 - [`line acknowledge` failed on a region's second line](bug-acknowledge-second-line.md)
@@ -131,6 +132,8 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [Added operators that did not run stopped training](bug-added-operators-stop-training.md)
 - [Aggregator clocks that were ahead stop training](bug-aggregator-clocks-ahead-stop-training.md)
 - [An attestation was applied without effect](bug-attest-applied-without-effect.md)
+- [Before activation, a silent source blocked a whole attestation](bug-attestation-blocked-before-activation.md)
+- [An attestation removed shifts from the export of an earlier time](bug-attestation-erases-past-export.md)
 - [The authority's backup lost signing keys](bug-authority-restore-loses-signing-keys.md)
 - [A backup included old key shares](bug-backup-includes-old-key-shares.md)
 - [A backup omitted the model checkpoints](bug-backup-omits-checkpoints.md)
@@ -148,6 +151,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [`close` left other threads' calls blocked](bug-close-hangs-concurrent-calls.md)
 - [A closed client booked shifts and dropped their revocations](bug-closed-client-books-without-revocations.md)
 - [`loop.close()` lost the subscriptions](bug-closed-event-loop-loses-subscriptions.md)
+- [The leader guessed which requests form a batch](bug-cold-replacement-batch-boundary.md)
 - [A lower collection timeout aborted every round](bug-collection-timeout-not-adopted.md)
 - [Log time follows a drift of all wall clocks](bug-common-drift-is-followed.md)
 - [Check a region's price under the write lock](bug-concurrent-imports-store-two-prices.md)
@@ -158,14 +162,17 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [One corrupt page on each of two replicas stopped the region](bug-corrupt-pages-discard-majority.md)
 - [A corrupt sole survivor can be recovered only without its log](bug-corrupt-sole-survivor-loses-log.md)
 - [Different corrupt pages of totals were never repaired](bug-corrupt-totals-never-repaired.md)
+- [A gateway of 0.3.0 refused the event cursor of an upgraded one](bug-cursor-refused-during-upgrade.md)
 - [A cursor skipped another region's deleted events](bug-cursor-skips-deleted-events.md)
 - [A repeated curtailment counted no shifts](bug-curtailment-count-after-retry.md)
 - [A curtailment revoked a shift that fitted](bug-curtailment-revokes-fitting-shift.md)
 - [A curtailment revoked the older shift](bug-curtailment-revokes-older-shift.md)
 - [A participant that is cut off beyond retention misses an ending](bug-cut-off-participant-misses-ending.md)
+- [One wrong reading hid a daily register](bug-daily-register-with-dropout.md)
 - [A daily register with a gap was stored as interval energy](bug-daily-register-with-gap.md)
 - [The dashboard showed figures where it had none](bug-dashboard-figures-for-unknown-values.md)
 - [The dashboard said "Healthy" beside a gateway that rejected everything](bug-dashboard-healthy-beside-cut-off-gateway.md)
+- [The dashboard was healthy beside an isolated replica](bug-dashboard-healthy-beside-isolated-member.md)
 - [The dashboard said that a region without followers decides](bug-dashboard-leader-without-majority.md)
 - [The dashboard named only eight faulty nodes](bug-dashboard-names-eight-nodes.md)
 - [The dashboard did not name aggregators and operators that are low on disk](bug-dashboard-omits-low-disks.md)
@@ -186,6 +193,9 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [An export omitted an added region](bug-export-omits-added-region.md)
 - [Failing callbacks blocked the others](bug-failing-callbacks-starve-others.md)
 - [Failing trainers formed the gradient quorum](bug-failing-trainers-expose-operator.md)
+- [Trainers that started to fail left one gradient in a sum](bug-failing-trainers-leave-lone-gradient.md)
+- [An operator's fast clock stopped load that was still credited](bug-fast-operator-clock-stops-load.md)
+- [An operator's fast clock made its site release the running interval](bug-fast-operator-clock-unbooks-load.md)
 - [A feasible job missed its admission](bug-feasible-job-misses-admission.md)
 - [A finished shift was revoked](bug-finished-shift-revoked.md)
 - [A recovered round log was behind the operators](bug-forced-recovery-needs-operator-restart.md)
@@ -202,6 +212,8 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [A full disk kept a revoked token valid](bug-full-disk-keeps-revoked-token.md)
 - [A node at the limit dropped a reported revocation](bug-full-node-drops-revocation.md)
 - [Do not read GMT/BST headers as UTC](bug-header-overrides-timezone-option.md)
+- [`held_mwh` includes power that a replacement also counts (open)](bug-held-energy-includes-replacement.md)
+- [Hints omitted a site's share](bug-hints-omit-site-share.md)
 - [A follower with a hung disk made the leader keep 16 GiB of log](bug-hung-follower-holds-log.md)
 - [A hung trainer leaked one model in every round](bug-hung-trainer-leaks-models.md)
 - [An idle worker ran the callback and could not exit](bug-idle-worker-callback-blocks-exit.md)
@@ -215,6 +227,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [Large plans are slow and approximate](bug-large-plans-are-approximate.md)
 - [A late departure invalidated published models](bug-late-manifest-voids-models.md)
 - [Late samples overwrote their neighbors, or were not stored](bug-late-samples-overwrite-or-vanish.md)
+- [A change of leader restarts a snapshot download](bug-leader-change-restarts-download.md)
 - [A leader that could not write or read its files kept leading](bug-leader-without-storage-keeps-leading.md)
 - [A late departure of a signer without an update voids a model](bug-leaver-without-update-voids-model.md)
 - [A flipped bit in the ledger granted a second budget](bug-ledger-bit-flip-refunds-budget.md)
@@ -234,6 +247,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [A network outage got a correct operator suspended](bug-network-outage-blames-operator.md)
 - [A new site's first reading got a 500](bug-new-history-is-locked.md)
 - [A new event loop lost the subscriptions](bug-next-event-loop-loses-subscriptions.md)
+- [A NEM12 channel's null first day counted as 0](bug-null-channel-day-counts-as-zero.md)
 - [A NEM12 import stored nothing and succeeded](bug-null-channel-import-stores-nothing.md)
 - [The previous manifest hid a new region](bug-old-manifest-hides-region.md)
 - [One failed link between aggregators aborted the round](bug-one-failed-link-aborts-round.md)
@@ -244,12 +258,15 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [An operator that trained alone revealed its mean gradient](bug-operator-trains-alone.md)
 - [An outdated authority reactivated an operator](bug-outdated-authority-reactivates-operator.md)
 - [Days in two files of an archive were stored twice](bug-overlapping-nem12-members-are-added.md)
+- [A parent acknowledged a live worker's shift while its callback ran](bug-parent-acknowledges-worker-shift.md)
 - [A shift stayed at full power for its last interval](bug-partly-used-shift-stays-booked.md)
 - [Log time stays behind after an unreported pause of all machines](bug-paused-alliance-stays-behind.md)
+- [A forced recovery moved the time of an acceptance or a cancellation](bug-paused-leader-moves-acceptance.md)
 - [A pending attestation freed a later revocation](bug-pending-attestation-frees-later-revocation.md)
 - [A line above its limit read open](bug-pending-limit-shown-as-open.md)
 - [Pipelined batches overloaded an idle gateway](bug-pipelined-batches-overload-idle-gateway.md)
 - [Pipelined shift requests missed the deadline](bug-pipelined-requests-miss-deadline.md)
+- [A follower's planned restart just after its leader went silent stopped the group](bug-planned-stop-after-leader-loss.md)
 - [One posted job ended the daemon at every start](bug-posted-job-prevents-daemon-start.md)
 - [Posted or imported readings did not revise the plan](bug-posted-readings-do-not-revise-plan.md)
 - [Posted readings changed intervals that they did not cover](bug-posted-readings-rewrite-history.md)
@@ -262,12 +279,14 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [Some exceptions ended the delivery of revocations](bug-raising-callback-not-repeated.md)
 - [A read error stops every replay that needs the page (open)](bug-read-error-stops-replay.md)
 - [A rebuild waits for every other region](bug-rebuild-needs-every-region.md)
+- [A rebuild pushed the revocation of a cancelled shift](bug-rebuild-revokes-cancelled-shift.md)
 - [A rebuild settles a replaced shift for too long](bug-rebuild-settles-replaced-shift-late.md)
 - [A reconnected site started load under a revoked shift](bug-reconnected-site-starts-revoked-shift.md)
 - [A recovered apply_command started a released shift](bug-recovered-command-starts-released-shift.md)
 - [A recovered round log reported a published round as aborted](bug-recovered-log-reports-published-round-aborted.md)
 - [Cancellations erased a recovered total](bug-recovered-total-drops-after-cancellation.md)
 - [Two recoveries settled a shift twice](bug-recoveries-count-old-shifts-twice.md)
+- [A forced recovery dropped a limit that its disk had](bug-recovery-drops-confirmed-entries.md)
 - [A recovery erased the shifts to an added region](bug-recovery-erases-shifts-to-added-region.md)
 - [A forced recovery loses decisions that no other region had received](bug-recovery-loses-unreported-decisions.md)
 - [A recovery from backups older than a line overloaded it](bug-recovery-omits-added-line.md)
@@ -287,6 +306,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [A rename crashed the operator](bug-rename-crashes-operator.md)
 - [Renewal left default tokens that could not be revoked](bug-renewal-orphans-default-tokens.md)
 - [A renumbered site got a second budget](bug-renumbered-site-second-budget.md)
+- [A renumbered site with daily gaps got a second budget](bug-renumbered-sparse-site-second-budget.md)
 - [Repeated single runs credited intervals that they dropped](bug-repeated-once-credits-dropped-interval.md)
 - [`member approve --replace` kept the stolen key](bug-replace-keeps-stolen-key.md)
 - [A replaced node's directory blocked the others](bug-replaced-node-blocks-install.md)
@@ -300,22 +320,27 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [A restored ledger copy was reported as current](bug-restored-copy-reports-old-epsilon.md)
 - [A restored gateway accepted a revoked token](bug-restored-gateway-accepts-revoked-token.md)
 - [A restored operator issued revoked tokens](bug-restored-operator-issues-revoked-token.md)
+- [Resumed operators aborted the next round](bug-resumed-operator-aborts-round.md)
 - [`round retry` did not extend a collecting round](bug-retry-keeps-collection-deadline.md)
+- [A worker with the process ID of the client's creator blocked](bug-reused-process-id-hangs-client.md)
 - [A row's revision wrapped around](bug-revision-wrap.md)
 - [A partial list of revocations looked complete](bug-revocation-list-incomplete.md)
 - [Revoking another operator's token ID reported success](bug-revoke-id-of-other-operator.md)
 - [`token revoke --id` refused the issuer's name in another case](bug-revoke-id-operator-case.md)
 - [A revoked token completed a request](bug-revoked-token-completes-request.md)
+- [A region that had detected its rollback booked another line above a lost limit](bug-rollback-halts-one-stream.md)
 - [A rollback of a region's disks lost a limit undetected](bug-rollback-loses-limit-undetected.md)
 - [A group whose machines were rolled back looks intact](bug-rolled-back-group-looks-intact.md)
 - [Rounds starved on a busy machine](bug-rounds-starve-on-busy-machine.md)
 - [Row order swapped the autumn hours](bug-row-order-swaps-autumn-hour.md)
 - [Prices in a second currency stopped the daemon](bug-second-currency-disables-site.md)
+- [A second restart released a shift that the equipment still followed](bug-second-restart-releases-running-shift.md)
 - [One site's cancellations blocked a stream](bug-shared-id-half.md)
 - [A short retention turned merging off](bug-short-retention-stops-merging.md)
 - [Lowering interval_minutes withdrew the running setpoint](bug-shorter-interval-drops-setpoints.md)
 - [One corrupt sum suspended an honest operator](bug-single-failure-blames-operator.md)
 - [A power loss could lose a site's new directories](bug-site-directories-not-synced.md)
+- [A new site share ignored earlier shifts](bug-site-share-ignores-earlier-shifts.md)
 - [One slow aggregator aborted every round](bug-slow-aggregator-stops-training.md)
 - [A slow apply_command made an admitted job late](bug-slow-apply-makes-admitted-job-late.md)
 - [A snapshot download collapsed on a slow link](bug-slow-link-stalls-snapshot-download.md)
@@ -329,6 +354,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [An outdated authority reinstated a revoked key](bug-stale-authority-reports-in-force.md)
 - [Read headers that name a start as interval starts](bug-start-header-read-as-end.md)
 - [Stated intervals were ignored](bug-stated-interval-is-ignored.md)
+- [`subscribe` refused an added region](bug-subscribe-refuses-added-region.md)
 - [An abandoned apply_command moved load after the acknowledgement](bug-surviving-apply-command-overloads-line.md)
 - [A callback that failed in a TaskGroup was not repeated](bug-task-group-callback-not-repeated.md)
 - [A temporary NEM12 channel made gaps of other days](bug-temporary-channel-drops-other-days.md)
@@ -341,6 +367,8 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [Two models of one round could be certified with 16 to 18 holders](bug-two-models-above-15-holders.md)
 - [Before activation, a restart did not resume training after a forced recovery](bug-unactivated-recovery-strands-model.md)
 - [An uncertain replacement stayed open for 60 s](bug-uncertain-replacement-stays-open.md)
+- [A forced recovery ended a shift whose replacement was refused](bug-uncommitted-replacement-ends-shift.md)
+- [A forced recovery billed a shift from an uncommitted vote](bug-uncommitted-vote-billed-early.md)
 - [`?preview=true` curtailed for real](bug-unknown-query-parameter-ignored.md)
 - [A shift that only read `unknown` was billed, and exports waited](bug-unknown-shift-billed-early.md)
 - [A corrupt file made a running node ignore revocations](bug-unparsable-file-keeps-revoked-token.md)
@@ -353,5 +381,6 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [The fault checker excused more than the faults explain](bug-weakened-checks.md)
 - [Every region of a route loses the same shift](bug-whole-route-loses-shift.md)
 - [A region stops if its leader fails while a wiped replica refills](bug-wipe-then-leader-loss-stops-region.md)
+- [An ended worker's shift outside the home region was revoked unnoticed](bug-worker-region-has-no-subscriber.md)
 - [With exactly 10 holders, a wrong public-key share stopped training for an epoch](bug-wrong-key-share-with-ten-holders.md)
 - [A site under 8 days old used a degraded model unchecked](bug-young-site-uses-degraded-model.md)
