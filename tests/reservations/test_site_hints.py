@@ -1,5 +1,8 @@
 """Hints of what is left of a site's share of a transit line."""
 
+import time
+import timeit
+
 import pytest
 
 from cerise.config.sharing import SharingSettings
@@ -123,3 +126,25 @@ def test_flexible_request_avoids_a_site_share_among_many_equally_used_ones():
     grid.log_hints(north)
 
     assert book_flexible_shift(grid) == 1
+
+
+def measure_hint_seconds(site_count):
+    """Return the CPU time of a hint for a full line on which each site has a long shift."""
+    grid = ScriptedGrid(sharing=SharingSettings(site_percent=25))
+    central = grid.regions[1]
+    window = {"start_interval": START_INTERVAL + 80, "interval_count": 490}
+    central.commit(
+        [
+            grid.create_request(SOUTH, 400_000 // site_count, site_key=key, **window)
+            for key in range(site_count)
+        ]
+    )
+
+    def encode_hint():
+        encode_hints(central.machine.arrays, [CENTRAL_TO_SOUTH], 1)
+
+    return min(timeit.repeat(encode_hint, timer=time.thread_time, repeat=20, number=1))
+
+
+def test_hint_of_a_full_line_takes_bounded_time():
+    assert measure_hint_seconds(8000) < 5 * measure_hint_seconds(500)

@@ -25,6 +25,8 @@ from cerise.reservations.kernels.shifts import get_end_interval, get_operator_in
 from cerise.reservations.kernels.site_usage import UNUSED_ENTRY, unpack_entry
 
 MAX_SITE_RANGE_COUNT = 512
+# Measuring this many intervals of sites takes the leader about 2 ms. Later sites get no range.
+_MAX_MEASURED_COUNT = 250_000
 
 
 @compile_loop_kernel
@@ -44,8 +46,9 @@ def encode_site_ranges(state: State, direction: int, ranges: Records) -> int:
         limit_kw = ledger.cells[ledger.owned_indexes[direction], interval & RING_MASK].limit_kw
         if limit_kw > 0:
             min_share_kw = min(min_share_kw, limit_kw * percent // 100)
+    measured_count = 0
     for entry in ledger.site_entries:
-        if entry == UNUSED_ENTRY:
+        if entry == UNUSED_ENTRY or measured_count > _MAX_MEASURED_COUNT:
             break
         site_key, site_direction, site_row = unpack_entry(entry)
         site_kw = ledger.site_kw[site_row]
@@ -57,6 +60,7 @@ def encode_site_ranges(state: State, direction: int, ranges: Records) -> int:
         for interval in range(start, end):
             if site_kw[interval & RING_MASK] == 0:
                 continue
+            measured_count += 1
             free_kw, _, allowed_kw = measure_free_capacity(site, interval)
             if allowed_kw < min(ceiling_kw, free_kw, measure_free_capacity(operator, interval)[2]):
                 count = _append_interval(ranges, count, site_key, interval, allowed_kw)
