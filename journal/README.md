@@ -234,6 +234,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [A limit reads `applied` if the region and its caller are both ahead](bug-limit-applied-when-caller-is-ahead.md)
 - [A large listing pinned the gateway's memory](bug-listing-pins-gateway-memory.md)
 - [The listings of all sites were never measured](bug-listings-of-all-sites-unmeasured.md)
+- [A new leader's long backlog refuses shifts that fit](bug-long-backlog-refuses-shifts.md)
 - [After a step of over 21 hours, `line show` marked nothing as pending](bug-long-step-hides-pending-limit.md)
 - [A restart beside an absent member stopped the group](bug-long-timers-skip-fence.md)
 - [Long training showed in the upload's time](bug-long-training-shows-in-upload-time.md)
@@ -340,6 +341,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [Lowering interval_minutes withdrew the running setpoint](bug-shorter-interval-drops-setpoints.md)
 - [One corrupt sum suspended an honest operator](bug-single-failure-blames-operator.md)
 - [A power loss could lose a site's new directories](bug-site-directories-not-synced.md)
+- [Hints of site shares stalled the leader of a full line](bug-site-hints-stall-leader.md)
 - [A new site share ignored earlier shifts](bug-site-share-ignores-earlier-shifts.md)
 - [One slow aggregator aborted every round](bug-slow-aggregator-stops-training.md)
 - [A slow apply_command made an admitted job late](bug-slow-apply-makes-admitted-job-late.md)

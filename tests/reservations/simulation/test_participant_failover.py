@@ -44,16 +44,15 @@ def test_slow_election_refuses_nothing(region):
     assert max_seconds > 0.2
 
 
-@pytest.mark.parametrize("region", [CENTRAL, SOUTH])
-@pytest.mark.parametrize("seed", range(10))
-def test_new_leader_with_a_backlog_refuses_nothing(region, seed):
+def check_backlog(region, seed, fixed_sync_seconds=None):
     grid = SimulatedGrid(seed)
     group = grid.groups[region]
 
     def slow_down_successor():
         for node in group.nodes:
-            # Random durations with this mean can add up to more than the failover timeout.
-            node._draw_sync_seconds = lambda: 0.1
+            node.sync_seconds = 0.08
+            if fixed_sync_seconds is not None:
+                node._draw_sync_seconds = lambda: fixed_sync_seconds
 
     def replace_leader():
         old_leader = group.get_leader()
@@ -65,6 +64,23 @@ def test_new_leader_with_a_backlog_refuses_nothing(region, seed):
 
     assert statuses == {Status.ACCEPTED}
     assert max_seconds > 0.175
+
+
+@pytest.mark.parametrize("region", [CENTRAL, SOUTH])
+@pytest.mark.parametrize("seed", range(5))
+@pytest.mark.parametrize("sync_seconds", [0.1, 0.165])
+def test_new_leader_with_steady_slow_syncs_refuses_nothing(region, seed, sync_seconds):
+    check_backlog(region, seed, sync_seconds)
+
+
+LONG_BACKLOG = pytest.mark.xfail(
+    reason="the backlog outlasts the 450 ms after an election", raises=AssertionError, strict=True
+)
+
+
+@pytest.mark.parametrize("region", [CENTRAL, pytest.param(SOUTH, marks=LONG_BACKLOG)])
+def test_new_leader_with_a_backlog_refuses_nothing(region):
+    check_backlog(region, seed=region)
 
 
 def test_participant_without_a_majority_is_refused_in_time():
