@@ -146,3 +146,10 @@ def test_null_first_days_of_an_unconfigured_channel_are_gaps(store, qualities):
     report = import_members(store, create_nem12("E1", E1="AAA"), create_nem12(E2=qualities))
     assert store.read_series(NMI).values.tolist() == [4] * 48 * qualities.count("A")
     assert "lack channel E2" in report.skipped_names[0]
+
+
+@pytest.mark.parametrize("configurations", [("E1", "E2"), ("", "")])
+def test_null_days_of_a_new_meter_keep_the_old_meters_readings(store, configurations):
+    old, new = configurations
+    import_members(store, create_nem12(old, E1="AAN"), create_nem12(new, E2=" NAA"))
+    assert store.read_series(NMI).values.tolist() == [2] * 192

@@ -290,3 +290,10 @@ def test_daily_register_with_wrong_readings_is_refused(store, day_count, wrong_v
     ]
     with pytest.raises(InputError, match="cumulative"):
         import_lines(store, ["timestamp,a [kWh]", *lines])
+
+
+def test_lifetime_register_with_a_low_reading_is_refused(store):
+    values = [123_456 + 50 * hour - 100_000 * (hour == 84) for hour in range(168)]
+    lines = [f"{int(START) + 3600 * hour},{value}" for hour, value in enumerate(values)]
+    with pytest.raises(InputError, match="cumulative"):
+        import_lines(store, ["timestamp,a [kWh]", *lines])

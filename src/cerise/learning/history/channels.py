@@ -65,6 +65,7 @@ def _sum_parts(path: Path, site_name: str, parts: Sequence[Series], skipped: lis
             replace(part, interval_seconds=step_seconds, values=values),
             values_by_channel[part.channel][extent],
         )
+    trimmed_parts = [part.trim_missing() for part in parts]
     for part in parts:
         has_value = np.zeros(length, bool)
         offset = (part.first_start - start) // step_seconds
@@ -73,13 +74,16 @@ def _sum_parts(path: Path, site_name: str, parts: Sequence[Series], skipped: lis
         first_index_by_channel = dict.fromkeys(part.required_channels, 0)
         if part.channel in part.required_channels:
             # A channel that the configuration omits was added at its first record beside it.
-            for channel in values_by_channel:
-                if (is_concurrent := has_value & has_record[channel]).any():
+            for channel, values in values_by_channel.items():
+                # Channels that never have a value in the same interval replace each other.
+                if (has_value & ~np.isnan(values)).any():
+                    is_concurrent = has_value & has_record[channel]
                     first_index_by_channel.setdefault(channel, int(is_concurrent.argmax()))
         else:
             # Without a configuration, channels whose periods overlap belong together.
-            for each in parts:
-                if each.first_start < part.end and part.first_start < each.end:
+            first_start = part.trim_missing().first_start
+            for each in trimmed_parts:
+                if each.first_start < part.end and first_start < each.end:
                     first_index_by_channel[each.channel] = 0
         for channel, first_index in sorted(first_index_by_channel.items()):
             if channel not in is_required:

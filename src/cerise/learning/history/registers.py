@@ -37,7 +37,7 @@ def is_cumulative(values: Values) -> bool:
 
 
 def _resets_periodically(values: Values) -> bool:
-    """Return whether `values` rise, and most falls are daily resets to about one rise."""
+    """Return whether `values` rise, apart from dropouts and mostly daily resets."""
     indices = np.flatnonzero(~np.isnan(values))
     values = values[indices]
     steps = np.diff(values)
@@ -52,7 +52,7 @@ def _resets_periodically(values: Values) -> bool:
     before, after = indices[fall_indices], indices[fall_indices + 1]
     is_reset = values[fall_indices + 1] <= 2 * rises.max() * (after - before)
     is_reset[1:] &= after[1:] - before[:-1] > _MIN_DAY_LENGTH
-    return bool(2 * is_reset.sum() > len(is_reset))
+    return len(is_reset) == 0 or bool(2 * is_reset.sum() > len(is_reset))
 
 
 class RegisterDetector:
