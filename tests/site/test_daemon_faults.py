@@ -31,8 +31,8 @@ class Depot:
             lambda: START + self.seconds + self.wall_error_seconds, lambda: self.seconds
         )
 
-    def create_files(self, **fields):
-        settings = DaemonSettings(kind="charging_depot", power_cap_kw=600, efficiency=1, **fields)
+    def create_files(self, kind="charging_depot", **fields):
+        settings = DaemonSettings(kind=kind, power_cap_kw=600, efficiency=1, **fields)
         self.directory.create_files(self.cluster.path, issue_test_token(self.cluster), settings)
 
     @contextlib.asynccontextmanager
@@ -141,6 +141,35 @@ async def test_fast_operator_clock_keeps_the_credited_setpoints(depot, event):
         assert [each.delivered_kwh for each in site.list_jobs()[:2]] == pytest.approx(
             [300 * 290 / 3600, 200 * 50 / 3600]
         )
+
+
+@pytest.mark.parametrize("kind", ["charging_depot", "battery_bank"])
+@pytest.mark.parametrize(("measured_kwh", "expected_kwh"), [(5, 45), (45, 45), (2, 42), (60, 60)])
+@run_in_loop
+async def test_measurement_may_be_of_either_clock(depot, kind, measured_kwh, expected_kwh):
+    """The setpoints have delivered 5 kWh by the site's clock, and 45 kWh by the operator's."""
+    is_bank = kind == "battery_bank"
+    depot.create_files(kind, capacity_kwh=200 * is_bank)
+    prices = [10, 20, 30, 40, 50] + [900] * 6 + [100] * 300
+    depot.import_series("home", SeriesKind.PRICE, "EUR/MWh", prices, "north")
+    if is_bank:
+        depot.directory.inputs_path.write_text("stored_kwh = 0\n")
+    else:
+        depot.write_job(create_job(200, 600, 0, 7200))
+    async with depot.run_daemon() as site:
+        await depot.wait_for_power(10, 600)
+        depot.seconds = 40
+        await follow_operator(depot, 240)
+
+        if is_bank:
+            site.record_stored_energy(measured_kwh)
+            actual_kwh = site._accounts.compute_stored_kwh(START + 280)
+        else:
+            site.record_progress("van", measured_kwh)
+            pending_kwh = sum(site._accounts.compute_pending_kwh(START + 280).values())
+            actual_kwh = site.list_jobs()[0].delivered_kwh - pending_kwh
+
+        assert actual_kwh == pytest.approx(expected_kwh)
 
 
 @run_in_loop

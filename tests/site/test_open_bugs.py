@@ -35,6 +35,19 @@ async def test_operator_clock_that_stays_an_hour_ahead_stops_no_load(depot):
         assert depot.get_power_kw(620) == pytest.approx(300)
 
 
+@pytest.mark.xfail(reason="the skipped time is not decided", raises=AssertionError, strict=True)
+@run_in_loop
+async def test_adoption_of_a_fast_operator_clock_leaves_no_setpoint_gap(depot):
+    depot.create_files()
+    depot.seconds = 100
+    async with depot.run_daemon():
+        await depot.post_job(create_job(300, 300, 0, 7200))
+        await follow_operator(depot, 290)
+        await depot.post_job(create_job(300, 300, 0, 7200))
+
+        assert [depot.get_power_kw(each) for each in (290, 350, 400)] == pytest.approx([300] * 3)
+
+
 @pytest.mark.xfail(reason="a failed call may have started the load", raises=AssertionError)
 @run_in_loop
 async def test_interval_that_was_never_applied_is_not_booked(harness):

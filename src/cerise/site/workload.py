@@ -275,7 +275,7 @@ class Workload:
         ]
         progress = min(running or records, key=lambda each: each.job.deadline)
         self.accounts.settle_energy(now)
-        delivered_kwh += self.accounts.compute_pending_kwh(int(now))[progress.job_id]
+        delivered_kwh = self.accounts.compute_delivered_kwh(progress, delivered_kwh, int(now))
         is_behind, progress.delivered_kwh = delivered_kwh < progress.delivered_kwh, delivered_kwh
         if is_behind and progress.is_admitted:
             # The job may no longer fit beside the other admitted ones.
