@@ -423,3 +423,33 @@ async def test_replacement_keeps_the_running_interval_of_both_clocks(harness):
         harness.set_time(310)
         await harness.daemon.site.reconcile_shifts()
         await harness.wait_for_bookings((2000, 300, 900))
+
+
+@run_in_loop
+async def test_operator_lead_above_300_seconds_keeps_the_running_interval_booked(harness):
+    async with harness.run_daemon(interval_minutes=15):
+        await harness.start_remote_load(2700)
+        for lead_seconds in (295, 301, 307):
+            await harness.follow_operator(lead_seconds)
+        await harness.post_jobs(harness.create_job(0, 900))
+        await harness.daemon.site.start_synchronization()
+
+        assert harness.read_load_kw(30) == (0, 2000)
+        assert [each[:2] for each in await harness.list_bookings()] == [(2000, 0)]
+        harness.set_time(580)
+        await harness.post_jobs()
+        harness.set_time(901)
+        await harness.wait_for_bookings()
+
+
+@run_in_loop
+async def test_new_site_whose_equipment_never_succeeds_releases_its_shifts(harness):
+    harness.failure_path.touch()
+    async with harness.run_daemon(jobs=[harness.create_job(600, 3600)]):
+        await wait_until_true(lambda: harness.daemon.site.is_equipment_failing)
+        await harness.post_jobs(harness.create_job(600, 1800))
+        assert await harness.list_bookings()
+
+        harness.set_time(-200)
+
+        await harness.wait_for_bookings()

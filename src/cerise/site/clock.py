@@ -37,9 +37,13 @@ class SchedulingClock:
 
     def get_uncertainty_seconds(self) -> float:
         """Return how far `get_time_seconds` is ahead if the operator's clock is the wrong one."""
+        return max(self._correction_seconds, self._min_time_seconds - self._read_site_time())
+
+    def get_retention_seconds(self) -> float:
+        """Return how long ended setpoints are kept: the uncertainty, unless it counts as a step."""
         if self._correction_seconds > _MAX_UNCONFIRMED_LEAD_SECONDS:
             return 0.0
-        return max(self._correction_seconds, self._min_time_seconds - self._read_site_time())
+        return self.get_uncertainty_seconds()
 
     def get_earliest_seconds(self) -> float:
         """Return the earliest Unix time that the equipment may have."""
@@ -50,7 +54,7 @@ class SchedulingClock:
         self._min_time_seconds = seconds
 
     def adopt_step(self) -> bool:
-        """Follow both clocks. Return whether the time stepped by more than its uncertainty."""
+        """Follow both clocks. Return whether the time stepped, which ends all setpoints."""
         operator_offset, previous_correction = self._get_operator_offset(), self._correction_seconds
         has_stepped = self._adopt_wall_step(operator_offset)
         if operator_offset is not None and self._update_correction(operator_offset):

@@ -291,7 +291,7 @@ class Site:
                 )
             self._accounts.settle_energy(min(self._get_time(), start))
             shortfalls = self._workload.remove_expired_jobs(start)
-            self._bookings.remove_ended(start - step - int(self.clock.get_uncertainty_seconds()))
+            self._bookings.remove_ended(start - step - int(self.clock.get_retention_seconds()))
             selection, schedule, synchronization = await self._commit_plan(start, start + step)
             self._is_listing_due = True
         # Equipment that fails to follow must not hold up later decisions.
@@ -377,7 +377,7 @@ class Site:
         elif self._get_time() < previous_time:
             # The setpoints until `accounted_until` are credited, so no revision may change them.
             self.clock.set_min_time(min(self._state.accounted_until, previous_time))
-        self._state.clock_uncertainty_seconds = self.clock.get_uncertainty_seconds()
+        self._state.clock_uncertainty_seconds = self.clock.get_retention_seconds()
 
     async def _commit_plan(
         self, start: int, end: int

@@ -83,6 +83,8 @@ class Equipment:
         self._on_failed = on_failed
         self._before_retry = before_retry
         self._unknown_until = unknown_until
+        # The shifts that this process booked before its first success. No former one ran them.
+        self._new_shift_ids: set[str] = set()
         self._lock = asyncio.Lock()
         # The number of attempts so far, and the number of the last successful one.
         self._attempt_count = self._applied_attempt_number = 0
@@ -104,22 +106,29 @@ class Equipment:
         """Return whether the equipment may run load under this shift at or after `now`."""
         if self._step_count > self._applied_step_count:
             return True
-        is_unknown = max(booking.start, now) < min(booking.end, self._unknown_until)
+        is_unknown = max(booking.start, now) < min(booking.end, self._get_unknown_until(shift_id))
         return is_unknown or self._load_ends.get(shift_id, 0) > now
 
     def get_load_end(self, shift_id: str) -> int:
         """Return the time after which the equipment certainly runs no load under this shift."""
         if self._step_count > self._applied_step_count:
             return sys.maxsize
-        return max(self._unknown_until, self._load_ends.get(shift_id, 0))
+        return max(self._get_unknown_until(shift_id), self._load_ends.get(shift_id, 0))
 
     def record_clock_step(self) -> None:
         """Count every shift as running until the next success, since its end is uncertain."""
         self._step_count += 1
         self._applied = None
 
+    def record_new_shift(self, shift_id: str) -> None:
+        """Record that no setpoint of a former process uses `shift_id`."""
+        if self._unknown_until:
+            self._new_shift_ids.add(shift_id)
+
     def record_replacement(self, replaced_id: str, shift_id: str) -> None:
         """Record that the load of `replaced_id` now runs under `shift_id`."""
+        if replaced_id in self._new_shift_ids:
+            self.record_new_shift(shift_id)
         for load_ends in (self._load_ends, self._attempt_load_ends):
             if replaced_id in load_ends:
                 load_ends[shift_id] = load_ends[replaced_id]
@@ -161,6 +170,9 @@ class Equipment:
                     self._applied_attempt_number = self._attempt_count
                     self._signal.notify_waiters()
             self._signal.notify_waiters()
+
+    def _get_unknown_until(self, shift_id: str) -> int:
+        return 0 if shift_id in self._new_shift_ids else self._unknown_until
 
     def _create_update(self) -> tuple[list[Commitment], list[Setpoint]]:
         commitments = self._get_commitments()

@@ -107,6 +107,7 @@ class ShiftRequester:
                 end=_convert_time(end),
             )
             self._bookings.by_id[request.id] = Booking(shift.region, start, end, shift.power_kw)
+            self._equipment.record_new_shift(request.id)
             requests.append(request)
         return await self._send_requests(requests)
 
