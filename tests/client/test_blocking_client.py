@@ -18,7 +18,7 @@ from tests.support.clusters import create_cluster, issue_test_token, wait_until
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*multi-threaded.*:DeprecationWarning")
 CONTEXT = multiprocessing.get_context("fork")
-OLD_ID = create_shift_id()
+OLD_ID, NEW_ID = create_shift_id(), create_shift_id()
 
 
 @pytest.fixture(scope="module")
@@ -40,7 +40,7 @@ def events(monkeypatch):
 
         async def resolve_requests(*_arguments, **_options):
             handle_revocation(Shift(OLD_ID, "revoked", "replaced", source="north"))
-            return [Shift("new", "accepted", source="north")]
+            return [Shift(NEW_ID, "accepted", source="north")]
 
         return mock.Mock(maintain_connection=maintain_connection, resolve_requests=resolve_requests)
 
@@ -325,3 +325,25 @@ def test_parent_subscribes_to_the_region_of_an_ended_worker(credentials, events)
             time.sleep(1.5)
             assert list_subscriptions() == ["north"]
         wait_until(lambda: list_subscriptions() == ["north", "south"], 10)
+
+
+def test_second_replacement_follows_the_acknowledgement_of_another_process(credentials, events):
+    def book_shift():
+        request_shift(client)
+        events.put("response")
+
+    def stop_load(_shift):
+        if os.getpid() != process_id:
+            stop_event.wait(30)
+
+    process_id, stop_event = os.getpid(), CONTEXT.Event()
+    with Client(*credentials, on_revocation=stop_load) as client, fork_worker(book_shift):
+        assert read_event(events) == "response"
+        request_shift(client, NEW_ID, replaces=OLD_ID)
+        timer = threading.Timer(1, stop_event.set)
+        timer.start()
+
+        request_shift(client, create_shift_id(), replaces=NEW_ID)
+
+        timer.cancel()
+        assert stop_event.is_set()

@@ -108,9 +108,11 @@ class _ProcessClient(AsyncClient):
                     # It is None during `close`, which a subscription would undo.
                     self._subscribe_region(index)
 
-    def _can_acknowledge(self, key: ShiftKey) -> bool:
+    def _can_acknowledge(self, key: ShiftKey, has_replaced: bool) -> bool:
         region_index = self._tracker.codec.get_region_index(key[0] or "")
-        return self._ownership is not None and self._ownership.can_acknowledge(region_index, key[1])
+        return self._ownership is not None and self._ownership.can_acknowledge(
+            region_index, key[1], has_replaced
+        )
 
     def _subscribe_region(self, region_index: int) -> None:
         if self._ownership is not None:

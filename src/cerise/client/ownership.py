@@ -2,7 +2,8 @@
 
 A shift's owners are the processes that requested it. If none of them has an open client, they are
 the subscribers to its region with the lowest fork depth. Only an owner acknowledges, and only once
-the callback has returned in every other process that requested the shift.
+the callback has returned in every other process that requested the shift. A process that has
+replaced the shift acknowledges it then too, since its next replacement must follow that.
 
 The processes inherit a file in memory. Each records its requests in a table of that file, and holds
 POSIX locks on one byte for the table and on one for each subscription. A child does not inherit
@@ -146,10 +147,10 @@ class ShiftOwnership:
             self._append_entry(region_index, shift_id, "notified")
         return False
 
-    def can_acknowledge(self, region_index: int, shift_id: str) -> bool:
+    def can_acknowledge(self, region_index: int, shift_id: str, has_replaced: bool) -> bool:
         """Call this only after the callback or replacement has returned: it records the stop."""
         is_requester = self.record_stop(region_index, shift_id)
-        return (is_requester or self._has_lowest_depth(region_index)) and not any(
+        return (is_requester or has_replaced or self._has_lowest_depth(region_index)) and not any(
             self._may_run_load(table, region_index, shift_id, is_requester)
             for table in self._list_other_tables()
         )

@@ -105,7 +105,8 @@ class RevocationHandler:
     ) -> None:
         self.callback = callback
         # While it returns False, a shift's acknowledgement waits after its callback.
-        self.can_acknowledge: Callable[[ShiftKey], bool] = lambda _: True
+        # The second argument is whether this process has replaced the shift.
+        self.can_acknowledge: Callable[[ShiftKey, bool], bool] = lambda *_: True
         self._postponed_keys: set[ShiftKey] = set()
         self._loop: asyncio.AbstractEventLoop | None = None
         # Notified after acknowledgements.
@@ -181,7 +182,7 @@ class RevocationHandler:
                 ]
                 for key in keys:
                     # An earlier event loop may have ended before it was sent.
-                    self._queue_acknowledgement(key)
+                    self._acknowledge_or_postpone(key)
                 await self._signal.wait_until(lambda: self._successors.keys().isdisjoint(keys))
 
     def start_task(self, key: object, run: Callable[[], Coroutine[Any, Any, None]]) -> None:
@@ -215,8 +216,8 @@ class RevocationHandler:
                 self.handle_revocation(shift)
 
     def _acknowledge_replacement(self, key: ShiftKey, successor_key: ShiftKey) -> None:
-        if self._acknowledge_or_postpone(key):
-            self._successors.setdefault(key, successor_key)
+        self._successors.setdefault(key, successor_key)
+        self._acknowledge_or_postpone(key)
 
     async def _poll_deliveries(self) -> None:
         while self._undelivered:
@@ -286,21 +287,19 @@ class RevocationHandler:
         else:
             self._acknowledge_or_postpone(key)
 
-    def _acknowledge_or_postpone(self, key: ShiftKey) -> bool:
-        """Return whether the acknowledgement was queued."""
-        if self.can_acknowledge(key):
+    def _acknowledge_or_postpone(self, key: ShiftKey) -> None:
+        if self.can_acknowledge(key, key in self._successors):
+            self._postponed_keys.discard(key)
             self._queue_acknowledgement(key)
-            return True
-        self._postponed_keys.add(key)
-        self.start_task(self._acknowledge_postponed, self._acknowledge_postponed)
-        return False
+        else:
+            self._postponed_keys.add(key)
+            self.start_task(self._acknowledge_postponed, self._acknowledge_postponed)
 
     async def _acknowledge_postponed(self) -> None:
         while self._postponed_keys:
             await asyncio.sleep(_RETRY_SECONDS)
-            for key in list(filter(self.can_acknowledge, self._postponed_keys)):
-                self._postponed_keys.remove(key)
-                self._queue_acknowledgement(key)
+            for key in list(self._postponed_keys):
+                self._acknowledge_or_postpone(key)
 
     async def _repeat_callback(self, callback: RevocationCallback, shift: Shift) -> None:
         await asyncio.sleep(_RETRY_SECONDS)
