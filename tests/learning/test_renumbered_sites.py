@@ -124,3 +124,15 @@ def test_daily_gaps_do_not_hide_a_renumbered_site(tmp_path, old_gap, new_gap):
 
     operator.forward_readings("site-1", 0, 70, old_meter)
     assert operator.run_round() == 2
+
+
+def test_meter_with_two_readings_blocks_no_site_that_has_both_days(tmp_path):
+    operator = Operator(tmp_path)
+    is_kept = np.isin(np.arange(len(METER.values)), (60, 40 * 24))
+    sparse_meter = replace(METER, values=np.where(is_kept, METER.values, np.nan))
+    operator.forward_readings("site-1", 0, 70, sparse_meter)
+    assert operator.run_round() == 1
+
+    operator.forward_readings("site-2", 0, 70, OTHER_METER)
+
+    assert operator.run_round() == 2

@@ -21,7 +21,7 @@ def list_disjoint_names(
 
     The latest readings are accepted first, so that a closed meter excludes no current one.
     For a sparse load, which covers no day, each day with a reading counts, except its first and
-    last. It is ignored only if it has no reading, or is too short to train.
+    last if it has others. It is ignored only if it has no reading, or is too short to train.
     """
     if not new_names:
         return []
@@ -63,7 +63,7 @@ def list_disjoint_names(
             for start in starts_by_index[index]
             for day_index in np.flatnonzero(read_coverage(name, start)).tolist()
         )
-        for start, day_index in days[1:-1]:
+        for start, day_index in days[1:-1] or days:
             read_covered_days(start)[index] |= 1 << day_index
         return bool(days)
 
