@@ -7,5 +7,5 @@ Found by a developer (a model) who checked the [fix of batch order](bug-batch-de
 
 - **Cause.** Forwarded requests had no batch boundaries, so the leader took a site's requests in one payload for a batch.
 - **Fix.** The gateway marks every item of an HTTP batch but the first, in `route_mask`, which leaders of all releases overwrite before they log it. Only a marked request waits for its predecessor.
-- **Limits.** The rest of that batch must still wait, since it is decided in order, and is `overloaded` after half of `deadline_ms`. Frames of the binary protocol, which promises no order of decisions, and batches through a gateway of release 0.3.0 are not marked.
+- **Limits.** The rest of that batch must still wait, since it is decided in order, and is `overloaded` after half of `deadline_ms`. Frames of the binary protocol, which promises no order of decisions, and batches through a gateway of release 0.3.0 are not marked. Nor are pipelined HTTP requests, so a later one can overtake such a replacement (`pipelined_request_overtakes_replacement`). Delaying it would break R24, and only an HTTP batch is promised an order.
 - **Test.** `tests/reservations/simulation/test_cold_batches.py`

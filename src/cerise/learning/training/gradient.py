@@ -12,8 +12,7 @@ from cerise.config.privacy import PrivacySettings
 from cerise.errors import CeriseError
 from cerise.learning.model.layout import FloatArray
 from cerise.learning.privacy.noise import SecureRandom
-from cerise.learning.series import HourlySeries, convert_to_hourly
-from cerise.learning.synthetic import generate_meter
+from cerise.learning.series import HourlySeries
 from cerise.learning.trainer import (
     SITE_WINDOW_COUNT,
     Trainer,
@@ -31,8 +30,6 @@ from cerise.learning.training.timed_runner import TimedRunner
 COUNT_WEIGHT = 0.3
 CLIP_NORM = math.sqrt(1 - COUNT_WEIGHT**2)
 _WINDOW_COUNT_BY_UNIT = {"site": SITE_WINDOW_COUNT, "block": 1, "none": 4}
-# 60 days from 1 January 2024, in Unix seconds.
-_PROBE_RANGE = (1_704_067_200, 1_709_251_200)
 _logger = structlog.get_logger(__name__)
 
 
@@ -52,27 +49,6 @@ class UpdateMechanism:
         self._trainer = trainer
         self._runner = TimedRunner()
         self._activity_by_round_kind: dict[int, float] = {}
-        self._has_passed_probe = False
-
-    def probe_trainer(self, state: ModelState, timeout_seconds: float | None) -> bool:
-        """Return whether the trainer computes a synthetic site's gradient in `timeout_seconds`.
-
-        The result depends on no sample, so it may be released without noise.
-        """
-        # A sampled unit may be what blocks the runner, so that must not change the result.
-        if not self._runner.is_running:
-            unit = convert_to_hourly(generate_meter("probe", "probe", *_PROBE_RANGE))
-            gradient = self._runner.run_call(
-                partial(self._try_gradient, state, [unit], SecureRandom()), timeout_seconds
-            )
-            self._has_passed_probe = gradient is not None and bool(gradient.any())
-        if not self._has_passed_probe:
-            _logger.error(
-                "the trainer returned no gradient for a synthetic site; the update is only noise",
-                timeout_seconds=timeout_seconds,
-                correction="repair the function in trainer.toml, or restart a hung trainer",
-            )
-        return self._has_passed_probe
 
     def compute_update(
         self,

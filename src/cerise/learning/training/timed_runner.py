@@ -13,16 +13,11 @@ class TimedRunner:
     def __init__(self) -> None:
         self._thread: threading.Thread | None = None
 
-    @property
-    def is_running(self) -> bool:
-        """Whether an earlier call has timed out and not yet returned."""
-        return self._thread is not None and self._thread.is_alive()
-
     def run_call(
         self, call: Callable[[], _Result], timeout_seconds: float | None
     ) -> _Result | None:
         """Return the result of `call`, or None on a timeout or while an earlier call still runs."""
-        if self.is_running:
+        if self._thread is not None and self._thread.is_alive():
             return None
         if timeout_seconds is None:
             return call()

@@ -71,16 +71,6 @@ class UpdateProducer:
         """
         self._calibrate_rates()
         start_seconds = time.monotonic()
-        is_permitted = self.quorum.is_gradient_permitted(round_number)
-        # Key holders would count a failed trainer's update as a gradient. The probe precedes the
-        # sampling, so that its timeout does not depend on the sample.
-        has_failed_probe = (
-            is_permitted
-            and self.quorum.is_enforced
-            and self._schedule.settings.unit != "none"
-            and self._trainer is not compute_gradient_sum
-            and not self._mechanism.probe_trainer(state, self._timeout_seconds)
-        )
         has_site_ledger = self._schedule.settings.has_site_ledger
         reviewed_names = None
         if self._confirmation.is_current and has_site_ledger:
@@ -117,8 +107,7 @@ class UpdateProducer:
             self._read_unit(unit._replace(name=stored_names[unit.name])) for unit in sample.units
         ]
         round_kind = self._schedule.get_round_kind(round_number)
-        if has_failed_probe:
-            units, is_permitted = [], False
+        is_permitted = self.quorum.is_gradient_permitted(round_number)
         if (timeout_seconds := self._timeout_seconds) is not None:
             timeout_seconds = max(start_seconds + timeout_seconds - time.monotonic(), 0)
         return self._mechanism.compute_update(
